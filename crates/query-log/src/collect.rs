@@ -96,6 +96,7 @@ impl QueryLog {
         let mut findings = Vec::from_iter(removed.map(|node| (node.clone(), Finding::Removed)));
         let nodes = view.nodes.iter().filter(|node| has_spool(node) || before.by_node.contains_key(&node.info.name));
         let nodes = Vec::from_iter(nodes.map(|node| node.info.clone()));
+        let down = Vec::from_iter(view.nodes.iter().filter(|node| !node.health.up).map(|node| node.info.name.clone()));
         drop(view);
 
         // All at once, so that the round is one moment for all of them.
@@ -113,7 +114,7 @@ impl QueryLog {
 
         let after = coverage::advance(&before, findings, started, Timestamp::now());
         let losses = coverage::losses(&after, Timestamp::now());
-        let differs = coverage::differs(&before, &after);
+        let differs = coverage::differs(&before, &after, &down);
         if differs {
             writer.commit(Change { spools: Some(after), ..Change::default() }).await?;
         }

@@ -57,12 +57,23 @@ pub(crate) fn advance(
     after
 }
 
-/// Whether more than the rounds and times differ. An idle cluster commits nothing.
-pub(crate) fn differs(before: &Spools, after: &Spools) -> bool {
+/// Whether `after` must be committed. An idle cluster commits nothing, but for the rounds in which a lapse begins or ends:
+/// they decide which restarts count against it.
+///
+/// A silent node may still take entries unless it is among those `down`, so until then later restarts may as well count.
+pub(crate) fn differs(before: &Spools, after: &Spools, down: &[NodeName]) -> bool {
+    let has_turned = |node: &NodeName| match (is_silent(before, node), is_silent(after, node)) {
+        (false, true) => down.contains(node),
+        (true, false) => true,
+        _ => false,
+    };
     let positions = |spools: &Spools| {
         Vec::from_iter(spools.by_node.iter().map(|(node, spool)| (node.clone(), spool.position.clone(), spool.process)))
     };
-    before.lapses != after.lapses || before.restarts != after.restarts || positions(before) != positions(after)
+    after.by_node.keys().any(has_turned)
+        || before.lapses != after.lapses
+        || before.restarts != after.restarts
+        || positions(before) != positions(after)
 }
 
 pub(crate) fn losses(spools: &Spools, now: Timestamp) -> Vec<Loss> {
@@ -82,8 +93,12 @@ pub(crate) fn losses(spools: &Spools, now: Timestamp) -> Vec<Loss> {
     all.iter().filter_map(loss).collect()
 }
 
+fn is_silent(spools: &Spools, node: &NodeName) -> bool {
+    spools.by_node.get(node).is_some_and(|spool| spool.round < spools.round)
+}
+
 fn lapses(spools: &Spools, now: Timestamp) -> Vec<Lapse> {
-    let silent = spools.by_node.iter().filter(|(_, spool)| spool.round < spools.round);
+    let silent = spools.by_node.iter().filter(|(node, _)| is_silent(spools, node));
     silent.map(|(node, spool)| lapse(node, spool, OPEN, now)).chain(spools.lapses.iter().cloned()).collect()
 }
 

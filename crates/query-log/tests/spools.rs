@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Command, CopyName, File, Genesis, Ledger, LocalLedger, NodeInfo, Roles};
+use ledger::{Command, CopyName, File, Genesis, Health, Ledger, LocalLedger, NodeInfo, Roles};
 use net::{Credentials, Peers, Routes, Server};
 use query_log::{Entry, Filter, Loss, QueryLog, json};
 use std::fs;
@@ -88,6 +88,15 @@ impl Cluster {
 
     async fn stop(&mut self, nth: usize) {
         self.nodes[nth].take().expect("it runs").1.stop().await;
+    }
+
+    /// Stops a node, and has the ledger and a collection notice.
+    async fn take_down(&mut self, nth: usize) -> Result<()> {
+        self.stop(nth).await;
+        let node = format!("n{nth}").as_str().into();
+        let incarnation = self.ledger.view().nodes.get(&node).expect("it has joined").incarnation;
+        self.ledger.apply(Command::SetHealth { node, incarnation, health: Health::DOWN })?;
+        self.log(4).collect().await.map(drop)
     }
 
     async fn restart(&mut self, nth: usize, meanwhile: impl FnOnce(PathBuf) -> std::io::Result<()>) -> Result<()> {
@@ -373,6 +382,55 @@ async fn a_restart_long_after_a_node_fell_silent_is_no_loss_when_its_disk_is() -
     cluster.start(1).await?;
     assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_after_a_node_went_down_is_no_loss_though_nothing_was_asked_in_between() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.take_down(1).await?;
+    let revision = cluster.ledger.view().revision;
+    cluster.log(4).collect().await?;
+    assert_eq!(cluster.ledger.view().revision, revision, "an idle log commits nothing");
+    cluster.restart(0, |_| Ok(())).await?;
+    assert_eq!(cluster.summary().await?, of(&[], &[]));
+    fs::remove_dir_all(cluster.spool(1))?;
+    cluster.start(1).await?;
+    assert_eq!(cluster.summary().await?, of(&[], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_loss_is_named_after_a_node_was_out_of_reach_for_a_while() -> Result<()> {
+    for (is_busy, is_collected_again) in [(true, true), (false, false)] {
+        let mut cluster = Cluster::new().await?;
+        let address = |name: &str| cluster.ledger.view().nodes.get(&name.into()).expect("joined").info.address.clone();
+        let (wrong, right) = (address("n0"), address("n1"));
+        cluster.ledger.join(info("n1", wrong, Roles::ALL));
+        if is_busy {
+            cluster.plant(3, &[entry(1, "kept".into())])?;
+        }
+        cluster.log(4).collect().await?;
+        cluster.ledger.join(info("n1", right, Roles::ALL));
+        if is_collected_again {
+            cluster.log(4).collect().await?;
+        }
+        undo_a_copy_unseen(&mut cluster, "lost").await?;
+        cluster.restart(1, fs::remove_dir_all).await?;
+        assert_eq!(cluster.summary().await?, of(if is_busy { &["kept"] } else { &[] }, &["n1"]));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the loss is not named")]
+async fn known_issue_a_node_that_returns_and_loses_its_disk_before_a_collection_hides_a_recent_image() {
+    let mut cluster = Cluster::new().await.unwrap();
+    cluster.plant(3, &[entry(1, "kept".into())]).unwrap();
+    cluster.take_down(1).await.unwrap();
+    cluster.start(1).await.unwrap();
+    undo_a_copy_unseen(&mut cluster, "lost").await.unwrap();
+    cluster.restart(1, fs::remove_dir_all).await.unwrap();
+    assert_ne!(cluster.summary().await.unwrap(), of(&["kept"], &[]), "the loss is not named");
 }
 
 #[tokio::test(flavor = "multi_thread")]

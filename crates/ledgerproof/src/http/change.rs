@@ -37,14 +37,13 @@ impl FromRequestParts<Arc<Node>> for Change {
 }
 
 impl Change {
-    /// Notes `request` in the query log, and then applies `command`. A failure gets a second entry.
+    /// Notes `request` in the query log, and then applies `command`. A failure, or a client that leaves, gets a second entry.
     ///
     /// `subjects` are what the command changes, and whatever else of an admin's making its checks have read.
     pub async fn make(self, node: &Node, request: String, subjects: Vec<Subject>, command: Command) -> Result<Outcome> {
         let Self { admin, view, checked_at, entry } = self;
         drop(view);
-        entry.rename(request.clone());
-        note(node, &admin, request).await?;
+        entry.note(node, &admin.name, request).await?;
         let change = AdminChange { admin: admin.name.clone(), checked_at, subjects, command };
         Ok(node.ledger.submit(Command::Admin(change.into())).await?)
     }

@@ -1,8 +1,8 @@
 //! Gives a request its entry in the query log. That is opened as soon as the user is known, before any check, so no
 //! handler can leave it out.
 //!
-//! A question always leaves one, and so does any call that is refused. An admin's change is [noted](super::change) before
-//! it is tried, so its own entry is written only if it fails.
+//! A question always leaves one, and so does any call that is refused. An admin's change is [noted](Entry::note) before
+//! it is tried, so its own entry is written only if it fails or its outcome is unknown.
 
 use super::error::{ApiError, Result};
 use super::export::Ending;
@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const TALLY_PERIOD: Duration = Duration::from_secs(1);
+const IN_DOUBT: &str = "the client left before the reply: the change may or may not have been made";
 
 /// A reply that the query log records with this bound.
 pub fn bounded(stamp: Stamp, reply: impl IntoResponse) -> Response {
@@ -40,19 +41,28 @@ struct State {
     name: String,
     is_question: bool,
     is_read: bool,
+    /// Until there is a reply.
     request: Option<Request>,
+    /// Of a change that is being tried.
+    note: Option<Request>,
 }
 
 impl Drop for State {
     fn drop(&mut self) {
-        self.request.take_if(|_| !self.is_question).into_iter().for_each(Request::discard);
+        match self.request.take() {
+            Some(request) if self.note.is_some() => request.end(Err(IN_DOUBT.into())),
+            Some(request) if !self.is_question => request.discard(),
+            abandoned => drop(abandoned),
+        }
+        // Last, since a finished note with no second entry says that the change was made.
+        self.note.take().into_iter().for_each(|note| note.end(Ok(())));
     }
 }
 
 impl Entry {
     pub fn new(method: &Method, uri: &Uri, is_question: bool) -> Self {
         let (name, is_read) = (name(method, uri), method.is_safe());
-        Self(Arc::new(Mutex::new(State { name, is_question, is_read, request: None })))
+        Self(Arc::new(Mutex::new(State { name, is_question, is_read, request: None, note: None })))
     }
 
     /// Does nothing the second time.
@@ -65,6 +75,15 @@ impl Entry {
         self.0.lock().request.as_mut().expect("a handler's caller is known").rename(name);
     }
 
+    /// Must succeed before a change is tried. The note is unfinished until the log has the outcome, in case the node stops.
+    pub async fn note(&self, node: &Node, user: &str, change: String) -> Result<()> {
+        self.rename(change.clone());
+        let mut note = node.query_log.request(user, change);
+        note.begin(None).await.map_err(ApiError::unavailable)?;
+        self.0.lock().note = Some(note);
+        Ok(())
+    }
+
     /// Must succeed before any of `response` is sent. A body of up to `whole_bytes` counts as given with its head.
     pub async fn record(self, response: &mut Response, whole_bytes: usize) -> Result<Sending> {
         let status = response.status();
@@ -72,7 +91,8 @@ impl Entry {
             let mut state = self.0.lock();
             let has_failed = status.is_client_error() || (status.is_server_error() && !state.is_read);
             let is_wanted = state.is_question || has_failed;
-            state.request.take_if(|_| is_wanted)
+            state.request.take_if(|_| !is_wanted).into_iter().for_each(Request::discard);
+            state.request.take()
         };
         let Some(mut request) = request else { return Ok(Sending::default()) };
         let bytes = response.body().size_hint().exact();

@@ -3,9 +3,11 @@
 use crate::operations::{cli, text};
 use crate::world::{SMALL_CHAIN, World};
 use anyhow::{Context, Result};
+use futures::StreamExt;
 use harness::wait::{require, until};
 use jiff::Timestamp;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -189,6 +191,52 @@ async fn a_large_answer_counts_as_given_only_once_it_is_sent() -> Result<()> {
         let entry = only_entry(&world, &sql).await?;
         assert_eq!((entry["certified"] == true, entry["error"].is_null()), (is_read, is_read), "{entry}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_whose_client_leaves_is_not_logged_as_made() -> Result<()> {
+    interrupt_refused_changes(|_| Ok(())).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_whose_node_stops_is_not_logged_as_made() -> Result<()> {
+    interrupt_refused_changes(|world| {
+        world.cluster.nodes[0].process.kill();
+        world.cluster.nodes[0].process.start()
+    })
+    .await
+}
+
+/// Keeps several changes under way that the ledger refuses. `fault` comes in their midst, and then their clients hang up.
+async fn interrupt_refused_changes(fault: impl Fn(&World) -> Result<()>) -> Result<()> {
+    let world = &World::certified(SMALL_CHAIN).await?;
+    let admin = &world.cluster.manifest;
+    cli(admin, &["users", "add", "kim", "--role=analyst"]).await?;
+    cli(admin, &["users", "remove", "kim"]).await?;
+    assert_eq!(only_entry(world, "remove the user kim").await?["error"], Value::Null);
+
+    for round in 0..3 {
+        let removals = futures::stream::iter(0..).map(|nth| async move {
+            let mut reply = send(world, &admin.token, &format!("DELETE /v1/users/nobody-{round}-{nth}"), "").await?;
+            anyhow::Ok(reply.read_to_end(&mut Vec::new()).await?)
+        });
+        let mut removals = removals.buffer_unordered(12);
+        for _ in 0..20 {
+            removals.next().await.context("they are endless")??;
+        }
+        fault(world)?;
+        drop(removals);
+        world.client().certified(0).await?;
+    }
+    let log = until("the log", || async { world.client().get("/v1/log", &[]).await?.ok() }).await?;
+    let mut has_error = BTreeMap::<_, bool>::new();
+    for entry in log["entries"].as_array().context("entries")? {
+        if let Some(request) = entry["request"].as_str().filter(|request| request.contains("user nobody")) {
+            *has_error.entry(request).or_default() |= entry["error"].is_string();
+        }
+    }
+    assert!(!has_error.is_empty() && has_error.values().all(|&has| has), "{has_error:?}");
     Ok(())
 }
 
