@@ -528,3 +528,14 @@ test("a paused node is named, and answers once it runs again", async () => {
   await user.press("Try again");
   await user.sees("through block 100");
 });
+
+test("a later page of movements still warns of the wallets' unexplained events", async () => {
+  await page.route(/\/movements\?/, (route) =>
+    route.continue({ url: route.request().url().replace("limit=50", "limit=1") }),
+  );
+  await user.visit("/fund?fund=known&tab=movements&at=127");
+  await user.sees("These wallets are named in 1 unexplained event");
+  await user.press("Next");
+  await user.sees("Movements 2");
+  await user.sees("These wallets are named in 1 unexplained event");
+});
