@@ -5,6 +5,8 @@
 
 #[path = "postgres/parameters.rs"]
 mod parameters;
+#[path = "postgres/sessions.rs"]
+mod sessions;
 #[expect(dead_code, reason = "these tests need no load and no judge")]
 #[path = "end_to_end/world.rs"]
 mod world;

@@ -3,6 +3,7 @@
 mod decoders;
 mod endpoints;
 mod events;
+mod floods;
 mod locator;
 mod rig;
 mod salvage;

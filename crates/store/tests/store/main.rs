@@ -3,6 +3,7 @@
 mod cluster;
 mod collection;
 mod contract;
+mod errands;
 mod faults;
 mod healing;
 mod placement;

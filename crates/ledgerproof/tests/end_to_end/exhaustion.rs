@@ -1,0 +1,155 @@
+//! What one request, one funds file or a closed log may cost a node.
+
+use crate::world::{THREE_NODES, Turn, World};
+use anyhow::{Result, bail};
+use harness::chain::Chain;
+use harness::cluster::{Cluster, NodeSpec};
+use harness::wait::{require, until};
+use serde_json::json;
+use std::{cell::Cell, fs};
+
+/// Certified at once, and then still.
+pub const TINY_CHAIN: &str = "
+    history_blocks = 64
+    history_events = 500
+    block_time_ms = 3_600_000
+    funds = 2
+";
+
+/// Has a shell run `script` and then become the first node. Its `$0` is the path that is returned.
+fn before_first_node(world: &mut World, script: &str) -> String {
+    let path = world.turn.site.dir.join("note").display().to_string();
+    let script = format!(r#"{script} && exec "$@""#);
+    world.cluster.nodes[0].process.wrap(vec!["sh".into(), "-c".into(), script, path.clone()]);
+    path
+}
+
+/// Whether any of a process's threads for SQL wants a core, and the seconds of CPU time that they have had.
+/// Neither depends on how busy the machine is.
+fn sql_threads(pid: &str) -> Result<(bool, f64)> {
+    let (mut is_runnable, mut ticks) = (false, 0.0);
+    for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
+        let stat = fs::read_to_string(thread?.path().join("stat")).unwrap_or_default();
+        if let Some((_, rest)) = stat.split_once(") ").filter(|(name, _)| name.contains("(sql-")) {
+            let fields: Vec<_> = rest.split(' ').collect();
+            is_runnable |= fields[0] == "R";
+            ticks += fields[11].parse::<f64>()? + fields[12].parse::<f64>()?;
+        }
+    }
+    Ok((is_runnable, ticks / 100.0))
+}
+
+/// Hangs up on a statement while it runs, and returns whether it stops within 2 s of CPU time. `sql` takes its size.
+async fn stops_when_abandoned(sql: impl Fn(u64) -> String) -> Result<bool> {
+    const QUIET_LOOKS: u32 = 20;
+    let mut world = World::new(TINY_CHAIN, THREE_NODES).await?;
+    let pid_file = before_first_node(&mut world, r#"printf $$ > "$0""#);
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end()).await?;
+    let pid = fs::read_to_string(pid_file)?;
+    assert_eq!(until("a small answer", || async { world.client().rows(&sql(9)).await }).await?, json!([[0]]));
+
+    let (endless, before) = (sql(400_000), sql_threads(&pid)?.1);
+    let has_run = || async { require(sql_threads(&pid)?.1 > before + 0.5, "it has hardly run") };
+    tokio::select! {
+        reply = world.client().rows(&endless) => bail!("the statement ended: {reply:?}"),
+        began = until("the statement to run", has_run) => began?,
+    }
+    let (at_hang_up, quiet_looks) = (sql_threads(&pid)?.1, Cell::new(0));
+    let is_decided = || async {
+        let (is_runnable, seconds) = sql_threads(&pid)?;
+        quiet_looks.set(if is_runnable { 0 } else { quiet_looks.get() + 1 });
+        require(quiet_looks.get() == QUIET_LOOKS || seconds > at_hang_up + 2.0, "its threads still run")
+    };
+    until("the statement to stop, or to go on for long", is_decided).await?;
+    Ok(quiet_looks.get() == QUIET_LOOKS)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the join stops when its client hangs up")]
+async fn known_issue_a_join_that_passes_no_pair_goes_on_after_its_client_has_gone() {
+    let join = |rows| {
+        format!(
+            "SELECT count(*) FROM generate_series(1, {rows}) a(n) JOIN generate_series(1, {rows}) b(n)
+            ON a.n % 2 = b.n % 2 AND a.n + b.n < 0"
+        )
+    };
+    assert!(stops_when_abandoned(join).await.unwrap(), "the join stops when its client hangs up");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the filter stops when its client hangs up")]
+async fn known_issue_a_costly_filter_goes_on_after_its_client_has_gone() {
+    let powers = Vec::from_iter((1..=9).map(|nth| format!("power(1.000{nth}, (150 + n % 50)::int)"))).join(" + ");
+    let filter =
+        |rows: u64| format!("SELECT count(*) FROM generate_series(1, {}) a(n) WHERE {powers} < 0", rows * rows);
+    assert!(stops_when_abandoned(filter).await.unwrap(), "the filter stops when its client hangs up");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a line that cannot be logged stops nothing")]
+async fn known_issue_a_log_line_that_nobody_reads_ends_the_task_that_wrote_it() {
+    let mut world = World::new(TINY_CHAIN, THREE_NODES).await.unwrap();
+    // Standard error becomes a pipe whose only reader has closed it.
+    let pipe = before_first_node(&mut world, r#"export RUST_LOG=info && mkfifo "$0" && exec 3<>"$0" 2>"$0" 3<&-"#);
+    world.cluster.start().unwrap();
+    let exit = tokio::select! {
+        certified = world.client().certified(world.chain.history_end()) => certified.map(|_| None).unwrap(),
+        (node, status) = world.cluster.next_exit() => Some((node.name.as_str(), status.code())),
+    };
+    assert!(fs::exists(pipe).unwrap() && matches!(exit, None | Some(("n1", Some(101)))), "no panic: {exit:?}");
+    assert_eq!(exit, None, "a line that cannot be logged stops nothing");
+}
+
+/// Half of what a worker core is given for segments that are many times the size of [`TINY_CHAIN`].
+const WORKER_BYTES: u64 = 512 << 20;
+
+/// The worker's peak memory once a wallet with 3,200 transfers is indexed for 2,000 funds, or once that is too much.
+async fn peak_with_shared_wallet(is_imported_later: bool) -> Result<u64> {
+    let (turn, wallet) = (Turn::take().await?, "b0".repeat(20));
+    let transfer = |nth: u64| {
+        let signature = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
+        let topics = [signature.to_owned(), format!("0x{nth:064x}"), format!("0x{wallet:0>64}")];
+        let (token, amount) = (format!("0x{nth:040x}"), format!("0x{}", "7".repeat(64)));
+        format!("{}\n", json!({"block": 10, "address": token, "topics": topics, "data": amount}))
+    };
+    let events = turn.site.write("extra.jsonl", &(1..=3200).map(transfer).collect::<String>())?;
+    let profile = turn.site.write("profile.toml", &format!("{TINY_CHAIN}extra_events = {events:?}"))?;
+    let mut chain = Chain::prepare(&turn.site, profile, "127.0.0.1", 1)?;
+    let funds = (0..2000).fold("fund,wallet\n".to_owned(), |file, nth| file + &format!("shared-{nth},0x{wallet}\n"));
+    if !is_imported_later {
+        chain.description.funds_csv = turn.site.write("funds.csv", &funds)?;
+    }
+    let specs = ["workers=1", "roles=ledger+store", "roles=ledger+store"].map(NodeSpec::on_loopback);
+    let cluster = Cluster::init(&turn.site, &chain, &specs)?;
+    chain.start().await?;
+    cluster.start()?;
+    let index = async {
+        cluster.certified(chain.history_end()).await?;
+        if is_imported_later {
+            let import = || async { cluster.clients[0].upload("/v1/funds", &[], funds.clone().into()).await?.ok() };
+            until("the import", import).await?;
+        }
+        until("the index", || async { require(cluster.status().await?.index_backlog == 0, "it has a backlog") }).await
+    };
+    let peak = || anyhow::Ok(cluster.nodes[0].process.usage()?.peak_memory_bytes);
+    tokio::select! {
+        indexed = index => indexed?,
+        full = until("the worker to be full", || async { require(peak()? > WORKER_BYTES, "it is not") }) => full?,
+    }
+    peak()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a small segment is indexed within the worker's memory")]
+async fn known_issue_a_busy_wallet_in_many_funds_fills_the_workers_memory() {
+    let peak = peak_with_shared_wallet(false).await.unwrap();
+    assert!(peak <= WORKER_BYTES, "a small segment is indexed within the worker's memory: {} MiB", peak >> 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an import is indexed within the worker's memory")]
+async fn known_issue_importing_a_busy_wallet_into_many_funds_fills_the_workers_memory() {
+    let peak = peak_with_shared_wallet(true).await.unwrap();
+    assert!(peak <= WORKER_BYTES, "an import is indexed within the worker's memory: {} MiB", peak >> 20);
+}

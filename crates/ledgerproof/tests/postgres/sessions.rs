@@ -1,0 +1,115 @@
+//! How long a session's statements and cursors last and what they cost, on a server in this process with no chain.
+
+use crate::{bind, execute, parse, query, transcript};
+use ledger::{Command, Genesis, LocalLedger, NodeInfo, Role, Roles, User};
+use query::Engine;
+use query_log::QueryLog;
+use store::MemoryStore;
+use tokio_postgres::Config;
+
+const USERS_MEMORY: usize = 8 << 20;
+const ONE_ROW: &str = "SELECT 'row' FROM pg_database LIMIT 1";
+
+/// The [`transcript`] of one session on a new server.
+async fn session(messages: &[Vec<u8>]) -> String {
+    let (dir, (listener, address)) = (tempfile::tempdir().unwrap(), net::testing::listener().await);
+    let node = |name: &str, address, roles| NodeInfo { name: name.into(), address, zone: None, roles };
+    let ledger = LocalLedger::new(node("store", String::new(), Roles { query: false, ledger: false, ..Roles::ALL }));
+    let (mut genesis, token_hash) = (Genesis::default(), User::hash_token("token"));
+    let admin = User { name: "admin".into(), role: Role::Admin, funds: None, token_hash };
+    genesis.access.users.insert(admin.name.clone(), admin);
+    ledger.apply(Command::Found(genesis.into())).unwrap();
+    let (store, credentials) = (MemoryStore::new(ledger.clone()), net::testing::credentials());
+    let peers = net::Peers::new(&credentials).unwrap();
+
+    // The query log needs two nodes.
+    let mut logs = Vec::new();
+    for name in ["n1", "n2"] {
+        let ((listener, address), mut routes) = (net::testing::listener().await, net::Routes::of(name));
+        let ledger = ledger.join(node(name, address, Roles::ALL));
+        let log = QueryLog::open(dir.path().join(name), ledger, store.clone(), peers.clone(), &mut routes).unwrap();
+        logs.push((log, routes.serve(listener, &credentials).unwrap()));
+    }
+    let query_log = logs[0].0.clone();
+    query_log.collect().await.unwrap();
+
+    let limits =
+        query::Config { memory_bytes: USERS_MEMORY, threads: 1, ..query::Config::new(dir.path().join("spill")) };
+    let engine = Engine::start(limits, ledger.clone(), store, peers, &mut net::Routes::default()).unwrap();
+    let config: Config = format!("postgresql://admin:token@{address}").parse().unwrap();
+    tokio::select! {
+        ended = pg::serve(pg::Config { ledger, engine, tls: None, query_log, descriptors: 100 }, listener) => {
+            panic!("the server ended: {ended:?}")
+        }
+        words = transcript(&config, messages) => words.unwrap(),
+    }
+}
+
+fn sync() -> Vec<u8> {
+    b"S".into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "prepared statements are charged to their user")]
+async fn known_issue_prepared_statements_may_take_more_than_their_users_memory() {
+    let sql = format!("SELECT '{}'", "x".repeat(USERS_MEMORY / 100));
+    let prepare = async |count| {
+        let statements = (0..count).map(|nth| parse(&format!("s{nth}"), &sql));
+        session(&Vec::from_iter(statements.chain([sync(), query("SHOW server_encoding")]))).await
+    };
+    assert_eq!(prepare(1).await, "UTF8");
+    // Their text alone is half as much again, and within the limits of one connection.
+    let words = prepare(150).await;
+    assert!(words.starts_with("57P03") || words.starts_with("54000"), "prepared statements are charged to their user");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a rollback removes the cursors that its transaction declared")]
+async fn known_issue_a_cursor_with_hold_outlives_the_rollback_of_its_transaction() {
+    let declare = format!("BEGIN; DECLARE c CURSOR WITH HOLD FOR {ONE_ROW}");
+    let fetch_after = async |end| session(&[query(&declare), query(end), query("FETCH 1 FROM c")]).await;
+    assert_eq!(fetch_after("COMMIT").await, "row");
+    assert_eq!(fetch_after("ROLLBACK").await, "34000", "a rollback removes the cursors that its transaction declared");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a simple query ends the unnamed statement")]
+async fn known_issue_the_unnamed_statement_outlives_a_simple_query() {
+    let run_after =
+        async |between| session(&[parse("", ONE_ROW), between, bind("", "", &[]), execute("", 0), sync()]).await;
+    assert_eq!(run_after(sync()).await, "row");
+    assert_eq!(
+        run_after(query("SHOW server_encoding")).await,
+        "UTF8 26000",
+        "a simple query ends the unnamed statement"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the session goes on after a function call")]
+async fn known_issue_a_function_call_message_ends_the_connection() {
+    let (call, show) = (b"F\0\0\0\0\0\0\0\0\0\0".into(), || query("SHOW server_encoding"));
+    let words = session(&[show(), call, show()]).await;
+    assert!(words.starts_with("UTF8 "), "{words}");
+    assert!(words.ends_with(" UTF8"), "the session goes on after a function call: {words}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a fetch with no count gives one row")]
+async fn known_issue_a_fetch_with_no_count_is_a_syntax_error() {
+    let fetch = async |sql| session(&[query(&format!("BEGIN; DECLARE c CURSOR FOR {ONE_ROW}")), query(sql)]).await;
+    assert_eq!(fetch("FETCH 1 FROM c").await, "row");
+    assert_eq!(
+        [fetch("FETCH c").await, fetch("FETCH FROM c").await],
+        ["row"; 2],
+        "a fetch with no count gives one row"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "ABORT is ROLLBACK")]
+async fn known_issue_abort_is_a_syntax_error() {
+    let end = async |sql| session(&[query("BEGIN"), query(sql), query(ONE_ROW)]).await;
+    assert_eq!(end("ROLLBACK").await, "row");
+    assert_eq!(end("ABORT").await, "row", "ABORT is ROLLBACK");
+}

@@ -1,0 +1,79 @@
+//! What a statement holds while nobody reads its answer.
+
+use crate::fixture::{Cluster, to_json, user};
+use corvid::Address;
+use futures::stream::{self, BoxStream, StreamExt};
+use ledger::{Command, Ledger, Ownership, User};
+use query::{Ask, Bound, Cells, Config, HoldingsSource, List, Listed, Owner, QueryError};
+use serde_json::json;
+use std::{iter::repeat_n, sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+/// So that a slow machine does not turn a small query into a wide one.
+fn always_quick(config: &mut Config) {
+    config.quick_time = config.time_limit;
+}
+
+#[tokio::test]
+#[should_panic(expected = "an idle statement is charged for the rows that it holds")]
+async fn known_issue_an_idle_cursor_is_charged_a_mebibyte_whatever_it_holds() {
+    let cluster = Cluster::empty(None, always_quick).await.filled().await;
+    let sql = "select lpad(n::text, 1000, 'x') from generate_series(1, 200000) series(n)";
+    let (mut answer, memory) = (cluster.answer(sql, Ask::default()).await.unwrap(), cluster.engine().memory("analyst"));
+    let is_idle = async {
+        while memory.used() < 1 << 20 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), is_idle).await.unwrap();
+    let charged = memory.used();
+    let waiting = 1000 * answer.batches.next().await.unwrap().unwrap().num_rows();
+    assert!(charged >= waiting, "an idle statement is charged for the rows that it holds: {charged} for {waiting}");
+}
+
+const ROWS_IN_LIST: usize = 2000;
+
+/// Like the holdings index, it makes each list in a slot that all users share, and only while that list is polled.
+struct OneSlot(Arc<Semaphore>);
+
+impl HoldingsSource for OneSlot {
+    fn list(&self, _: Bound, _: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>> {
+        let column = |(name, _): (&str, _)| match name {
+            "token" => Cells::addresses((0..ROWS_IN_LIST).map(|nth| Address::left_padding_from(&nth.to_be_bytes()))),
+            "undecoded" | "unexplained" => Cells::flags(repeat_n(false, ROWS_IN_LIST)),
+            _ => Cells::texts(repeat_n(Some(1), ROWS_IN_LIST)),
+        };
+        let slots = self.0.clone();
+        let listed = async move {
+            let _slot = slots.acquire().await;
+            sleep(Duration::from_millis(1)).await;
+            Ok(Listed { columns: list.fields().into_iter().map(column).collect(), wallet_events: [0, 0] })
+        };
+        stream::once(listed).boxed()
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "another user is answered beside an idle cursor")]
+async fn known_issue_an_idle_cursor_over_many_wallets_keeps_the_slots_of_the_index() {
+    let source = Arc::new(OneSlot(Arc::new(Semaphore::new(1))));
+    let configure = |config: &mut Config| (config.holdings = Some(source.clone()), always_quick(config)).1;
+    let cluster = Cluster::empty(None, configure).await.filled().await;
+    let own =
+        |nth: u16| Ownership { wallet: Address::left_padding_from(&nth.to_be_bytes()), from_block: 0, to_block: None };
+    cluster.ledger.apply(Command::ImportFunds([("wide".into(), (1..=900).map(own).collect())].into())).unwrap();
+    let bob = User { name: "bob".into(), ..user(None) };
+    let ask = async || {
+        let sql = "select count(*) from holdings('alpha')";
+        let answer = cluster.engine().sql(cluster.ledger.view(), sql, Ask::default(), &bob, Vec::new()).await;
+        assert_eq!(to_json(answer.unwrap()).await.unwrap()["rows"], json!([[ROWS_IN_LIST]]));
+    };
+    ask().await;
+    let mut cursor = cluster.answer("select * from wallet_balances('wide')", Ask::default()).await.unwrap();
+    cursor.batches.next().await.unwrap().unwrap();
+    // The slot goes round in order, so the cursor reads ahead as far as it may within these.
+    for _ in 0..50 {
+        timeout(Duration::from_secs(8), ask()).await.expect("another user is answered beside an idle cursor");
+    }
+}

@@ -1,0 +1,87 @@
+//! Scans that are sent to the holders of their files.
+
+use crate::cluster::info;
+use futures::{FutureExt, TryStreamExt, future::BoxFuture};
+use ledger::{Command, CopyName, Epoch, File, FileCopy, Ledger, LocalLedger};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use store::{Errand, Patience, Remote, RemoteError};
+
+#[derive(Serialize, Deserialize)]
+struct Scan;
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("the scan failed")]
+struct Failed;
+
+impl RemoteError for Failed {
+    fn is_final(&self) -> bool {
+        true
+    }
+}
+
+impl net::Call for Scan {
+    const NAME: &'static str = "scan";
+    type Reply = Result<Vec<String>, Failed>;
+}
+
+/// Its result says who scanned the file.
+struct ScanOf(File);
+
+impl Errand for ScanOf {
+    type Item = ();
+    type Result = String;
+    type Error = Failed;
+    type Call = Scan;
+
+    fn file<'a>(&'a self, (): &'a ()) -> Option<(&'a File, usize)> {
+        Some((&self.0, 0))
+    }
+
+    fn patience(&self) -> Patience {
+        Patience::Scan
+    }
+
+    fn call(&self, _: Vec<()>) -> Scan {
+        Scan
+    }
+
+    fn here(&self, _: Vec<()>) -> BoxFuture<'_, Result<Vec<String>, Failed>> {
+        async { Ok(vec!["the asker".into()]) }.boxed()
+    }
+}
+
+/// To scan a file itself, the asker has to fetch its pages from those same holders, which makes them slower still.
+#[tokio::test]
+#[should_panic(expected = "a scan stays with its holders while they are up")]
+async fn known_issue_a_scan_whose_holders_are_all_slow_fetches_their_pages() {
+    let (ledger, credentials) = (LocalLedger::new(info("w0", String::new())), net::testing::credentials());
+    ledger.apply(Command::Found(Box::default())).unwrap();
+    let mut listeners = Vec::new();
+    for name in ["n1", "n2", "n3"] {
+        let (listener, address) = net::testing::listener().await;
+        ledger.join(info(name, address));
+        listeners.push(listener);
+    }
+    let (view, name) = (ledger.view(), CopyName { epoch: Epoch(1), seq: 0 });
+    let stores = view.nodes.iter().filter(|node| node.info.roles.store);
+    let copies = stores.map(|node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name });
+    let scan = ScanOf(File { id: name, hash: Default::default(), bytes: 1, copies: copies.collect() });
+    assert_eq!(store::holders(&view.nodes, &scan.0).len(), 3);
+    let remote = Remote::new(ledger, net::Peers::new(&credentials).unwrap(), [Duration::from_millis(20); 2]);
+
+    let wake_late = async {
+        // In steps, so that a pause of this whole process does not shorten the silence that the asker sees.
+        for _ in 0..50 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        let serve = |listener| {
+            let mut routes = net::Routes::default();
+            routes.handle(|Scan| async { Ok(vec!["a holder".to_owned()]) });
+            routes.serve(listener, &credentials).unwrap()
+        };
+        Vec::from_iter(listeners.into_iter().map(serve))
+    };
+    let (scanners, _servers) = tokio::join!(store::on_holders(&remote, &view, &scan, vec![()]).try_concat(), wake_late);
+    assert_eq!(scanners.unwrap(), ["a holder"], "a scan stays with its holders while they are up");
+}
