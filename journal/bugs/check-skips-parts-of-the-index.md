@@ -19,7 +19,9 @@ to compare with" for agreement.
 **Fix.** It gets the other side as a question would: from the files below, and from the stored events where those lack something. Sums
 are compared by amount, count and first block, and legs posting by posting.
 
-**Cost.** The audit reads a segment's events a second time if its file counts under an earlier decoder version, and again for each
+The background audit [does not read those events](simulation-does-not-replay.md).
+
+**Cost.** `check` reads a segment's events a second time if its file counts under an earlier decoder version, and again for each
 fold above it that has something which the files lack. While the index is being built, it may read all earlier blocks for a list. It
 holds the inputs of one of a fold's files in memory, where it held one input. None of this is measured on a long chain.
 

@@ -1,4 +1,4 @@
-# What a restore and an upgrade cannot mend
+# What a restore and an upgrade leave open
 
 These two come from the project's own record (K60 and K50), and were reasoned about, not seen.
 
@@ -13,3 +13,7 @@ block and its versions' digests, a request may pin a digest, and [a cursor now d
 **The signing secret of 0.2.0.** Every node of that version had it in its ledger, and encrypting it now takes it off no disk. Only a new key helps,
 and those who verify certificates must be given that key. A cluster that rotated by itself would start to issue certificates that they reject.
 So it stays a step of that upgrade. A cluster that 0.3.0 or later founded or restored never had its secret in the clear.
+
+**Review.** I had called both impossible to fix. An independent review by a model found them to be choices, so they stay open. A restore could wait
+for the settled tip unless an operator says otherwise, and could put its own epoch into the versions' numbers. The same goes for `resolve-conflict`,
+which I had left out. A cluster could refuse to sign with a secret of 0.2.0 until it is rotated. None of these is tried yet.

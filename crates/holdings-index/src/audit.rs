@@ -4,7 +4,7 @@
 //! lack a definition or a count. The files are checked in turn, so a wrong one is found even if it has been replaced since it
 //! was summed.
 
-use crate::auditor::{Auditor, Unchecked, piece, verdict};
+use crate::auditor::{Auditor, Depth, Unchecked, piece, verdict};
 use crate::definition::{Definition, Key, Name};
 use crate::first_blocks::Emitter;
 use crate::plan::Detail;
@@ -32,8 +32,9 @@ pub async fn audit_above(
     view: &View,
     span: Span,
     (decoder, transfers): (DecoderVersion, Arc<Transfers>),
+    depth: Depth,
 ) -> Result<Result<(), IndexMismatch>, HoldingsError> {
-    let (auditor, mut sums) = (Auditor { store, view }, Vec::new());
+    let (auditor, mut sums) = (Auditor { store, view, depth }, Vec::new());
     let segment = view.log.segment_at(span.start).expect("the view has the segment");
     let own_counts_agree = async {
         let Some(index) = segment.index.clone().filter(|index| index.decoder != decoder) else { return Ok(true) };

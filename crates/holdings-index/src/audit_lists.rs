@@ -1,6 +1,6 @@
 //! Checks that the lists of emitters lack nothing. A file may leave out what earlier blocks list, so none can be checked alone.
 
-use crate::auditor::{Auditor, Unchecked, verdict};
+use crate::auditor::{Auditor, Depth, Unchecked, verdict};
 use crate::cpu::blocking_unless_small;
 use crate::definition::{Definition, EMITTER_SHARDS, Name};
 use crate::first_blocks::{Fact, FirstBlocks};
@@ -27,13 +27,14 @@ impl Listed {
     /// Checks that each of a segment's emitters is listed, with its block or an earlier one. `transfers` are all of the
     /// segment's, and come from `decoder`.
     ///
-    /// Where some blocks have no file of a list, it reads their events, as questions do.
+    /// Where some blocks have no file of a list, a full audit reads their events, as questions do.
     pub async fn audit(
         &self,
         store: &dyn Store,
         view: &State,
         span: Span,
         (decoder, transfers): (DecoderVersion, Arc<Transfers>),
+        depth: Depth,
     ) -> Result<Result<(), IndexMismatch>, HoldingsError> {
         let events = transfers.rows.len() + transfers.irregular.len() + transfers.undecoded.len();
         let due = blocking_unless_small(events * size_of::<Fact>(), move || {
@@ -41,7 +42,7 @@ impl Listed {
             let facts = emissions.map(|(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
             facts.partition::<Vec<_>, _>(|fact| fact.is_undecoded())
         });
-        let (auditor, (undecoded, others)) = (Auditor { store, view }, due.await);
+        let (auditor, (undecoded, others)) = (Auditor { store, view, depth }, due.await);
         for (list, due) in [(None, others), (Some(decoder), undecoded)] {
             if !verdict(self.has_all(&auditor, list, span, due).await)? {
                 return Ok(Err(IndexMismatch(span)));

@@ -1,5 +1,6 @@
 //! Reads postings for an audit: from the stored bytes, on this node, and with no cache.
 
+use crate::cpu::blocking_unless_small;
 use crate::definition::{Definition, EMITTER_SHARDS, Key};
 use crate::file::Head;
 use crate::plan::{Detail, Source, Step, plan};
@@ -18,7 +19,7 @@ use store::{Store, StoreError, blocking};
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Unchecked {
-    #[error("a file is lost")]
+    #[error("a file is lost, or is not to be read")]
     Lost,
     #[error(transparent)]
     Malformed(#[from] Malformed),
@@ -44,9 +45,19 @@ pub(crate) fn verdict(result: Result<bool, Unchecked>) -> Result<bool, HoldingsE
 /// A definition's number, and which of its postings from which blocks are wanted.
 pub(crate) type Wanted = (usize, Share, Span);
 
+/// How far an audit goes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Depth {
+    /// That of one segment, in the background. It passes over what only other stored events can confirm, which while the
+    /// index is being built is all of history.
+    Routine,
+    Full,
+}
+
 pub(crate) struct Auditor<'a> {
     pub store: &'a dyn Store,
     pub view: &'a State,
+    pub depth: Depth,
 }
 
 impl Auditor<'_> {
@@ -65,6 +76,9 @@ impl Auditor<'_> {
         decoder: DecoderVersion,
         span: Span,
     ) -> Result<Transfers, Unchecked> {
+        if self.depth == Depth::Routine {
+            return Err(Unchecked::Lost);
+        }
         self.file(segment.events)?;
         Ok(scan::transfers(self.store, self.view, segment, decoder, span, None).await?)
     }
@@ -125,7 +139,7 @@ impl Auditor<'_> {
         let (file, are_lists) = (self.file(id)?, wanted.iter().all(|it| definitions[it.0].name.lists_emitters()));
         let head = if are_lists { self.read_lists(file).await? } else { self.read(id).await? };
         let keys = wanted.iter().map(|it| definitions[it.0].key).collect_vec();
-        let found = blocking(move || {
+        let found = blocking_unless_small(head.bytes.len(), move || {
             let copy = |((nth, share, sources), key)| {
                 let section = Bytes::copy_from_slice(&section::select(piece(&head, key, sources)?.section, share)?);
                 Ok((nth, Piece { section, sources }))

@@ -39,6 +39,7 @@ mod tiles;
 pub use amount::{Amount, NotAnAmount};
 pub use audit::audit_above;
 pub use audit_lists::Listed;
+pub use auditor::Depth;
 pub use definition::Subject;
 pub use error::HoldingsError;
 pub use first_blocks::FirstBlocks;

@@ -405,7 +405,15 @@ impl World {
         for segment in view.log.segments.values().filter(|it| view.file_loss(it.events).is_none()) {
             let transfers = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
             let transfers = (decoder.version(), Arc::new(transfers.unwrap()));
-            let verdict = holdings_index::audit_above(&*self.store, &view, segment.span(), transfers).await.unwrap();
+            let verdict = holdings_index::audit_above(
+                &*self.store,
+                &view,
+                segment.span(),
+                transfers,
+                holdings_index::Depth::Full,
+            )
+            .await
+            .unwrap();
             failed.extend(verdict.err().map(|mismatch| mismatch.0));
         }
         failed
@@ -419,7 +427,12 @@ impl World {
             let transfers = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
             let transfers = (decoder.version(), Arc::new(transfers.unwrap()));
             failed.extend(
-                listed.audit(&*self.store, &view, segment.span(), transfers).await.unwrap().err().map(|it| it.0),
+                listed
+                    .audit(&*self.store, &view, segment.span(), transfers, holdings_index::Depth::Full)
+                    .await
+                    .unwrap()
+                    .err()
+                    .map(|it| it.0),
             );
         }
         failed

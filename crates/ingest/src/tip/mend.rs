@@ -54,9 +54,7 @@ impl Owner {
 
     /// From its own files if they can be read, and else from the endpoints.
     async fn blocks_of(&self, view: &State, segment: Arc<Segment>, branch: &Branch) -> Option<Vec<VerifiedBlock>> {
-        let is_readable = [segment.records, segment.events].into_iter().all(|file| view.file_loss(file).is_none());
-        if is_readable && let Ok((blocks, _)) = segment::Reader::new(&*self.ingest.store, view, &segment).blocks().await
-        {
+        if let Some(blocks) = self.ingest.unpack(Class::Tip, view, &segment).await {
             return Some(blocks);
         }
         let named: Vec<_> = branch.blocks().filter(|block| segment.span().contains(block.height)).collect();

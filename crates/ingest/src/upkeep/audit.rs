@@ -8,7 +8,7 @@ use crate::{Class, Ingest, turns};
 use corvid::Span;
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryFutureExt, stream};
-use holdings_index::Listed;
+use holdings_index::{Depth, Listed};
 use ledger::locator::LocatorChange;
 use ledger::{Command, Ledger, LedgerError, Loss, NodeName, Segment, State, View};
 use locator::AuditError;
@@ -61,13 +61,6 @@ impl AuditReport {
         self.findings.extend(other.findings);
         self
     }
-}
-
-/// How many of a segment's keys are sought in the locator. To seek them all, a node reads each run whole, once.
-#[derive(Clone, Copy)]
-enum Keys {
-    Sample,
-    All,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -133,7 +126,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
             let next = ahead.find(|segment| auditor(&view, segment) == Some(ingest.name())).cloned();
             cursor = next.as_ref().map_or(0, |segment| segment.span().end);
             if let Some(segment) = next {
-                ingest.audit_segment(view, segment, &Listed::default(), Keys::Sample).await;
+                ingest.audit_segment(view, segment, &Listed::default(), Depth::Routine).await;
             }
         }
         rest = (started.elapsed() * REST_FACTOR).clamp(LEAST_REST, LEAST_REST * REST_FACTOR);
@@ -158,7 +151,7 @@ impl Ingest {
         segments.dedup_by_key(|segment| segment.events);
         let listed = Listed::default();
         let audits =
-            stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment, &listed, Keys::All));
+            stream::iter(segments).map(|segment| self.audit_segment(view.clone(), segment, &listed, Depth::Full));
         let reports: Vec<AuditReport> = audits.buffered(self.workers.max(1)).collect().await;
         reports.into_iter().fold(AuditReport::default(), AuditReport::add)
     }
@@ -168,14 +161,14 @@ impl Ingest {
         view: View,
         segment: Arc<Segment>,
         listed: &Listed,
-        sought: Keys,
+        depth: Depth,
     ) -> AuditReport {
         let (span, events) = (segment.span(), segment.summary.stored_events);
         let file = segment.index.as_ref().map(|index| index.file);
         let runs = view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty());
         let ends = runs.flat_map(|run| run.cover.first().into_iter().chain(run.cover.last()));
         let reach = ends.fold(span, |all, it| Span::new(all.start.min(it.start), all.end.max(it.end)));
-        let Err(error) = self.check(view, segment, listed, sought).await else {
+        let Err(error) = self.check(view, segment, listed, depth).await else {
             return AuditReport { segments: 1, events, findings: Vec::new() };
         };
         let restore = || self.perform(Chore::Restore(span));
@@ -205,7 +198,7 @@ impl Ingest {
         Ok(())
     }
 
-    async fn check(&self, view: View, segment: Arc<Segment>, listed: &Listed, sought: Keys) -> Result<(), Undone> {
+    async fn check(&self, view: View, segment: Arc<Segment>, listed: &Listed, depth: Depth) -> Result<(), Undone> {
         let (records, events) = (self.read(&view, segment.records).await?, self.read(&view, segment.events).await?);
         let mut outcomes = Vec::new();
         for (&version, decoding) in &segment.decodings {
@@ -231,12 +224,12 @@ impl Ingest {
         };
         let (keys, transfers) = self.cpu.computed(Class::Upkeep, checking).await?;
         // A wrong run may be why a patch is wrong, so it is looked for first.
-        match (&self.locator, sought) {
-            (Some(locator), Keys::Sample) => locator.audit_sample(&view, keys).await?,
-            (Some(locator), Keys::All) => locator.audit_fully(&view, &stored, keys).await?,
+        match (&self.locator, depth) {
+            (Some(locator), Depth::Routine) => locator.audit_sample(&view, keys).await?,
+            (Some(locator), Depth::Full) => locator.audit_fully(&view, &stored, keys).await?,
             (None, _) => {}
         }
-        listed.audit(&*self.store, &view, span, (decoder, transfers.clone())).await??;
-        Ok(holdings_index::audit_above(&*self.store, &view, span, (decoder, transfers)).await??)
+        listed.audit(&*self.store, &view, span, (decoder, transfers.clone()), depth).await??;
+        Ok(holdings_index::audit_above(&*self.store, &view, span, (decoder, transfers), depth).await??)
     }
 }
