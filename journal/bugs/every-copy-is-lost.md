@@ -5,8 +5,12 @@
 **How it shows.** If all three disks of a set are lost before repair, so are their files. Blocks are fetched again if an endpoint has them.
 If most voters' disks are lost, changes since the last backup are.
 
-**Why no fix is possible.** A write is acknowledged once some nodes have synced it, and losing just those nodes leaves no trace of its
-bytes. More copies only change the number. With most voters gone, the others may hold every entry, but cannot know that they do.
+**Where no fix is possible.** A write is acknowledged once some nodes have synced it, and losing just those nodes leaves no trace of its
+bytes. More copies only change the number.
+
+**What stays open.** With most voters gone, a survivor cannot know that it has every entry, so it must not go on by itself. But it
+usually has changes that are newer than the last backup, and an operator could choose to go on from those. No command does that:
+`resolve-conflict --keep` takes only a member that has stopped at a conflict. This is a missing tool, not an impossibility.
 
 **What holds.** The loss is never silent. Lost blocks are gaps and fail the answers that need them, a lost piece of the query log is
 named, and a ledger without a quorum answers nothing.

@@ -8,7 +8,8 @@ late. The four answered without acknowledged imports and revocations until it ca
 **Cause.** Nothing told a restored folder from one that had only lost power, and four of five must be able to start after a power cut.
 
 **Fix.** A start waits for every member, however long, if there is a sign that a quorum has forgotten something. There are two new signs.
-`consensus/src/origin.rs` tells copies from the files that the member wrote, by times that no program can set. And every node notes the
+`consensus/src/origin.rs` tells copies from the files that the member wrote, by times that no program can set
+([not every copy](copies-pass-for-originals.md)). And every node notes the
 last commit that it heard of, beside its stored files, so it is a witness after a restart too. `trust-disk` refuses a copy unless it is
 given `--accept-loss`. The model checks the wait, and that it is needed.
 
@@ -22,7 +23,12 @@ is up, the four disks are bit for bit those of a cluster that lost its fifth vot
 If every node that knew of the entries has gone back, no fix is possible: the cluster's whole state is one that it really had, and
 nothing in it can depend on what came later.
 
-**Cost.** After the folders of several members are copied or their owner is changed, the first cold start needs every member. Each node
+That argument does not cover the two short windows in which a witness survives and has yet to write down what it knew: 0.1 s for a
+member's commit index, and 0.35 s for a mirror's note. They are a chosen cost, and so are open. Syncing the commit index before each
+acknowledgement would close the first, for a second sync in every change. The second would need a mirror to sync its note before it shows
+a change to anyone.
+
+**Cost.** After the folders of several members are copied, the first cold start needs every member. Each node
 writes a few bytes up to ten times a second, unsynced.
 
 **Tests.** `consensus/tests/cluster/older_disks.rs`, `nothing_is_lost_however_late_the_intact_member_starts`, and

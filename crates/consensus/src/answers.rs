@@ -2,6 +2,7 @@
 
 use crate::history::History;
 use crate::types::{Ballot, LogId, MemberId, Membership, Vote};
+use crate::witness::Testimony;
 use ledger::NodeName;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,8 @@ pub struct MemberState {
     pub is_caught_up: bool,
     /// Whether it started on a copy of its files, and has not caught up since.
     pub is_copy: bool,
+    /// The last commit that it was told of while it started.
+    pub heard: Option<Testimony>,
 }
 
 /// What a member learns without asking.
@@ -219,7 +222,17 @@ mod tests {
         let nodes: BTreeMap<_, _> = (0..5).map(|id| (id, info(id))).collect();
         let membership = Membership::new(vec![(0..5).collect()], nodes).unwrap();
         let (name, vote, committed) = (info(id).name, Vote::new(1, 0), History::from_iter([at(5)]));
-        MemberState { id, name, vote, last: Some(at(last)), committed, membership, is_caught_up: false, is_copy: false }
+        MemberState {
+            id,
+            name,
+            vote,
+            last: Some(at(last)),
+            committed,
+            membership,
+            is_caught_up: false,
+            is_copy: false,
+            heard: None,
+        }
     }
 
     fn hear(answers: &mut Answers, answer: MemberState) {
@@ -272,6 +285,9 @@ mod tests {
         let mut answers = four_of_five();
         hear(&mut answers, MemberState { committed: History::from_iter([at(15)]), ..voter(4, 20) });
         assert_eq!(answers.floor(), Some(Some(at(20))));
+        assert!(!answers.is_complete());
+        advance(GRACE + SECOND).await;
+        assert!(answers.is_complete());
         answers.note("4", Reply::Silence);
         assert_eq!(answers.floor(), Some(Some(at(15))));
     }

@@ -29,6 +29,8 @@ const TERMS_PER_ERA: u64 = 1 << 54;
 pub struct Conflict {
     pub nodes: [NodeName; 2],
     pub index: u64,
+    /// The highest term that its finder knew on either side. The ledger that is kept must overrule that too.
+    pub term: u64,
 }
 
 /// The first conflict that this node has found or been told of.
@@ -68,7 +70,9 @@ impl LocalMember {
     }
 
     pub fn conflict_with(&self, other: NodeName, at: LogId) -> Conflict {
-        self.alarm.raise(Conflict { nodes: [self.log.header().name, other], index: at.index })
+        let (own, heard) = (self.log.header(), self.heard().map_or(at, |heard| heard.committed.max(at)));
+        let term = own.vote.leader_id.term.max(heard.leader_id.term);
+        self.alarm.raise(Conflict { nodes: [own.name, other], index: at.index, term })
     }
 }
 
@@ -119,14 +123,12 @@ impl StoppedMember {
     ///
     /// They stay listed as learners. So one that goes on with another log is called, and the conflict is found again.
     pub async fn keep(self) -> Result<(), StartError> {
-        if self.conflict()?.is_none() {
-            return Err(StartError::NoConflict { dir: self.dir });
-        }
+        let Some(conflict) = self.conflict()? else { return Err(StartError::NoConflict { dir: self.dir }) };
         let (own, mut log) = (self.member.state(), self.member.log);
         let others = own.membership.nodes().map(|(id, info)| (*id, info.clone()));
         let nodes: BTreeMap<_, _> = others.chain([(own.id, self.info)]).collect();
         let membership = Membership::new(vec![[own.id].into()], nodes).expect("the voter is listed");
-        let next_era = (own.vote.leader_id.term + 1).next_multiple_of(TERMS_PER_ERA);
+        let next_era = (own.vote.leader_id.term.max(conflict.term) + 1).next_multiple_of(TERMS_PER_ERA);
         let vote = Vote::new(restart::unused_term(next_era), own.id);
         let log_id = LogId::new(vote.leader_id, own.last.map_or(0, |last| last.index + 1));
         let keep = async {

@@ -52,7 +52,7 @@ pub fn holds_ledger(dir: &Path) -> bool {
 /// The operator's word that `dir` is not an older copy. It holds for one start, present or next, if that
 /// finds too few members to confirm the disk.
 pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
-    if origin::is_copy(&dir.join(DATA)) == Some(true) {
+    if holds_ledger(dir) && Folder::open(dir)?.is_copy() {
         return Err(StartError::Copy { dir: dir.into() });
     }
     trust_copy(dir)
@@ -83,6 +83,7 @@ impl Folder {
             match entry.file_name().to_string_lossy().strip_prefix(FORMAT_PREFIX) {
                 Some(FORMAT_VERSION) => return Ok(folder),
                 Some(found) if EARLIER_VERSIONS.contains(&found) => {
+                    origin::note_if_copied(&folder.data()).map_err(failed)?;
                     fs::rename(entry.path(), dir.join(mark)).and_then(|()| durable::sync_dir(dir)).map_err(failed)?;
                     return Ok(folder);
                 }
@@ -107,7 +108,7 @@ impl Folder {
     }
 
     pub fn is_copy(&self) -> bool {
-        origin::is_copy(&self.data()) == Some(true)
+        origin::is_copy(&self.data())
     }
 
     /// The operator's word does not pass to a copy that was taken while it stood.
@@ -121,7 +122,11 @@ impl Folder {
 
     pub fn conflict(&self) -> Result<Option<Conflict>, StartError> {
         let path = self.0.join(CONFLICT);
-        let read = || path.try_exists()?.then(|| unseal(&fs::read(&path)?)).transpose();
+        // Earlier formats have no term.
+        let decode = |sealed: Vec<u8>| {
+            unseal(&sealed).or_else(|_| unseal(&sealed).map(|(nodes, index)| Conflict { nodes, index, term: 0 }))
+        };
+        let read = || path.try_exists()?.then(|| decode(fs::read(&path)?)).transpose();
         read().map_err(|cause| StartError::Io { dir: path.clone(), cause })
     }
 

@@ -3,7 +3,7 @@
 use crate::local::{LocalMember, LocalNode};
 use crate::membership::{self, Claims};
 use crate::types::{Applied, Ballot, Encoded, LogId, MemberId, Metrics, Raft, Types};
-use crate::{conflict::Conflict, finder::Lead, reads::Position};
+use crate::{conflict::Conflict, finder::Lead, reads::Position, witness::Testimony};
 use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, NodeName, Overseer, Request, Revision};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ReadPolicy, errors::Fatal};
@@ -77,25 +77,28 @@ impl LocalNode {
         self.alarm.check()?;
         let elsewhere = || Answer::Elsewhere(self.leader.newest());
         let Some(member) = self.member() else { return Ok((elsewhere(), None)) };
-        let committed = committed.max(remembered.filter(|id| !member.has_overruled(id)));
-        member.compare(&from, committed.as_slice())?;
-        member.hear_of(committed);
+        let told = Testimony::of(&from, committed.max(remembered.filter(|id| !member.has_overruled(id))));
+        let heard = member.heard();
+        let testimonies = || told.iter().chain(heard.iter().filter(|heard| !member.has_overruled(&heard.committed)));
+        let compare = || testimonies().try_for_each(|said| member.compare(&said.witness, &[said.committed]));
+        compare()?;
+        member.hear_of(told.clone());
         let answer = match ask {
             Ask::Position => member.position().map(|position| Answer::Position(position.into())),
             ask => self.answer_as_leader(&member, ask).await,
         };
         let answer = answer.unwrap_or_else(elsewhere);
         // A leader that a quorum confirms has everything that was committed before.
-        let is_behind = || member.log.committed() < committed;
-        if let Some(id) = committed.filter(|_| is_behind())
+        let is_missing = |said: &&Testimony| member.log.committed() < Some(said.committed);
+        if let Some(said) = testimonies().filter(is_missing).max()
             && (matches!(answer, Answer::Read(_)) || self.answer_as_leader(&member, Ask::Read).await.is_some())
-            && is_behind()
+            && is_missing(&said)
         {
-            return Err(member.conflict_with(from, id));
+            return Err(member.conflict_with(said.witness.clone(), said.committed));
         }
         // The caller will forget its own in favour of this one, so it is compared with what was committed meanwhile too.
         let own = member.log.committed();
-        member.compare(&from, committed.as_slice()).map(|()| (answer, own))
+        compare().map(|()| (answer, own))
     }
 
     async fn answer_as_leader(&self, member: &LocalMember, ask: Ask) -> Option<Answer> {

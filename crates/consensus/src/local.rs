@@ -1,12 +1,14 @@
 //! What the parts of this crate share: one [`LocalNode`] for the node, and a [`LocalMember`] for each start of its member.
 
-use crate::answers::Hearsay;
+use crate::answers::MemberState;
 use crate::conflict::Alarm;
 use crate::machine::{Machine, SnapshotFile};
 use crate::types::{LogId, MemberId, Raft};
+use crate::witness::Testimony;
 use crate::{finder::Finder, incoming::Incoming, leader::LeaderState, log::Log, reads::AppliedState, replica::Replica};
 use ledger::{NodeInfo, NodeName, Vitals};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -46,8 +48,10 @@ pub struct LocalMember {
     pub applied: Arc<Mutex<AppliedState>>,
     /// Whether it started on a copy of its files: see `origin`.
     pub is_copy: bool,
-    /// What has come in since its start last looked.
-    pub hearsay: Mutex<Hearsay>,
+    /// Those that have announced themselves since its start last looked.
+    pub callers: Mutex<BTreeMap<NodeName, MemberState>>,
+    /// The last commit that it was told of before it had caught up. The witness may be gone when a leader can check it.
+    heard: Mutex<Option<Testimony>>,
     /// Set once enough members have answered.
     pub raft: OnceLock<Raft>,
     pub floor: Mutex<Option<LogId>>,
@@ -65,7 +69,8 @@ impl LocalMember {
             snapshot: machine.snapshot.clone(),
             applied: machine.shown.clone(),
             is_copy,
-            hearsay: Mutex::default(),
+            callers: Mutex::default(),
+            heard: Mutex::default(),
             raft: OnceLock::new(),
             floor: Mutex::default(),
             learning: Default::default(),
@@ -80,9 +85,16 @@ impl LocalMember {
         self.raft.get().is_some_and(|raft| raft.runtime_config().is_elect_enabled())
     }
 
-    pub fn hear_of(&self, committed: Option<LogId>) {
-        let mut hearsay = self.hearsay.lock();
-        hearsay.committed = committed.max(hearsay.committed);
+    pub fn hear_of(&self, testimony: Option<Testimony>) {
+        if !self.is_caught_up() {
+            let mut heard = self.heard.lock();
+            *heard = testimony.max(heard.take());
+        }
+    }
+
+    pub fn heard(&self) -> Option<Testimony> {
+        let heard = self.heard.lock().clone();
+        heard.filter(|heard| !self.has_overruled(&heard.committed))
     }
 
     pub fn note_contact(&self) {

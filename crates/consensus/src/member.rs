@@ -6,6 +6,7 @@ use crate::local::{LocalMember, LocalNode, Phase};
 use crate::machine::Machine;
 use crate::restart::{Announce, unused_term};
 use crate::types::{Raft, Vote};
+use crate::witness::Testimony;
 use crate::{membership, origin, recovery, transport};
 use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
@@ -33,6 +34,9 @@ const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long the commit index waits for an append to carry it to the disk. A sync of its own would delay that append.
 const COMMIT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How often a running member renews its anchor, which takes four small syncs: see `origin`.
+const ADOPT_INTERVAL: Duration = Duration::from_secs(5);
 
 const PROBLEM_KEY: &str = "ledger";
 
@@ -112,9 +116,9 @@ impl LocalNode {
 
     async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<std::convert::Infallible> {
         let (member, machine) = self.open(folder).await?;
+        member.hear_of(Testimony::of(&self.node.name, self.remembered.max(*self.witnessed.lock())));
         *self.phase.lock() = Phase::Open(member.clone());
         let mut answers = Answers::new(member.state());
-        member.hear_of(self.remembered.max(*self.witnessed.lock()));
         let joining = |answers: &Answers| {
             answers.membership().get_node(&member.id).is_none().then(|| "its ledger member is joining".to_owned())
         };
@@ -144,11 +148,15 @@ impl LocalNode {
                 adopt(folder).await;
             }
             self.vitals.set_problem(PROBLEM_KEY, joining);
-            if raft.wait(None).metrics(membership::has_joined, "joining").await.is_ok() {
+            let has_joined = |metrics: &_| membership::has_joined(metrics, &self.node.address);
+            if raft.wait(None).metrics(has_joined, "joining").await.is_ok() {
                 self.vitals.set_problem(PROBLEM_KEY, None);
                 self.has_joined.store(true, Ordering::Relaxed);
             }
-            std::future::pending().await
+            loop {
+                tokio::time::sleep(ADOPT_INTERVAL).await;
+                adopt(folder).await;
+            }
         };
         let save_commits = async {
             loop {
@@ -217,17 +225,17 @@ impl LocalNode {
         };
         log.amend(|header| header.starts.insert(rand::random())).await?;
         folder.unmark_founder()?;
-        let is_copy = origin::is_copy(&folder.data());
-        if is_copy.is_none() {
-            adopt(folder).await;
-        } else if is_copy == Some(true) {
+        let is_copy = folder.is_copy();
+        if is_copy {
             tracing::warn!("this node's ledger files are a copy, and may lack what it has acknowledged");
+        } else {
+            adopt(folder).await;
         }
-        Ok((Arc::new(LocalMember::new(log, &machine, self.alarm.clone(), is_copy == Some(true))), machine))
+        Ok((Arc::new(LocalMember::new(log, &machine, self.alarm.clone(), is_copy)), machine))
     }
 }
 
-/// If this fails, the next start tries again.
+/// If this fails, the earlier note stands.
 async fn adopt(folder: &Folder) {
     let dir = folder.data();
     if let Ok(Err(error)) = spawn_blocking(move || origin::adopt(&dir)).await {

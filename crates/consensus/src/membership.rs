@@ -18,15 +18,15 @@ pub fn is_majority(voters: &BTreeSet<MemberId>, counts: impl Fn(&MemberId) -> bo
     voters.iter().filter(|id| counts(id)).count() > voters.len() / 2
 }
 
-/// Whether this member has taken its place for good, and any earlier member of its node has left.
-pub fn has_joined(metrics: &Metrics) -> bool {
+/// Whether this member has taken its place for good, at `address`, and any earlier member of its node has left.
+pub fn has_joined(metrics: &Metrics, address: &str) -> bool {
     let membership = metrics.committed_membership_config.membership();
     let ([voters], Some(own)) = (membership.get_joint_config().as_slice(), membership.get_node(&metrics.id)) else {
         return false;
     };
     let is_only_one = membership.nodes().filter(|(_, info)| info.name == own.name).count() == 1;
     let is_newest = metrics.membership_config == metrics.committed_membership_config;
-    is_newest && is_only_one && (voters.contains(&metrics.id) || voters.len() == MAX_VOTERS)
+    is_newest && is_only_one && own.address == address && (voters.contains(&metrics.id) || voters.len() == MAX_VOTERS)
 }
 
 pub fn next_change(

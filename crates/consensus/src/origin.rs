@@ -1,33 +1,60 @@
 //! Telling the files that a member wrote from copies of them, which may be older.
 //!
-//! No program can set a file's time of birth or of last change, so restoring files alters them: that of the log if it is
-//! made anew, and that of an otherwise unused *anchor* if files are overwritten. The times are only compared with a note
-//! of themselves, never with a clock. An image of a whole disk keeps them, and so passes for the original.
+//! No program can set a file's time of birth. A note holds that of the log, and that of an otherwise unused *anchor*,
+//! which the member replaces at each start and every few seconds. So a copy that is put back has a log that was made anew
+//! or, if it is written over the files in place, names an anchor that has gone since. An image of a whole disk keeps the
+//! times, and so passes for the original.
 
 use crate::disk::LOG_FILE;
 use net::durable;
 use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io, path::Path};
 
-const ANCHOR: &str = "anchor";
+/// They take turns, so that the note is true of one of them whenever the power fails.
+const ANCHORS: [&str; 2] = ["anchor-0", "anchor-1"];
 const NOTE: &str = "origin";
 
-/// `None` if `dir` has no note, as before its member's first start in this version.
-pub fn is_copy(dir: &Path) -> Option<bool> {
-    let note = fs::read(dir.join(NOTE)).ok()?;
-    Some(!describe(dir).is_ok_and(|now| now.as_bytes() == note))
+/// A log that was last written before it was this old has been filled by copying, and not by a member.
+const SHORTEST_USE: Duration = Duration::from_secs(1);
+
+/// False if `dir` has no note, as before its member's first start in this version.
+pub fn is_copy(dir: &Path) -> bool {
+    dir.join(NOTE).exists() && noted_anchor(dir).is_none()
 }
 
-/// Makes the files in `dir` the originals.
+/// Makes the files in `dir` the originals, and every copy that has been taken of them a copy.
 pub fn adopt(dir: &Path) -> io::Result<()> {
-    durable::write(&dir.join(ANCHOR), &[])?;
-    durable::write(&dir.join(NOTE), describe(dir)?.as_bytes())
+    let [first, second] = ANCHORS;
+    let (old, new) = if noted_anchor(dir) == Some(first) { (first, second) } else { (second, first) };
+    durable::write(&dir.join(new), &[])?;
+    durable::write(&dir.join(NOTE), describe(dir, new)?.as_bytes())?;
+    fs::remove_file(dir.join(old))
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-fn describe(dir: &Path) -> io::Result<String> {
-    let (log, anchor) = (fs::metadata(dir.join(LOG_FILE))?, fs::metadata(dir.join(ANCHOR))?);
-    let born = log.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok()).unwrap_or_default();
-    Ok(format!("{} {} {}.{:09}\n", log.ino(), born.as_nanos(), anchor.ctime(), anchor.ctime_nsec()))
+/// For the files of a version that kept no note, before the log is opened. Their only sign is the log's own times.
+pub fn note_if_copied(dir: &Path) -> io::Result<()> {
+    let is_copied = || {
+        let log = fs::metadata(dir.join(LOG_FILE))?;
+        io::Result::Ok(log.modified()? < log.created()? + SHORTEST_USE)
+    };
+    if is_copied().unwrap_or(false) { durable::write(&dir.join(NOTE), b"copy\n") } else { Ok(()) }
+}
+
+/// The anchor of which the note is true.
+fn noted_anchor(dir: &Path) -> Option<&'static str> {
+    let note = fs::read(dir.join(NOTE)).ok()?;
+    ANCHORS.into_iter().find(|anchor| describe(dir, anchor).is_ok_and(|now| now.as_bytes() == note))
+}
+
+fn describe(dir: &Path, name: &str) -> io::Result<String> {
+    let (log, anchor) = (fs::metadata(dir.join(LOG_FILE))?, fs::metadata(dir.join(name))?);
+    let born = |file: &fs::Metadata| Some(file.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos());
+    // Where the file system keeps no time of birth, that of the last change stands in. A change of mode alters it too.
+    let changed = || format!("{}.{:09}", anchor.ctime(), anchor.ctime_nsec());
+    let anchored = born(&anchor).map_or_else(changed, |born| born.to_string());
+    Ok(format!("{} {} {name} {anchored}\n", log.ino(), born(&log).unwrap_or_default()))
 }
 
 #[cfg(test)]
@@ -40,21 +67,27 @@ mod tests {
         let (first, dir) = (root.path().join("first"), root.path().join("moved"));
         fs::create_dir(&first).unwrap();
         fs::write(first.join(LOG_FILE), "one").unwrap();
-        assert_eq!(is_copy(&first), None);
+        assert!(!is_copy(&first));
         adopt(&first).unwrap();
         fs::write(first.join(LOG_FILE), "two").unwrap();
         fs::rename(first, &dir).unwrap();
-        assert_eq!(is_copy(&dir), Some(false));
+        assert!(!is_copy(&dir));
 
         fs::copy(dir.join(LOG_FILE), dir.join("restored")).unwrap();
         fs::rename(dir.join("restored"), dir.join(LOG_FILE)).unwrap();
-        assert_eq!(is_copy(&dir), Some(true));
+        assert!(is_copy(&dir));
         adopt(&dir).unwrap();
-        assert_eq!(is_copy(&dir), Some(false));
+        assert!(!is_copy(&dir));
 
+        let (anchor, note) = (noted_anchor(&dir).unwrap(), fs::read(dir.join(NOTE)).unwrap());
         // A file system's clock may tick only once a second.
-        std::thread::sleep(std::time::Duration::from_millis(1100));
-        fs::write(dir.join(ANCHOR), []).unwrap();
-        assert_eq!(is_copy(&dir), Some(true));
+        std::thread::sleep(Duration::from_millis(1100));
+        for _ in ANCHORS {
+            adopt(&dir).unwrap();
+            assert!(!is_copy(&dir));
+        }
+        fs::write(dir.join(anchor), []).unwrap();
+        fs::write(dir.join(NOTE), note).unwrap();
+        assert!(is_copy(&dir));
     }
 }

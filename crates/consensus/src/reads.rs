@@ -4,7 +4,8 @@
 //! in the log of some member of every majority. So if no log of a majority goes past what one member has applied, that
 //! member's state has every committed entry, whoever leads. Time decides only whom to ask.
 //!
-//! A member says nothing until it has caught up since its start, as its disk may have lost what it acknowledged.
+//! A member says nothing until it has caught up since its start, as its disk may have lost what it acknowledged. Nor does
+//! one whose log lacks a commit that it was told of meanwhile.
 
 use crate::leader::{Answer, Ask};
 use crate::local::LocalMember;
@@ -45,7 +46,7 @@ pub struct AppliedState {
 
 impl LocalMember {
     pub fn position(&self) -> Option<Position> {
-        if !self.is_caught_up() {
+        if !self.is_caught_up() || self.heard().is_some_and(|heard| self.log.last() < Some(heard.committed)) {
             return None;
         }
         // The log first: a snapshot in between then only moves entries from the one to the other.

@@ -21,7 +21,7 @@
 //!
 //! `tests/model` checks the rule, and that each part is needed. `transport::tests` checks each part of this code.
 
-use crate::answers::{Answers, MemberState, Reply};
+use crate::answers::{Answers, Hearsay, MemberState, Reply};
 use crate::local::{LocalMember, LocalNode, Phase};
 use crate::transport::Declined;
 use crate::types::{LogId, NOBODY, Vote};
@@ -107,12 +107,13 @@ impl LocalMember {
             membership,
             is_caught_up,
             is_copy: self.is_copy && !is_caught_up,
+            heard: self.heard(),
         }
     }
 
     pub async fn answer(self: &Arc<Self>, announce: Announce) -> Result<Announce, Declined> {
         let caller = self.take_in(announce).await?;
-        self.hearsay.lock().callers.insert(caller.name.clone(), caller);
+        self.callers.lock().insert(caller.name.clone(), caller);
         Ok(self.announcement())
     }
 
@@ -128,6 +129,7 @@ impl LocalMember {
 
     async fn take_in(self: &Arc<Self>, Announce(starts, state): Announce) -> Result<MemberState, Declined> {
         self.compare(&state.name, state.committed.ids())?;
+        self.hear_of(state.heard.clone());
         self.learn_to_the_end(starts).await.map(|()| state).ok_or(Declined::Absent)
     }
 
@@ -188,7 +190,8 @@ impl LocalMember {
             (self.exchange(&local.peers, &address).await, address)
         };
         loop {
-            answers.overhear(std::mem::take(&mut self.hearsay.lock()));
+            let callers = std::mem::take(&mut *self.callers.lock());
+            answers.overhear(Hearsay { callers, committed: self.heard().map(|heard| heard.committed) });
             if is_done(answers) {
                 return;
             }

@@ -7,11 +7,26 @@
 use crate::folder::{seal, unseal};
 use crate::local::LocalNode;
 use crate::types::{LogId, Vote};
+use ledger::NodeName;
+use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::{fs, io::Write, sync::Arc, time::Duration};
 use tokio::{task::spawn_blocking, time::sleep};
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A node's word that an entry is committed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Testimony {
+    pub committed: LogId,
+    pub witness: NodeName,
+}
+
+impl Testimony {
+    pub fn of(witness: &NodeName, committed: Option<LogId>) -> Option<Self> {
+        committed.map(|committed| Self { committed, witness: witness.clone() })
+    }
+}
 
 /// Term, leader and index. Every note has the same length, so that one write replaces it whole.
 type Note = [[u8; 8]; 3];

@@ -71,7 +71,10 @@ impl Authority {
     /// `hosts` are the DNS names and IP addresses at which clients reach the node.
     pub fn issue(&self, name: &str, hosts: &[String]) -> Result<Credentials, CredentialsError> {
         let key = new_key()?;
-        let mut params = CertificateParams::new([&[PEER_NAME.to_owned()], hosts].concat())?;
+        // A certificate's names have no final dot, even where clients dial one.
+        let hosts = hosts.iter().map(|host| host.trim_end_matches('.'));
+        let mut params =
+            CertificateParams::new(Vec::from_iter([PEER_NAME].into_iter().chain(hosts).map(String::from)))?;
         params.distinguished_name.push(DnType::CommonName, name);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

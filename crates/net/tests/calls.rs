@@ -237,3 +237,10 @@ async fn a_silent_peer_times_out() {
     let reply = Peers::new(&testing::credentials()).unwrap().call(&address, &Other, Duration::from_millis(50)).await;
     assert_eq!(reply, Err(CallError::Timeout { address }));
 }
+
+#[test]
+fn a_certificate_is_for_its_host_with_or_without_a_final_dot() {
+    let credentials = Authority::generate().unwrap().issue("first", &["example.test.".into()]).unwrap();
+    let hosts = ["example.test.", "example.test", "other.test."];
+    assert_eq!(hosts.map(|host| credentials.is_for(host).unwrap()), [true, true, false]);
+}

@@ -1,6 +1,7 @@
 //! The replicated ledger over real sockets and disks.
 
 mod conflicts;
+mod copies;
 mod membership;
 mod mirrors;
 mod older_disks;

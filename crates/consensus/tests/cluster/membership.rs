@@ -5,9 +5,18 @@ use ledger::{Command, Ledger, LedgerError};
 use std::time::Duration;
 
 fn remove(cluster: &Cluster, through: usize, n: usize) {
+    submit_removal(cluster, through, n, false);
+}
+
+/// For a removal that leaves two members, which is refused otherwise.
+fn force_removal(cluster: &Cluster, through: usize, n: usize) {
+    submit_removal(cluster, through, n, true);
+}
+
+fn submit_removal(cluster: &Cluster, through: usize, n: usize, force: bool) {
     let node = cluster.node(through);
     eventually("the removal", || {
-        let outcome = node.block_on(node.ledger.submit(Command::RemoveNode { node: cluster.name(n), force: true }));
+        let outcome = node.block_on(node.ledger.submit(Command::RemoveNode { node: cluster.name(n), force }));
         // After an attempt that timed out and still landed, the next one is refused.
         let is_removed = cluster.read(through).nodes.is_removed(&cluster.name(n));
         assert!(is_removed || matches!(outcome, Err(LedgerError::Unavailable(_))), "{outcome:?}");
@@ -41,7 +50,7 @@ fn a_removed_leader_leaves_and_does_not_come_back() {
     let mut cluster = Cluster::running(3);
     let gone = cluster.leader();
     let rest: Vec<usize> = (0..3).filter(|&n| n != gone).collect();
-    remove(&cluster, rest[0], gone);
+    force_removal(&cluster, rest[0], gone);
     cluster.await_voters(rest[0], &rest);
     cluster.kill(gone);
     cluster.start(gone);
@@ -56,7 +65,7 @@ fn a_removed_voter_stays_while_the_others_could_not_do_without_it() {
     let mut cluster = Cluster::running(3);
     cluster.kill(2);
     eventually("it is listed as down", || (!cluster.read(0).nodes.is_up(&cluster.name(2))).then_some(()));
-    remove(&cluster, 0, 1);
+    force_removal(&cluster, 0, 1);
     let marks: Vec<u64> = (0..200).map(|_| cluster.write(0)).collect();
     cluster.await_voters(0, &[0, 1, 2]);
     let has_left = |cluster: &Cluster| {
@@ -83,10 +92,25 @@ fn a_member_may_move_to_another_address() {
 }
 
 #[test]
+fn members_may_move_in_turn_each_as_soon_as_the_last_has_joined() {
+    let mut cluster = Cluster::running(3);
+    let mark = cluster.write(0);
+    for n in [0, 1, 2, 0] {
+        cluster.kill(n);
+        cluster.move_to_new_port(n);
+        cluster.start(n);
+        let ledger = &cluster.node(n).ledger;
+        eventually("it to join", || ledger.has_joined().then_some(()));
+        assert_eq!(ledger.members()[n].address, cluster.address(n));
+    }
+    cluster.assert_holds(0, &[mark, cluster.write(1)]);
+}
+
+#[test]
 fn either_of_two_voters_may_come_back_with_an_empty_or_older_disk() {
     let mut cluster = Cluster::running(3);
     cluster.kill(2);
-    remove(&cluster, 0, 2);
+    force_removal(&cluster, 0, 2);
     cluster.await_voters(0, &[0, 1]);
     cluster.kill(1);
     let older = cluster.back_up(1);
@@ -112,7 +136,7 @@ fn a_removed_voter_stays_until_a_new_member_can_share_the_ledger_with_the_last_o
     cluster.deafen(new);
     cluster.await_registered();
     eventually("a learner", || (cluster.node(0).ledger.members().len() == 3).then_some(()));
-    remove(&cluster, 0, 1);
+    force_removal(&cluster, 0, 1);
     std::thread::sleep(Duration::from_secs(2));
     assert_eq!(cluster.node(0).ledger.members().iter().filter(|member| member.voter).count(), 2);
     cluster.kill(new);

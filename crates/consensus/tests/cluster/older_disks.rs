@@ -155,3 +155,51 @@ fn a_disk_from_when_there_was_one_voter_heeds_the_running_voters() {
     assert_eq!(cluster.node(0).ledger.conflict(), None);
     cluster.assert_holds(0, &[mark]);
 }
+
+#[test]
+fn a_loss_that_starting_members_were_told_of_stops_them_before_any_read_though_the_witness_is_gone() {
+    let mut cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.kill(n));
+    let older = [0, 1, 2].map(|n| cluster.back_up(n));
+    (0..3).for_each(|n| cluster.start(n));
+    cluster.await_noted(0);
+    (0..3).for_each(|n| cluster.kill(n));
+    let note = std::fs::read(cluster.witness(0)).unwrap();
+    (0..3).for_each(|n| cluster.put_back(n, &older[n]));
+    std::fs::write(cluster.witness(0), note).unwrap();
+
+    (0..2).for_each(|n| cluster.start(n));
+    let problems = || cluster.node(1).ledger.vitals().heartbeat(Revision(0)).problems.concat();
+    eventually("member 0 to have answered", || problems().contains("waiting for n2").then_some(()));
+    cluster.put_back(0, &older[0]);
+    [0, 2].into_iter().for_each(|n| cluster.start(n));
+    eventually("the conflict", || {
+        assert!(cluster.try_read(2).is_none(), "it answered");
+        cluster.node(2).ledger.conflict().map(drop)
+    });
+}
+
+#[test]
+fn a_ledger_from_before_an_earlier_choice_can_be_kept_too() {
+    let mut cluster = Cluster::running(1);
+    let (first, mirror) = (cluster.write(0), cluster.add(false));
+    cluster.kill(0);
+    let older = cluster.back_up(0);
+    (0..2).for_each(|n| cluster.start(n));
+    for _ in 0..2 {
+        cluster.await_noted(mirror);
+        (0..2).for_each(|n| cluster.kill(n));
+        cluster.put_back(0, &older);
+        (0..2).for_each(|n| cluster.start(n));
+        await_all_stopped(&cluster);
+        eventually("the mark", || cluster.dir(0).join("conflict").exists().then_some(()));
+        (0..2).for_each(|n| cluster.kill(n));
+        cluster.stopped(0, StoppedMember::keep).unwrap();
+        (0..2).for_each(|n| cluster.start(n));
+        eventually("a read", || {
+            assert_eq!(cluster.node(mirror).ledger.conflict(), None);
+            cluster.try_read(mirror)
+        });
+        cluster.assert_holds(mirror, &[first]);
+    }
+}

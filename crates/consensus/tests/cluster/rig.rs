@@ -97,7 +97,11 @@ impl Cluster {
         self.root.path().join(self.name(n).as_str())
     }
 
-    fn witness(&self, n: usize) -> PathBuf {
+    pub fn address(&self, n: usize) -> String {
+        self.nodes[n].info.address.clone()
+    }
+
+    pub fn witness(&self, n: usize) -> PathBuf {
         self.dir(n).join("witness")
     }
 
@@ -117,6 +121,7 @@ impl Cluster {
         let node = &mut self.nodes[n];
         node.reservation = socket("127.0.0.1:0");
         node.info.address = node.reservation.local_addr().unwrap().to_string();
+        self.founders[n].1 = node.info.address.clone();
     }
 
     pub fn start(&mut self, n: usize) {
