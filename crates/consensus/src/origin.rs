@@ -15,8 +15,8 @@ use std::{fs, io, path::Path};
 const ANCHORS: [&str; 2] = ["anchor-0", "anchor-1"];
 const NOTE: &str = "origin";
 
-/// A log that was last written before it was this old has been filled by copying, and not by a member.
-const SHORTEST_USE: Duration = Duration::from_secs(1);
+/// A log that was last written before it was this old has been filled by copying: an election takes longer.
+const SHORTEST_USE: Duration = Duration::from_millis(250);
 
 /// False if `dir` has no note, as before its member's first start in this version.
 pub fn is_copy(dir: &Path) -> bool {
