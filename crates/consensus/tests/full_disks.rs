@@ -12,14 +12,15 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use std::ffi::{c_int, c_void};
 use std::path::{Path, PathBuf};
 
+const EIO: c_int = 5;
 const ENOSPC: c_int = 28;
 const EDQUOT: c_int = 122;
 
 /// The next write to a log in this folder finds no room.
 static FULL: Mutex<Option<PathBuf>> = Mutex::new(None);
 
-/// The next sync of a file in this folder fails, with this error number.
-static UNSYNCABLE: Mutex<Option<(PathBuf, c_int)>> = Mutex::new(None);
+/// The next sync of a file in each of these folders fails, with this error number.
+static UNSYNCABLE: Mutex<Vec<(PathBuf, c_int)>> = Mutex::new(Vec::new());
 
 /// No snapshot finds room in this folder. With it, how many have tried.
 static CRAMPED: Mutex<Option<(PathBuf, usize)>> = Mutex::new(None);
@@ -56,7 +57,8 @@ fn fail(number: c_int) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: c_int) -> c_int {
     let file = file_of(descriptor);
-    let failure = UNSYNCABLE.lock().take_if(|(folder, _)| file.starts_with(folder)).map(|(_, number)| number);
+    let failure =
+        UNSYNCABLE.lock().extract_if(.., |(folder, _)| file.starts_with(folder)).next().map(|(_, number)| number);
     failure.or_else(|| refuses_snapshot(&file).then_some(ENOSPC)).map_or(0, fail)
 }
 
@@ -110,7 +112,7 @@ fn a_failed_sync_stops_a_member_until_it_is_restarted_even_if_it_says_that_there
         if at_start {
             cluster.kill(2);
         }
-        *UNSYNCABLE.lock() = Some((cluster.dir(2).canonicalize().unwrap(), number));
+        UNSYNCABLE.lock().push((cluster.dir(2).canonicalize().unwrap(), number));
         if at_start {
             cluster.start(2);
         }
@@ -126,6 +128,22 @@ fn a_failed_sync_stops_a_member_until_it_is_restarted_even_if_it_says_that_there
         cluster.start(2);
     }
     cluster.await_own_vote(2);
+}
+
+#[test]
+#[should_panic(expected = "the node still offers its disk for copies")]
+fn known_issue_a_node_stays_writable_after_a_sync_of_its_ledger_has_failed() {
+    let cluster = rig::Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    let heartbeat = || cluster.node(2).ledger.vitals().heartbeat(ledger::Revision(0));
+    assert!(heartbeat().writable);
+    UNSYNCABLE.lock().push((cluster.dir(2).canonicalize().unwrap(), EIO));
+    rig::eventually("the member to stop", || {
+        cluster.write(0);
+        heartbeat().problems.iter().any(|problem| problem.contains("has stopped")).then_some(())
+    });
+    cluster.assert_holds(2, &[cluster.write(0)]);
+    assert!(!heartbeat().writable, "the node still offers its disk for copies");
 }
 
 /// How many starts a stopped member has noted. Each costs the ledger a term.

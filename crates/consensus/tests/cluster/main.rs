@@ -5,6 +5,7 @@ mod copies;
 mod membership;
 mod mirrors;
 mod older_disks;
+mod rejoining;
 mod replication;
 mod restarts;
 mod rig;

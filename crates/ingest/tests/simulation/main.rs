@@ -8,6 +8,7 @@ mod dice;
 mod invariants;
 mod liars;
 mod node;
+mod standstills;
 mod world;
 
 use chain::{BLOCK_TIME, Canon, Fork, Lie, Mood, Replica};

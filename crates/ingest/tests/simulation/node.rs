@@ -1,12 +1,11 @@
 //! One run of a node's process: real ingest over a lossy network, which can be paused, cut off and killed.
 
-use crate::chain::Replica;
 use crate::world::World;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ingest::{Class, Cpu, Ingest, Parts, Sizes};
+use ingest::{Class, Cpu, Endpoint, Ingest, Parts, Sizes};
 use ledger::{
     COPIES, Command, CopyName, File, HEARTBEAT_INTERVAL, Ledger, LedgerError, NodeInfo, Outcome, Revision, Roles, View,
     Vitals,
@@ -41,7 +40,12 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn start(world: &Arc<World>, name: &str, replicas: &[Replica], watch_checkpoints: bool) -> Arc<Self> {
+    pub fn start(
+        world: &Arc<World>,
+        name: &str,
+        replicas: &[impl Endpoint + Clone + 'static],
+        watch_checkpoints: bool,
+    ) -> Arc<Self> {
         let info = NodeInfo { name: name.into(), address: name.into(), zone: None, roles: Roles::ALL };
         let vitals = Vitals::new(info.name.clone());
         let Ok(Outcome::Registered(incarnation)) = world.command(Command::Register(info)) else { unreachable!() };

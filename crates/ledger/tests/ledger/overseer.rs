@@ -141,6 +141,18 @@ fn while_ranges_wait_only_the_straggler_that_holds_w_back_is_relieved() {
 }
 
 #[test]
+#[should_panic(expected = "the straggler keeps the range that W waits for")]
+fn known_issue_a_straggler_that_has_the_next_range_too_holds_w_back_while_ranges_wait() {
+    let mut ledger = Fixture::with_ranges(&[64, 128, 192, 256, 320]);
+    (0..2).for_each(|_| _ = ledger.next_range());
+    (0..2).for_each(|_| ledger.store_next());
+    let mut leader = Leader::new(ledger);
+    assert_eq!(leader.tasks(), [RANGE, Task::Range(span(64, 128))]);
+    leader.pass(60.0, &NODES);
+    assert!(!leader.tasks().contains(&RANGE), "the straggler keeps the range that W waits for");
+}
+
+#[test]
 fn the_reader_floor_waits_for_the_oldest_view_of_a_live_node_and_not_for_a_dead_one() {
     let mut ledger = Fixture::with_ranges(&[128]);
     ledger.store_next();

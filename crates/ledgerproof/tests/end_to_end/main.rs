@@ -10,6 +10,7 @@ mod exhaustion;
 mod exports;
 mod failover;
 mod files;
+mod folders;
 mod forks;
 mod interface;
 mod operations;

@@ -10,3 +10,4 @@ mod placement;
 mod refilling;
 mod regaining;
 mod remote;
+mod standstills;

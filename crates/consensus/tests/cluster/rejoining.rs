@@ -1,0 +1,50 @@
+//! Members that should come back with no operator, and do not.
+
+use crate::rig::{Cluster, eventually};
+use ledger::{Ledger, Revision};
+use std::fs;
+
+#[test]
+#[should_panic(expected = "the log is not taken for damaged")]
+fn known_issue_a_member_whose_log_is_cut_short_never_rejoins() {
+    let mut cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    let mark = cluster.write(2);
+    // Read while it is open, as a killed process leaves it. One that was closed and then cut is taken for damaged.
+    let log = cluster.dir(2).join("raft/log.redb");
+    let bytes = eventually("a still log", || fs::read(&log).ok().filter(|bytes| *bytes == fs::read(&log).unwrap()));
+    cluster.kill(2);
+    fs::write(log, &bytes[..8192]).unwrap();
+    cluster.start(2);
+
+    // Damaged files are set aside before the member says that it has stopped.
+    let is_set_aside = || cluster.dir(2).join("raft.damaged.1").exists();
+    let problems = || cluster.node(2).ledger.vitals().heartbeat(Revision(0)).problems;
+    let has_joined = || cluster.node(2).ledger.has_joined();
+    eventually("the log is read", || (has_joined() || problems().concat().contains("has stopped")).then_some(()));
+    assert!(is_set_aside() || has_joined(), "the log is not taken for damaged: {:?}", problems());
+    cluster.await_voters(2, &[0, 1, 2]);
+    cluster.assert_holds(2, &[mark]);
+}
+
+#[test]
+#[should_panic(expected = "the last member to move does not find the others")]
+fn known_issue_the_last_member_to_move_to_a_new_address_never_rejoins() {
+    let mut cluster = Cluster::running(3);
+    for n in 0..3 {
+        (0..3).for_each(|n| cluster.await_own_vote(n));
+        cluster.kill(n);
+        cluster.move_to_new_port(n);
+        // It lacks this, and so cannot get by through winning an election.
+        cluster.write((n + 1) % 3);
+        cluster.start(n);
+    }
+    // The wait is counted in the others' commits, and so grows on a busy machine.
+    let is_registered = (0..50).any(|_| {
+        cluster.write(0);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        cluster.node(2).ledger.vitals().incarnation().0 > 0
+    });
+    assert!(is_registered, "the last member to move does not find the others");
+    cluster.await_own_vote(2);
+}

@@ -1,0 +1,339 @@
+//! Faults of the source under which W stands, or blocks stay lost, although they should not or with no block named.
+
+use crate::chain::{Canon, Fork, Lie, Replica};
+use crate::dice::Dice;
+use crate::node::Node;
+use crate::on_virtual_time;
+use crate::world::World;
+use corvid::wire::{Frame, Request, Tip};
+use corvid::{Height, Span};
+use futures::future::{BoxFuture, ready};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use ingest::{Endpoint, SourceError};
+use ledger::{Command, State, View};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use store::Priority;
+use tokio::time::{sleep, timeout};
+
+const SEED: u64 = 1;
+const HISTORY: Height = 1024;
+const NODES: [&str; 3] = ["n0", "n1", "n2"];
+
+/// Virtual time, and many times what any fault may cost.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+type Reply = BoxStream<'static, Result<Frame, SourceError>>;
+
+/// An endpoint whose replies pass through a function. It estimates no events, so that ranges span many checkpoints.
+#[derive(Clone)]
+struct Proxy(Replica, Arc<dyn Fn(Request, Reply) -> Reply + Send + Sync>);
+
+impl Proxy {
+    fn new(replica: Replica, edit: impl Fn(Request, Reply) -> Reply + Send + Sync + 'static) -> Self {
+        Self(replica, Arc::new(edit))
+    }
+}
+
+impl Endpoint for Proxy {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn request(&self, request: Request, priority: Priority) -> Reply {
+        let sparse = |frame| match frame {
+            Frame::Density(samples) => Frame::Density(vec![0; samples.len()]),
+            other => other,
+        };
+        self.1(request, self.0.request(request, priority).map_ok(sparse).boxed())
+    }
+}
+
+fn failure(error: SourceError, after: Duration) -> Reply {
+    sleep(after).map(move |()| Err(error)).into_stream().boxed()
+}
+
+/// A chain whose history is settled, and which stops after `growth` more blocks.
+fn world(growth: u64) -> Arc<World> {
+    let dice = Dice::new(SEED);
+    World::start(dice.clone(), Canon::new(&dice, HISTORY + 30, growth))
+}
+
+fn honest(world: &World) -> Replica {
+    world.replicas(1).remove(0)
+}
+
+fn start(world: &Arc<World>, endpoints: &[impl Endpoint + Clone + 'static]) -> [Arc<Node>; 3] {
+    NODES.map(|name| Node::start(world, name, endpoints, true))
+}
+
+/// Unlike [`World::until`], it leaves the verdict to the test.
+async fn comes_true(world: &World, holds: impl Fn(&State) -> bool) -> bool {
+    let watching = async {
+        while !holds(&world.state()) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, watching).await.is_ok()
+}
+
+async fn certified(world: &World, end: Height) {
+    world.until("certified", PATIENCE, |state| state.log.watermark_end() >= end).await;
+}
+
+fn is_listed(state: &State, block: Height) -> bool {
+    state.log.gaps.values().flatten().any(|gap| gap.blocks.contains(block))
+}
+
+/// Destroys every copy of the events that start in `span`, and tells whether they are all stored again.
+async fn recovers_from_loss(world: &World, span: Span) -> bool {
+    let state = world.state();
+    let lost: Vec<_> = state.log.segments.range(span.heights()).map(|(_, segment)| segment.events).collect();
+    assert!(!lost.is_empty());
+    for id in lost {
+        for copy in &state.files.get(id).unwrap().copies {
+            let (node, incarnation) = (copy.node.clone(), copy.incarnation);
+            world.command(Command::Lose { node, incarnation, copies: vec![(id, copy.name)] }).unwrap();
+        }
+        world.files.lock().remove(&id);
+    }
+    let is_whole = |state: &State| state.losses_in(span).next().is_none();
+    assert!(!is_whole(&world.state()));
+    comes_true(world, is_whole).await
+}
+
+/// The ledger after 20 s, which is twice the lag that W may have, with an endpoint that gives an HTTP error for the
+/// requests for blocks that it `refuses`, and leaves the block `skipped` out of its replies.
+fn after_backfill(refuses: fn(Span) -> Option<u16>, skipped: Option<Height>) -> View {
+    on_virtual_time(async {
+        let world = world(0);
+        let proxy = Proxy::new(honest(&world), move |request, reply| match request {
+            Request::Blocks { span, .. } => match refuses(span) {
+                Some(status) => failure(SourceError::Status(status), Duration::from_millis(9)),
+                None => {
+                    let is_skipped =
+                        move |frame: &Frame| matches!(frame, Frame::Block(it) if Some(it.header.height) == skipped);
+                    reply.try_filter(move |frame| ready(!is_skipped(frame))).boxed()
+                }
+            },
+            _ => reply,
+        });
+        start(&world, &[proxy]);
+        sleep(Duration::from_secs(20)).await;
+        world.state()
+    })
+}
+
+#[test]
+#[should_panic(expected = "no gap names the block")]
+fn known_issue_a_block_for_which_the_endpoint_gives_an_error_is_long_unlisted_and_holds_w_far_below_it() {
+    let is_named = |state: View| is_listed(&state, 1000) && state.log.watermark_end() == 960;
+    assert!(is_named(after_backfill(|_| None, Some(1000))));
+    assert!(is_named(after_backfill(|span| span.contains(1000).then_some(500), None)), "no gap names the block");
+}
+
+#[test]
+#[should_panic(expected = "W is held back, and no reason is listed")]
+fn known_issue_an_endpoint_that_refuses_long_replies_holds_w_back_with_no_reason() {
+    assert_eq!(after_backfill(|_| None, None).log.watermark_end(), HISTORY);
+    let state = after_backfill(|span| (span.len() > 32).then_some(413), None);
+    let has_reason = !state.log.gaps.is_empty() || state.nodes.iter().all(|it| it.health.source.complaint().is_some());
+    assert!(state.log.watermark_end() == HISTORY || has_reason, "W is held back, and no reason is listed");
+}
+
+#[test]
+#[should_panic(expected = "no gap names the block")]
+fn known_issue_an_unserved_block_below_the_newest_checkpoint_is_not_listed() {
+    on_virtual_time(async {
+        let (world, block) = (world(80), HISTORY + 50);
+        let replica = honest(&world);
+        replica.mood.lock().lies.insert(block, Lie::Skip);
+        start(&world, &[replica]);
+        certified(&world, HISTORY).await;
+        let is_signed = |state: &State| state.log.settled_tip().is_some_and(|tip| tip.height > block);
+        world.until("knew the checkpoint", PATIENCE, is_signed).await;
+        assert!(comes_true(&world, |state| is_listed(state, block)).await, "no gap names the block");
+    });
+}
+
+#[test]
+#[should_panic(expected = "blocks that are served stay listed")]
+fn known_issue_the_middle_of_a_wide_gap_stays_listed_once_it_is_served() {
+    on_virtual_time(async {
+        let (world, served) = (world(0), Arc::new(Mutex::new(Span::new(0, 0))));
+        let again = served.clone();
+        let proxy = Proxy::new(honest(&world), move |_, reply| {
+            let again = *again.lock();
+            let has = move |height| !(128..896).contains(&height) || again.contains(height);
+            let passes = move |frame: &Frame| match frame {
+                Frame::Block(block) => has(block.header.height),
+                Frame::Header(header) => has(header.height),
+                Frame::Checkpoint(checkpoint) => has(checkpoint.height),
+                _ => true,
+            };
+            reply.try_filter(move |frame| ready(passes(frame))).boxed()
+        });
+        start(&world, &[proxy]);
+        world.until("listed them", PATIENCE, |state| (128..896).all(|block| is_listed(state, block))).await;
+        let state = world.state();
+        let widest = state.log.gaps.values().flatten().map(|gap| gap.blocks).max_by_key(|span| span.len()).unwrap();
+        assert!(widest.len() >= 3 * 64, "no gap has a middle: {widest}");
+
+        let middle = Span::new(widest.start + 64, widest.end - 64);
+        *served.lock() = middle;
+        let is_cleared = |state: &State| !middle.heights().any(|block| is_listed(state, block));
+        assert!(comes_true(&world, is_cleared).await, "blocks that are served stay listed");
+    });
+}
+
+/// Like an endpoint over HTTP, one that is slow to begin its replies counts as silent until it is allowed more time.
+#[derive(Clone)]
+struct Distant {
+    replica: Replica,
+    is_slow: bool,
+    is_allowed: Arc<AtomicBool>,
+}
+
+impl Endpoint for Distant {
+    fn name(&self) -> &str {
+        self.replica.name()
+    }
+
+    fn allow_for_latency(&self) -> BoxFuture<'_, ()> {
+        self.is_allowed.store(true, Ordering::Relaxed);
+        ready(()).boxed()
+    }
+
+    fn is_tardy(&self) -> bool {
+        self.is_slow && self.is_allowed.load(Ordering::Relaxed)
+    }
+
+    fn request(&self, request: Request, priority: Priority) -> Reply {
+        let reply = self.replica.request(request, priority);
+        match (self.is_slow, self.is_tardy()) {
+            (false, _) => reply,
+            (true, false) => failure(SourceError::Silent, Duration::from_secs(2)),
+            (true, true) => sleep(Duration::from_millis(2500)).map(|()| reply).flatten_stream().boxed(),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the honest endpoint is never used")]
+fn known_issue_a_liar_that_keeps_the_tip_moving_starves_a_slow_honest_endpoint() {
+    on_virtual_time(async {
+        let world = world(128);
+        // The same chain, but with no checkpoint after the history.
+        let canon = Canon::new(&Dice::new(SEED), HISTORY + 60, 0);
+        let liar = Replica { name: "liar".into(), canon, ..honest(&world) };
+        let endpoints = [(liar.clone(), false), (honest(&world), true)];
+        tokio::spawn(async move {
+            loop {
+                let branch = Fork::over(Span::new(HISTORY + 30, HISTORY + 60), &liar.dice, &liar.canon);
+                liar.mood.lock().fork = Some(branch);
+                for behind in (0..29).rev() {
+                    liar.mood.lock().behind = behind;
+                    sleep(Duration::from_secs(1)).await;
+                }
+            }
+        });
+        start(&world, &endpoints.map(|(replica, is_slow)| Distant { replica, is_slow, is_allowed: Arc::default() }));
+        certified(&world, HISTORY).await;
+        let has_moved = |state: &State| state.log.watermark_end() > HISTORY;
+        assert!(comes_true(&world, has_moved).await, "the honest endpoint is never used");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the block is never delivered")]
+fn known_issue_a_block_that_takes_two_endpoints_40_seconds_each_is_never_delivered() {
+    on_virtual_time(async {
+        let world = world(0);
+        let slowly = |frame| async move {
+            if matches!(&frame, Ok(Frame::Block(block)) if block.header.height == 700) {
+                sleep(Duration::from_secs(40)).await;
+            }
+            frame
+        };
+        let proxy = |replica| Proxy::new(replica, move |_, reply| reply.then(slowly).boxed());
+        start(&world, &Vec::from_iter(world.replicas(2).into_iter().map(proxy)));
+        world.until("stored a range", PATIENCE, |state| !state.log.segments.is_empty()).await;
+        sleep(5 * PATIENCE).await;
+        assert!(world.state().log.watermark_end() == HISTORY, "the block is never delivered");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a gap is listed for a block that an endpoint was about to have")]
+fn known_issue_a_liar_makes_brief_gaps_at_the_tip_if_the_honest_endpoint_is_a_block_behind() {
+    on_virtual_time(async {
+        let world = world(128);
+        let replicas = world.replicas(2);
+        replicas[0].mood.lock().lies = (HISTORY + 64..HISTORY + 128).map(|block| (block, Lie::Alter)).collect();
+        replicas[1].mood.lock().behind = 1;
+        start(&world, &replicas);
+        let has_gap = comes_true(&world, |state| !state.log.gaps.is_empty()).await;
+        certified(&world, HISTORY + 64).await;
+        assert!(!has_gap, "a gap is listed for a block that an endpoint was about to have");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the blocks stay lost")]
+fn known_issue_lost_blocks_wait_for_one_worker_although_it_cannot_reach_the_chain() {
+    // Whichever worker the blocks fall to, it is cut off in one of the runs.
+    for cut_off in 0..NODES.len() {
+        on_virtual_time(async {
+            let world = world(0);
+            let replicas = world.replicas(3);
+            NODES.iter().zip(replicas.chunks(1)).for_each(|(name, own)| _ = Node::start(&world, name, own, true));
+            certified(&world, HISTORY).await;
+            replicas[cut_off].mood.lock().failure = Some((SourceError::Unreachable, 100));
+            assert!(recovers_from_loss(&world, Span::new(0, HISTORY)).await, "the blocks stay lost");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the blocks stay lost")]
+fn known_issue_lost_blocks_that_settled_under_a_later_checkpoint_are_not_fetched_again() {
+    on_virtual_time(async {
+        let (world, unsigned) = (world(128), Span::new(HISTORY, HISTORY + 64));
+        let spoil = move |mut frame| {
+            if let Frame::Checkpoint(checkpoint) | Frame::Tip(Tip { checkpoint, .. }) = &mut frame {
+                checkpoint.signature[0] ^= u8::from(checkpoint.height == unsigned.last());
+            }
+            frame
+        };
+        start(&world, &[Proxy::new(honest(&world), move |_, reply| reply.map_ok(spoil).boxed())]);
+        certified(&world, HISTORY + 128).await;
+        // A merge that has read them already would store them again.
+        sleep(PATIENCE).await;
+        assert!(recovers_from_loss(&world, unsigned).await, "the blocks stay lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the gap stays")]
+fn known_issue_a_gap_waits_for_one_worker_although_the_others_can_fill_it() {
+    // Whichever worker the gap falls to, it lacks the second endpoint in one of the runs.
+    for left_out in 0..NODES.len() {
+        on_virtual_time(async {
+            let world = world(0);
+            let replicas = world.replicas(2);
+            let block = (100..).find(|&block| world.canon.blocks[block as usize].header.event_count > 0).unwrap();
+            replicas[0].mood.lock().lies.insert(block, Lie::WithholdFirst);
+            let nodes = start(&world, &replicas[..1]);
+            world.until("listed it", PATIENCE, |state| is_listed(state, block)).await;
+            sleep(PATIENCE / 4).await;
+            for nth in (0..NODES.len()).filter(|&nth| nth != left_out) {
+                nodes[nth].kill();
+                Node::start(&world, NODES[nth], &replicas, true);
+            }
+            assert!(comes_true(&world, |state| state.log.watermark_end() == HISTORY).await, "the gap stays");
+        });
+    }
+}

@@ -1,0 +1,68 @@
+//! One store of three that takes no copies, and so stops all writes or all repair.
+
+use crate::cluster::{Cluster, noise, until};
+use ledger::{HEARTBEAT_INTERVAL, Heartbeat, Ledger, Overseer};
+use std::fs;
+use std::time::Duration;
+use store::Priority;
+
+/// Writes through n1, and gives the number of copies. No failure may be another store's than n3's.
+async fn write(cluster: &Cluster) -> Option<usize> {
+    let grant = cluster.grant("n1").await;
+    let written = cluster.store("n1").put(vec![(grant.next_name(), noise(10))], Priority::Tip).await;
+    grant.release().await;
+    let files = written.inspect_err(|error| assert!(error.to_string().contains("n3: "), "{error}"));
+    files.ok().map(|files| files[0].copies.len())
+}
+
+async fn three_stores() -> Cluster {
+    let cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    for name in ["n1", "n2", "n3"] {
+        until("the folder is open", || cluster.home(name).join("sums").exists()).await;
+    }
+    cluster
+}
+
+/// Whether a write succeeds once the others have failed to call n3, and the leader has heard them for a minute of its own
+/// clock. `third` gives what it hears from n3 at each beat.
+async fn writes_go_on(cluster: &Cluster, mut third: impl FnMut(u32) -> Option<Heartbeat>) -> bool {
+    write(cluster).await;
+    let mut overseer = Overseer::new(Duration::ZERO);
+    for beat in 0..240 {
+        let (now, others) = (beat * HEARTBEAT_INTERVAL, ["n1", "n2"].map(|name| cluster.heartbeat(name)));
+        others.into_iter().chain(third(beat)).for_each(|heartbeat| overseer.hear(heartbeat, now));
+        overseer.decide(&cluster.view(), now).into_iter().for_each(|command| _ = cluster.ledger.apply(command));
+    }
+    write(cluster).await.is_some()
+}
+
+#[tokio::test]
+#[should_panic(expected = "two good stores take no write")]
+async fn known_issue_a_store_that_sends_heartbeats_and_cannot_be_called_stops_all_writes() {
+    let mut cluster = three_stores().await;
+    let heartbeat = cluster.heartbeat("n3");
+    cluster.kill("n3").await;
+    assert!(writes_go_on(&cluster, |_| Some(heartbeat.clone())).await, "two good stores take no write");
+}
+
+#[tokio::test]
+#[should_panic(expected = "two good stores take no write")]
+async fn known_issue_a_store_that_exits_at_every_start_stops_all_writes() {
+    let mut cluster = three_stores().await;
+    cluster.kill("n3").await;
+    let info = cluster.view().nodes.get(&"n3".into()).unwrap().info.clone();
+    let start = || cluster.ledger.join(info.clone()).vitals().heartbeat(cluster.view().revision);
+    assert!(writes_go_on(&cluster, |beat| beat.is_multiple_of(3).then(start)).await, "two good stores take no write");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the store takes no copy")]
+async fn known_issue_a_store_that_loses_its_folder_of_files_takes_no_copy_until_it_restarts() {
+    let cluster = three_stores().await;
+    assert_eq!(cluster.publish("n1", &noise(1000)).await.copies.len(), 3);
+    fs::remove_dir_all(cluster.home("n3").join("files")).unwrap();
+    // Both a write and a check show it the loss.
+    write(&cluster).await;
+    store::check(&*cluster.ledger, &cluster.peers()).await.unwrap();
+    assert!(write(&cluster).await == Some(3), "the store takes no copy");
+}
