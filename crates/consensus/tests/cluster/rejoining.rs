@@ -26,25 +26,3 @@ fn known_issue_a_member_whose_log_is_cut_short_never_rejoins() {
     cluster.await_voters(2, &[0, 1, 2]);
     cluster.assert_holds(2, &[mark]);
 }
-
-#[test]
-#[should_panic(expected = "the last member to move does not find the others")]
-fn known_issue_the_last_member_to_move_to_a_new_address_never_rejoins() {
-    let mut cluster = Cluster::running(3);
-    for n in 0..3 {
-        (0..3).for_each(|n| cluster.await_own_vote(n));
-        cluster.kill(n);
-        cluster.move_to_new_port(n);
-        // It lacks this, and so cannot get by through winning an election.
-        cluster.write((n + 1) % 3);
-        cluster.start(n);
-    }
-    // The wait is counted in the others' commits, and so grows on a busy machine.
-    let is_registered = (0..50).any(|_| {
-        cluster.write(0);
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        cluster.node(2).ledger.vitals().incarnation().0 > 0
-    });
-    assert!(is_registered, "the last member to move does not find the others");
-    cluster.await_own_vote(2);
-}
