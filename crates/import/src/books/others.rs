@@ -28,10 +28,14 @@ impl BooksFile {
 }
 
 /// Whether one or two slips of the fingers part the names. `Oak II` beside `Oak I`, or `fund-12` beside `fund-13`, is another fund.
+/// So is `Oak II` beside `Oak`, but `Oak` beside `Oak II` may have lost its number.
 fn may_be_misspelt(name: &str, fund: &str) -> bool {
+    let before_last_word = name.rsplit_once([' ', '-', '_']).map(|(stem, _)| plain(stem));
+    let adds_a_word = before_last_word == Some(plain(fund));
     let ((name, its_place), (fund, own_place)) = (in_series(name), in_series(fund));
     let slips = if fund.chars().count() < 6 { 1 } else { 2 };
-    (its_place.is_none() || own_place.is_none() || its_place == own_place)
+    !(adds_a_word && its_place.is_some())
+        && (its_place.is_none() || own_place.is_none() || its_place == own_place)
         && strsim::osa_distance(&name, &fund) <= slips
 }
 

@@ -13,7 +13,7 @@ const SCALES: &str =
 const SHORT_SCALES: [&str; 4] = ["k", "m", "mn", "bn"];
 
 /// What may follow a short scale, beside the code of a currency.
-const UNITS: [&str; 8] = ["of", "base", "tokens", "units", "dollars", "euro", "euros", "pounds"];
+const UNITS: [&str; 10] = ["unless", "except", "of", "base", "tokens", "units", "dollars", "euro", "euros", "pounds"];
 
 pub fn check(header: &Header<7>, lists: Lists) -> Result<(), ImportError> {
     let (funds, tokens) = (FundNames::new(lists), TokenNames::new(lists));
@@ -64,9 +64,13 @@ fn states_a_scale(text: &str) -> bool {
         let is_currency = |word: &str| word.len() == 3 || (word.len() > 3 && !word.contains(char::is_lowercase));
         written.get(nth).is_none_or(|word| is_currency(word) || UNITS.contains(&&*words[nth]))
     };
+    let stands_apart = |nth: usize| {
+        let (before, rest) = text.split_at(written[nth].as_ptr().addr() - text.as_ptr().addr());
+        before.ends_with(['$', '€', '£', '¥']) || rest[written[nth].len()..].trim_start().starts_with([',', ';', ')'])
+    };
     let is_plural = |word: &str| matches!(word, "thousands" | "millions" | "billions" | "000s");
     let follows = |(nth, [before, word]): (usize, &[String; 2])| match (&**before, &**word) {
-        ("in", word) if SHORT_SCALES.contains(&word) => is_unit(nth + 2),
+        ("in", word) if SHORT_SCALES.contains(&word) => stands_apart(nth + 1) || is_unit(nth + 2),
         (before, "000" | "000s") => !is_digits(before),
         ("in", word) => SCALES.split(' ').any(|scale| scale == word),
         ("en", word) => matches!(word, "milliers" | "millions" | "miles" | "millones"),

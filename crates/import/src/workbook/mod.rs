@@ -46,7 +46,8 @@ impl<'a> Workbook<'a> {
     ) -> Result<(Sheet<'_, 'a>, Header<N>), ImportError> {
         let name = self.choose(columns, options)?;
         let merged = self.xlsx.merge_cells_by_sheet_name(&name).map_err(damaged)?;
-        let uncalculated = self.uncalculated_columns(&name)?;
+        let header_line = Header::find(&mut self.sheet(&name)?, columns, options)?.map_or(0, |header| header.row.line);
+        let uncalculated = self.uncalculated_columns(&name, header_line)?;
         let mut sheet = Sheet { uncalculated, ..self.sheet(&name)? };
         let header = Header::find(&mut sheet, columns, options)?.ok_or_else(|| Header::missing(columns))?;
         // Only the first of the merged cells has the value, so the others would read as empty.
@@ -98,15 +99,17 @@ impl<'a> Workbook<'a> {
         Ok(name)
     }
 
-    /// The columns in which a formula's 0 is only what the writer saves for every formula, since none there has another result.
-    fn uncalculated_columns(&mut self, name: &str) -> Result<HashSet<u32>, ImportError> {
+    /// The columns in which a formula's 0 is only what the writer saves for every formula, since none below the header has
+    /// another result.
+    fn uncalculated_columns(&mut self, name: &str, header_line: u64) -> Result<HashSet<u32>, ImportError> {
         let (mut zeros, mut others) = (HashSet::default(), HashSet::default());
         if self.survey.may_be_uncalculated() {
             let mut cells = self.xlsx.worksheet_cells_reader(name).map_err(damaged)?;
             while let Some(cell) = cells.next_cell_with_formula_metadata().map_err(damaged)? {
                 if is_formulas_zero(&cell) {
                     zeros.insert(cell.pos.1);
-                } else if cell.formula.is_some() && cell.value != DataRef::Empty {
+                } else if cell.formula.is_some() && cell.value != DataRef::Empty && u64::from(cell.pos.0) >= header_line
+                {
                     others.insert(cell.pos.1);
                 }
             }

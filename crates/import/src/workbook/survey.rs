@@ -71,7 +71,11 @@ impl Survey {
             self.definitions.add(&element)?;
             match element.local_name().as_ref() {
                 "sheet" => self.sheets.extend(attribute(&element, "id").map(Cow::into_owned)),
-                "calcPr" => self.asks_for_calculation |= is_set(&element, "fullCalcOnLoad"),
+                "calcPr" => {
+                    let is_saved_as_it_was = attribute(&element, "calcMode").is_some_and(|mode| mode == "manual")
+                        && attribute(&element, "calcOnSave").is_some_and(|value| matches!(&*value, "0" | "false"));
+                    self.asks_for_calculation |= is_saved_as_it_was || is_set(&element, "fullCalcOnLoad");
+                }
                 "f" => self.has_formulas = true,
                 "Relationship" => {
                     let [id, kind, target] =

@@ -268,6 +268,19 @@ fn an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about() {
     for (asked, other) in [("Oak I", "Oak II"), ("fund-0002", "fund-0001"), ("Class A", "Class B"), ("Oak", "Elm")] {
         assert_eq!(skipped(asked, other).unwrap(), [other, "Alder and Birch"]);
     }
+    for other in ["Oak Income II", "Oak Income III", "Oak Income B", "Oak Income 2026"] {
+        assert_eq!(skipped("Oak Income", other).unwrap(), [other, "Alder and Birch"]);
+    }
+    for other in ["Oak Incme II", "Oak Income2", "Oak Incom E"] {
+        assert_refused(skipped("Oak Income", other), 3, "may be meant for");
+    }
+}
+
+#[test]
+fn a_short_scale_is_noticed_though_the_title_goes_on() {
+    for title in ["Amounts in $m, unless otherwise stated", "in $bn rounded", "(in k) audited", "in mn except prices"] {
+        assert_refused(books(format!("\"{title}\"\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
+    }
 }
 
 #[test]

@@ -245,6 +245,26 @@ fn a_hidden_sheet_is_read_only_if_it_is_named() {
 }
 
 #[test]
+fn a_formulas_zero_is_no_result_in_a_workbook_that_is_saved_without_calculating() {
+    let sheets = [sheet("fund|token|amount\nYew|CASH|<c><f>5-5</f><v>0</v></c>")];
+    let read =
+        |more: &str| books(edited(&sheets, "</sheets>", &format!(r#"</sheets><calcPr calcMode="manual"{more}/>"#)));
+    assert_refused(read(r#" calcOnSave="0""#), 2, "no saved result");
+    assert_eq!(amounts(read("")), ["0"]);
+}
+
+#[test]
+fn a_formula_above_the_header_vouches_for_no_zero() {
+    let title = r#"Books|Yew|<c t="str"><f>A9</f><v>Draft</v></c>"#;
+    let sheets = [sheet(&format!("{title}\nfund|token|amount\nYew|CASH|<c><f>2*3</f><v>0</v></c>"))];
+    assert_refused(
+        books(edited(&sheets, "</sheets>", r#"</sheets><calcPr fullCalcOnLoad="1"/>"#)),
+        3,
+        "no saved result",
+    );
+}
+
+#[test]
 fn a_formulas_zero_is_a_result_only_if_its_column_has_another() {
     for zero in ["<c><f>5-5</f><v>0</v></c>", r#"<c t="str"><f>5-5</f><v>0</v></c>"#] {
         let read = |other: &str| {

@@ -60,11 +60,13 @@ export function questionForm(...fields) {
 
 /**
  * While the fields of `controls` say something else than when it was last sent, the answer in `panel` is marked as old.
- * @type {(controls: HTMLFormElement, panel: HTMLElement, action: string) => void}
+ * Call what this gives when the question is sent by other means than the form.
+ * @type {(controls: HTMLFormElement, panel: HTMLElement, action: string) => () => void}
  */
 export function markWhileEdited(controls, panel, action) {
   const values = () => [
     ...[...controls.querySelectorAll("select")].map((select) => select.value),
+    ...[...controls.querySelectorAll("textarea")].map((area) => area.value.trim()),
     ...[...controls.querySelectorAll("input")].flatMap((input) => [
       input.value.trim(),
       input.checked,
@@ -88,6 +90,7 @@ export function markWhileEdited(controls, panel, action) {
   controls.addEventListener("input", mark);
   controls.addEventListener("submit", send);
   panel.addEventListener("retry", send);
+  return send;
 }
 
 /** @type {(stamp: Stamp) => Params} Asks for the same bound and versions again. */

@@ -10,8 +10,10 @@ const BOUND_BYTES = 8 << 20;
 /** @type {(file: Blob, name: string) => Promise<{ certified: boolean, hash?: string }>} */
 async function boundOf(file, name) {
   if (name.endsWith(".csv")) {
-    const heading = /(certified|provisional) at (?:no block|block \d+ (0x\w+)) \(funds version .*\]$/m;
-    const [, standing, hash] = heading.exec(await file.slice(0, BOUND_BYTES).text()) ?? [];
+    const heading = /(certified|provisional) at (?:no block|block \d+ (0x\w+)) \(funds version [^()]*\) \[[^[\]]*\]$/m;
+    // A column's name may look like the bound, but can end a line only within quotation marks.
+    const unquoted = (await file.slice(0, BOUND_BYTES).text()).replace(/"[^"]*"/g, '""');
+    const [, standing, hash] = heading.exec(unquoted) ?? [];
     return { certified: standing === "certified", hash };
   }
   const end = await file.slice(-BOUND_BYTES).text();

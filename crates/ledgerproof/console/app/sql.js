@@ -33,6 +33,7 @@ export function sqlPage(main, params, page) {
   /** @type {(work: (request: Params, signal: AbortSignal) => Promise<Child>) => void} */
   function submit(work) {
     keep();
+    markAsSent();
     load(result, page, (signal) => {
       const { at, provisional } = bound.asked();
       return work({ sql: editor.value, at, provisional }, signal);
@@ -50,7 +51,7 @@ export function sqlPage(main, params, page) {
     h("div", { class: "controls" }, ...bound.elements),
     h("div", { class: "toolbar" }, actions, exports),
   );
-  markWhileEdited(query, result, "Run");
+  const markAsSent = markWhileEdited(query, result, "Run");
   editor.addEventListener("keydown", ({ key, ctrlKey, metaKey }) => {
     if (key === "Enter" && (ctrlKey || metaKey)) query.requestSubmit();
   });

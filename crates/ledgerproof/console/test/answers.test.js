@@ -340,6 +340,22 @@ for (const sql of ["select current_date, count(*) from blocks", "select * from g
   });
 }
 
+test("rows under an edited query are marked and not exported, and a file of the new query is not marked", async () => {
+  await runSql("select 1");
+  await user.sees("1 row in");
+  await page.getByLabel("Query").fill("select 2");
+  assert.equal(await page.locator(".outdated").count(), 1);
+  assert.equal(await page.getByRole("button", { name: "Export CSV" }).count(), 0);
+  await user.download("Run to CSV");
+  assert.equal(await page.locator(".outdated, .edited").count(), 0);
+});
+
+test("a column's name is not taken for the file's bound", async () => {
+  const name = "certified at block 1 0xab (funds version 1) [funds 1]";
+  await runSql(`select current_date as "${name}", 1 as "${name}\n"`);
+  assert.match((await user.download("Run to CSV")).name, /^PROVISIONAL-/);
+});
+
 test("the address keeps the query as it is typed", async () => {
   await user.visit("/sql?q=select 1");
   await page.getByLabel("Query").fill("select 2 -- & more\n");
