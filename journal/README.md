@@ -3,6 +3,9 @@
 One entry for each design decision: the problem, the options with their numbers, and what went wrong on the way. Figures
 here compare designs as they stood then. An entry that a later decision reversed says so at its top. The product's own are in [docs/performance.md](../docs/performance.md).
 
+[outcomes](outcomes.md) lists the bugs that have been reported against 0.3.0 or since. [bugs](bugs) has an entry for each that was worked on: who
+found it, its cause, the fix and the wrong guesses.
+
 ## The chain
 
 - [header-commitments](header-commitments.md): what a header must commit to for a gap to be named cheaply

@@ -1,0 +1,296 @@
+# What became of each bug
+
+Every bug that has been reported against 0.3.0 or since. A name is that of the script or report that showed it. K1 to K82 are those that were compiled from
+this journal and the manual. A test whose name begins with `known_issue_` shows an open bug, and fails once that is fixed.
+
+## Admins' changes, tokens, backups and the tip
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| late-import-undoes-newer, failed-change-lands-late, paused-node-applies-old-import | Fixed | [late-import-undoes-newer](bugs/late-import-undoes-newer.md) | `an_attempt_of_a_command_that_arrives_after_a_later_change_undoes_nothing` |
+| changes-at-once-skip-checks, removed-admin-comes-back | Fixed | [changes-at-once-skip-checks](bugs/changes-at-once-skip-checks.md) | `changes_at_once_have_the_effect_of_one_order`, `a_change_does_not_outlive_its_admin` |
+| command-applies-its-change-twice, commands-at-once-fail | Fixed | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `a_command_keeps_trying_while_other_changes_come_first` |
+| paused-node-applies-unread-change | Open | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `known_issue_a_paused_node_makes_a_change_that_names_no_revision_and_whose_client_still_waits` |
+| repeat-fails-though-made | Open for a user's removal and a key's rotation, whose repeats fail and say that the change may have been made | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | None |
+| redirect-turns-change-into-listing | Fixed | [redirect-turns-change-into-listing](bugs/redirect-turns-change-into-listing.md) | `a_redirect_that_would_turn_a_change_into_a_listing_is_an_error` |
+| lost-reply-locks-out-the-admin, gateway-error-locks-out-only-admin, cli-gives-up-on-proxy-502 | Fixed | [lost-reply-locks-out-the-admin](bugs/lost-reply-locks-out-the-admin.md) | `the_only_admin_keeps_a_token_when_the_reply_with_the_new_one_is_lost`, `a_gateways_error_leaves_a_change_in_doubt_and_the_next_url_is_tried` |
+| cursor-outlives-revocation | Fixed | [cursor-outlives-revocation](bugs/cursor-outlives-revocation.md) | `a_cursor_gives_no_rows_while_its_token_cannot_be_confirmed` |
+| revoked-admin-reads-later-log, removed-admin-gets-the-new-key | Fixed | [removed-admin-gets-the-new-key](bugs/removed-admin-gets-the-new-key.md) | `a_removed_admin_gets_no_more_of_a_reply_that_has_begun` |
+| K48, new-token-refused-by-cut-off-node, cut-off-node-silences-alerts, K74 for revoked tokens | Fixed | [cut-off-node-trusts-its-old-view](bugs/cut-off-node-trusts-its-old-view.md) | `a_node_without_a_quorum_says_so_and_does_not_answer_from_the_past` |
+| damaged-backup-restores-wrong | Fixed | [damaged-backup-restores-wrong](bugs/damaged-backup-restores-wrong.md) | `a_backup_with_one_flipped_bit_is_refused` |
+| stale-founder-undoes-restore | Fixed | [stale-founder-undoes-restore](bugs/stale-founder-undoes-restore.md) | `a_restored_node_refuses_a_folder_that_was_written_to_found_another_cluster` |
+| killed-restore-passes-for-whole | Fixed. After a kill in its last moments, the folder must be deleted before a second run | [killed-restore-passes-for-whole](bugs/killed-restore-passes-for-whole.md) | `a_restore_that_is_killed_in_the_query_log_leaves_no_node_and_can_be_run_again` |
+| second-restore-revokes-recovery | Fixed | [second-restore-revokes-recovery](bugs/second-restore-revokes-recovery.md) | `a_second_restore_keeps_the_admin_of_the_first` |
+| out-replaces-a-link | Fixed | [out-replaces-a-link](bugs/out-replaces-a-link.md) | `a_backup_goes_where_a_link_leads_and_replaces_only_a_plain_file` |
+| restore-certifies-disputed-blocks, restore-never-ends-after-dispute, dispute-has-no-way-out | Fixed | [restore-certifies-disputed-blocks](bugs/restore-certifies-disputed-blocks.md) | `a_dispute_of_checkpoints_outlives_a_restore` |
+| restore-merges-over-issued | Fixed | [restore-merges-over-issued](bugs/restore-merges-over-issued.md) | `no_merge_takes_the_border_that_a_restore_must_bring_w_to` |
+| K50, K60 | Open | [limits-of-a-restore](bugs/limits-of-a-restore.md) | None |
+| new-node-stops-old-cluster | Fixed | [new-node-stops-old-cluster](bugs/new-node-stops-old-cluster.md) | None in the project, since it needs 0.3.0's program. Its script passes |
+| cursor-joins-other-version-after-restore, unexplained-takes-cursor-of-movements, cursor-overrides-earlier-after | Fixed | [cursor-names-too-little](bugs/cursor-names-too-little.md) | `a_cursor_is_refused_by_another_list_and_where_its_version_has_other_content`, `later_pages_are_certified_and_no_parameter_is_ignored` |
+| backward-time-hides-true-events, huge-time-breaks-provisional-sql, backward-time-at-the-frontier | Fixed | [backward-time-hides-true-events](bugs/backward-time-hides-true-events.md) | `a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch` |
+| abi-drops-saved-blocks, crash-drops-saved-blocks | Fixed | [abi-drops-saved-blocks](bugs/abi-drops-saved-blocks.md) | `a_new_decoder_drops_no_saved_block`, `an_unsettled_segment_that_cannot_be_read_goes_only_when_it_is_replaced` |
+| text-after-end-is-dropped | Fixed | [text-after-end-is-dropped](bugs/text-after-end-is-dropped.md) | `one_end_too_many_is_a_mistake_and_drops_no_condition` |
+| unknown-parameters-ignored | Fixed | [unknown-parameters-ignored](bugs/unknown-parameters-ignored.md) | `every_call_refuses_a_parameter_that_it_does_not_know` |
+| failed-rotation-step-is-skipped | Fixed | [failed-rotation-step-is-skipped](bugs/failed-rotation-step-is-skipped.md) | `a_step_of_rotation_that_fails_is_taken_again` |
+| appended-config-key-becomes-a-voter | Fixed | [appended-config-key-becomes-a-voter](bugs/appended-config-key-becomes-a-voter.md) | `a_key_is_refused_in_a_table_where_it_means_nothing` |
+| first-process-ignores-sigterm | Fixed | [first-process-ignores-sigterm](bugs/first-process-ignores-sigterm.md) | `a_node_takes_the_signals_that_ask_it_to_stop` |
+| K76 | Fixed | [source-tests-fail-on-busy-cores](bugs/source-tests-fail-on-busy-cores.md) | The two tests, in twelve copies on one core |
+| The test of released folders met another chain | Fixed | [stored-test-meets-another-chain](bugs/stored-test-meets-another-chain.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
+| The simulation did not replay | Fixed | [simulation-does-not-replay](bugs/simulation-does-not-replay.md) | `one_seed_gives_the_same_trace_twice` |
+
+## Members, disks and W
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| ready-before-new-disk-rejoins | Fixed | [ready-before-new-disk-rejoins](bugs/ready-before-new-disk-rejoins.md) | `every_disk_is_replaced_as_soon_as_the_last_node_is_ready_and_nothing_is_lost` |
+| ready-before-copies-are-back | Fixed | [ready-before-new-disk-rejoins](bugs/ready-before-new-disk-rejoins.md) | `a_new_disk_is_refilled_only_once_its_files_have_three_copies_even_across_a_restart` |
+| last-member-can-be-removed | Fixed | [last-member-can-be-removed](bugs/last-member-can-be-removed.md) | `three_members_stay_and_two_even_by_force` |
+| conflict-listing-hides-differences | Fixed | [conflict-listing-hides-differences](bugs/conflict-listing-hides-differences.md) | `if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledger` |
+| older-disks-ignore-newer-voter | Fixed | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | `older_disks_heed_voters_that_joined_after_them_and_start_seconds_later` |
+| older-ledger-deletes-kept-log | Fixed | [older-ledger-deletes-kept-log](bugs/older-ledger-deletes-kept-log.md) | `a_restarted_node_stops_a_ledger_that_has_gone_back_until_an_operator_keeps_that` |
+| w-passes-lost-blocks | Fixed | [w-passes-lost-blocks](bugs/w-passes-lost-blocks.md) | `w_stops_below_blocks_that_cannot_be_read_and_goes_on_when_they_can` |
+| two-removals-lose-the-log | Fixed | [two-removals-lose-the-log](bugs/two-removals-lose-the-log.md) | `two_removals_in_a_row_lose_no_entry_of_the_query_log` |
+| one-of-two-disks-loses-ledger | Fixed | [one-of-two-disks-loses-ledger](bugs/one-of-two-disks-loses-ledger.md) | `either_of_two_voters_may_come_back_with_an_empty_or_older_disk` |
+| restored-cluster-is-ready-and-refuses-all | Fixed | [restored-cluster-is-ready-and-refuses-all](bugs/restored-cluster-is-ready-and-refuses-all.md) | `a_node_with_a_new_spool_is_ready_only_once_that_has_been_collected` |
+| moved-member-is-refused-by-clients | Fixed | [moved-member-is-refused-by-clients](bugs/moved-member-is-refused-by-clients.md) | `a_member_starts_under_another_host_only_with_keys_that_clients_accept_there` |
+| K1 | Open for whole-disk images, and the copies that pass for them, with no witness up; fixed for other copied folders and where a node that remembers starts within 5 s | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | `copied_folders_wait_for_the_last_voter_however_late_it_comes`; `known_issue_two_disk_images_go_on_without_a_late_voter_if_no_node_remembers_more` |
+| K2 | Open for the windows of 0.1 s and 0.35 s, which are a chosen cost (no test shows them). No fix is possible with no witness left, or for 0.2.0's disks. A restarted mirror is now a witness | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | `known_issue_a_loss_goes_unnoticed_if_every_node_goes_back` |
+| K3 | Fixed, but for `trust-disk` on a whole-disk image or a copy that passes for one, and a sole voter's image that knows no other member while those are all down | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | `a_disk_from_when_there_was_one_voter_heeds_the_running_voters`; `a_copy_is_trusted_only_if_the_operator_accepts_the_loss` |
+| K9 | Fixed | [last-member-can-be-removed](bugs/last-member-can-be-removed.md) | `a_node_that_may_have_the_last_bytes_of_the_query_log_stays_and_others_may_go` |
+| K10 | Fixed | [late-regain-lists-a-deleted-copy](bugs/late-regain-lists-a-deleted-copy.md) | `a_spare_stays_while_a_late_request_may_list_it` |
+| K11 | Fixed: the events are kept. The blocks still leave provisional answers until they settle | [handover-drops-saved-blocks](bugs/handover-drops-saved-blocks.md) | `blocks_saved_beside_a_hole_need_no_endpoint_after_the_tip_has_fallen_behind` |
+| K12 | Open for a survivor's newer changes: a tool is missing (no known_issue_ test). No fix is possible for what was only on the lost disks | [every-copy-is-lost](bugs/every-copy-is-lost.md) | `a_total_restart_tolerates_one_empty_disk_of_three_and_not_two` |
+| members2/known-loss-is-answered-first | Fixed | [known-loss-is-answered-first](bugs/known-loss-is-answered-first.md) | `a_loss_that_starting_members_were_told_of_stops_them_before_any_read_though_the_witness_is_gone` |
+| members2/moved-member-is-ready-too-soon | Fixed | [moved-member-is-ready-too-soon](bugs/moved-member-is-ready-too-soon.md) | `members_may_move_in_turn_each_as_soon_as_the_last_has_joined` |
+| members2/copies-pass-for-originals | Fixed for both cases found; Open for the copies in the known issues | [copies-pass-for-originals](bugs/copies-pass-for-originals.md) | `the_folder_of_an_earlier_version_is_told_from_its_copy`; `a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place`; `known_issue_a_log_that_alone_is_overwritten_in_place_is_not_known_for_a_copy` |
+| members2/chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `setting_the_permissions_of_files_makes_them_no_copies` |
+| members2/host-with-final-dot-does-not-start | Fixed; keys of 0.3.0 need one `reissue` | [host-with-final-dot-does-not-start](bugs/host-with-final-dot-does-not-start.md) | `a_certificate_is_for_its_host_with_or_without_a_final_dot` |
+| members2/second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | `a_ledger_from_before_an_earlier_choice_can_be_kept_too` |
+
+## The query log
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| wrong-host-keeps-both-log-copies | Fixed | [wrong-host-keeps-both-log-copies](bugs/wrong-host-keeps-both-log-copies.md) | `a_node_that_reaches_itself_at_another_address_is_no_second_copy` |
+| K4, K5 | Fixed (two lost disks: if a third node answered) | [query-log-answers-before-its-sync](bugs/query-log-answers-before-its-sync.md) | `every_answered_question_stays_in_the_query_log`, `a_third_spool_keeps_what_two_recent_images_lack` |
+| K6 | Fixed, but Open if every holder returns to a recent image | [recent-image-hides-lost-entries](bugs/recent-image-hides-lost-entries.md) | `a_silent_node_or_a_lost_disk_is_a_loss_if_another_node_may_have_restarted_on_a_recent_image`, `known_issue_an_entry_goes_unnoticed_if_every_node_that_has_it_returns_to_a_recent_image` |
+| K7 | Fixed | [spool-lines-have-no-checksum](bugs/spool-lines-have-no-checksum.md) | `a_damaged_line_is_never_read_and_two_are_a_loss` |
+| K8 | Fixed (`check`); no fix is possible for the lost piece | [check-is-clean-with-a-lost-log](bugs/check-is-clean-with-a-lost-log.md) | `a_log_that_lost_every_copy_says_so_and_leaves_no_file_short` |
+| restored-log-lost-unreported | Fixed | [restored-log-lost-unreported](bugs/restored-log-lost-unreported.md) | `a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays_one` |
+| restore-hides-its-gap-in-the-log | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | `a_restored_log_needs_one_of_three_nodes_and_names_what_came_after_the_backup` |
+| K74 (query-log losses) | Fixed | [query-log-answers-before-its-sync](bugs/query-log-answers-before-its-sync.md) | `test_a_named_loss_is_no_excuse`; short and long every-field.toml pass |
+| no-backup-while-disks-are-full | Fixed | [no-backup-while-disks-are-full](bugs/no-backup-while-disks-are-full.md) | `the_log_is_read_whole_while_nothing_can_be_stored` |
+| log-rewrites-batched-statements | Fixed | [log-rewrites-batched-statements](bugs/log-rewrites-batched-statements.md) | `statements_that_come_together_are_logged_as_they_were_sent` |
+| abandoned-answers-logged-as-certified | Fixed | [abandoned-answers-logged-as-certified](bugs/abandoned-answers-logged-as-certified.md) | `a_large_answer_counts_as_given_only_once_it_is_sent` |
+| refused-requests-not-logged | Fixed | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `a_refusal_by_any_check_leaves_one_entry_with_its_reason` |
+| K62 | Fixed (full queue); Open (node stops first; not tried) | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `no_analyst_can_take_a_node_with_few_descriptors_from_the_others`, `known_issue_a_request_whose_node_stops_before_answering_has_no_entry` |
+| lack-of-files-is-a-lost-log | Fixed | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss` |
+| K63 | Open | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss` |
+| K32 | Open (not tried) | [clock-ahead-clouds-the-log](bugs/clock-ahead-clouds-the-log.md) | `known_issue_an_entry_by_a_clock_that_was_ahead_stays_the_newest` |
+| quiet-cluster-names-false-loss | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_restart_after_a_node_went_down_is_no_loss_though_nothing_was_asked_in_between` |
+| a real loss unnamed after a silent node answers again in a quiet cluster | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_loss_is_named_after_a_node_was_out_of_reach_for_a_while` |
+| a returning node loses its disk before a collection, beside a recent image | Open | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `known_issue_a_node_that_returns_and_loses_its_disk_before_a_collection_hides_a_recent_image` |
+| left-change-logged-as-made, also when the node stops | Fixed | [left-change-logged-as-made](bugs/left-change-logged-as-made.md) | `a_change_whose_client_leaves_is_not_logged_as_made`, `a_change_whose_node_stops_is_not_logged_as_made` |
+
+## SQL
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| subquery-confuses-columns-of-one-name | Fixed | [subquery-confuses-columns-of-one-name](bugs/subquery-confuses-columns-of-one-name.md) | `columns_of_one_name_in_a_correlated_subquery_stay_apart` |
+| in-as-result-reads-inner-row | Fixed | [in-as-result-reads-inner-row](bugs/in-as-result-reads-inner-row.md) | `in_among_the_results_tests_the_outer_row` |
+| lateral-condition-names-inner-table | Fixed | [lateral-condition-names-inner-table](bugs/lateral-condition-names-inner-table.md) | `a_lateral_join_compares_the_outer_table_with_an_inner_one_of_its_name` |
+| negated-in-loses-rows-with-null | Fixed | [negated-in-loses-rows-with-null](bugs/negated-in-loses-rows-with-null.md) | `a_negated_in_keeps_the_rows_whose_subquery_is_empty` |
+| star-takes-null-side-of-left-join | Fixed | [star-takes-null-side-of-left-join](bugs/star-takes-null-side-of-left-join.md) | `a_star_lists_each_shared_column_once_and_first` |
+| star-drops-column-of-inner-using | Fixed | [star-drops-column-of-inner-using](bugs/star-drops-column-of-inner-using.md) | `a_star_lists_each_shared_column_once_and_first` |
+| using-hides-result-of-table-star | Fixed | [using-hides-result-of-table-star](bugs/using-hides-result-of-table-star.md) | `a_key_means_the_result_of_a_tables_star` |
+| natural-join-swaps-columns | Fixed | [natural-join-swaps-columns](bugs/natural-join-swaps-columns.md) | `a_star_lists_each_shared_column_once_and_first` |
+| clauses-bind-otherwise | Fixed | [clauses-bind-otherwise](bugs/clauses-bind-otherwise.md) | `clauses_after_brackets_and_later_ctes_are_read_as_in_postgres` |
+| group-by-cast-misreads-filter | Fixed | [group-by-cast-misreads-filter](bugs/group-by-cast-misreads-filter.md) | `a_filter_above_a_grouping_tells_a_column_from_its_cast` |
+| window-by-cast-filtered-early | Fixed | [window-by-cast-filtered-early](bugs/window-by-cast-filtered-early.md) | `a_filter_on_a_column_stays_above_a_window_over_its_cast` |
+| order-by-takes-cast-of-key | Fixed | [order-by-takes-cast-of-key](bugs/order-by-takes-cast-of-key.md) | `a_sort_key_is_not_taken_for_a_key_of_the_grouping_that_looks_like_it` |
+| second-unnest-repeats-first | Fixed | [second-unnest-repeats-first](bugs/second-unnest-repeats-first.md) | `each_unnest_gives_its_own_items` |
+| repeated-key-shifts-results | Fixed | [repeated-key-shifts-results](bugs/repeated-key-shifts-results.md) | `a_key_may_be_given_twice` |
+| grouping-keys-counted-otherwise | Fixed | [grouping-keys-counted-otherwise](bugs/grouping-keys-counted-otherwise.md) | `keys_of_grouping_sets_that_postgres_would_count_otherwise_are_refused` |
+| named-window-leaks-into-subquery | Fixed | [named-window-leaks-into-subquery](bugs/named-window-leaks-into-subquery.md) | `a_named_window_belongs_to_its_own_select` |
+| unnamed-results-bind-otherwise | Fixed | [unnamed-results-bind-otherwise](bugs/unnamed-results-bind-otherwise.md) | `a_result_with_no_alias_goes_by_the_name_that_postgres_gives_it` |
+| correlated-subquery-loses-columns | Fixed | [correlated-subquery-loses-columns](bugs/correlated-subquery-loses-columns.md) | `a_correlated_subquery_may_read_groups_and_subqueries` |
+| chained-subqueries-plan-for-ever | Fixed | [chained-subqueries-plan-for-ever](bugs/chained-subqueries-plan-for-ever.md) | `a_chain_of_subqueries_is_planned_in_the_time_that_a_query_has` |
+| K23 | Open in part (see above) | [group-by-cast-misreads-filter](bugs/group-by-cast-misreads-filter.md) | the five tests of generated.rs |
+| join-with-limited-balances-loses-rows | Fixed | [join-with-limited-balances-loses-rows](bugs/join-with-limited-balances-loses-rows.md) | `the_rows_that_a_limit_takes_meet_all_their_matches` |
+| limit-over-balances-picks-any-rows | Fixed | [limit-over-balances-picks-any-rows](bugs/limit-over-balances-picks-any-rows.md) | `pages_add_up_to_the_whole_answer`, `movements_go_by_their_position` |
+| offset-after-union-repeats-rows | Fixed | [offset-after-union-repeats-rows](bugs/offset-after-union-repeats-rows.md) | `a_union_gives_each_branch_in_its_own_order` |
+| time-of-day-taken-as-sorted | Fixed | [time-of-day-taken-as-sorted](bugs/time-of-day-taken-as-sorted.md) | `the_time_of_day_does_not_rise_with_the_time` |
+| distinct-on-misorders-intervals | Fixed | [distinct-on-misorders-intervals](bugs/distinct-on-misorders-intervals.md) | `intervals_are_ordered_by_their_length_under_distinct_on` |
+| float-total-rounded-twice | Fixed | [float-total-rounded-twice](bugs/float-total-rounded-twice.md) | `a_total_of_floats_is_rounded_once_beside_a_distinct_count` |
+| offset-zero-drops-order | Fixed | [offset-zero-drops-order](bugs/offset-zero-drops-order.md) | `an_offset_of_zero_keeps_the_order` |
+| list-loses-its-order | Fixed | [list-loses-its-order](bugs/list-loses-its-order.md) | `a_list_keeps_its_order_beside_other_rows`, `rows_keep_the_order_that_they_were_given` |
+| A rank beside an integer | Fixed | [rank-beside-integer-becomes-numeric](bugs/rank-beside-integer-becomes-numeric.md) | `a_rank_beside_an_integer_is_a_bigint` |
+| optional-limit-passes-watermark | Fixed | [optional-limit-passes-watermark](bugs/optional-limit-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
+| K13: limits that constants make from data, and the report's two cases | Fixed | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | the same |
+| K13: groups, cyclic parts, neighbours, plain data | Open (documented) | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | `grouping_cyclic_parts_and_limits_from_data_are_answered` |
+| sql-takes-fund-for-wallet | Fixed | [sql-takes-fund-for-wallet](bugs/sql-takes-fund-for-wallet.md) | `a_name_that_is_both_a_fund_and_a_wallet_is_refused` |
+| sql-refuses-period-from-before-genesis | Fixed | [sql-refuses-period-from-before-genesis](bugs/sql-refuses-period-from-before-genesis.md) | `a_period_that_starts_before_the_chain_has_all_history` |
+| many-joins-fail-when-wide | Fixed | [many-joins-fail-when-wide](bugs/many-joins-fail-when-wide.md) | `a_fragment_may_have_any_number_of_steps` |
+| sql-corners, and the cases with no script | Fixed | [sql-corners](bugs/sql-corners.md) | tests/sql/corners.rs |
+| `right(x, -2147483648)` | Open: it follows PostgreSQL's manual, and PostgreSQL 15 does not | [sql-corners](bugs/sql-corners.md) | none |
+| K24 | Fixed | [recursive-step-widens-integers](bugs/recursive-step-widens-integers.md) | `a_recursive_step_gives_no_wider_numbers_than_its_first_rows_have` |
+| K31 | Fixed | [clock-answer-called-provisional](bugs/clock-answer-called-provisional.md) | `the_demo_certifies_its_chain_and_resumes` |
+| reused-parameter-typed-twice | Fixed | [reused-parameter-typed-twice](bugs/reused-parameter-typed-twice.md) | `a_parameter_has_the_type_of_its_first_use`, `random_statements_that_reuse_parameters_get_the_types_and_answers_that_postgres_gives` (81 differences on 0.3.0) |
+| later-cast-types-parameter | Fixed | [later-cast-types-parameter](bugs/later-cast-types-parameter.md) | `a_parameter_has_the_type_of_its_first_use` |
+| K27, `ORDER BY $1` | Fixed (by the binder) |  | `a_parameter_has_the_type_of_its_first_use` |
+| K27, `real` | Fixed (one value in text and binary); that it arrives as `double precision` is now documented | [catalogue-and-floats-differ-from-postgres](bugs/catalogue-and-floats-differ-from-postgres.md) | `a_parameter_has_the_type_of_its_first_use` |
+| K27, NUL | No fix is possible (PostgreSQL's text cannot hold one; documented) | [catalogue-and-floats-differ-from-postgres](bugs/catalogue-and-floats-differ-from-postgres.md) | `answers_are_exact_and_equal_those_over_http` |
+| K26 | Fixed: `regclass`, `quote_ident`, `ORDER BY count(*)`, floats. The six spellings were not listed anywhere, so not all could be tried; `numeric` still has no trailing zeros (No promise is broken) | [catalogue-and-floats-differ-from-postgres](bugs/catalogue-and-floats-differ-from-postgres.md) | `the_catalogue_and_the_limits_hold_before_any_block_is_certified` |
+| zones-depend-on-the-host | Fixed | [zones-depend-on-the-host](bugs/zones-depend-on-the-host.md) | `the_hosts_tz_database_changes_no_answer` |
+| spill-file-rots | Fixed | [spill-file-rots](bugs/spill-file-rots.md) | `damage_to_spilled_rows_gives_no_wrong_answer`, `a_file_that_the_disk_damages_is_not_sent` |
+| balance-date-ignores-zone | Fixed | [balance-date-ignores-zone](bugs/balance-date-ignores-zone.md) | `a_moment_that_is_worked_out_follows_the_zone` |
+| array-cast-ignores-places | Fixed | [array-cast-ignores-places](bugs/array-cast-ignores-places.md) | `a_cast_of_an_array_to_a_size_fits_each_item` |
+| null-lower-limit-is-dropped | Fixed | [null-lower-limit-is-dropped](bugs/null-lower-limit-is-dropped.md) | `a_limit_that_is_null_passes_no_row_beside_another_limit` |
+| subqueries-share-count-of-legs | Fixed | [subqueries-share-count-of-legs](bugs/subqueries-share-count-of-legs.md) | `subqueries_that_differ_only_in_their_number_of_branches_are_each_run` |
+| trim-ignores-its-side | Fixed | [trim-ignores-its-side](bugs/trim-ignores-its-side.md) | `trim_keeps_to_its_side_however_it_is_written` |
+| filter on date arithmetic | Fixed | [filter-on-date-arithmetic-fails](bugs/filter-on-date-arithmetic-fails.md) | `rows_are_filtered_by_arithmetic_on_dates` |
+
+## Files, evidence and the console
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| stray-quote-loses-a-row | Fixed | [stray-quote-loses-a-row](bugs/stray-quote-loses-a-row.md) | `no_slip_changes_a_funds_file`, `quotes_that_take_in_a_row_or_a_cell_are_refused_and_notes_are_not` |
+| unsaved-formula-becomes-a-fund | Fixed | [unsaved-formula-becomes-a-fund](bugs/unsaved-formula-becomes-a-fund.md) | `a_formula_without_a_result_names_no_fund_or_token` |
+| row-above-header-is-dropped | Fixed | [row-above-header-is-dropped](bugs/row-above-header-is-dropped.md) | `a_row_of_books_above_the_header_is_refused_and_a_title_is_not` |
+| one-fund-drops-misspelt-rows | Fixed | [one-fund-drops-misspelt-rows](bugs/one-fund-drops-misspelt-rows.md) | `a_misspelt_fund_or_a_mistyped_address_is_refused_in_any_question` |
+| A limited analyst's books with other funds were refused | Fixed | [one-fund-drops-misspelt-rows](bugs/one-fund-drops-misspelt-rows.md) | `an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about` |
+| ignoring-one-column-ignores-both | Fixed | [ignoring-one-column-ignores-both](bugs/ignoring-one-column-ignores-both.md) | `of_two_like_headings_only_the_named_one_is_ignored` |
+| space-before-quote-splits-a-fund | Fixed | [space-before-quote-splits-a-fund](bugs/space-before-quote-splits-a-fund.md) | `a_quoted_value_may_follow_a_space` |
+| split-block-number-ends-ownership | Fixed; no fix is possible where the bytes are a sound file's | [split-block-number-ends-ownership](bugs/split-block-number-ends-ownership.md) | `a_block_may_be_split_wherever_rows_leave_out_their_last_cells` |
+| shared-symbol-is-not-checked | Fixed | [shared-symbol-is-not-checked](bugs/shared-symbol-is-not-checked.md) | `a_symbol_that_several_tokens_share_must_be_the_rows_own` |
+| carriage-returns-break-totals | Fixed | [carriage-returns-break-totals](bugs/carriage-returns-break-totals.md) | `lines_are_counted_whichever_endings_are_mixed` |
+| date-is-read-as-a-block | Fixed | [date-is-read-as-a-block](bugs/date-is-read-as-a-block.md) | `books_are_read_alike_by_reconcile_certify_and_sql` |
+| K14 | Fixed | [sql-books-skip-the-unit-check](bugs/sql-books-skip-the-unit-check.md) | `books_are_read_alike_by_reconcile_certify_and_sql` |
+| K15 | Fixed | [shared-string-without-a-number](bugs/shared-string-without-a-number.md) | `a_shared_string_needs_a_number` |
+| K16 | Fixed for titles and hidden rows; no fix is possible for digits saved as zeros | [scaled-titles-and-hidden-rows](bugs/scaled-titles-and-hidden-rows.md) | `a_title_that_scales_the_amounts_is_refused`, `a_hidden_row_of_the_table_is_refused` |
+| K40 | Fixed | [sheets-share-a-part](bugs/sheets-share-a-part.md) | `sheets_that_share_a_part_are_refused` |
+| K22 | No fix is possible | [balances-that-move-with-no-event](bugs/balances-that-move-with-no-event.md) | `known_issue_a_balance_that_moves_with_no_event_is_reported_by_its_events` |
+| K52 | No fix is possible | [certificates-outlive-a-dispute](bugs/certificates-outlive-a-dispute.md) | `known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies` |
+| replay-proves-a-wallet-empty | Fixed | [replay-proves-a-wallet-empty](bugs/replay-proves-a-wallet-empty.md) | `a_wallet_that_is_named_by_its_address_counts_at_every_block` |
+| replay-hides-the-rules | Fixed | [replay-hides-the-rules](bugs/replay-hides-the-rules.md) | `the_rules_are_called_attested_whatever_the_file_leaves_out` |
+| late-checkpoint-changes-proofs | Fixed | [late-checkpoint-changes-proofs](bugs/late-checkpoint-changes-proofs.md) | `a_checkpoint_that_comes_late_changes_no_certificate` |
+| verify-py-rejects-on-a-cut-key | Fixed | [verify-py-rejects-on-a-cut-key](bugs/verify-py-rejects-on-a-cut-key.md) | `the_python_verifier_says_what_is_only_attested_and_exits_as_the_other_does` |
+| csv-formula-after-separator | Fixed | [csv-formula-after-separator](bugs/csv-formula-after-separator.md) | `no_piece_of_a_csv_line_starts_a_formula_wherever_it_is_split` |
+| dittos-shift-columns-with-trailing-comma | Fixed | [dittos-shift-columns-with-trailing-comma](bugs/dittos-shift-columns-with-trailing-comma.md) | `ditto_marks_side_by_side_are_refused_whichever_lines_end_with_a_comma` |
+| hidden-sheet-is-read, and rows of height 0 | Fixed | [hidden-sheet-is-read](bugs/hidden-sheet-is-read.md) | `a_hidden_sheet_is_read_only_if_it_is_named`, `a_row_with_no_height_is_hidden` |
+| unsaved-text-formula-reads-as-zero, computed-zero-is-refused | Fixed | [formulas-zero-is-misjudged](bugs/formulas-zero-is-misjudged.md) | `a_formulas_zero_is_a_result_only_if_its_column_has_another` |
+| stand-ins-still-become-funds, `#HODL!`, ending a fund `#N/A` | Fixed | [stand-ins-still-become-funds](bugs/stand-ins-still-become-funds.md) | `errors_of_other_languages_and_other_ditto_marks_are_no_names`, `a_fund_that_is_named_like_an_error_can_be_ended` |
+| sound-multiline-note-is-refused | Fixed | [sound-multiline-note-is-refused](bugs/sound-multiline-note-is-refused.md) | `a_quoted_note_may_have_commas_on_several_lines` |
+| sound-title-is-refused, and a cut address above the header | Fixed | [sound-title-is-refused](bugs/sound-title-is-refused.md) | `a_title_may_have_the_funds_name_a_date_and_codes` |
+| dispute-refuses-late-checkpoint-for-good | Fixed | [dispute-refuses-late-checkpoint](bugs/dispute-refuses-late-checkpoint.md) | `a_late_checkpoint_is_taken_while_a_higher_one_is_in_dispute` |
+| The log's size was called proved | Fixed | [log-size-is-called-proved](bugs/log-size-is-called-proved.md) | `the_size_of_a_log_is_only_attested` |
+| Console 1, and an edited date | Fixed | [console-shows-an-old-reconciliation](bugs/console-shows-an-old-reconciliation.md) | answers.test.js |
+| Console 2 | Fixed | [console-rounds-fractions](bugs/console-rounds-fractions.md) | answers.test.js |
+| Console 3 | Fixed | [gaps-is-called-certified](bugs/gaps-is-called-certified.md) | `an_answer_that_reads_the_open_gaps_is_not_certified`, answers.test.js |
+| Console 4, 5, 8, the caution on forks, the map | Fixed | [console-claims-too-much](bugs/console-claims-too-much.md) | answers.test.js, browser.test.js |
+| Console 6, the mark ‡, the chart, file names | Fixed | [console-loses-what-was-chosen](bugs/console-loses-what-was-chosen.md) | answers.test.js |
+| Console 7 | Fixed | [mistyped-address-holds-nothing](bugs/mistyped-address-holds-nothing.md), [console-loses-what-was-chosen](bugs/console-loses-what-was-chosen.md) | `a_misspelt_fund_or_a_mistyped_address_is_refused_in_any_question`, answers.test.js |
+| Console: wrapped amounts | Fixed | [console-wraps-an-amount-at-its-point](bugs/console-wraps-an-amount-at-its-point.md) | answers.test.js |
+
+## Warnings and audits
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| first-topic-is-not-counted-undecoded | Fixed | [first-topic-is-not-counted-undecoded](bugs/first-topic-is-not-counted-undecoded.md) | `an_undecoded_event_counts_for_the_wallet_in_its_first_topic`, `the_holdings_index_of_0_3_is_dropped_once_wherever_a_snapshot_stands` |
+| pages-repeat-their-warnings | Fixed | [pages-repeat-their-warnings](bugs/pages-repeat-their-warnings.md) | `the_warnings_of_pages_of_movements_and_of_wallets_add_up` |
+| K17 | Fixed (in `check`; the background audit still samples) | [check-samples-the-locator](bugs/check-samples-the-locator.md) | `the_audit_finds_one_missing_entry_among_millions`, `the_audit_finds_a_missing_entry_in_a_run_whose_pages_are_not_the_segments` |
+| K18 | Fixed | [check-skips-parts-of-the-index](bugs/check-skips-parts-of-the-index.md) | `the_audit_finds_a_sum_whose_first_block_is_wrong` and the six others there |
+| K19 | Fixed (in `check` and the background audit; sealing is unchanged) | [decoding-is-checked-by-itself](bugs/decoding-is-checked-by-itself.md) | `the_audit_finds_a_fault_in_the_check_of_an_encoding` |
+| K20 | Open (designs weighed, none built; no fix is possible without an ABI) | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `known_issue_a_bound_abi_does_not_read_a_transfer_that_indexes_its_amount_and_not_its_recipient` |
+| K21 | No fix is possible | [abi-dropped-by-0-2-0](bugs/abi-dropped-by-0-2-0.md) | none can show it |
+
+## Open: overload, hangs and the interfaces
+
+| Bug | What a user sees | Test, or why there is none |
+|---|---|---|
+| shared-wallet-exhausts-ingest | With one busy wallet in hundreds of funds, the worker runs out of memory at every start, and W stands | `known_issue_a_busy_wallet_in_many_funds_fills_the_workers_memory` |
+| shared-wallet-import-ends-the-worker | The same after an import, which exits 0 | `known_issue_importing_a_busy_wallet_into_many_funds_fills_the_workers_memory` |
+| join-never-yields | A join that passes few pairs goes on after its client has gone, and can hang others' SQL | `known_issue_a_join_that_passes_no_pair_goes_on_after_its_client_has_gone` |
+| the same report, costly expressions | A costly filter goes on for many seconds after a hang-up | `known_issue_a_costly_filter_goes_on_after_its_client_has_gone` |
+| idle-cursor-hangs-wallets | One idle cursor over `wallet_balances` leaves others' wallet questions with no reply | `known_issue_an_idle_cursor_over_many_wallets_keeps_the_slots_of_the_index` |
+| unwritable-log-line | If nobody reads a node's standard error, the node ends, or tasks die while `/readyz` says 200 | `known_issue_a_log_line_that_nobody_reads_ends_the_task_that_wrote_it` |
+| endpoint-fills-memory | One lying endpoint can make a node hold gigabytes | `known_issue_blocks_that_are_sent_in_place_of_headers_are_all_kept` |
+| invented-header-floods-gaps | One invented header lists 4 billion gaps; SQL's `gaps` is refused and `ledgerproof gaps` never ends | `known_issue_an_unsigned_header_can_claim_billions_of_missing_events` |
+| idle-cursors-exhaust-memory | Hundreds of idle cursors end a node | `known_issue_an_idle_cursor_is_charged_a_mebibyte_whatever_it_holds` |
+| prepared-statements-exhaust-memory | One user's prepared statements end a node | `known_issue_prepared_statements_may_take_more_than_their_users_memory` |
+| slow-stores-are-asked-for-whole-pages, K33, K34 | On slow stores, questions about new funds make wallet questions time out | `known_issue_a_scan_whose_holders_are_all_slow_fetches_their_pages` |
+| cli-hangs-on-paused-node | The command waits for ever, silently, if its node is paused during a reply | `known_issue_the_command_waits_for_ever_for_a_node_that_is_paused_during_its_reply` |
+| commands-skip-healthy-nodes | With the first nodes cut off, a command may say that the healthy ones timed out | `known_issue_a_slow_refusal_by_one_node_makes_the_command_pass_over_a_healthy_one` |
+| rollback-keeps-held-cursor | A cursor `WITH HOLD` outlives a rollback, so a retry gets 42P03 | `known_issue_a_cursor_with_hold_outlives_the_rollback_of_its_transaction` |
+| openapi-rejects-real-replies | `/openapi.json` is not valid OpenAPI. (The users' schemas now fit: the script no longer names them.) | `known_issue_the_openapi_document_uses_an_operation_id_twice`, `known_issue_the_openapi_document_leaves_responses_undescribed` |
+| http2-refuses-urls-over-16-kib | Over HTTP/2 a URL of over 16 KiB gets 431 | `known_issue_http_2_refuses_a_url_that_http_1_takes` |
+| K67 (two of its parts) | The unnamed statement outlives a simple query; a FunctionCall ends the connection | `known_issue_the_unnamed_statement_outlives_a_simple_query`, `known_issue_a_function_call_message_ends_the_connection` |
+| clients' smaller things (two) | `ABORT`, `FETCH c` and `FETCH FROM c` get 42601 | `known_issue_abort_is_a_syntax_error`, `known_issue_a_fetch_with_no_count_is_a_syntax_error` |
+| movements-exhaust-memory | Two statements over `movements(null, ...)` end a node | Needs millions of events and over 1 GB; a node shows no charges to compare with |
+| breaks-exhaust-memory | A few reconciliations with millions of breaks end a node | A user's share is at least 1 GiB and cannot be set, so it takes over 1 GB |
+| silent-upload-locks-user | Uploads that go silent keep their user's memory for good | The limit is a fixed 11 minutes |
+| frozen-disk-freezes-node | A node whose disk hangs answers nothing, yet is shown as up | Needs root |
+| query-log-takes-the-reserve | Beside full stores the query log fills the disks, and all answers stop | Needs a small file system, so root |
+| calls-use-up-open-files | Under a limit of 1,024 open files, a busy node's healthy disk is said to fail | Depends on how many calls overlap, so it could pass by chance |
+| going-back-never-finishes | Going back to 0.2.0 never ends unless the endpoints go back too | Needs 0.2.0's program and root |
+| K35 | Scans go on in the stores after their question has ended | Reasoned only; not attempted |
+| K36 | A process once ended with no known cause | No way to repeat it |
+| K38, K73 | Some query may still end a node: there is no backstop on measured memory | Needs over 1 GB; the known ways are above |
+| K39 | One planner pass or one regular-expression search cannot be stopped | Its length depends on the machine; not attempted |
+| K41, K47, K54 to K57 | Floods, hundreds of mirrors or billions of events leave some questions unanswered | Need that scale or load |
+| K45 | A member with a nearly full disk may force a new term every second | Reasoned only; needs a small file system |
+| K46 | Damaged input that passed its hash would abort a node | Cannot be reached past the hashes |
+| K51, K70 | A hostile certificate, a long replay or a huge backup takes gigabytes | Over 1 GB |
+| K61, K64 | After an upgrade some SQL is answered otherwise, and the first `log` is slow | Need an older release, or gigabytes of log |
+| K65 | A failed `\copy` keeps its rows; `client_min_messages` hides the provisional notice | Documented, and partly psql's doing; not attempted |
+| K66 | A stalled client on TLS or HTTP/2 may miss why its export failed | Rests on timing |
+| K67, the rest, and the other smaller things | Portals outlive their statement, four settings are not reported, `MOVE` and some SQL are refused | Not attempted, nor checked on today's code |
+| K68 | A query on a node that is silent for 30 s can lose its files | Needs over 30 s |
+| K69 | A misspelt `--fund` in `users add` is accepted | Documented, and no right behaviour is agreed |
+
+## Open: W stands, or a node stays away
+
+| Bug | What a user sees | Test, or why there is none |
+|---|---|---|
+| Part 1 | W can stand behind a known checkpoint while `status` has `stalled: null`. | None of its own: `stalled` is made in the HTTP layer, and "still null after 10 s" rests on real time. The tests below cover its causes. |
+| source-errors-name-no-gap (error) | If the endpoint gives an error for one old block, W crawls far below it, and no gap is listed for a long time. | `a_block_for_which_the_endpoint_gives_an_error_is_long_unlisted_and_holds_w_far_below_it` |
+| source-errors-name-no-gap (size) | If the endpoint refuses long replies, W crawls and no reason is given. | `an_endpoint_that_refuses_long_replies_holds_w_back_with_no_reason` |
+| signed-block-unserved-no-gap | A block near the tip that no endpoint serves stops W, and is not listed until two more checkpoints. | `an_unserved_block_below_the_newest_checkpoint_is_not_listed` |
+| wide-gap-stays-listed | Blocks in the middle of a wide gap stay listed and unfetched once they are served. | `the_middle_of_a_wide_gap_stays_listed_once_it_is_served` |
+| slow-honest-endpoint-starved | W stands while a quick liar invents blocks and the honest endpoint takes over 2 s to reply. | `a_liar_that_keeps_the_tip_moving_starves_a_slow_honest_endpoint` |
+| K28 | Beside a lying endpoint, brief false gaps are listed at the tip. | `a_liar_makes_brief_gaps_at_the_tip_if_the_honest_endpoint_is_a_block_behind` (models K28's suspected cause, which is still unconfirmed on real nodes) |
+| K30 | If all endpoints are equally late, the lag in `status` does not show it. | None: it needs real nodes and clocks, and what `status` should say is not decided. |
+| K37 | With slow sources, the first W once took 45 s. | None: seen once, cause unknown. |
+| K42 | A block that takes each of two endpoints over 30 s is never delivered. | `a_block_that_takes_two_endpoints_40_seconds_each_is_never_delivered` (so far only reasoned; now shown in simulation) |
+| K53 | Some gaps name only the block, and long lists are abridged. | None: with no signed header there is no position to assert, and the limits are deliberate. |
+| deaf-store-stops-w | A store that sends heartbeats and cannot be called stays "up and writable", and stops W among three stores. | `a_store_that_sends_heartbeats_and_cannot_be_called_stops_all_writes` |
+| crash-loop-stops-w | So does a store that exits at every start. | `a_store_that_exits_at_every_start_stops_all_writes` |
+| two-slow-ranges-hold-w | A slow worker with two neighbouring ranges holds W back until backfill ends. | `a_straggler_that_has_the_next_range_too_holds_w_back_while_ranges_wait` |
+| `stress` lead, one slow disk | One slow disk may hold W back. | None: a lead about real latency, which a busy machine cannot measure. |
+| refetch-waits-for-one-worker | Lost blocks stay lost if the one worker that they fall to cannot reach the chain. | `lost_blocks_wait_for_one_worker_although_it_cannot_reach_the_chain` |
+| gap-probed-by-one-worker | A gap stays until one particular worker has the endpoint that can fill it. | `a_gap_waits_for_one_worker_although_the_others_can_fill_it` (the script said `kept` in /tmp/repro1.log, but the simulation still shows the bug) |
+| refetch-needs-own-checkpoint | Lost blocks that settled under a later checkpoint are never fetched again. | `lost_blocks_that_settled_under_a_later_checkpoint_are_not_fetched_again` |
+| Part 4, decoding and the log's collection | They too have one fixed owner. | None: the issue gives no case that shows it, and I made none. |
+| cut-ledger-log-never-heals | A killed member whose log is cut short never rejoins. | `a_member_whose_log_is_cut_short_never_rejoins` (a log that was closed cleanly and then cut does heal) |
+| moved-member-never-rejoins | When members change address one by one, the last never comes back. | `the_last_member_to_move_to_a_new_address_never_rejoins` |
+| read-only-disk-stops-start | A node whose disk takes no writes exits at its start, so its copies cannot be read. | `a_node_whose_disk_takes_no_writes_cannot_start_to_serve_its_copies` (by file modes, not a mount; asserts the start only) |
+| lost-folder-never-remade | A store whose `files` folder is lost takes no copy until it is restarted. | `a_store_that_loses_its_folder_of_files_takes_no_copy_until_it_restarts` |
+| writes-go-on-after-failed-sync | After its ledger's sync has failed, a node still takes copies on that disk. | `a_node_stays_writable_after_a_sync_of_its_ledger_has_failed` |
+| slow-name-lookup-cuts-node-off | While name look-ups take over 2.5 s, a restarted node never rejoins. | `a_node_is_never_reached_if_its_name_takes_longer_to_look_up_than_a_call_may` |
+| second-address-is-never-tried | A node whose first address drops packets cannot be reached at its second. | `a_node_is_never_reached_if_the_first_of_its_addresses_is_silent` |
+| early-clock-cuts-node-off | A node whose clock says 1970 trusts no peer. | `a_node_whose_clock_says_1970_trusts_no_peer` (checks the certificates' dates; a fix in the verifier needs another test) |
+| mounted-spill-folder-stops-start | A node whose `spill` is a mount point cannot start. | `a_start_removes_the_spill_folder_which_therefore_cannot_be_a_mount_point` (asserts the cause, as a mount needs root) |
+| linked-spill-folder-is-replaced | A `spill` that is a link is silently replaced by a plain folder. | `a_start_replaces_a_spill_folder_that_is_a_link_to_another_disk` |
+| unlistable-parent-stops-start | A node cannot start if it may not list its data folder's parent. | `a_node_that_may_not_list_the_folder_above_its_own_cannot_start` |
+| K43 | A restart needs more than a majority of voters, or an operator. | None: the wait protects acknowledged data, and the issue says to keep such waits. |
+| K44 | If the only voter with some entries answers a start and dies, the others wait for it. | None: the same. |
+| K59 | Nodes warn of absent copies after a total restart. | None: cause unknown, and no way to bring it about. |
+
+## Others
+
+| Bug | Outcome |
+|---|---|
+| K25 | No promise is broken, by an independent review: the manual lists these differences of numbers. |
+| late-endpoint-starves-tip, cut-from-leader-stops-w, blockless-owner-keeps-tip, cut-link-stops-repair | Open. An independent test of a record under faults saw these stalls on 0.3.0. Its scripts were lost, and they have no test. |
+| K29, K49, K58 | Not judged yet. |
+| K71, K72, K75, K77 to K82, and the rest of K74 | Open: tests that are weak or were not run. |
