@@ -8,7 +8,8 @@ each run. In the product it also put this work outside ingest's own priorities. 
 
 **How it was found.** Two traces of one seed first differed at the time of the tip's first `Rewrite`.
 
-**Fix.** Both go through `Ingest::unpack`, which computes where the rest of ingest does.
+**Fix.** Both go through `Ingest::unpack`, which computes where the rest of ingest does. I first gave the salvage backfill's turn, and 78 of
+2,000 seeds then failed to heal: each of a window's 64 small segments waited behind the sealing of a range. It has the tip's turn.
 
 **That was half.** Another seed still differed in a third of the runs. Printing the caller of each draw of the dice led to the background audit,
 which [now read stored events](check-skips-parts-of-the-index.md) wherever the index had no file, through the same reader. That was a fault of

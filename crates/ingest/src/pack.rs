@@ -98,13 +98,15 @@ impl Ingest {
         (self.decoders)(&view.decoders, version).expect("an ABI is validated before it is registered")
     }
 
-    /// The blocks that `segment` was sealed from, if its files can be read now.
-    pub(crate) async fn unpack(&self, class: Class, view: &State, segment: &Segment) -> Option<Vec<VerifiedBlock>> {
+    /// The blocks of a segment that the tip saved, if its files can be read now.
+    ///
+    /// Such segments are small and many, so none waits for its turn behind the sealing of a range.
+    pub(crate) async fn unpack(&self, view: &State, segment: &Segment) -> Option<Vec<VerifiedBlock>> {
         let readable = |id| view.files.get(id).filter(|_| view.file_loss(id).is_none());
         let (records, events) = (readable(segment.records)?, readable(segment.events)?);
         let (records, events) = (self.store.read_all(records).await.ok()?, self.store.read_all(events).await.ok()?);
         let summary = segment.summary.clone();
-        let unsealed = self.cpu.computed(class, move || segment::unseal(&summary, &records, &events)).await;
+        let unsealed = self.cpu.computed(Class::Tip, move || segment::unseal(&summary, &records, &events)).await;
         unsealed.ok().map(|(blocks, _)| blocks)
     }
 

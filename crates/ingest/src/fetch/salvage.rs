@@ -1,8 +1,8 @@
 //! Settled blocks and headers, from what the tip had saved of them and else from the endpoints.
 
 use super::{Window, obtain};
+use crate::Ingest;
 use crate::reports::Named;
-use crate::{Class, Ingest};
 use corvid::{Span, VerifiedBlock};
 use ledger::{Gap, Segment};
 use std::sync::Arc;
@@ -32,6 +32,6 @@ impl Ingest {
 
     /// None if they cannot be read now.
     async fn salvaged(&self, segment: &Arc<Segment>) -> Vec<VerifiedBlock> {
-        self.unpack(Class::Backfill, &self.ledger.view(), segment).await.unwrap_or_default()
+        self.unpack(&self.ledger.view(), segment).await.unwrap_or_default()
     }
 }

@@ -54,7 +54,7 @@ impl Owner {
 
     /// From its own files if they can be read, and else from the endpoints.
     async fn blocks_of(&self, view: &State, segment: Arc<Segment>, branch: &Branch) -> Option<Vec<VerifiedBlock>> {
-        if let Some(blocks) = self.ingest.unpack(Class::Tip, view, &segment).await {
+        if let Some(blocks) = self.ingest.unpack(view, &segment).await {
             return Some(blocks);
         }
         let named: Vec<_> = branch.blocks().filter(|block| segment.span().contains(block.height)).collect();
