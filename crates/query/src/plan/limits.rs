@@ -214,7 +214,11 @@ impl Walk<'_> {
             let before = self.working.pop().map(|(_, columns)| columns);
             for (known, found) in columns.iter_mut().zip(step) {
                 let mut new: Value = found.into_iter().filter(|origin| !known.contains(origin)).collect();
-                if is_repeat && new.iter().any(|it| matches!(it, Origin::Plain { .. } | Origin::Written { .. })) {
+                if is_repeat
+                    && new
+                        .iter()
+                        .any(|it| matches!(it, Origin::Plain { .. } | Origin::Written { .. } | Origin::Default(_)))
+                {
                     new = origins::blended([&new, &vec![Origin::Generated]]);
                     new.retain(|origin| !known.contains(origin));
                 }

@@ -52,20 +52,21 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
 
 const EQUAL_KEYS: &str = "two keys of these grouping sets have the same value: write it once, in one way";
 
-/// In grouping sets, PostgreSQL has two keys where they differ in a parameter, even if its values are equal.
+/// In grouping sets, PostgreSQL has two keys where they differ in a parameter, a `+` or a type of text, even if their
+/// values are equal.
 pub(super) fn check_filled_keys(select: &Select, params: &[Param]) -> Result<(), QueryError> {
     let is_set = |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
     if !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.iter().any(is_set)) {
         return Ok(());
     }
-    let filled = |key: &&Expr| {
-        let mut key = Expr::clone(key);
+    let filled = |key: &Expr| {
+        let mut key = key.clone();
         key.each_expr(|part| {
             lists::position(part).and_then(|nth| params.get(nth)).into_iter().for_each(|it| *part = literal(it))
         });
-        key
+        twins::as_planned(&key)
     };
-    let keys: HashSet<_> = twins::keys(select).into_iter().collect();
+    let keys: HashSet<_> = twins::keys(select).into_iter().map(twins::spelling).collect();
     if keys.iter().map(filled).collect::<HashSet<_>>().len() < keys.len() { invalid!("{EQUAL_KEYS}") } else { Ok(()) }
 }
 

@@ -102,12 +102,6 @@ impl Preparer<'_> {
                     fractional_seconds_precision: None,
                 }))?
             }
-            Expr::Function(ref call)
-                if call.name.to_string().eq_ignore_ascii_case("date")
-                    && let [Some(time)] = names::arguments(call).collect::<Vec<_>>()[..] =>
-            {
-                cast(time.clone(), DataType::Date)
-            }
             // Unlike `extract`, it gives a float.
             Expr::Function(_) if names::name_of(&expr).is_some_and(|name| name == "date_part") => {
                 cast(expr, DataType::DoublePrecision)

@@ -5,14 +5,15 @@
 //! number, which changes no value. Equal expressions get the same number, however they are spelt.
 
 use super::functions::{MAKE_ARRAY, NUMBERED};
-use super::names::{call, name_of, normalized};
+use super::names::{arguments, call, name_of, normalized};
 use super::syntax::{Param, cast, literal};
 use super::walk::{Node, Step, Step::*, Tree};
 use crate::supported::{Form, find};
+use datafusion::sql::sqlparser::ast::BinaryOperator::{PGILikeMatch, PGLikeMatch, PGNotILikeMatch, PGNotLikeMatch};
 use datafusion::sql::sqlparser::ast::{
-    ArrayElemTypeDef, CastKind, DataType, Distinct, Expr, Function, FunctionArg, FunctionArgExpr,
+    ArrayElemTypeDef, CastKind, DataType, DateTimeField, Distinct, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, ObjectName, OrderBy, OrderByKind, Select,
-    SelectItem, SetExpr, Statement, TimezoneInfo, UnaryOperator, Value, WindowType,
+    SelectItem, SetExpr, Statement, TimezoneInfo, TrimWhereField, UnaryOperator, Value, WindowType,
 };
 use std::collections::{HashMap, HashSet};
 
@@ -45,11 +46,47 @@ impl Numbers {
         if let (Some(Distinct::Distinct), Some(order)) = (&select.distinct, &mut order) {
             name_results(order, &select.projection);
         }
+        self.in_constant_keys(select, order.as_deref_mut());
         self.in_keys(select, order.as_deref_mut());
         let mut in_call = |part: &mut Expr| operands(part).into_iter().for_each(|operand| self.in_operand(operand));
         select.each_own_expr(&mut in_call);
         order.into_iter().for_each(|order| order.each_own_expr(&mut in_call));
         (select.from, select.selection) = ungrouped;
+    }
+
+    /// A constant key of grouping sets is NULL in totals only as the result that it is. Equal constants are not the key.
+    fn in_constant_keys(&mut self, select: &mut Select, order: Option<&mut OrderBy>) {
+        let GroupByExpr::Expressions(groupings, _) = &mut select.group_by else { return };
+        let mut constants = HashMap::new();
+        for grouping in groupings {
+            let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = grouping else { continue };
+            for key in sets.iter_mut().flatten() {
+                if is_constant(key) {
+                    // The same constant has another number as an operand.
+                    let nth = self.of(&Expr::Nested(Box::new(key.clone())));
+                    constants.insert(key.clone(), nth);
+                    add_number(key, nth);
+                }
+            }
+        }
+        if constants.is_empty() {
+            return;
+        }
+        let mut unseen = constants.clone();
+        for item in &mut select.projection {
+            if let SelectItem::ExprWithAlias { expr, .. } = item {
+                unseen.remove(expr).into_iter().for_each(|nth| add_number(expr, nth));
+            }
+        }
+        let mut in_grouping = |part: &mut Expr| {
+            if matches!(part, Expr::Function(_)) && name_of(part).is_some_and(|name| name == "grouping") {
+                for key in operands(part) {
+                    constants.get(key).into_iter().for_each(|&nth| add_number(key, nth));
+                }
+            }
+        };
+        select.each_own_expr(&mut in_grouping);
+        order.into_iter().for_each(|order| order.each_own_expr(&mut in_grouping));
     }
 
     /// Numbers each computed key wherever it stands, since DataFusion finds it there by its form.
@@ -113,6 +150,21 @@ fn is_computed(expr: &Expr) -> bool {
     }
 }
 
+/// Whether it reads no row, parameter or clock.
+fn is_constant(expr: &mut Expr) -> bool {
+    let is_clock = |name: String| name == "now" || name.starts_with("current_") || name.starts_with("local");
+    let mut varies = false;
+    expr.walk(|step| {
+        varies |= match step {
+            Enter(Node::Query(_) | Node::Expr(Expr::Identifier(_) | Expr::CompoundIdentifier(_))) => true,
+            Enter(Node::Expr(Expr::Value(value))) => matches!(value.value, Value::Placeholder(_)),
+            Enter(Node::Expr(part @ Expr::Function(_))) => name_of(part).is_some_and(is_clock),
+            _ => false,
+        }
+    });
+    !varies
+}
+
 /// What the keys of `GROUP BY` and `DISTINCT ON` stand for.
 pub(super) fn keys(select: &Select) -> Vec<&Expr> {
     let aliased = select.projection.iter().map(|item| match item {
@@ -163,6 +215,35 @@ fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
     operands
 }
 
+/// The same for bound expressions that PostgreSQL takes for one.
+pub(super) fn spelling(expr: &Expr) -> Expr {
+    after_each(expr, |part| match part {
+        Expr::Cast { data_type: DataType::Varchar(size) | DataType::CharacterVarying(size), expr, .. } => {
+            *part = cast((**expr).clone(), DataType::Varchar(*size))
+        }
+        _ => respell(part),
+    })
+}
+
+/// The same for bound expressions that are planned as one. PostgreSQL tells `+x` from `x`, and `varchar` from `text`.
+pub(super) fn as_planned(expr: &Expr) -> Expr {
+    after_each(&spelling(expr), |part| match part {
+        Expr::UnaryOp { op: UnaryOperator::Plus, expr } => *part = (**expr).clone(),
+        Expr::Cast { data_type: data_type @ DataType::Varchar(None), .. } => *data_type = DataType::Text,
+        _ => {}
+    })
+}
+
+fn after_each(expr: &Expr, change: impl Fn(&mut Expr)) -> Expr {
+    let mut expr = expr.clone();
+    expr.walk(|step| {
+        if let Leave(Node::Expr(part)) = step {
+            change(part)
+        }
+    });
+    expr
+}
+
 /// Writes `expr` in one of the ways that mean the same. Its operands are written so already.
 fn respell(expr: &mut Expr) {
     match expr {
@@ -180,7 +261,34 @@ fn respell(expr: &mut Expr) {
         }
         // DataFusion plans the items of `ARRAY[...]` with no CTE and no outer row in sight.
         Expr::Array(list) if !list.elem.is_empty() => *expr = call(MAKE_ARRAY, std::mem::take(&mut list.elem)),
+        Expr::Function(function)
+            if function.name.to_string().eq_ignore_ascii_case("date")
+                && let [Some(time)] = arguments(function).collect::<Vec<_>>()[..] =>
+        {
+            *expr = cast(time.clone(), DataType::Date)
+        }
         Expr::Function(Function { name, .. }) => respell_name(name),
+        Expr::Trim { expr: text, trim_where, trim_what, trim_characters: None } => {
+            let name = match trim_where {
+                Some(TrimWhereField::Leading) => "ltrim",
+                Some(TrimWhereField::Trailing) => "rtrim",
+                Some(TrimWhereField::Both) | None => "btrim",
+            };
+            *expr = call(name, [&*text].into_iter().chain(&*trim_what).map(|it| (**it).clone()).collect())
+        }
+        Expr::BinaryOp { left, op: op @ (PGLikeMatch | PGNotLikeMatch | PGILikeMatch | PGNotILikeMatch), right } => {
+            let (negated, text, pattern) =
+                (matches!(op, PGNotLikeMatch | PGNotILikeMatch), left.clone(), right.clone());
+            *expr = match op {
+                PGLikeMatch | PGNotLikeMatch => {
+                    Expr::Like { negated, any: false, expr: text, pattern, escape_char: None }
+                }
+                _ => Expr::ILike { negated, any: false, expr: text, pattern, escape_char: None },
+            }
+        }
+        Expr::Extract { field, .. } => {
+            *field = DateTimeField::Custom(Ident::new(field.to_string().trim_matches(['\'', '"']).to_uppercase()))
+        }
         Expr::Substring { special, shorthand, .. } => (*special, *shorthand) = (false, false),
         Expr::Value(value) if let Value::EscapedStringLiteral(text) = &value.value => {
             value.value = Value::SingleQuotedString(text.clone())

@@ -322,6 +322,44 @@ async fn keys_of_grouping_sets_that_postgres_would_count_otherwise_are_refused()
 }
 
 #[tokio::test]
+async fn a_constant_key_of_grouping_sets_leaves_equal_constants_alone() {
+    let day = "date '2025-01-02'";
+    expect(&[
+        ("select count(*) * 100, count(*), 100 l from @a group by rollup (l, k) order by 2 desc, l desc", "500 5 null"),
+        ("select count(*) from (select 0 l, k from @a group by rollup (l, k) having count(*) > 0) t", "6"),
+        ("select count(*) over (), 1 one from @a group by rollup (one) order by one", "2 1"),
+        ("select count(m), count(l) from (select 'x' l, 'x' || count(*) m from @a group by cube (l)) t", "2 1"),
+        (
+            &format!("select count(e), count(d) from (select {day} d, {day} + max(k) e from @a group by rollup (d)) t"),
+            "2 1",
+        ),
+        (&format!("select grouping({day}), {day} d from @a group by rollup (d) order by 1"), "0 2025-01-02"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_key_of_grouping_sets_is_known_in_each_spelling() {
+    let twins = |a: &str, b: &str| format!("select {a} a, {b} b from blocks group by rollup (a), b");
+    let totals = |result: &str, key: &str| {
+        let rows = "(values (' a', date '2025-01-02')) r(s, d)";
+        format!("select count(*), count(x) from (select {result} x from {rows} group by s, d, rollup ({key})) t")
+    };
+    expect(&[
+        (&twins("abs(block)", "ABS(block)"), "!is a result twice"),
+        (&twins("time::date", "cast(time as date)"), "!is a result twice"),
+        (&twins("time::date", "date(time)"), "!is a result twice"),
+        ("select count(*) from blocks group by rollup (+block), block", "!have the same value"),
+        ("select count(*) from blocks group by rollup (block::varchar), block::text", "!have the same value"),
+        ("select count(*) from (select from @c group by rollup (abs(k), ABS(k))) t", "9"),
+        (&totals("btrim(s)", "trim(s)"), "2 1"),
+        (&totals("s ~~ 'a'", "s like 'a'"), "2 1"),
+        (&totals("extract('year' from d)", "extract(year from d)"), "2 1"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_named_window_belongs_to_its_own_select() {
     let inner = "select count(*) over w from @c window w as (order by u) order by 1 limit 1";
     expect(&[

@@ -141,6 +141,7 @@ impl Walk<'_> {
             return Ok(limits);
         }
         for (column, operator, limit) in [(left, operator, right), (right, operator.swap().unwrap_or(operator), left)] {
+            let limit = &self.judge_defaults(column, operator, limit)?;
             if limit.iter().any(Origin::is_listed) {
                 limits.open.extend(column.iter().filter_map(Origin::numbered_scan));
             }

@@ -1,11 +1,13 @@
 //! Constants that are one of several choices. One that stands for "no end" where data is missing sets no limit.
 
-use super::Walk;
 use super::origins::{Origin, Value, constant, picked};
+use super::reach::Reach;
+use super::{Horizon, Walk};
 use crate::exact::{NUMERIC, function::Exact, time::instant_type};
+use corvid::{Height, Millis};
 use datafusion::arrow::datatypes::DataType::{Date32, Float64, Timestamp};
-use datafusion::common::{ScalarValue, tree_node::TreeNode};
-use datafusion::logical_expr::{Case, Expr, Volatility, cast};
+use datafusion::common::{Result, ScalarValue, tree_node::TreeNode};
+use datafusion::logical_expr::{Case, Expr, Operator, Volatility, cast};
 use jiff::tz::Offset;
 
 /// A block means "no end" from so many times the horizon's, or from this number. A time does so many years after it.
@@ -36,19 +38,51 @@ impl Walk<'_> {
 
     fn with_defaults(&self, choices: Vec<Value>, is_default: impl Fn(usize) -> bool) -> Value {
         let origins = |(nth, choice): (usize, Value)| match constant(&choice).filter(|_| is_default(nth)) {
-            Some(default) => Vec::from_iter(self.ends_later(default).then_some(Origin::Raised)),
+            Some(default) => Vec::from_iter(self.default(default)),
             None => choice,
         };
         picked(choices.into_iter().enumerate().flat_map(origins).collect())
     }
 
-    /// Whether it could be the end of a period that is not over. The clock stands for "so far".
-    pub(super) fn ends_later(&self, default: &Expr) -> bool {
+    /// The origin of a default. One that reads the clock stands for "so far", and has none.
+    pub(super) fn default(&self, default: &Expr) -> Option<Origin> {
         let reads_clock = |part: &Expr| {
             Ok(matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable))
         };
+        if default.exists(reads_clock).unwrap_or(false) {
+            return None;
+        }
+        let written = Origin::written([default.clone()]);
+        if self.ends_later(default) {
+            Some(Origin::Raised)
+        } else {
+            (!self.is_label(&written)).then(|| Origin::Default(Box::new(written)))
+        }
+    }
+
+    /// `limit` without its defaults. It is raised if one takes `column` past the horizon, and is not so far as to be no end.
+    pub(super) fn judge_defaults(&self, column: &Value, operator: Operator, limit: &Value) -> Result<Value> {
+        let mut judged: Value = limit.iter().filter(|origin| !origin.is_default()).cloned().collect();
+        let block = ENDLESS_BLOCK.min(self.horizon.block as f64 * ENDLESS_TIMES) as Height;
+        // The limit `block < n` ends at n - 1.
+        let far = Horizon { block: block.saturating_sub(2), time: self.horizon.time + ENDLESS_MS as Millis };
+        for origin in column.iter().filter(|origin| origin.scan().is_some()) {
+            for default in limit {
+                let Origin::Default(written) = default else { continue };
+                let constants = self.constants(&vec![(**written).clone()])?;
+                let reach = |horizon| self.reach(origin, operator, &constants, horizon);
+                if !matches!(reach(self.horizon), Reach::Ends | Reach::Starts) && !matches!(reach(far), Reach::Past) {
+                    judged.push(Origin::Raised);
+                    return Ok(judged);
+                }
+            }
+        }
+        Ok(judged)
+    }
+
+    /// Whether it could end a period that is not over as a block, a year or a time, whatever is then made of it.
+    fn ends_later(&self, default: &Expr) -> bool {
         let comparable = match self.fold(default).map(|value| value.data_type()) {
-            _ if default.exists(reads_clock).unwrap_or(false) => return false,
             Ok(Date32 | Timestamp(..)) => cast(default.clone(), instant_type()),
             Ok(number) if number.is_numeric() || number == NUMERIC => Exact::Cast(Float64).call(vec![default.clone()]),
             Ok(text) if text.is_string() => default.clone(),

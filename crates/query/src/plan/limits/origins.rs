@@ -41,6 +41,8 @@ pub(super) enum Origin {
     Numbered(usize),
     /// Something that is read, and that constants may have raised.
     Raised,
+    /// A written value that stands in where another is missing. Only a comparison shows whether it ends a period.
+    Default(Box<Origin>),
     /// No position on the chain, and not known either: a cyclic part, a distance in one scan, a truth value.
     Derived,
     /// Any other column of a table, or a count of rows.
@@ -68,6 +70,10 @@ impl Origin {
         matches!(self, Self::Written { .. })
     }
 
+    pub fn is_default(&self) -> bool {
+        matches!(self, Self::Default(_))
+    }
+
     pub fn is_generated(&self) -> bool {
         matches!(self, Self::Generated | Self::Numbered(_) | Self::Written { is_series: true, .. })
     }
@@ -82,6 +88,7 @@ impl Origin {
         let mut next = self.clone();
         match (&mut next, form) {
             (Self::Generated | Self::Numbered(_) | Self::Raised | Self::Derived | Self::Data, _) => {}
+            (Self::Default(written), _) => **written = written.through(form, step),
             (Self::Written { steps, is_series: false, .. }, _)
             | (Self::Written { steps, .. } | Self::Plain { steps, .. }, Form::Ordered) => steps.push(step.clone()),
             (Self::Written { .. }, _) => return Self::Generated,
@@ -132,7 +139,7 @@ pub(super) fn picked(mut value: Value) -> Value {
 
 /// Whether the difference of these is a distance within one scan. That from a first row is the length of a period.
 fn are_neighbours(operands: &[Value]) -> bool {
-    let origins = || operands.iter().flatten();
+    let origins = || operands.iter().flatten().filter(|it| !it.is_default());
     let scans: BTreeSet<_> = origins().map(Origin::scan).collect();
     let is_period = origins().any(|it| matches!(it, Origin::Plain { is_first: true, .. }))
         && origins().any(|it| matches!(it, Origin::Plain { is_of_row: true, .. }));
@@ -140,8 +147,9 @@ fn are_neighbours(operands: &[Value]) -> bool {
 }
 
 pub(super) fn constant(value: &Value) -> Option<&Expr> {
-    match &value[..] {
-        [Origin::Written { items, steps, .. }] if steps.is_empty() && items.len() == 1 => items.first(),
+    let mut origins = value.iter().filter(|it| !it.is_default());
+    match (origins.next()?, origins.next()) {
+        (Origin::Written { items, steps, .. }, None) if steps.is_empty() && items.len() == 1 => items.first(),
         _ => None,
     }
 }
@@ -221,7 +229,8 @@ impl Walk<'_> {
         let counts = name == "count" || name == "sum" && params.args.iter().all(is_constant);
         let numbers_rows = matches!(name, "row_number" | "rank" | "dense_rank") || counts && is_running;
         let first = keys.iter().zip(&params.order_by).find(|(key, _)| constant(key).is_none());
-        let starts_late = first.is_some_and(|(key, order)| key.iter().all(|it| self.is_newest_first(it, order.asc)));
+        let starts_late = first
+            .is_some_and(|(key, order)| key.iter().all(|it| it.is_default() || self.is_newest_first(it, order.asc)));
         if frame.start_bound.is_unbounded() && (name == "min" || name == "first_value" && !starts_late) {
             for origin in &mut value {
                 if let Origin::Plain { is_first, .. } = origin {
@@ -261,7 +270,7 @@ impl Walk<'_> {
         let has_digits = |pattern: &Expr| {
             self.fold(pattern).map_or(true, |value| value.try_as_str().flatten().is_some_and(forms::names_digits))
         };
-        if constant(pattern).map_or(!pattern.iter().all(Origin::is_read), has_digits) {
+        if constant(pattern).map_or(!pattern.iter().all(|it| it.is_read() || it.is_default()), has_digits) {
             text.iter().filter_map(Origin::scan).for_each(|scan| self.scans[scan].is_open = true);
         }
     }
@@ -285,7 +294,7 @@ impl Walk<'_> {
         };
         let varying: Vec<_> = (0..operands.len()).filter(|&nth| constant(&operands[nth]).is_none()).collect();
         let all = |is: fn(&Origin) -> bool| operands.iter().flatten().all(is);
-        let is_choice = varying.len() > 1 || !all(|origin| matches!(origin, Origin::Written { .. }));
+        let is_choice = varying.len() > 1 || !all(|origin| origin.is_listed() || origin.is_default());
         // A plain position is followed instead, if it can be. One that is not may be scaled, as a period's key is.
         let can_rise = |origin: &Origin| match origin {
             Origin::Data => true,
@@ -299,10 +308,9 @@ impl Walk<'_> {
             && operands.iter().flatten().any(Origin::is_read)
             && (has_list || forms::has_later_part(&with_constants()?));
         // A constant that comes from other rows is NULL where those are missing.
-        let mut defaults = args.iter().zip(&operands).skip_while(|(arg, _)| is_constant(arg)).skip(1);
-        let is_raised = is_raised
-            || name == "coalesce"
-                && defaults.any(|(_, default)| constant(default).is_some_and(|it| self.ends_later(it)));
+        let later = args.iter().zip(&operands).skip_while(|(arg, _)| is_constant(arg)).skip(1);
+        let defaults = later.filter(|_| name == "coalesce").filter_map(|(_, default)| constant(default));
+        let defaults: Value = defaults.filter_map(|default| self.default(default)).collect();
         if forms::is_search(expr) {
             self.search(&operands[0], &operands[1]);
         }
@@ -310,7 +318,17 @@ impl Walk<'_> {
             _ if forms::is_wrapper(expr) => operands.concat(),
             ("coalesce", _) if is_choice => self.first_known(operands),
             ("least" | "greatest", _) if is_choice => picked(operands.concat()),
-            (_, []) => vec![Origin::written([with_constants()?])],
+            (_, []) => {
+                let mut value = vec![Origin::written([with_constants()?])];
+                for (nth, operand) in operands.iter().enumerate().filter(|(_, it)| it.iter().any(Origin::is_default)) {
+                    let mut places = 0..;
+                    let open = |arg| Ok(Transformed::yes(if places.next() == Some(nth) { col(OPERAND) } else { arg }));
+                    let step = Rc::new(with_constants()?.map_children(open)?.data);
+                    let defaults = operand.iter().filter(|it| it.is_default()).take(MAX_FOLLOWED);
+                    value.extend(defaults.map(|default| default.through(Form::Other, &step)));
+                }
+                value
+            }
             (_, &[nth]) if operands[nth].len() <= MAX_FOLLOWED => {
                 let form = args[nth].get_type(&scope.schema).map_or(Form::Other, |from| forms::of(expr, nth, &from));
                 let step = Rc::new(with_constants()?);
@@ -320,6 +338,9 @@ impl Walk<'_> {
             _ if forms::is_difference(expr) && are_neighbours(&operands) => vec![Origin::Derived],
             _ => blended(&operands),
         };
+        for default in defaults {
+            value.extend((!value.contains(&default)).then_some(default));
+        }
         let is_raised = is_raised || names_end && value.iter().any(|origin| origin.axis().is_none());
         value.extend((is_raised && !value.contains(&Origin::Raised)).then_some(Origin::Raised));
         Ok(value)

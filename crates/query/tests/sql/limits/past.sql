@@ -96,6 +96,12 @@ select count(*) from transfers join funds on wallet = sender where block < coale
 select count(*) from blocks where time < coalesce((select min(block_time) from undecoded), '2026-04-01')
 select count(*) from blocks where to_char(time, 'YYYY-MM') <= coalesce((select fund from funds where false), '2026-04')
 select count(*) from blocks where block <= coalesce((select 5 where false), 600)
+select count(*) from blocks where block <= coalesce((select max(from_block) from funds where fund = 'none'), 512)
+select count(*) from blocks where block <= coalesce((select 5 where false), 512)
+select count(*) from blocks where extract(epoch from time) <= coalesce((select max(from_block) from funds where fund = 'none'), 1775000000)
+select count(*) from blocks where to_char(time, 'YYYYMMDD')::int <= coalesce((select max(from_block) from funds where fund = 'none'), 20260331)
+select count(*) from blocks where to_char(time, 'YYYYMM') <= coalesce((select max(from_block) from funds where fund = 'none')::text, '202603')
+select count(*) from blocks where block / 100 <= coalesce((select max(from_block) from funds where fund = 'none'), 7)
 with p(name, last) as (values ('a', date '2025-12-24'), ('b', date '2025-12-25')) select count(*) from blocks where time < coalesce((select last from p where name = 'c'), '2026-04-01')
 with p(last) as (select 5) select count(*) from blocks left join p on false where block <= coalesce(last, 50000, block)
 select count(*) from (select block, lead(block, 1, 600) over (order by block) as next from undecoded) u join blocks b on b.block < next

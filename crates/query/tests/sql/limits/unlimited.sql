@@ -30,6 +30,8 @@ select count(*) from gaps where block > 9999
 -- Limits that come from data
 select count(*) from transfers join funds on wallet = recipient and block >= from_block and (to_block is null or block < to_block)
 select count(*) from transfers join funds on wallet = recipient and block < coalesce(to_block, 999999999)
+select count(*) from blocks where block < coalesce((select max(from_block) from funds where fund = 'none'), 512)
+select count(*) from blocks where extract(epoch from time) between coalesce((select max(from_block) from funds where fund = 'none'), 0) and coalesce((select max(from_block) from funds where fund = 'none'), 99999999999)
 select count(*) from transfers join funds on wallet = recipient and block < case when to_block is null then 999999999 else to_block end
 select count(*) from transfers join funds on wallet = recipient and block < coalesce(null, to_block, 999999999)
 select count(*) from blocks where block <= coalesce(null, block) and time <= case when null::timestamptz is null then time else null end
