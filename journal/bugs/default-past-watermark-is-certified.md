@@ -12,4 +12,7 @@ The earlier judgment stays as well: it alone covers a default that is computed w
 
 **Cost.** A default that is compared with a form that cannot be evaluated needs a plain upper limit beside it, however far it lies.
 
+**Open.** Such a default is still read only as a block, a year or a time, so an epoch or W + 1 passes there.
+`known_issue_a_default_that_meets_other_data_is_judged_only_as_a_block_a_year_or_a_time` shows it.
+
 **Test.** `no_spelling_of_a_limit_past_the_watermark_is_answered`, with six more limits.
