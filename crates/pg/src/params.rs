@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::wire::{self, Formats};
 use crate::{numeric, settings};
 use bytes::{Buf, Bytes};
-use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, Statement, TableFactor, Value};
+use datafusion::sql::sqlparser::ast::{self, CastKind, Expr, Ident, SelectItem, Statement, TableFactor, Value};
 use fallible_iterator::FallibleIterator;
 use pgwire::api::Type;
 use postgres_types::Kind;
@@ -148,6 +148,7 @@ pub fn cast_uses(query: &mut Statement, parameters: &[Parameter]) {
             let name = name.0.last().and_then(|name| name.as_ident()).map(query::normalized);
             in_balances = name.is_some_and(|name| query::is_index_function(&name))
         }
+        Enter(Node::Select(select)) => select.projection.iter_mut().for_each(keep_unnamed),
         Leave(Node::Relation(_)) => in_balances = false,
         Leave(Node::Expr(expr)) if let Some(parameter) = position(expr).and_then(|nth| parameters.get(nth)) => {
             let needed = parameter.cast().filter(|_| !in_balances || parameter.inferred.is_none());
@@ -162,6 +163,18 @@ pub fn cast_uses(query: &mut Statement, parameters: &[Parameter]) {
         }
         _ => {}
     });
+}
+
+/// A result that is only a parameter has no name, and a cast would give it that of a type.
+fn keep_unnamed(result: &mut SelectItem) {
+    fn is_parameter(expr: &Expr) -> bool {
+        if let Expr::Nested(inner) = expr { is_parameter(inner) } else { position(expr).is_some() }
+    }
+    if let SelectItem::UnnamedExpr(expr) = result
+        && is_parameter(expr)
+    {
+        *result = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', "?column?") };
+    }
 }
 
 fn declared_cast(kind: &Type) -> Option<ast::DataType> {
@@ -190,7 +203,8 @@ pub fn stand_in(query: &mut Statement, parameters: &[Parameter]) {
             **list = lists::uncast(list).0.clone();
         }
         _ => match position(expr).and_then(|nth| parameters.get(nth)).map(Parameter::kind) {
-            Some(Type::INT2 | Type::INT4 | Type::INT8 | Type::OID) => cast(expr, ast::DataType::BigInt(None)),
+            // As wide as the literal that it will be. A `bigint` has its own cast around this one.
+            Some(Type::INT2 | Type::INT4 | Type::INT8 | Type::OID) => cast(expr, ast::DataType::Int(None)),
             Some(Type::BOOL) => cast(expr, ast::DataType::Boolean),
             _ => {}
         },

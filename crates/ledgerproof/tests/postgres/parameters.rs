@@ -66,6 +66,41 @@ async fn a_parameter_has_the_type_of_its_first_use() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_type_of_a_parameter_names_no_result_and_refuses_no_statement() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let session = Session::of_admin(&world).await?;
+    let (day, early) = ("2020-01-01", "FROM blocks WHERE block < 9");
+    let sorted = "SELECT $1, ($1), block FROM (SELECT block, block AS date FROM blocks WHERE block < 9) b";
+    for (sql, value, wanted) in [
+        (
+            format!("WITH d AS (SELECT $1::date) SELECT block FROM ({sorted} ORDER BY date DESC, block LIMIT 1) s"),
+            day,
+            8,
+        ),
+        (r#"WITH d AS (SELECT $1::bigint) SELECT "?column?" FROM (SELECT $1) s"#.into(), "4", 4),
+        (format!("SELECT (percentile_cont($1::float8) WITHIN GROUP (ORDER BY block))::bigint {early}"), "0.5", 4),
+        (format!("SELECT count(date_bin($1::interval, time, '{day}')) {early}"), "2 days", 9),
+        (
+            format!("SELECT count(t) FROM (SELECT lag(time, 1, $1::timestamptz) OVER (ORDER BY block) t {early}) s"),
+            day,
+            9,
+        ),
+        (
+            "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + $1 FROM n WHERE i < 9) SELECT count(*) FROM n"
+                .into(),
+            "2",
+            6,
+        ),
+        ("SELECT length(max($1))::bigint".into(), "abc", 3),
+    ] {
+        let values = [Sent::Text(value)];
+        assert_eq!(undescribed(&session.client, &sql, &values).await.context(sql.clone())?, Some(wanted), "{sql}");
+        assert_eq!(described(&session.client, &sql, &values).await.context(sql.clone())?.1, Some(wanted), "{sql}");
+    }
+    Ok(())
+}
+
 /// Each row has its own power of two in `k`, so their sum tells which passed.
 const ROWS: &str = "WITH r AS (
     SELECT power(2, g)::bigint k, g::bigint b, (g - 3)::int i, g * 0.25 n, g::float8 / 4 f, (g * 3)::text s,

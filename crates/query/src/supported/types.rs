@@ -144,6 +144,9 @@ impl<'a> Operand<'a> {
 
     fn fits(&self, argument: &Argument, has_typed: bool) -> bool {
         let is_parameter = |expr: &Expr| matches!(expr, Expr::Placeholder(_));
+        let has_parameter = |expr: &Expr| {
+            datafusion::common::tree_node::TreeNode::exists(expr, |part| Ok(is_parameter(part))).unwrap_or(false)
+        };
         let is_of = |kinds: &[Kind]| {
             let reads_quoted = kinds.contains(&Kind::Bytea) || has_typed && !kinds.contains(&Kind::TextArray);
             self.data_type.is_null()
@@ -153,7 +156,7 @@ impl<'a> Operand<'a> {
         match (argument, self.expr) {
             // The statement is checked again when it is run, with the parameter's value.
             (_, Some(expr)) if is_parameter(expr) => true,
-            (Argument::Word(..) | Argument::Constant(..), Some(Expr::Cast(cast))) if is_parameter(&cast.expr) => true,
+            (Argument::Word(..) | Argument::Constant(..), Some(expr)) if has_parameter(expr) => true,
             (Argument::Value(_, kinds), _) => is_of(kinds),
             (Argument::Constant(_, kinds), expr) => is_of(kinds) && expr.is_some_and(is_constant),
             (Argument::Word(_, words), _) => self.word().is_some_and(|word| {

@@ -88,6 +88,7 @@ impl Typer {
             ("power" | "pow", _) if args.iter().any(|arg| self.type_of(arg) == Some(Type::Float)) => {
                 return self.unify(args);
             }
+            ("min" | "max", [value]) if self.type_of(value).is_none() => self.want(value, &Type::Text),
             ("substring", [_, pattern]) => self.want(pattern, &Type::Text),
             ("round" | "to_timestamp", [number]) | ("percentile_cont" | "percentile_disc", [_, number]) => {
                 self.want(number, &Type::Float)
