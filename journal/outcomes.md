@@ -37,6 +37,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K76 | Fixed | [source-tests-fail-on-busy-cores](bugs/source-tests-fail-on-busy-cores.md) | The two tests, in twelve copies on one core |
 | The test of released folders met another chain | Fixed | [stored-test-meets-another-chain](bugs/stored-test-meets-another-chain.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | The simulation did not replay | Fixed | [simulation-does-not-replay](bugs/simulation-does-not-replay.md) | `one_seed_gives_the_same_trace_twice` |
+| restore-gap-ends-too-early | Open. If old nodes still answer after `restore` has run, those entries are missing from the new log and in no named period. The manual now stops them first | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | None |
 
 ## Members, disks and W
 
@@ -115,7 +116,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | unnamed-results-bind-otherwise | Fixed | [unnamed-results-bind-otherwise](bugs/unnamed-results-bind-otherwise.md) | `a_result_with_no_alias_goes_by_the_name_that_postgres_gives_it` |
 | correlated-subquery-loses-columns | Fixed | [correlated-subquery-loses-columns](bugs/correlated-subquery-loses-columns.md) | `a_correlated_subquery_may_read_groups_and_subqueries` |
 | chained-subqueries-plan-for-ever | Fixed | [chained-subqueries-plan-for-ever](bugs/chained-subqueries-plan-for-ever.md) | `a_chain_of_subqueries_is_planned_in_the_time_that_a_query_has` |
-| K23 | Open in part (see above) | [group-by-cast-misreads-filter](bugs/group-by-cast-misreads-filter.md) | the five tests of generated.rs |
+| K23 | Open in part: new forms found more each time, and the generator has not run on a large chain | [group-by-cast-misreads-filter](bugs/group-by-cast-misreads-filter.md) | the five tests of generated.rs |
 | join-with-limited-balances-loses-rows | Fixed | [join-with-limited-balances-loses-rows](bugs/join-with-limited-balances-loses-rows.md) | `the_rows_that_a_limit_takes_meet_all_their_matches` |
 | limit-over-balances-picks-any-rows | Fixed | [limit-over-balances-picks-any-rows](bugs/limit-over-balances-picks-any-rows.md) | `pages_add_up_to_the_whole_answer`, `movements_go_by_their_position` |
 | offset-after-union-repeats-rows | Fixed | [offset-after-union-repeats-rows](bugs/offset-after-union-repeats-rows.md) | `a_union_gives_each_branch_in_its_own_order` |
@@ -126,7 +127,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | list-loses-its-order | Fixed | [list-loses-its-order](bugs/list-loses-its-order.md) | `a_list_keeps_its_order_beside_other_rows`, `rows_keep_the_order_that_they_were_given` |
 | A rank beside an integer | Fixed | [rank-beside-integer-becomes-numeric](bugs/rank-beside-integer-becomes-numeric.md) | `a_rank_beside_an_integer_is_a_bigint` |
 | optional-limit-passes-watermark | Fixed | [optional-limit-passes-watermark](bugs/optional-limit-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
-| K13: limits that constants make from data, and the report's two cases | Fixed | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | the same |
+| K13: limits that constants make from data | Fixed | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | the same |
 | K13: groups, cyclic parts, neighbours, plain data | Open (documented) | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | `grouping_cyclic_parts_and_limits_from_data_are_answered` |
 | sql-takes-fund-for-wallet | Fixed | [sql-takes-fund-for-wallet](bugs/sql-takes-fund-for-wallet.md) | `a_name_that_is_both_a_fund_and_a_wallet_is_refused` |
 | sql-refuses-period-from-before-genesis | Fixed | [sql-refuses-period-from-before-genesis](bugs/sql-refuses-period-from-before-genesis.md) | `a_period_that_starts_before_the_chain_has_all_history` |
@@ -149,6 +150,12 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | subqueries-share-count-of-legs | Fixed | [subqueries-share-count-of-legs](bugs/subqueries-share-count-of-legs.md) | `subqueries_that_differ_only_in_their_number_of_branches_are_each_run` |
 | trim-ignores-its-side | Fixed | [trim-ignores-its-side](bugs/trim-ignores-its-side.md) | `trim_keeps_to_its_side_however_it_is_written` |
 | filter on date arithmetic | Fixed | [filter-on-date-arithmetic-fails](bugs/filter-on-date-arithmetic-fails.md) | `rows_are_filtered_by_arithmetic_on_dates` |
+| parameter-takes-name-of-its-type | Fixed | [parameter-takes-name-of-its-type](bugs/parameter-takes-name-of-its-type.md) | `the_type_of_a_parameter_names_no_result_and_refuses_no_statement` |
+| described-statements-now-refused | Fixed | [described-statements-refused](bugs/described-statements-refused.md) | the same |
+| constant-key-nulls-equal-constants | Fixed | [constant-key-nulls-equal-constants](bugs/constant-key-nulls-equal-constants.md) | `a_constant_key_of_grouping_sets_leaves_equal_constants_alone` |
+| results-spelt-twice-become-one-key | Fixed (two keys that are planned as one are refused) | [results-spelt-twice-become-one-key](bugs/results-spelt-twice-become-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
+| default-past-watermark-is-certified | Fixed | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
+| default-past-watermark-is-certified, where the default first meets other data | Open | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `known_issue_a_default_that_meets_other_data_is_judged_only_as_a_block_a_year_or_a_time` |
 
 ## Files, evidence and the console
 
@@ -191,6 +198,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Console 6, the mark ‡, the chart, file names | Fixed | [console-loses-what-was-chosen](bugs/console-loses-what-was-chosen.md) | answers.test.js |
 | Console 7 | Fixed | [mistyped-address-holds-nothing](bugs/mistyped-address-holds-nothing.md), [console-loses-what-was-chosen](bugs/console-loses-what-was-chosen.md) | `a_misspelt_fund_or_a_mistyped_address_is_refused_in_any_question`, answers.test.js |
 | Console: wrapped amounts | Fixed | [console-wraps-an-amount-at-its-point](bugs/console-wraps-an-amount-at-its-point.md) | answers.test.js |
+| uncalculated-zero-is-believed | Fixed | [uncalculated-zero-is-believed](bugs/uncalculated-zero-is-believed.md) | `a_formulas_zero_is_no_result_in_a_workbook_that_is_saved_without_calculating`, `a_formula_above_the_header_vouches_for_no_zero` |
+| analyst-refused-beside-numbered-fund | Fixed | [analyst-refused-beside-numbered-fund](bugs/analyst-refused-beside-numbered-fund.md) | `an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about` (cases added) |
+| scaled-title-is-taken-again | Fixed | [scaled-title-is-taken-again](bugs/scaled-title-is-taken-again.md) | `a_short_scale_is_noticed_though_the_title_goes_on` |
+| console-keeps-answer-of-edited-sql, Run to CSV, a column named like the bound | Fixed | [console-keeps-answer-of-edited-sql](bugs/console-keeps-answer-of-edited-sql.md) | answers.test.js |
 
 ## Warnings and audits
 
@@ -211,7 +222,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | shared-wallet-exhausts-ingest | With one busy wallet in hundreds of funds, the worker runs out of memory at every start, and W stands | `known_issue_a_busy_wallet_in_many_funds_fills_the_workers_memory` |
 | shared-wallet-import-ends-the-worker | The same after an import, which exits 0 | `known_issue_importing_a_busy_wallet_into_many_funds_fills_the_workers_memory` |
 | join-never-yields | A join that passes few pairs goes on after its client has gone, and can hang others' SQL | `known_issue_a_join_that_passes_no_pair_goes_on_after_its_client_has_gone` |
-| the same report, costly expressions | A costly filter goes on for many seconds after a hang-up | `known_issue_a_costly_filter_goes_on_after_its_client_has_gone` |
+| Costly expressions | A costly filter goes on for many seconds after a hang-up | `known_issue_a_costly_filter_goes_on_after_its_client_has_gone` |
 | idle-cursor-hangs-wallets | One idle cursor over `wallet_balances` leaves others' wallet questions with no reply | `known_issue_an_idle_cursor_over_many_wallets_keeps_the_slots_of_the_index` |
 | unwritable-log-line | If nobody reads a node's standard error, the node ends, or tasks die while `/readyz` says 200 | `known_issue_a_log_line_that_nobody_reads_ends_the_task_that_wrote_it` |
 | endpoint-fills-memory | One lying endpoint can make a node hold gigabytes | `known_issue_blocks_that_are_sent_in_place_of_headers_are_all_kept` |
@@ -252,37 +263,37 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 
 | Bug | What a user sees | Test, or why there is none |
 |---|---|---|
-| Part 1 | W can stand behind a known checkpoint while `status` has `stalled: null`. | None of its own: `stalled` is made in the HTTP layer, and "still null after 10 s" rests on real time. The tests below cover its causes. |
-| source-errors-name-no-gap (error) | If the endpoint gives an error for one old block, W crawls far below it, and no gap is listed for a long time. | `a_block_for_which_the_endpoint_gives_an_error_is_long_unlisted_and_holds_w_far_below_it` |
-| source-errors-name-no-gap (size) | If the endpoint refuses long replies, W crawls and no reason is given. | `an_endpoint_that_refuses_long_replies_holds_w_back_with_no_reason` |
-| signed-block-unserved-no-gap | A block near the tip that no endpoint serves stops W, and is not listed until two more checkpoints. | `an_unserved_block_below_the_newest_checkpoint_is_not_listed` |
-| wide-gap-stays-listed | Blocks in the middle of a wide gap stay listed and unfetched once they are served. | `the_middle_of_a_wide_gap_stays_listed_once_it_is_served` |
-| slow-honest-endpoint-starved | W stands while a quick liar invents blocks and the honest endpoint takes over 2 s to reply. | `a_liar_that_keeps_the_tip_moving_starves_a_slow_honest_endpoint` |
-| K28 | Beside a lying endpoint, brief false gaps are listed at the tip. | `a_liar_makes_brief_gaps_at_the_tip_if_the_honest_endpoint_is_a_block_behind` (models K28's suspected cause, which is still unconfirmed on real nodes) |
+| A silent standstill | W can stand behind a known checkpoint while `status` has `stalled: null`. | None of its own: `stalled` is made in the HTTP layer, and "still null after 10 s" rests on real time. The tests below cover its causes. |
+| source-errors-name-no-gap (error) | If the endpoint gives an error for one old block, W crawls far below it, and no gap is listed for a long time. | `known_issue_a_block_for_which_the_endpoint_gives_an_error_is_long_unlisted_and_holds_w_far_below_it` |
+| source-errors-name-no-gap (size) | If the endpoint refuses long replies, W crawls and no reason is given. | `known_issue_an_endpoint_that_refuses_long_replies_holds_w_back_with_no_reason` |
+| signed-block-unserved-no-gap | A block near the tip that no endpoint serves stops W, and is not listed until two more checkpoints. | `known_issue_an_unserved_block_below_the_newest_checkpoint_is_not_listed` |
+| wide-gap-stays-listed | Blocks in the middle of a wide gap stay listed and unfetched once they are served. | `known_issue_the_middle_of_a_wide_gap_stays_listed_once_it_is_served` |
+| slow-honest-endpoint-starved | W stands while a quick liar invents blocks and the honest endpoint takes over 2 s to reply. | `known_issue_a_liar_that_keeps_the_tip_moving_starves_a_slow_honest_endpoint` |
+| K28 | Beside a lying endpoint, brief false gaps are listed at the tip. | `known_issue_a_liar_makes_brief_gaps_at_the_tip_if_the_honest_endpoint_is_a_block_behind` (models K28's suspected cause, which is still unconfirmed on real nodes) |
 | K30 | If all endpoints are equally late, the lag in `status` does not show it. | None: it needs real nodes and clocks, and what `status` should say is not decided. |
 | K37 | With slow sources, the first W once took 45 s. | None: seen once, cause unknown. |
-| K42 | A block that takes each of two endpoints over 30 s is never delivered. | `a_block_that_takes_two_endpoints_40_seconds_each_is_never_delivered` (so far only reasoned; now shown in simulation) |
+| K42 | A block that takes each of two endpoints over 30 s is never delivered. | `known_issue_a_block_that_takes_two_endpoints_40_seconds_each_is_never_delivered` (so far only reasoned; now shown in simulation) |
 | K53 | Some gaps name only the block, and long lists are abridged. | None: with no signed header there is no position to assert, and the limits are deliberate. |
-| deaf-store-stops-w | A store that sends heartbeats and cannot be called stays "up and writable", and stops W among three stores. | `a_store_that_sends_heartbeats_and_cannot_be_called_stops_all_writes` |
-| crash-loop-stops-w | So does a store that exits at every start. | `a_store_that_exits_at_every_start_stops_all_writes` |
-| two-slow-ranges-hold-w | A slow worker with two neighbouring ranges holds W back until backfill ends. | `a_straggler_that_has_the_next_range_too_holds_w_back_while_ranges_wait` |
-| `stress` lead, one slow disk | One slow disk may hold W back. | None: a lead about real latency, which a busy machine cannot measure. |
-| refetch-waits-for-one-worker | Lost blocks stay lost if the one worker that they fall to cannot reach the chain. | `lost_blocks_wait_for_one_worker_although_it_cannot_reach_the_chain` |
-| gap-probed-by-one-worker | A gap stays until one particular worker has the endpoint that can fill it. | `a_gap_waits_for_one_worker_although_the_others_can_fill_it` (the script said `kept` in /tmp/repro1.log, but the simulation still shows the bug) |
-| refetch-needs-own-checkpoint | Lost blocks that settled under a later checkpoint are never fetched again. | `lost_blocks_that_settled_under_a_later_checkpoint_are_not_fetched_again` |
-| Part 4, decoding and the log's collection | They too have one fixed owner. | None: the issue gives no case that shows it, and I made none. |
-| cut-ledger-log-never-heals | A killed member whose log is cut short never rejoins. | `a_member_whose_log_is_cut_short_never_rejoins` (a log that was closed cleanly and then cut does heal) |
-| moved-member-never-rejoins | When members change address one by one, the last never comes back. | `the_last_member_to_move_to_a_new_address_never_rejoins` |
-| read-only-disk-stops-start | A node whose disk takes no writes exits at its start, so its copies cannot be read. | `a_node_whose_disk_takes_no_writes_cannot_start_to_serve_its_copies` (by file modes, not a mount; asserts the start only) |
-| lost-folder-never-remade | A store whose `files` folder is lost takes no copy until it is restarted. | `a_store_that_loses_its_folder_of_files_takes_no_copy_until_it_restarts` |
-| writes-go-on-after-failed-sync | After its ledger's sync has failed, a node still takes copies on that disk. | `a_node_stays_writable_after_a_sync_of_its_ledger_has_failed` |
-| slow-name-lookup-cuts-node-off | While name look-ups take over 2.5 s, a restarted node never rejoins. | `a_node_is_never_reached_if_its_name_takes_longer_to_look_up_than_a_call_may` |
-| second-address-is-never-tried | A node whose first address drops packets cannot be reached at its second. | `a_node_is_never_reached_if_the_first_of_its_addresses_is_silent` |
-| early-clock-cuts-node-off | A node whose clock says 1970 trusts no peer. | `a_node_whose_clock_says_1970_trusts_no_peer` (checks the certificates' dates; a fix in the verifier needs another test) |
-| mounted-spill-folder-stops-start | A node whose `spill` is a mount point cannot start. | `a_start_removes_the_spill_folder_which_therefore_cannot_be_a_mount_point` (asserts the cause, as a mount needs root) |
-| linked-spill-folder-is-replaced | A `spill` that is a link is silently replaced by a plain folder. | `a_start_replaces_a_spill_folder_that_is_a_link_to_another_disk` |
-| unlistable-parent-stops-start | A node cannot start if it may not list its data folder's parent. | `a_node_that_may_not_list_the_folder_above_its_own_cannot_start` |
-| K43 | A restart needs more than a majority of voters, or an operator. | None: the wait protects acknowledged data, and the issue says to keep such waits. |
+| deaf-store-stops-w | A store that sends heartbeats and cannot be called stays "up and writable", and stops W among three stores. | `known_issue_a_store_that_sends_heartbeats_and_cannot_be_called_stops_all_writes` |
+| crash-loop-stops-w | So does a store that exits at every start. | `known_issue_a_store_that_exits_at_every_start_stops_all_writes` |
+| two-slow-ranges-hold-w | A slow worker with two neighbouring ranges holds W back until backfill ends. | `known_issue_a_straggler_that_has_the_next_range_too_holds_w_back_while_ranges_wait` |
+| One slow disk | One slow disk may hold W back. | None: a lead about real latency, which a busy machine cannot measure. |
+| refetch-waits-for-one-worker | Lost blocks stay lost if the one worker that they fall to cannot reach the chain. | `known_issue_lost_blocks_wait_for_one_worker_although_it_cannot_reach_the_chain` |
+| gap-probed-by-one-worker | A gap stays until one particular worker has the endpoint that can fill it. | `known_issue_a_gap_waits_for_one_worker_although_the_others_can_fill_it` |
+| refetch-needs-own-checkpoint | Lost blocks that settled under a later checkpoint are never fetched again. | `known_issue_lost_blocks_that_settled_under_a_later_checkpoint_are_not_fetched_again` |
+| Decoding, and the log's collection | They too have one fixed owner. | None: no case is known that shows it. |
+| cut-ledger-log-never-heals | A killed member whose log is cut short never rejoins. | `known_issue_a_member_whose_log_is_cut_short_never_rejoins` (a log that was closed cleanly and then cut does heal) |
+| moved-member-never-rejoins | When members change address one by one, the last never comes back. | None: one that was written did not always fail. The script still shows the bug. |
+| read-only-disk-stops-start | A node whose disk takes no writes exits at its start, so its copies cannot be read. | `known_issue_a_node_whose_disk_takes_no_writes_cannot_start_to_serve_its_copies` (by file modes, not a mount; asserts the start only) |
+| lost-folder-never-remade | A store whose `files` folder is lost takes no copy until it is restarted. | `known_issue_a_store_that_loses_its_folder_of_files_takes_no_copy_until_it_restarts` |
+| writes-go-on-after-failed-sync | After its ledger's sync has failed, a node still takes copies on that disk. | `known_issue_a_node_stays_writable_after_a_sync_of_its_ledger_has_failed` |
+| slow-name-lookup-cuts-node-off | While name look-ups take over 2.5 s, a restarted node never rejoins. | `known_issue_a_node_is_never_reached_if_its_name_takes_longer_to_look_up_than_a_call_may` |
+| second-address-is-never-tried | A node whose first address drops packets cannot be reached at its second. | `known_issue_a_node_is_never_reached_if_the_first_of_its_addresses_is_silent` |
+| early-clock-cuts-node-off | A node whose clock says 1970 trusts no peer. | `known_issue_a_node_whose_clock_says_1970_trusts_no_peer` (checks the certificates' dates; a fix in the verifier needs another test) |
+| mounted-spill-folder-stops-start | A node whose `spill` is a mount point cannot start. | `known_issue_a_start_removes_the_spill_folder_which_therefore_cannot_be_a_mount_point` (asserts the cause, as a mount needs root) |
+| linked-spill-folder-is-replaced | A `spill` that is a link is silently replaced by a plain folder. | `known_issue_a_start_replaces_a_spill_folder_that_is_a_link_to_another_disk` |
+| unlistable-parent-stops-start | A node cannot start if it may not list its data folder's parent. | `known_issue_a_node_that_may_not_list_the_folder_above_its_own_cannot_start` |
+| K43 | A restart needs more than a majority of voters, or an operator. | None: the wait protects acknowledged data. |
 | K44 | If the only voter with some entries answers a start and dies, the others wait for it. | None: the same. |
 | K59 | Nodes warn of absent copies after a total restart. | None: cause unknown, and no way to bring it about. |
 
