@@ -67,6 +67,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | members2/chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `setting_the_permissions_of_files_makes_them_no_copies` |
 | members2/host-with-final-dot-does-not-start | Fixed; keys of 0.3.0 need one `reissue` | [host-with-final-dot-does-not-start](bugs/host-with-final-dot-does-not-start.md) | `a_certificate_is_for_its_host_with_or_without_a_final_dot` |
 | members2/second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | `a_ledger_from_before_an_earlier_choice_can_be_kept_too` |
+| fresh-copy-in-place-passes | Open | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `known_issue_a_copy_since_the_last_anchor_that_is_written_back_in_place_is_not_known` |
+| trust-disk-as-root-does-nothing | Open: the note that root writes cannot be read by the node's user |  | None: it needs two users |
+| anchor-sync-failure-is-ignored | Open: a failed sync of the anchor is only logged. No loss was shown |  | None |
 
 ## The query log
 
@@ -92,6 +95,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | a real loss unnamed after a silent node answers again in a quiet cluster | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_loss_is_named_after_a_node_was_out_of_reach_for_a_while` |
 | a returning node loses its disk before a collection, beside a recent image | Open | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `known_issue_a_node_that_returns_and_loses_its_disk_before_a_collection_hides_a_recent_image` |
 | left-change-logged-as-made, also when the node stops | Fixed | [left-change-logged-as-made](bugs/left-change-logged-as-made.md) | `a_change_whose_client_leaves_is_not_logged_as_made`, `a_change_whose_node_stops_is_not_logged_as_made` |
+| full-stores-name-a-false-loss | Open: while the stores are full no collection is committed, so a restart and a later new disk count as simultaneous |  | None |
 
 ## SQL
 

@@ -90,4 +90,17 @@ mod tests {
         fs::write(dir.join(NOTE), note).unwrap();
         assert!(is_copy(&dir));
     }
+
+    #[test]
+    #[should_panic(expected = "it passes for the original")]
+    fn known_issue_a_copy_since_the_last_anchor_that_is_written_back_in_place_is_not_known() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = root.path();
+        fs::write(dir.join(LOG_FILE), "one").unwrap();
+        adopt(dir).unwrap();
+        let copy = [LOG_FILE, NOTE, ANCHORS[0]].map(|name| (dir.join(name), fs::read(dir.join(name)).unwrap()));
+        fs::write(dir.join(LOG_FILE), "two").unwrap();
+        copy.into_iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+        assert!(is_copy(dir), "it passes for the original");
+    }
 }
