@@ -61,12 +61,12 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K10 | Fixed | [late-regain-lists-a-deleted-copy](bugs/late-regain-lists-a-deleted-copy.md) | `a_spare_stays_while_a_late_request_may_list_it` |
 | K11 | Fixed: the events are kept. The blocks still leave provisional answers until they settle | [handover-drops-saved-blocks](bugs/handover-drops-saved-blocks.md) | `blocks_saved_beside_a_hole_need_no_endpoint_after_the_tip_has_fallen_behind` |
 | K12 | Open for a survivor's newer changes: a tool is missing (no known_issue_ test). No fix is possible for what was only on the lost disks | [every-copy-is-lost](bugs/every-copy-is-lost.md) | `a_total_restart_tolerates_one_empty_disk_of_three_and_not_two` |
-| members2/known-loss-is-answered-first | Fixed | [known-loss-is-answered-first](bugs/known-loss-is-answered-first.md) | `a_loss_that_starting_members_were_told_of_stops_them_before_any_read_though_the_witness_is_gone` |
-| members2/moved-member-is-ready-too-soon | Fixed | [moved-member-is-ready-too-soon](bugs/moved-member-is-ready-too-soon.md) | `members_may_move_in_turn_each_as_soon_as_the_last_has_joined` |
-| members2/copies-pass-for-originals | Fixed for both cases found; Open for the copies in the known issues | [copies-pass-for-originals](bugs/copies-pass-for-originals.md) | `the_folder_of_an_earlier_version_is_told_from_its_copy`; `a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place`; `known_issue_a_log_that_alone_is_overwritten_in_place_is_not_known_for_a_copy` |
-| members2/chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `setting_the_permissions_of_files_makes_them_no_copies` |
-| members2/host-with-final-dot-does-not-start | Fixed; keys of 0.3.0 need one `reissue` | [host-with-final-dot-does-not-start](bugs/host-with-final-dot-does-not-start.md) | `a_certificate_is_for_its_host_with_or_without_a_final_dot` |
-| members2/second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | `a_ledger_from_before_an_earlier_choice_can_be_kept_too` |
+| known-loss-is-answered-first | Fixed | [known-loss-is-answered-first](bugs/known-loss-is-answered-first.md) | `a_loss_that_starting_members_were_told_of_stops_them_before_any_read_though_the_witness_is_gone` |
+| moved-member-is-ready-too-soon | Fixed | [moved-member-is-ready-too-soon](bugs/moved-member-is-ready-too-soon.md) | `members_may_move_in_turn_each_as_soon_as_the_last_has_joined` |
+| copies-pass-for-originals | Fixed for both cases found; Open for the copies in the known issues | [copies-pass-for-originals](bugs/copies-pass-for-originals.md) | `the_folder_of_an_earlier_version_is_told_from_its_copy`; `a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place`; `known_issue_a_log_that_alone_is_overwritten_in_place_is_not_known_for_a_copy` |
+| chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `setting_the_permissions_of_files_makes_them_no_copies` |
+| host-with-final-dot-does-not-start | Fixed; keys of 0.3.0 need one `reissue` | [host-with-final-dot-does-not-start](bugs/host-with-final-dot-does-not-start.md) | `a_certificate_is_for_its_host_with_or_without_a_final_dot` |
+| second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | `a_ledger_from_before_an_earlier_choice_can_be_kept_too` |
 | fresh-copy-in-place-passes | Open | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `known_issue_a_copy_since_the_last_anchor_that_is_written_back_in_place_is_not_known` |
 | trust-disk-as-root-does-nothing | Open: the note that root writes cannot be read by the node's user |  | None: it needs two users |
 | anchor-sync-failure-is-ignored | Open: a failed sync of the anchor is only logged. No loss was shown |  | None |
