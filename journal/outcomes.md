@@ -307,5 +307,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 |---|---|
 | K25 | No promise is broken, by an independent review: the manual lists these differences of numbers. |
 | late-endpoint-starves-tip, cut-from-leader-stops-w, blockless-owner-keeps-tip, cut-link-stops-repair | Open. An independent test of a record under faults saw these stalls on 0.3.0. Its scripts were lost, and they have no test. |
+| A key of grouping sets that reads no column keeps its value in totals | Open, and brought by the fix for constant keys. `known_issue_a_key_of_a_rollup_that_reads_no_column_keeps_its_value_in_the_total` |
+| `AT TIME ZONE` beside `timezone`, and `+x` beside a plain `x`, become one key | Open. `known_issue_two_spellings_of_a_zone_become_one_key_of_grouping_sets` |
+| A default of 0 is refused beside a computed position, and so are `ceil` beside `ceiling` as keys, and `end` as an alias | Open, and brought by fixes. No test |
+| A slip in a fund's number is skipped for a limited analyst; "Amounts in USD thousands (unaudited)" is not noticed | Open. No test |
+| Bare IPv6 addresses under `[ledger]` were refused | Fixed, in [appended-config-key-becomes-a-voter](bugs/appended-config-key-becomes-a-voter.md) |
 | K29, K49, K58 | Not judged yet. |
 | K71, K72, K75, K77 to K82, and the rest of K74 | Open: tests that are weak or were not run. |

@@ -98,7 +98,8 @@ impl Config {
         // A key that is added at the end of the file lands in this table.
         for (name, address) in &self.ledger {
             let is_address = address.rsplit_once(':').is_some_and(|(host, port)| {
-                port.parse::<u16>().is_ok() && !host.is_empty() && (host.starts_with('[') || !host.contains(':'))
+                let is_name = !host.is_empty() && !host.contains(':');
+                port.parse::<u16>().is_ok() && (is_name || host.starts_with('[') || host.parse::<Ipv6Addr>().is_ok())
             });
             ensure!(is_address, "`{name}` under [ledger] is not HOST:PORT: put other keys above the first table");
         }

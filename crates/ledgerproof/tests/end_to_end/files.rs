@@ -71,6 +71,13 @@ async fn a_step_of_rotation_that_fails_is_taken_again() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_host_may_be_an_ipv6_address_with_or_without_brackets() -> Result<()> {
+    let turn = Turn::take().await?;
+    command(&turn.site, &INIT.replace("n2=127.0.0.2:7401", "n2=::1:7411").replace("n3=127.0.0.3", "n3=[::1]"))?;
+    command(&turn.site, "rotate-credentials --dir cluster").map(drop)
+}
+
+#[tokio::test]
 async fn a_key_is_refused_in_a_table_where_it_means_nothing() -> Result<()> {
     let turn = Turn::take().await?;
     let (site, config) = (&turn.site, turn.site.dir.join("cluster/n1.toml"));
