@@ -14,6 +14,7 @@ mod files;
 mod forks;
 mod funds;
 mod gap;
+mod health;
 mod ids;
 pub mod index;
 mod inventory;

@@ -34,11 +34,11 @@ impl NodeInfo {
     }
 }
 
-/// What the leader last concluded from a node's heartbeats.
+/// What the leader last concluded from a node's heartbeats, and from those of the nodes that write to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
     pub up: bool,
-    /// False while its disk is full, slow or failing.
+    /// False while its disk is full, slow or failing, or writes do not reach it.
     pub writable: bool,
     /// For people to read. No decision depends on their words.
     pub problems: Vec<String>,
@@ -47,6 +47,11 @@ pub struct Health {
 
 impl Health {
     pub const DOWN: Health = Health { up: false, writable: false, problems: Vec::new(), source: SourceState::Unknown };
+
+    /// Whether it is down for a reason other than silence, so that a new start is no sign of recovery.
+    pub fn is_held_down(&self) -> bool {
+        !self.up && !self.problems.is_empty()
+    }
 }
 
 /// What a node finds of the chain's endpoints, taken together.
@@ -135,7 +140,8 @@ impl Nodes {
     pub(crate) fn register(&mut self, info: NodeInfo) -> Incarnation {
         self.last_incarnation = self.last_incarnation.next();
         let draining = self.get(&info.name).is_some_and(|node| node.draining);
-        let health = Health { up: true, writable: true, ..Health::DOWN };
+        let held_down = self.get(&info.name).map(|node| node.health.clone()).filter(Health::is_held_down);
+        let health = held_down.unwrap_or(Health { up: true, writable: true, ..Health::DOWN });
         let capacity_bytes = self.get(&info.name).and_then(|node| node.capacity_bytes);
         self.insert(Node { info, incarnation: self.last_incarnation, health, draining, slot: None, capacity_bytes });
         self.last_incarnation

@@ -1,6 +1,7 @@
-//! The leader's judgement of who has gone silent. Its clock decides when to reassign, never whether a write is valid.
+//! The leader's judgement of who cannot do their work. Its clock decides when to reassign, never whether a write is valid.
 
-use crate::{Command, Epoch, Health, Heartbeat, Lease, NodeName, State, Task};
+use crate::health::{Hearing, NODE_TIMEOUT};
+use crate::{Command, Epoch, Heartbeat, Lease, Node, NodeName, State, Task};
 use corvid::Height;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,18 +9,15 @@ use std::time::Duration;
 /// How often nodes send heartbeats, and the leader calls [`Overseer::decide`].
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Silence after which a node is listed as down and loses the tip. It bounds the lag when the tip owner fails.
-const NODE_TIMEOUT: Duration = Duration::from_millis(1750);
-
-/// What a new leader allows the last one instead of [`NODE_TIMEOUT`]: the election has shown its silence already.
-const SUSPECT_TIMEOUT: Duration = Duration::from_millis(600);
-
-/// Silence after which any other lease ends. Longer, because ending one throws work away.
+/// Silence after which any lease but the tip's ends. It is longer than [`NODE_TIMEOUT`], because ending one throws work away.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Time without a commit after which a range goes to another worker, if one is idle or W waits for this range alone.
-/// It doubles each time for the same range.
+/// Time without a commit after which a range goes to another worker, if one is idle or later ranges have overtaken the one
+/// that W waits for. Likewise the tip, if W has waited this long for it. It doubles each time for the same blocks.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Time without a commit after which the tip leaves an owner whose writes fail, if another worker's do not.
+const HINDERED_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Silence after which a node's queries no longer hold files back. Those that outlive their files fail.
 const READER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,13 +28,13 @@ const FLOOR_INTERVAL: Duration = Duration::from_secs(2);
 /// Make a new one whenever the leader changes: it gives everyone a full timeout from then. `now` is monotonic.
 #[derive(Debug)]
 pub struct Overseer {
-    started: Duration,
+    hearing: Hearing,
     last_decision: Duration,
     last_floor: Duration,
-    nodes: BTreeMap<NodeName, (Duration, Heartbeat)>,
     leases: BTreeMap<Epoch, Watched>,
     takeovers: BTreeMap<Height, u32>,
-    suspect: Option<NodeName>,
+    /// The tip's lease and the frontier, with the time since which a checkpoint above that has been known.
+    tip_awaited: Option<((Epoch, Height), Duration)>,
 }
 
 #[derive(Debug)]
@@ -48,21 +46,20 @@ struct Watched {
 
 impl Overseer {
     pub fn new(now: Duration) -> Self {
-        let (nodes, leases, takeovers) = Default::default();
-        Self { started: now, last_decision: now, last_floor: now, nodes, leases, takeovers, suspect: None }
+        let (leases, takeovers, tip_awaited) = Default::default();
+        Self { hearing: Hearing::new(now), last_decision: now, last_floor: now, leases, takeovers, tip_awaited }
     }
 
     /// Gives `node`, the leader before this one, less time for its first heartbeat.
     pub fn suspect(&mut self, node: NodeName) {
-        self.suspect = Some(node);
+        self.hearing.suspect = Some(node);
     }
 
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
         for epoch in &heartbeat.leases {
             self.leases.entry(*epoch).and_modify(|watched| watched.heard = now);
         }
-        self.suspect.take_if(|suspect| *suspect == heartbeat.node);
-        self.nodes.insert(heartbeat.node.clone(), (now, heartbeat));
+        self.hearing.hear(heartbeat, now);
     }
 
     /// The commands to propose now. It repeats one until `state` shows it applied.
@@ -72,63 +69,63 @@ impl Overseer {
             *self = Self::new(now);
         }
         self.last_decision = now;
-        let mut commands = self.judge_nodes(state, now);
-        commands.extend(self.judge_leases(state, now));
+        let nodes = self.hearing.judge(&state.nodes, now);
+        let changed = nodes.iter().zip(state.nodes.iter()).filter(|(judged, listed)| judged.health != listed.health);
+        let mut commands = Vec::from_iter(changed.map(|(Node { info, incarnation, health, .. }, _)| {
+            Command::SetHealth { node: info.name.clone(), incarnation: *incarnation, health: health.clone() }
+        }));
+        commands.extend(self.judge_leases(state, &nodes, now));
         commands.extend(self.raise_reader_floor(state, now));
         commands
     }
 
-    fn timeout_for(&self, node: &NodeName) -> Duration {
-        if self.suspect.as_ref() == Some(node) { SUSPECT_TIMEOUT } else { NODE_TIMEOUT }
-    }
-
-    fn judge_nodes(&mut self, state: &State, now: Duration) -> Vec<Command> {
-        let mut commands = Vec::new();
-        for node in state.nodes.iter() {
-            let name = &node.info.name;
-            let (heard, heartbeat) = self.nodes.get(name).map_or((self.started, None), |(at, beat)| (*at, Some(beat)));
-            let health = match heartbeat {
-                _ if now - heard > self.timeout_for(name) => Health::DOWN,
-                Some(beat) if beat.incarnation == node.incarnation => Health {
-                    up: true,
-                    writable: beat.writable,
-                    problems: beat.problems.clone(),
-                    source: beat.source.clone(),
-                },
-                _ => continue,
-            };
-            if health != node.health {
-                commands.push(Command::SetHealth { node: name.clone(), incarnation: node.incarnation, health });
-            }
-        }
-        commands
-    }
-
-    fn judge_leases(&mut self, state: &State, now: Duration) -> Vec<Command> {
+    fn judge_leases(&mut self, state: &State, nodes: &[Node], now: Duration) -> Vec<Command> {
+        let log = &state.log;
         self.leases.retain(|&epoch, _| state.leases.get(epoch).is_some());
-        self.takeovers.retain(|&start, _| start >= state.log.watermark_end());
-        let workers_are_idle = state.log.fresh_ranges().next().is_none();
+        self.takeovers.retain(|&start, _| start >= log.watermark_end());
+        let is_awaited = log.settled_tip().is_some_and(|newest| newest.end() > log.frontier) && !state.is_frozen();
+        let awaited = state.leases.tip().filter(|_| is_awaited).map(|tip| (tip.epoch, log.frontier));
+        self.tip_awaited = awaited.map(|it| self.tip_awaited.filter(|(before, _)| *before == it).unwrap_or((it, now)));
+        let workers_are_idle = log.fresh_ranges().next().is_none();
         let mut commands = Vec::new();
         for lease in state.leases.iter() {
-            let timeout = if lease.task == Task::Tip { self.timeout_for(&lease.holder) } else { LEASE_TIMEOUT };
             let fresh = || Watched { lease: lease.clone(), heard: now, progressed: now };
             let watched = self.leases.entry(lease.epoch).or_insert_with(fresh);
             if watched.lease != *lease {
                 *watched = fresh();
             }
-            let mut is_over = now - watched.heard > timeout;
-            if let Task::Range(span) = lease.task {
-                let takeovers = self.takeovers.get(&span.start).copied().unwrap_or(0);
-                let is_late = now - watched.progressed > STRAGGLER_TIMEOUT * 2u32.saturating_pow(takeovers);
-                let holds_w = span.start == state.log.watermark_end() && state.log.segments.contains_key(&span.end);
-                if (workers_are_idle || holds_w) && is_late {
-                    self.takeovers.insert(span.start, takeovers + 1);
-                    is_over = true;
+            let (silence, standstill) = (now - watched.heard, now - watched.progressed);
+            let is_over = match lease.task {
+                Task::Tip => {
+                    silence > self.hearing.timeout_for(&lease.holder)
+                        || (standstill > HINDERED_TIMEOUT && self.is_worse_placed(&lease.holder, nodes))
+                        || self.tip_awaited.is_some_and(|(_, since)| self.takes_over(log.frontier, now - since))
                 }
-            }
+                Task::Range(span) => {
+                    let is_overtaken = || log.segments.range(span.end..log.frontier).next().is_some();
+                    let is_wanted = workers_are_idle || (span.start == log.watermark_end() && is_overtaken());
+                    (is_wanted && self.takes_over(span.start, standstill)) || silence > LEASE_TIMEOUT
+                }
+                _ => silence > LEASE_TIMEOUT,
+            };
             commands.extend(is_over.then_some(Command::Revoke(lease.epoch)));
         }
         commands
+    }
+
+    /// Whether the blocks from `start` have had their time with one holder. If so, the next gets twice as much.
+    fn takes_over(&mut self, start: Height, standstill: Duration) -> bool {
+        let takeovers = self.takeovers.entry(start).or_default();
+        let is_late = standstill > STRAGGLER_TIMEOUT * 2u32.saturating_pow(*takeovers);
+        *takeovers += u32::from(is_late);
+        is_late
+    }
+
+    /// Whether the writes of `holder` fail, and those of some worker do not.
+    fn is_worse_placed(&self, holder: &NodeName, nodes: &[Node]) -> bool {
+        let is_hindered = |node: &Node| self.hearing.complaints(node, nodes).next().is_some();
+        nodes.iter().any(|node| node.info.name == *holder && is_hindered(node))
+            && nodes.iter().any(|node| node.works() && !is_hindered(node))
     }
 
     fn raise_reader_floor(&mut self, state: &State, now: Duration) -> Option<Command> {
@@ -136,10 +133,11 @@ impl Overseer {
             return None;
         }
         let mut floor = state.revision;
-        for node in state.nodes.iter() {
-            match self.nodes.get(&node.info.name) {
+        // A process that has just started has an old view, and one follows another for as long as a node is held down.
+        for node in state.nodes.iter().filter(|node| !node.health.is_held_down()) {
+            match self.hearing.last.get(&node.info.name) {
                 Some((heard, heartbeat)) if now - *heard < READER_TIMEOUT => floor = floor.min(heartbeat.oldest_view),
-                None if now - self.started < READER_TIMEOUT => return None,
+                None if now - self.hearing.started < READER_TIMEOUT => return None,
                 _ => {}
             }
         }

@@ -14,6 +14,8 @@ pub struct Heartbeat {
     pub writable: bool,
     pub problems: Vec<String>,
     pub source: SourceState,
+    /// The stores that have held its writes up, and have passed no test write since.
+    pub complaints: Vec<NodeName>,
     /// The revision of the oldest view that it still holds.
     pub oldest_view: Revision,
 }
@@ -32,6 +34,7 @@ struct Current {
     unwritable: bool,
     problems: BTreeMap<String, String>,
     source: SourceState,
+    complaints: BTreeSet<NodeName>,
 }
 
 impl Vitals {
@@ -73,6 +76,16 @@ impl Vitals {
         self.current.lock().source = source;
     }
 
+    /// Raises or withdraws a complaint about `store`, and tells whether that is a change.
+    pub fn set_complaint(&self, store: &NodeName, stands: bool) -> bool {
+        let complaints = &mut self.current.lock().complaints;
+        if stands { complaints.insert(store.clone()) } else { complaints.remove(store) }
+    }
+
+    pub fn complaints(&self) -> Vec<NodeName> {
+        self.current.lock().complaints.iter().cloned().collect()
+    }
+
     pub(crate) fn set_held(&self, epoch: Epoch, held: bool) {
         let leases = &mut self.current.lock().leases;
         if held {
@@ -91,6 +104,7 @@ impl Vitals {
             writable: !current.unwritable,
             problems: current.problems.values().cloned().collect(),
             source: current.source.clone(),
+            complaints: current.complaints.iter().cloned().collect(),
             oldest_view,
         }
     }

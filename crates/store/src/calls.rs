@@ -54,6 +54,15 @@ impl Call for AskLoad {
     type Reply = Result<Load, String>;
 }
 
+/// Asks for a test write. The reply is whether it was synced in good time.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probe;
+
+impl Call for Probe {
+    const NAME: &'static str = "store.probe";
+    type Reply = bool;
+}
+
 pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
     let (own, admission) = (store.clone(), Arc::new(Semaphore::new(BULK_UPLOADS)));
     routes.on(store.threads(Priority::Bulk), |routes| {
@@ -76,6 +85,11 @@ pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
         routes.handle_upload(move |Write::<false>(copies), upload| {
             let node = node.clone();
             async move { node.write_here(copies, Priority::Tip, |batch| batch.receive(upload, None)).await }
+        });
+        let node = store.node.clone();
+        routes.handle(move |Probe| {
+            let node = node.clone();
+            async move { node.probe_here().await }
         });
     });
     let node = store.node.clone();

@@ -1,8 +1,9 @@
 //! Immutable, hash-checked files with copies on separate nodes.
 //!
 //! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. A write goes where
-//! `placement` allows and a `survey` finds the least `load`. In the background each node looks after the copies that it
-//! holds, as the ledger directs: `collect` with its `spares` and `refill`, `repair` and `scrub`.
+//! `placement` allows and a `survey` finds the least `load`, and one that is held up raises `complaints`. In the
+//! background each node looks after the copies that it holds, as the ledger directs: `collect` with its `spares`
+//! and `refill`, `repair` and `scrub`.
 
 mod cache;
 mod calls;
@@ -10,6 +11,7 @@ mod changes;
 mod checksums;
 mod chunks;
 mod collect;
+mod complaints;
 mod disk;
 mod errands;
 mod hedging;

@@ -43,11 +43,22 @@ pub struct Config {
 /// Adds the store's routes and starts its background work, which lasts as long as the routes or the result.
 pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> io::Result<Arc<dyn Store>> {
     Disk::prepare(&config.dir)?;
-    let (meter, choice, listed, is_refilled, suspects) = Default::default();
+    let (meter, choice, listed, is_refilled, probing, suspects) = Default::default();
     let read_hedges = Hedges::after(crate::read::HEDGE_AFTER);
     let disk = SetOnce::new();
-    let node =
-        Arc::new(Local { config, ledger, peers, read_hedges, meter, choice, listed, is_refilled, disk, suspects });
+    let node = Arc::new(Local {
+        config,
+        ledger,
+        peers,
+        read_hedges,
+        meter,
+        choice,
+        listed,
+        is_refilled,
+        probing,
+        disk,
+        suspects,
+    });
     let bulk_threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_BULK_THREAD);
     let bulk_threads = Threads::new("bulk-copies", bulk_threads, || lower_priority(BULK_NICENESS))?;
     let tip_thread = Threads::new("tip-copies", 1, || {})?;
@@ -55,6 +66,8 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
     let repairing = node.clone();
     background.spawn(bulk_threads.run(async move { repair::run(&repairing, repairing.disk.wait().await).await }));
     background.spawn(node.clone().run());
+    let complaining = node.clone();
+    background.spawn(tip_thread.run(async move { complaining.review_complaints().await }));
     let store = Arc::new(ClusterStore { node, tip_thread, bulk_threads, _background: background });
     calls::add_routes(&store, routes);
     Ok(store)
@@ -107,6 +120,8 @@ pub(crate) struct Local {
     /// The copies that the ledger lists on this node, as collection last saw them.
     pub listed: Mutex<OrdMap<CopyName, Stored>>,
     pub is_refilled: AtomicBool,
+    /// Held during a test write for a caller.
+    pub probing: Arc<tokio::sync::Mutex<()>>,
     disk: SetOnce<Arc<Disk>>,
     suspects: Mutex<HashMap<NodeName, Instant>>,
 }

@@ -1,4 +1,5 @@
 //! Writing new files to enough stores. One that stalls is not waited for: another is tried beside it.
+//! If there is no other, the writer complains of it, so that the ledger may ask for fewer copies.
 
 use crate::calls::Write;
 use crate::chunks::Sums;
@@ -18,6 +19,9 @@ const MOST_RUNNING: usize = 6;
 
 /// How long to wait, with no store left to try, for the ledger to list a dead one as down and ask for fewer copies.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How much longer than a stall a store may hold a write up before the writer complains. A dead one is listed as down first.
+const GRACE: Duration = Duration::from_millis(2200);
 
 /// The wait before a store that failed is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -89,6 +93,20 @@ impl Attempt {
         self.is_running() && is_heard && self.since.elapsed() < parcel.allowance()
     }
 
+    /// Whether it is to blame for a write that is still short after `waited`, and had two receipts after `second`.
+    ///
+    /// A store that is at work is held only against the other two, since all may be slow.
+    fn holds_up(&self, parcel: &Parcel, waited: Duration, second: Option<Duration>) -> bool {
+        let most = parcel.patience() + GRACE;
+        match &self.outcome {
+            Some(outcome) => outcome.is_err() && waited > most,
+            None if self.pulse.as_ref().is_some_and(|pulse| pulse.silence().min(waited) > most) => true,
+            None => {
+                second.is_some_and(|second| self.since.elapsed().min(waited) > 2 * second + parcel.allowance() + GRACE)
+            }
+        }
+    }
+
     /// Whether its store is not to be tried again now.
     fn bars_retry(&self) -> bool {
         !matches!(self.outcome, Some(Err(_))) || self.since.elapsed() < RETRY_AFTER
@@ -150,6 +168,8 @@ impl Local {
     ) -> Result<Vec<(Node, Incarnation)>, StoreError> {
         let started = Instant::now();
         let mut last_news = started;
+        // This leaves out the time in which the writer itself stood still.
+        let (mut waited, mut looked, mut second) = (Duration::ZERO, started, None);
         let mut attempts = Vec::<Attempt>::new();
         let mut running = FuturesUnordered::new();
         loop {
@@ -168,6 +188,14 @@ impl Local {
                 let write = self.write_to(store.info.callee(), pulse.clone(), parcel, sums);
                 running.push(write.map(move |outcome| (nth, outcome)));
                 attempts.push(Attempt { store: store.clone(), since: Instant::now(), pulse, outcome: None });
+            }
+            waited += std::mem::replace(&mut looked, Instant::now()).elapsed().min(parcel.patience());
+            second = second.or((receipts.len() >= 2).then_some(waited));
+            if counted(&attempts, &nodes, parcel).len() < nodes.copies_required() {
+                let has_receipt = |store: &NodeName| receipts.iter().any(|(other, _)| other.info.name == *store);
+                let late = attempts.iter().filter(|attempt| attempt.holds_up(parcel, waited, second));
+                let late = late.map(|attempt| &attempt.store.info.name).filter(|store| !has_receipt(store));
+                late.for_each(|store| self.complain_of(store));
             }
             let is_stuck = running.is_empty() && last_news.elapsed() > LEDGER_PATIENCE;
             if is_stuck || started.elapsed() > parcel.limit() {
@@ -196,8 +224,7 @@ impl Local {
         attempts: &[Attempt],
         parcel: &Parcel,
     ) -> Option<&'a Node> {
-        let counts = |attempt: &&Attempt| attempt.receipt(nodes).is_some() || attempt.is_promising(parcel);
-        let counted: Vec<&Node> = attempts.iter().filter(counts).map(|attempt| &attempt.store).collect();
+        let counted = counted(attempts, nodes, parcel);
         if counted.len() >= nodes.copies_required() {
             return None;
         }
@@ -223,6 +250,12 @@ impl Local {
     }
 }
 
+/// The stores that have answered or are likely to.
+fn counted<'a>(attempts: &'a [Attempt], nodes: &Nodes, parcel: &Parcel) -> Vec<&'a Node> {
+    let counts = |attempt: &&Attempt| attempt.receipt(nodes).is_some() || attempt.is_promising(parcel);
+    attempts.iter().filter(counts).map(|attempt| &attempt.store).collect()
+}
+
 fn pack(files: Vec<(CopyName, Bytes)>, priority: Priority) -> (Parcel, Vec<Sums>) {
     let sums: Vec<Sums> = files.iter().map(|(_, bytes)| Sums::of(bytes)).collect();
     let copy = |((name, bytes), sums): (&(CopyName, Bytes), &Sums)| Stored {
@@ -245,4 +278,23 @@ fn shortfall(attempts: &[Attempt], receipts: usize, required: usize) -> StoreErr
     }
     let causes: String = causes.iter().map(|(store, cause)| format!("; {store}: {cause}")).collect();
     StoreError::TooFewStores(format!("{receipts} of the {required} needed{causes}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ledger::{Ledger, LocalLedger, NodeInfo, Roles};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_disk_is_blamed_only_if_two_others_were_much_quicker() {
+        let info = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
+        let store = LocalLedger::new(info).view().nodes.iter().next().unwrap().clone();
+        let attempt = Attempt { store, since: Instant::now(), pulse: None, outcome: None };
+        let parcel = Parcel { copies: Vec::new(), priority: Priority::Tip, bytes: Vec::new() };
+        let [quick, slow, waited] = [10, 2000, 4000].map(Duration::from_millis);
+        tokio::time::advance(waited).await;
+        assert!(attempt.holds_up(&parcel, waited, Some(quick)));
+        assert!(!attempt.holds_up(&parcel, waited, Some(slow)) && !attempt.holds_up(&parcel, waited, None));
+        assert!(!attempt.holds_up(&parcel, parcel.patience(), Some(quick)), "the writer was the one that stood still");
+    }
 }

@@ -1,7 +1,7 @@
 //! The leader's judgement, on a clock that the test moves.
 
 use crate::fixture::{Fixture, NODES, span};
-use ledger::{HEARTBEAT_INTERVAL, Heartbeat, Overseer, Revision, Task, Work};
+use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, Overseer, Revision, Task, Work};
 use std::time::Duration;
 
 struct Leader {
@@ -31,6 +31,7 @@ impl Leader {
                     writable: true,
                     problems: Vec::new(),
                     source: Default::default(),
+                    complaints: Vec::new(),
                     oldest_view: state.revision,
                 };
                 (self.edit)(&mut heartbeat);
@@ -46,6 +47,15 @@ impl Leader {
 
     fn tasks(&self) -> Vec<Task> {
         self.ledger.state.leases.iter().map(|lease| lease.task.clone()).collect()
+    }
+
+    fn writable(&self) -> Vec<&str> {
+        self.ledger.state.nodes.iter().filter(|node| node.takes_writes()).map(|node| node.info.name.as_str()).collect()
+    }
+
+    fn restart(&mut self, name: &str) {
+        let info = self.ledger.state.nodes.get(&name.into()).unwrap().info.clone();
+        self.ledger.run(Command::Register(info)).unwrap();
     }
 
     fn is_up(&self, name: &str) -> bool {
@@ -111,6 +121,66 @@ fn a_nodes_own_report_of_its_disk_is_listed_once() {
     assert_eq!(leader.ledger.state.nodes.copies_required(), 2);
 }
 
+fn complain(heartbeat: &mut Heartbeat, writer: &str, stores: &[&str]) {
+    if heartbeat.node.as_str() == writer {
+        heartbeat.complaints = stores.iter().map(|&store| store.into()).collect();
+    }
+}
+
+#[test]
+fn a_store_takes_no_writes_while_a_writer_complains_of_it_unless_it_is_one_of_the_last_two() {
+    let mut leader = Leader { edit: |heartbeat| complain(heartbeat, "a", &["c"]), ..busy() };
+    assert_eq!(leader.pass(10.0, &NODES), 1);
+    assert_eq!((leader.writable(), leader.tasks()), (vec!["a", "b"], vec![Task::Tip, RANGE]));
+    leader.pass(2.5, &["a", "c"]);
+    assert_eq!(leader.writable(), ["a", "c"]);
+    leader.edit = |_| {};
+    leader.pass(0.25, &NODES);
+    assert_eq!(leader.writable(), NODES);
+}
+
+#[test]
+fn a_writer_that_alone_fails_at_several_stores_loses_the_tip_and_costs_no_copy() {
+    let mut leader = Leader { edit: |heartbeat| complain(heartbeat, "a", &["b", "c"]), ..busy() };
+    leader.pass(4.0, &NODES);
+    assert_eq!((leader.writable(), leader.tasks()), (NODES.to_vec(), vec![RANGE]));
+    assert_eq!(leader.ledger.state.nodes.get(&"a".into()).unwrap().health.problems, ["its writes to b, c fail"]);
+}
+
+#[test]
+fn a_node_that_exits_at_every_start_stays_down_under_any_leader_until_a_process_lasts() {
+    let mut leader = busy();
+    leader.pass(5.0, &NODES);
+    for _ in 0..3 {
+        leader.restart("c");
+        leader.pass(0.75, &NODES);
+        assert!(leader.is_up("c"));
+    }
+    leader.restart("c");
+    leader.pass(0.75, &NODES);
+    leader.overseer = Overseer::new(leader.now);
+    for _ in 0..20 {
+        leader.restart("c");
+        assert!(!leader.is_up("c"));
+        assert_eq!(leader.pass(0.75, &NODES), 0);
+    }
+    leader.pass(3.0, &NODES);
+    assert_eq!(leader.writable(), NODES);
+}
+
+#[test]
+fn the_tip_is_handed_on_if_w_waits_for_it_too_long() {
+    let mut ledger = Fixture::with_ranges(&[64, 128]);
+    (0..2).for_each(|_| ledger.store_next());
+    ledger.acquire(Task::Tip);
+    let mut leader = Leader::new(ledger);
+    assert_eq!(leader.pass(60.0, &NODES), 0);
+    leader.ledger.settle_with_cuts(&[192]);
+    assert_eq!(leader.pass(15.0, &NODES), 0);
+    leader.pass(10.0, &NODES);
+    assert_eq!(leader.tasks(), []);
+}
+
 #[test]
 fn a_straggler_is_relieved_when_no_other_range_waits_and_its_successor_gets_longer() {
     let mut leader = busy();
@@ -141,8 +211,7 @@ fn while_ranges_wait_only_the_straggler_that_holds_w_back_is_relieved() {
 }
 
 #[test]
-#[should_panic(expected = "the straggler keeps the range that W waits for")]
-fn known_issue_a_straggler_that_has_the_next_range_too_holds_w_back_while_ranges_wait() {
+fn a_straggler_that_has_the_next_range_too_is_relieved_of_the_one_that_w_waits_for() {
     let mut ledger = Fixture::with_ranges(&[64, 128, 192, 256, 320]);
     (0..2).for_each(|_| _ = ledger.next_range());
     (0..2).for_each(|_| ledger.store_next());

@@ -75,7 +75,7 @@ impl Health {
     }
 
     /// Whether `bytes` more may be written. A slow disk still takes them: others just stop choosing it.
-    pub(super) fn admit(&self, bytes: u64) -> io::Result<()> {
+    pub fn admit(&self, bytes: u64) -> io::Result<()> {
         if self.writing(0, || self.room())? < bytes {
             self.wanted_bytes.store(bytes, Relaxed);
             self.raise(Fault::Full);
@@ -133,12 +133,16 @@ impl Health {
             (Ok(room), _) if room < wanted_bytes.max(PROBE_BYTES as u64) => self.raise(Fault::Full),
             (Err(_), _) | (_, None | Some(Fault::Broken(_))) => {}
             (Ok(_), Some(_)) => {
-                let started = Instant::now();
-                if self.probe().is_ok() && started.elapsed() < PROBE_TIME {
+                if self.passes_probe() {
                     self.fault.lock().take_if(|fault| Some(&*fault) == before.as_ref());
                 }
             }
         }
+    }
+
+    pub fn passes_probe(&self) -> bool {
+        let started = Instant::now();
+        self.probe().is_ok() && started.elapsed() < PROBE_TIME
     }
 
     fn probe(&self) -> io::Result<()> {

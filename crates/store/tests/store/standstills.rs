@@ -1,4 +1,4 @@
-//! One store of three that takes no copies, and so stops all writes or all repair.
+//! One store of three that takes no copies, whatever its own heartbeats say.
 
 use crate::cluster::{Cluster, noise, until};
 use ledger::{HEARTBEAT_INTERVAL, Heartbeat, Ledger, Overseer};
@@ -37,17 +37,18 @@ async fn writes_go_on(cluster: &Cluster, mut third: impl FnMut(u32) -> Option<He
 }
 
 #[tokio::test]
-#[should_panic(expected = "two good stores take no write")]
-async fn known_issue_a_store_that_sends_heartbeats_and_cannot_be_called_stops_all_writes() {
+async fn writes_go_on_without_a_store_that_sends_heartbeats_and_cannot_be_called_until_it_can() {
     let mut cluster = three_stores().await;
     let heartbeat = cluster.heartbeat("n3");
     cluster.kill("n3").await;
     assert!(writes_go_on(&cluster, |_| Some(heartbeat.clone())).await, "two good stores take no write");
+    assert_eq!(cluster.heartbeat("n1").complaints, ["n3".into()]);
+    cluster.start("n3").await;
+    until("the complaint is withdrawn", || cluster.heartbeat("n1").complaints.is_empty()).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "two good stores take no write")]
-async fn known_issue_a_store_that_exits_at_every_start_stops_all_writes() {
+async fn writes_go_on_without_a_store_that_exits_at_every_start() {
     let mut cluster = three_stores().await;
     cluster.kill("n3").await;
     let info = cluster.view().nodes.get(&"n3".into()).unwrap().info.clone();
