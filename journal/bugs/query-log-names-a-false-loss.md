@@ -10,9 +10,15 @@ lasting losses and `backup` exited 2.
 **Fix.** A spool keeps its folder open, and since [lines count only once synced](query-log-answers-before-its-sync.md), no error of a
 sync makes it doubt the earlier ones.
 
-**Still open.** A loss is also named for good when a disk is replaced while the other nodes restart, or while another node is down and is
-then removed. In the first case the disks are the same as if a node had come back [on a recent image](recent-image-hides-lost-entries.md).
-In the second, the ledger does not know whether the two nodes shared an entry that had no third copy. Both err on the safe side.
+**Where no fix is possible.** A loss is also named for good when a disk is replaced while the other nodes restart. Take two histories. In one, an image
+of n1 is taken, n0 and n1 sync an entry, n0's disk is replaced, and n1 starts on the image. In the other nothing is asked. Every disk is then the same
+in both, and every process is new, so both get the same report. Only the alarm is true of both. A commit before each answer would tell them apart,
+but only by moving the same doubt to the voters' disks.
 
-**Tests.** `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss`, which fails without the fix. The first open case is
+**Still open.** So it is when a disk is replaced while another node is down, and that node is then removed. A silent spool is
+[given no entries](quiet-cluster-names-a-false-loss.md), so I tried to reason that two lapses which begin in different rounds share none. They can: an
+entry may be written to both while the round that finds the first one silent is under way, and a node that is cut off writes by an older round still.
+In a quiet cluster the next round is the one that finds the new disk. Dropping the alarm would hide that loss, so I did not build it.
+
+**Tests.** `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss`, which fails without the fix. The case with no fix is
 `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss`.

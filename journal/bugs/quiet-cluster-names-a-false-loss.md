@@ -14,14 +14,15 @@ two were not paired, and an entry that only they had was lost unnamed.
 **Fix.** A round is committed if a spool answers again, or if one falls silent and the ledger has its node as down. Committing for any
 silence would have been wrong: a node that only the collector cannot reach still takes entries.
 
-**Still open.** A spool that a committed round found silent may take an entry before it is next collected. If it then loses its disk, the
-only other node with that entry returns to a recent image, and no collection comes in between, no loss is named. That was so in a busy
-cluster, and is now so in a quiet one too, once the node has been down. The ledger does not record whether a node took entries between two
-rounds. Counting every later restart would bring the false loss back, and refusing entries until a collection would stop answers while
-the stores are full.
+**A second fix.** A spool that a committed round had found silent could still take an entry before it was next collected. If it then lost its disk
+while the entry's other node returned to a recent image, no loss was named. Such a spool is now given no entry until it is collected, and its node is
+not ready until then. That needed [rounds that work beside full stores](full-stores-name-a-false-loss.md).
 
-**Cost.** One commit when a node goes down, and one when it answers again.
+**What it leaves.** The same faults go unnamed for an entry that is written while that round is under way, or before its writer has heard of the
+round. Closing that moment would need a commit before each answer.
 
-**Tests.** `a_restart_after_a_node_went_down_is_no_loss_though_nothing_was_asked_in_between` and
-`a_loss_is_named_after_a_node_was_out_of_reach_for_a_while` fail without the fix. The rest is shown by
-`known_issue_a_node_that_returns_and_loses_its_disk_before_a_collection_hides_a_recent_image`.
+**Cost.** One commit when a node goes down, and one when it answers again. A node that returns is no second copy until it is collected, which starts
+within 0.2 s, and takes 3 s if another node hangs. If only one other spool is up, questions wait or get 503 meanwhile.
+
+**Tests.** `a_restart_after_a_node_went_down_is_no_loss_though_nothing_was_asked_in_between`, `a_loss_is_named_after_a_node_was_out_of_reach_for_a_while`
+and `a_node_that_returns_is_given_no_entry_until_its_loss_would_be_named` fail without the fixes.

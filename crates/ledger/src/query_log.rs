@@ -45,9 +45,9 @@ pub struct Spools {
 pub struct Spool {
     /// `None` if it has never been collected. It then takes no entries, since its loss would go unnoticed.
     pub position: Option<Position>,
-    /// The pieces have all that it took before this round.
+    /// All that it took before this round is in the pieces or, if none could be stored, in two spools.
     pub round: u64,
-    /// The same, by the collector's clock.
+    /// The pieces have all that it took before this time.
     pub time: Option<Timestamp>,
     /// A number that the process drew from which it was last collected.
     pub process: u64,

@@ -14,6 +14,7 @@ use crate::{
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::sync::Arc;
@@ -59,6 +60,8 @@ pub struct State {
     pub(crate) fence: Fence,
     pub(crate) former_holders: FormerHolders,
     pub salvage: Salvage,
+    /// See [`Genesis::restored`].
+    pub restored: Option<Timestamp>,
     /// Those of the request that is being applied, or else of the last one.
     pub(crate) rules: Rules,
 }
@@ -238,7 +241,7 @@ impl State {
         self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
         (self.cluster, self.decoders, self.issued) = (cluster, decoders, issued);
-        self.log.conflict = conflict;
+        (self.log.conflict, self.restored) = (conflict, restored);
         self.query_log.inherited.extend(restored.map(Loss::uncollected));
         issued.map_or(Ok(()), |checkpoint| self.log.note_checkpoint(&chain, checkpoint))
     }

@@ -1,14 +1,15 @@
 //! Moves every spool's entries into the store, in one round.
 
+use crate::copies::Holders;
 use crate::coverage::{self, Finding};
+use crate::piece::Builder;
 use crate::writer::{Lines, Writer, is_taken};
 use crate::{Loss, QueryLog, has_spool};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use jiff::Timestamp;
-use ledger::query_log::{Change, Position};
+use ledger::query_log::{Change, Position, Spools};
 use net::{Call, Routes};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -90,7 +91,9 @@ impl QueryLog {
 
     /// `None` if another round came first, which may have removed files that this one expected.
     async fn try_round(&self, writer: &mut Writer<'_>) -> Result<Option<Vec<Loss>>> {
-        let (view, started) = (self.ledger.confirmed_view().await?, Timestamp::now());
+        let view = self.ledger.confirmed_view().await?;
+        self.check_clock().await;
+        let started = self.clock.now();
         let before = view.query_log.spools.clone();
         let removed = before.by_node.keys().filter(|node| view.nodes.get(node).is_none());
         let mut findings = Vec::from_iter(removed.map(|node| (node.clone(), Finding::Removed)));
@@ -104,26 +107,58 @@ impl QueryLog {
             let list = List { collected: before.by_node.get(&node.name).and_then(|spool| spool.position.clone()) };
             async move { (self.call(&node.callee(), &list).await, list.collected, node) }
         });
+        let mut holders = Holders::new();
         for (files, collected, node) in join_all(Vec::from_iter(lists)).await {
             let finding = match files {
                 Ok(files) => self.take(&node.callee(), collected, files, writer).await?,
                 Err(_) => Finding::Silent,
             };
+            let records = std::mem::take(&mut writer.held_records);
+            holders.extend(matches!(finding, Finding::Collected { .. }).then(|| (node.callee(), records)));
             findings.push((node.name, finding));
         }
 
-        let after = coverage::advance(&before, findings, started, Timestamp::now());
-        let losses = coverage::losses(&after, Timestamp::now());
+        // Damage stays in a spool whose position does not move, and would be another lapse in each round.
+        let keeps_damage = findings.iter().any(|(node, finding)| {
+            let position = before.by_node.get(node).and_then(|spool| spool.position.as_ref());
+            matches!(finding, Finding::Collected { end, is_intact: false, .. } if Some(end) == position)
+        });
+        let after = coverage::advance(&before, findings, started, self.clock.now());
+        let losses = coverage::losses(&after, self.clock.now());
         let differs = coverage::differs(&before, &after, &down);
-        if differs {
-            writer.commit(Change { spools: Some(after), ..Change::default() }).await?;
-        }
         // A commit is refused if another round came first.
-        let is_checked = differs && writer.held.is_none();
+        let is_checked = if writer.held.is_some() {
+            writer.commit(Change::default()).await?;
+            differs && !keeps_damage && self.commit_held(writer, &holders, &before, after).await?
+        } else {
+            if differs {
+                writer.commit(Change { spools: Some(after), ..Change::default() }).await?;
+            }
+            differs
+        };
         if !is_checked && self.ledger.confirmed_view().await?.query_log.spools.round != before.round {
             return Ok(None);
         }
         Ok(Some(losses))
+    }
+
+    /// Commits a round that stored nothing, if every entry can be left in two of the spools that it read. Otherwise all
+    /// the restarts and lapses of a shortage would fall in one round.
+    async fn commit_held(
+        &self,
+        writer: &Writer<'_>,
+        holders: &Holders,
+        before: &Spools,
+        mut after: Spools,
+    ) -> Result<bool> {
+        if let Err(error) = self.restore_copies(writer.held.as_deref().unwrap_or_default(), holders).await {
+            tracing::warn!(error = format!("{error:#}"), "could not give the query log's entries a second copy yet");
+            return Ok(false);
+        }
+        for (node, spool) in &mut after.by_node {
+            spool.time = before.by_node.get(node).and_then(|earlier| earlier.time);
+        }
+        self.commit(Builder::default(), Change { spools: Some(after), ..Change::default() }).await.map(|()| true)
     }
 
     /// Gives `writer` what follows `collected`, or everything if the spool does not have that position.
@@ -134,10 +169,14 @@ impl QueryLog {
         (process, files): (u64, Vec<Position>),
         writer: &mut Writer<'_>,
     ) -> Result<Finding> {
-        let Some(end) = files.last().cloned() else { return Ok(Finding::Silent) };
+        let (Some(first), Some(last)) = (files.first(), files.last()) else { return Ok(Finding::Silent) };
         let has =
             |position: &&Position| files.iter().any(|end| end.file == position.file && end.offset >= position.offset);
         let start = collected.as_ref().filter(has);
+        let end = match writer.held {
+            Some(_) => start.cloned().unwrap_or(Position { file: first.file.clone(), offset: 0 }),
+            None => last.clone(),
+        };
         let mut is_intact = collected.is_none() || start.is_some();
         for Position { file, offset: size } in files {
             let from = match start {
@@ -161,7 +200,7 @@ impl QueryLog {
         Ok(Finding::Collected { end, is_intact, process })
     }
 
-    async fn call<T, C: Call<Reply = Result<T, String>>>(&self, address: &str, call: &C) -> Result<T> {
+    pub(crate) async fn call<T, C: Call<Reply = Result<T, String>>>(&self, address: &str, call: &C) -> Result<T> {
         self.peers.call(address, call, CALL_TIMEOUT).await?.map_err(anyhow::Error::msg)
     }
 }

@@ -3,7 +3,8 @@
 //! Every entry is in two spools at least. So none is missing unless two spools lapse in the same round, where a spool lapses from
 //! its last collection until it is collected intact: for good if it lost something meanwhile, or its node was removed.
 //! A node that restarts on an image taken since its last collection looks intact. So a restart counts as the second lapse
-//! of a spool whose own begins in the same round.
+//! of a spool whose own begins in the same round. A later restart does not, since a spool that a round has found silent is
+//! given no entries until it is collected again.
 
 use crate::Loss;
 use crate::replicate::WRITE_TIMEOUT;
@@ -60,7 +61,7 @@ pub(crate) fn advance(
 /// Whether `after` must be committed. An idle cluster commits nothing, but for the rounds in which a lapse begins or ends:
 /// they decide which restarts count against it.
 ///
-/// A silent node may still take entries unless it is among those `down`, so until then later restarts may as well count.
+/// A silent node that is not among those `down` is left to take entries if nothing else has changed.
 pub(crate) fn differs(before: &Spools, after: &Spools, down: &[NodeName]) -> bool {
     let has_turned = |node: &NodeName| match (is_silent(before, node), is_silent(after, node)) {
         (false, true) => down.contains(node),
@@ -93,7 +94,7 @@ pub(crate) fn losses(spools: &Spools, now: Timestamp) -> Vec<Loss> {
     all.iter().filter_map(loss).collect()
 }
 
-fn is_silent(spools: &Spools, node: &NodeName) -> bool {
+pub(crate) fn is_silent(spools: &Spools, node: &NodeName) -> bool {
     spools.by_node.get(node).is_some_and(|spool| spool.round < spools.round)
 }
 

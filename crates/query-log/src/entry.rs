@@ -15,7 +15,7 @@ const FIXED_BYTES: usize = 320;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 #[schema(as = LogEntry)]
 pub struct Entry {
-    /// When it failed or its answer began, by the node's clock.
+    /// When it failed or its answer began, by the node's clock, or by most nodes' if that is wrong.
     #[schema(value_type = String)]
     pub time: Timestamp,
     /// Tells equal questions apart.
@@ -57,6 +57,12 @@ impl Entry {
     fn key(&self) -> Key {
         let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((&self.node, &self.user, &self.request));
         Key { time: self.time.as_nanosecond(), tie: i128::from(self.nonce) << 64 | i128::from(hash) }
+    }
+
+    /// The same for every copy of one record. It is never stored.
+    pub(crate) fn record_id(&self) -> u64 {
+        let Key { time, tie } = self.key();
+        BuildHasherDefault::<DefaultHasher>::default().hash_one((time, tie, self.rank()))
     }
 
     /// Of two records of one request, an end outranks a start, and a failure a success.

@@ -4,8 +4,10 @@
 //! collects all spools into a sorted piece in the store (`collect`), and it merges small pieces (`compact`). The ledger
 //! lists the pieces and how far each spool has been collected, so a reader can tell what may be missing (`coverage`).
 
+mod clock;
 mod collect;
 mod compact;
+mod copies;
 mod coverage;
 mod entry;
 pub mod json;
@@ -27,6 +29,7 @@ pub use request::{Outcome, Request};
 pub use scan::Filter;
 
 use anyhow::Result;
+use jiff::Timestamp;
 use ledger::{Incarnation, Ledger, Node, NodeName};
 use net::{Peers, Routes};
 use spool::Spool;
@@ -43,7 +46,7 @@ const COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 /// How soon a new node's spool is collected, which it must be before it takes entries.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The pause after a collection that failed.
+/// The pause after a collection that failed, or that missed a node which is up.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct QueryLog {
@@ -53,6 +56,7 @@ pub struct QueryLog {
     /// The node's runtime. Connections to other nodes are shared, so they must belong to it.
     home: Handle,
     spool: Arc<Spool>,
+    clock: clock::Clock,
     hedges: store::Hedges,
     stragglers: Semaphore,
     was_collected: AtomicBool,
@@ -68,6 +72,18 @@ impl QueryLog {
         peers: Peers,
         routes: &mut Routes,
     ) -> Result<Arc<Self>> {
+        Self::with_clock(Timestamp::now, dir, ledger, store, peers, routes)
+    }
+
+    /// The same on a node whose own clock is read by `clock`.
+    pub fn with_clock(
+        clock: fn() -> Timestamp,
+        dir: PathBuf,
+        ledger: Arc<dyn Ledger>,
+        store: Arc<dyn Store>,
+        peers: Peers,
+        routes: &mut Routes,
+    ) -> Result<Arc<Self>> {
         let (was_collected, collecting, compacting) = Default::default();
         let spool = Spool::open(dir)?;
         let log = Arc::new(Self {
@@ -76,6 +92,7 @@ impl QueryLog {
             peers,
             home: Handle::current(),
             spool,
+            clock: clock::Clock::new(clock, routes),
             hedges: store::Hedges::after(replicate::HEDGE_DELAY),
             stragglers: Semaphore::new(replicate::STRAGGLERS),
             was_collected,
@@ -98,10 +115,14 @@ impl QueryLog {
                 }
                 // After a node has stopped or started, some entries may have only one copy.
                 let running = self.running_spools();
-                if last.elapsed() >= COLLECTION_INTERVAL || running != collected_from || self.has_new_spool() {
+                let is_awaited = self.is_collection_awaited(last.elapsed() >= RETRY_INTERVAL);
+                let is_urgent = running != collected_from || is_awaited;
+                if is_urgent || last.elapsed() >= COLLECTION_INTERVAL {
+                    let collected =
+                        if is_urgent { self.collect_or_hold().await.map(drop) } else { self.collect().await.map(drop) };
                     last = Instant::now();
-                    match self.collect().await {
-                        Ok(_) => collected_from = running,
+                    match collected {
+                        Ok(()) => collected_from = running,
                         Err(error) => {
                             tracing::warn!(error = format!("{error:#}"), "could not collect the query log yet");
                             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -121,7 +142,13 @@ impl QueryLog {
                 }
             }
         });
-        collect.await
+        let compare_clocks = async {
+            loop {
+                self.recheck_clock().await;
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::join!(collect, compare_clocks);
     }
 
     /// Two nodes that both think so only waste work.
@@ -140,11 +167,12 @@ impl QueryLog {
             .collect()
     }
 
-    fn has_new_spool(&self) -> bool {
+    /// Whether a node is up whose spool takes no entries until it is collected. Unless `again`, it must be a new one.
+    fn is_collection_awaited(&self, again: bool) -> bool {
         let view = self.ledger.view();
-        view.nodes
-            .iter()
-            .any(|node| takes_entries(node) && !view.query_log.spools.by_node.contains_key(&node.info.name))
+        let may_ask = |name| again || !view.query_log.spools.by_node.contains_key(name);
+        let mut running = view.nodes.iter().filter(|node| takes_entries(node)).map(|node| &node.info.name);
+        running.any(|name| !replicate::is_collected(&view, name) && may_ask(name))
     }
 
     fn name(&self) -> &NodeName {

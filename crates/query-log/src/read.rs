@@ -27,19 +27,24 @@ pub struct Reading {
 impl QueryLog {
     /// The entries that `filter` admits, or the newest `limit` of them. Those still in spools are collected first.
     pub async fn read(self: &Arc<Self>, filter: Filter, limit: Option<usize>) -> Result<Reading> {
-        let whole_until = Timestamp::now() - WRITE_TIMEOUT;
+        self.check_clock().await;
+        let whole_until = self.clock.now() - WRITE_TIMEOUT;
         let (losses, Writer { inherited, held, .. }) = self.collect_or_hold().await?;
         let mut losses = BTreeSet::from_iter(losses);
         self.sort_old_pieces().await.or_else(|error| error.downcast::<StoreError>().map(drop))?;
         let view = self.ledger.view();
         let mut listed = view.query_log.clone();
         listed.inherit(inherited);
-        losses.extend(listed.inherited);
-        let upgraded = view.query_log.spools.began.unwrap_or_else(Timestamp::now);
+        let began = view.query_log.spools.began.unwrap_or_else(|| self.clock.now());
+        // The old cluster may have gone on answering after `restore` had run.
+        let until_began = |loss: Loss| match view.restored {
+            Some(restored) if loss.until == restored => Loss { until: restored.max(began), ..loss },
+            _ => loss,
+        };
+        losses.extend(listed.inherited.into_iter().map(until_began));
         let unsorted = view.query_log.pieces.iter().filter(|(_, piece)| piece.is_none());
-        losses.extend(
-            unsorted.map(|(&id, _)| loss(id, None, upgraded, "it could not be read, or not be stored in order")),
-        );
+        losses
+            .extend(unsorted.map(|(&id, _)| loss(id, None, began, "it could not be read, or not be stored in order")));
         drop(view);
         let scan = Scan { filter, held: held.unwrap_or_default(), ..Scan::default() };
         let mut reading =

@@ -1,5 +1,6 @@
 //! Puts an entry in three spools, and lets its answer go once two have synced it.
 
+use crate::coverage::is_silent;
 use crate::spool::Appended;
 use crate::{Entry, QueryLog, line, takes_entries};
 use anyhow::{Result, anyhow, bail};
@@ -36,7 +37,7 @@ pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks a node to add a line to its spool.
 #[derive(Serialize, Deserialize)]
-struct Append(Bytes);
+pub(crate) struct Append(pub Bytes);
 
 impl Call for Append {
     const NAME: &'static str = "query-log/append";
@@ -73,16 +74,15 @@ impl QueryLog {
         written
     }
 
-    /// `None` if nobody would collect this node's spool or miss it: the node is new, or has been removed.
+    /// `None` if nobody would collect this node's spool or miss it: the node is new, was silent, or has been removed.
     fn append_here(&self, line: &[u8]) -> Option<Appended> {
         let view = self.ledger.view();
-        let is_collected = view.query_log.spools.by_node.get(self.name()).is_some_and(|own| own.position.is_some());
-        (is_collected && !view.nodes.is_removed(self.name())).then(|| self.spool.append(line))
+        (is_collected(&view, self.name()) && !view.nodes.is_removed(self.name())).then(|| self.spool.append(line))
     }
 
     /// Adds a permit to `copies` for each spool that has synced the line. It fails if too few do.
     async fn replicate(&self, line: Bytes, mut here: Option<Appended>, copies: &Semaphore) -> Result<()> {
-        // In a cluster that has just started, the first collection may still be under way.
+        // After nodes have started, their collection may still be under way.
         let neighbours = loop {
             let view = self.ledger.view();
             let (neighbours, seen) = (neighbours(&view, self.name()), view.revision);
@@ -110,12 +110,18 @@ impl QueryLog {
     }
 }
 
+/// Whether the last round read this node's spool. No other is given entries: `coverage` relies on that.
+pub(crate) fn is_collected(view: &State, node: &NodeName) -> bool {
+    let spools = &view.query_log.spools;
+    spools.by_node.get(node).is_some_and(|spool| spool.position.is_some()) && !is_silent(spools, node)
+}
+
 /// The addresses of the nodes that take entries and follow `own` by name, round the ring.
 pub(crate) fn neighbours(view: &State, own: &NodeName) -> Vec<String> {
     let spools = &view.query_log.spools.by_node;
     let ring = spools.range((Excluded(own), Unbounded)).chain(spools.range(..own));
-    let address = |(name, spool): (&NodeName, &Spool)| {
-        let node = view.nodes.get(name).filter(|node| spool.position.is_some() && takes_entries(node))?;
+    let address = |(name, _): (&NodeName, &Spool)| {
+        let node = view.nodes.get(name).filter(|node| is_collected(view, name) && takes_entries(node))?;
         Some(node.info.callee())
     };
     ring.filter_map(address).take(NEIGHBOURS).collect()

@@ -26,8 +26,7 @@ impl QueryLog {
     /// Nothing is written yet.
     pub fn request(self: &Arc<Self>, user: &str, request: String) -> Request {
         let (node, user, request) = (self.name().to_string(), user.to_owned(), abridged(request));
-        let entry =
-            Entry { time: jiff::Timestamp::now(), nonce: rand::random(), node, user, request, ..Entry::default() };
+        let entry = Entry { nonce: rand::random(), node, user, request, ..Entry::default() };
         Request { log: self.clone(), entry: Some(entry), has_begun: false }
     }
 }
@@ -45,6 +44,7 @@ impl Request {
 
     /// Records an error, or an answer that is complete and not yet sent. If this fails, the answer must not be sent.
     pub async fn record(mut self, outcome: Outcome) -> Result<()> {
+        self.log.check_clock().await;
         self.fix(outcome.as_ref().ok().copied().flatten());
         let Some(mut entry) = self.entry.take() else { return Ok(()) };
         entry.set_end(outcome.map(drop));
@@ -61,6 +61,7 @@ impl Request {
     ///
     /// The entry is `unfinished` until [`Request::end`].
     pub async fn begin(&mut self, bound: Option<Stamp>) -> Result<()> {
+        self.log.check_clock().await;
         self.fix(bound);
         let Some(entry) = &self.entry else { return Ok(()) };
         let start = Entry { unfinished: true, certified: None, error: Some(UNFINISHED.into()), ..entry.clone() };
@@ -78,7 +79,7 @@ impl Request {
 
     fn fix(&mut self, bound: Option<Stamp>) {
         if let (Some(entry), false) = (&mut self.entry, std::mem::replace(&mut self.has_begun, true)) {
-            entry.time = jiff::Timestamp::now();
+            entry.time = self.log.clock.now();
             entry.set_bound(bound);
         }
     }

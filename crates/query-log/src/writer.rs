@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use ledger::query_log::{Change, Piece};
 use ledger::{Grant, LedgerError, Refusal, Task, Work};
+use std::collections::HashSet;
 use store::Priority;
 use tokio::task::block_in_place;
 
@@ -33,11 +34,13 @@ pub(crate) struct Writer<'a> {
     pub inherited: Vec<Loss>,
     /// The pieces so far, if it is to store and commit nothing.
     pub held: Option<Vec<(Piece, Bytes)>>,
+    /// The [`Entry::record_id`]s that it has been given meanwhile.
+    pub held_records: HashSet<u64>,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(log: &'a QueryLog) -> Self {
-        Self { log, entries: Sorted::default(), inherited: Vec::new(), held: None }
+        Self { log, entries: Sorted::default(), inherited: Vec::new(), held: None, held_records: HashSet::new() }
     }
 
     /// Takes the lines of one file. It commits pieces on the way, which a second try only repeats.
@@ -69,7 +72,10 @@ impl<'a> Writer<'a> {
                 let error = format!("{request}: {}", error.unwrap_or_default());
                 self.inherited.push(Loss { since: None, until: time, node: None, error });
             }
-            Ok(entry) => self.entries.insert(Order::OldestFirst.key(&entry), entry),
+            Ok(entry) => {
+                self.held_records.extend(self.held.as_ref().map(|_| entry.record_id()));
+                self.entries.insert(Order::OldestFirst.key(&entry), entry);
+            }
             Err(_) => {
                 // The gap would stand for a restored log that is whole.
                 let counts = |loss: &Loss| *lines == Lines::Whole || !loss.is_restore_gap();

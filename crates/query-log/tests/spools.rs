@@ -12,7 +12,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use store::{MemoryStore, Priority, Store, StoreError};
 
 struct Metered {
@@ -78,10 +78,14 @@ impl Cluster {
     }
 
     async fn start(&mut self, nth: usize) -> Result<()> {
+        self.start_with_clock(nth, Timestamp::now).await
+    }
+
+    async fn start_with_clock(&mut self, nth: usize, clock: fn() -> Timestamp) -> Result<()> {
         let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&format!("n{nth}")));
         let (ledger, peers) =
             (self.ledger.join(info(&format!("n{nth}"), address, Roles::ALL)), Peers::new(&self.credentials)?);
-        let log = QueryLog::open(self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
+        let log = QueryLog::with_clock(clock, self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
         self.nodes[nth] = Some((log, routes.serve(listener, &self.credentials)?));
         Ok(())
     }
@@ -422,15 +426,70 @@ async fn a_loss_is_named_after_a_node_was_out_of_reach_for_a_while() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the loss is not named")]
-async fn known_issue_a_node_that_returns_and_loses_its_disk_before_a_collection_hides_a_recent_image() {
-    let mut cluster = Cluster::new().await.unwrap();
-    cluster.plant(3, &[entry(1, "kept".into())]).unwrap();
-    cluster.take_down(1).await.unwrap();
-    cluster.start(1).await.unwrap();
-    undo_a_copy_unseen(&mut cluster, "lost").await.unwrap();
-    cluster.restart(1, fs::remove_dir_all).await.unwrap();
-    assert_ne!(cluster.summary().await.unwrap(), of(&["kept"], &[]), "the loss is not named");
+async fn a_node_that_returns_is_given_no_entry_until_its_loss_would_be_named() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.take_down(1).await?;
+    cluster.start(1).await?;
+    assert!(!cluster.log(1).is_ready(&cluster.ledger.view()).await);
+    cluster.take_image(0)?;
+    assert!(cluster.ask_n0_and_n1_alone("refused").await.is_err(), "n1 took an entry");
+    for nth in 2..5 {
+        cluster.start(nth).await?;
+    }
+    cluster.ask(1, "kept").await?;
+    cluster.restart(0, back_to_image).await?;
+    cluster.restart(1, fs::remove_dir_all).await?;
+    let (requests, losses) = cluster.summary().await?;
+    assert!(requests.contains(&"kept".into()) && losses.is_empty(), "{requests:?} {losses:?}");
+
+    undo_a_copy_unseen(&mut cluster, "lost").await?;
+    cluster.restart(1, fs::remove_dir_all).await?;
+    assert_eq!(cluster.summary().await?.1, ["n1"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_returns_beside_full_stores_takes_entries_again() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.take_down(1).await?;
+    cluster.ask(3, "early").await?;
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    cluster.start(1).await?;
+    let collecting = tokio::spawn(cluster.log(0).clone().maintain());
+    let ready = async {
+        while !cluster.log(1).is_ready(&cluster.ledger.view()).await {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), ready).await?;
+    collecting.abort();
+    cluster.ask_n0_and_n1_alone("late").await?;
+    assert_eq!(cluster.summary().await?, of(&["early", "late"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn beside_full_stores_a_restart_and_later_lost_disks_lose_nothing_and_name_nothing() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    undo_a_copy_unseen(&mut cluster, "kept").await?;
+    for nth in [1, 0, 1, 0] {
+        assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+        cluster.restart(nth, fs::remove_dir_all).await?;
+    }
+    assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+
+    let asked = Timestamp::now();
+    cluster.ask_n0_and_n1_alone("lost").await?;
+    cluster.summary().await?;
+    for nth in 0..2 {
+        cluster.restart(nth, fs::remove_dir_all).await?;
+    }
+    cluster.store.is_full.store(false, Ordering::Relaxed);
+    let (entries, losses) = cluster.read(Filter::default(), None).await?;
+    assert!(entries.is_empty() && losses.len() == 2, "{entries:?} {losses:?}");
+    assert!(losses.iter().all(|loss| loss.since < Some(asked) && asked < loss.until));
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -496,18 +555,20 @@ async fn a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays
     let now = Timestamp::now();
 
     let new = Cluster::founded(3, Genesis { restored: Some(now), ..Genesis::default() }).await?;
-    assert_eq!(new.read(Filter::default(), None).await?, (Vec::new(), vec![Loss::uncollected(now)]));
+    let founded = new.ledger.view().query_log.spools.began.expect("it has been collected");
+    assert_eq!(new.read(Filter::default(), None).await?, (Vec::new(), vec![Loss::uncollected(founded)]));
     json::restore(&backup, now, &[new.spool(0)])?;
     new.alter(0, "first", |content| content.replace("first", "worst"))?;
     let (entries, losses) = new.read(Filter::default(), None).await?;
-    assert_eq!((entries.len(), losses), (1, vec![Loss::uncollected(now)]));
+    assert_eq!((entries.len(), losses), (1, vec![Loss::uncollected(founded)]));
 
     json::restore(&backup, now, &[new.spool(1)])?;
     for is_full in [true, false, false] {
         new.store.is_full.store(is_full, Ordering::Relaxed);
         let (entries, losses) = new.read(Filter::default(), None).await?;
         let [Loss { since: Some(since), until, .. }] = losses[..] else { panic!("{losses:?}") };
-        assert!(entries.len() == 2 && began - SignedDuration::from_secs(6) < since && since < now && until == now);
+        assert!(entries.len() == 2 && began - SignedDuration::from_secs(6) < since && since < now && now < until);
+        assert_eq!(until, founded);
     }
     Ok(())
 }
@@ -663,14 +724,21 @@ async fn known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it is not the newest")]
-async fn known_issue_an_entry_by_a_clock_that_was_ahead_stays_the_newest() {
-    let cluster = Cluster::of(2).await.unwrap();
-    cluster.plant(0, &[entry(Timestamp::now().as_second() + 86_400, "earlier".into())]).unwrap();
-    cluster.log(1).collect().await.unwrap();
-    cluster.ask(1, "later").await.unwrap();
-    let (newest, _) = cluster.read(Filter::default(), Some(1)).await.unwrap();
-    assert_eq!(newest[0].request, "later", "it is not the newest");
+async fn a_node_whose_clock_is_wrong_or_is_set_logs_by_the_others() -> Result<()> {
+    static HOURS_AHEAD: AtomicI64 = AtomicI64::new(0);
+    let clock = || Timestamp::now() + SignedDuration::from_hours(HOURS_AHEAD.load(Ordering::Relaxed));
+    let (mut cluster, began) = (Cluster::of(3).await?, Timestamp::now());
+    cluster.stop(0).await;
+    cluster.start_with_clock(0, clock).await?;
+    for hours in [24, -24, 0] {
+        HOURS_AHEAD.store(hours, Ordering::Relaxed);
+        cluster.ask(0, "by a wrong clock").await?;
+        cluster.ask(1, "beside it").await?;
+    }
+    let margin = SignedDuration::from_mins(1);
+    let meanwhile = Filter { since: Some(began - margin), until: Some(Timestamp::now() + margin), user: None };
+    assert_eq!(cluster.read(meanwhile, None).await?.0.len(), 6);
+    Ok(())
 }
 
 /// A node that has run out of files cannot open it either.

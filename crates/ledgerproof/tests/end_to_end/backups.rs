@@ -170,6 +170,8 @@ async fn a_restored_log_needs_one_of_three_nodes_and_names_what_came_after_the_b
     for lost in [2, 3] {
         let new = restore(site, &backup, &format!("lost-{lost}"), world.chain.rpc().url(), 3)?;
         new.nodes[..lost].iter().try_for_each(|node| fs::remove_dir_all(node.dir.join("query-log")))?;
+        // The old nodes may answer until the new ones start.
+        let started = Timestamp::now();
         let _running = start_nodes(site, &new, 0)?;
         let read = || async {
             let log = cli(&new, &["log"]).await?;
@@ -177,7 +179,7 @@ async fn a_restored_log_needs_one_of_three_nodes_and_names_what_came_after_the_b
         };
         let log = until("the log", read).await?;
         let [loss] = &log["losses"].as_array().context("losses")?[..] else { panic!("{log}") };
-        assert!(time(&after)? < time(&loss["until"])?, "{loss}");
+        assert!(started < time(&loss["until"])?, "{loss}");
         if lost == 2 {
             assert!(time(&loss["since"])? < time(&after)?, "{loss}");
             cli(&new, &["backup", "--out", text(&site.dir.join("next.json"))]).await?;

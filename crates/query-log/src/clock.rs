@@ -1,0 +1,127 @@
+//! The log's time: this node's clock, unless most of the nodes that it asks agree that it is wrong.
+
+use crate::{QueryLog, takes_entries};
+use futures::future::join_all;
+use jiff::{SignedDuration, Timestamp};
+use net::{Call, Routes};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+
+/// Clocks that are this close agree.
+const TOLERANCE: SignedDuration = SignedDuration::from_secs(2);
+
+/// A slower reply says too little of the other clock.
+const REPLY_TIME: Duration = Duration::from_secs(1);
+
+const ASKED_NODES: usize = 4;
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Asks what a node's own clock shows.
+#[derive(Serialize, Deserialize)]
+struct ReadClock;
+
+impl Call for ReadClock {
+    const NAME: &'static str = "query-log/clock";
+    type Reply = Timestamp;
+}
+
+pub(crate) struct Clock {
+    own: fn() -> Timestamp,
+    last: Mutex<Option<Comparison>>,
+    comparing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+struct Comparison {
+    made: Instant,
+    /// What the node's own clock showed then.
+    shown: Timestamp,
+    correction: SignedDuration,
+    had_majority: bool,
+}
+
+impl Clock {
+    pub fn new(own: fn() -> Timestamp, routes: &mut Routes) -> Self {
+        routes.handle(move |ReadClock| async move { own() });
+        Self { own, last: Mutex::default(), comparing: Default::default() }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        let (own, correction) = ((self.own)(), self.comparison().map(|last| last.correction));
+        own.checked_add(correction.unwrap_or_default()).unwrap_or(own)
+    }
+
+    /// The last one, unless the clock has been set since.
+    fn comparison(&self) -> Option<Comparison> {
+        let advance = |last: &Comparison| (self.own)().duration_since(last.shown);
+        let elapsed = |last: &Comparison| SignedDuration::try_from(last.made.elapsed()).unwrap_or_default();
+        self.last.lock().filter(|last| (advance(last) - elapsed(last)).abs() <= TOLERANCE)
+    }
+}
+
+impl QueryLog {
+    /// Waits for a comparison only after a start, or after the clock was set.
+    pub(crate) async fn check_clock(&self) {
+        self.compare_clocks_unless(|_| true).await;
+    }
+
+    /// Other clocks may be set too, and other nodes come up.
+    pub(crate) async fn recheck_clock(&self) {
+        self.compare_clocks_unless(|last| last.had_majority && last.made.elapsed() < COMPARISON_INTERVAL).await;
+    }
+
+    async fn compare_clocks_unless(&self, will_do: fn(Comparison) -> bool) {
+        let clock = &self.clock;
+        if clock.comparison().is_some_and(will_do) {
+            return;
+        }
+        let _comparing = clock.comparing.lock().await;
+        let view = self.ledger.view();
+        let others = view.nodes.iter().filter(|node| takes_entries(node) && node.info.name != *self.name());
+        let others = Vec::from_iter(others.take(ASKED_NODES).map(|node| node.info.callee()));
+        drop(view);
+        if others.is_empty() || clock.comparison().is_some_and(will_do) {
+            return;
+        }
+        let (made, shown) = (Instant::now(), (clock.own)());
+        let lead = |address: String| {
+            let peers = self.peers.clone();
+            self.home.spawn(async move {
+                let theirs = peers.call(&address, &ReadClock, REPLY_TIME).await.ok()?;
+                let taken = Some(made.elapsed()).filter(|taken| *taken <= REPLY_TIME)?;
+                Some(theirs.duration_since(shown.checked_add(taken / 2).ok()?))
+            })
+        };
+        let leads = join_all(Vec::from_iter(others.into_iter().map(lead))).await;
+        let agreed = agreed_correction(leads.into_iter().flatten().flatten().collect());
+        let correction = agreed.or(clock.comparison().map(|last| last.correction)).unwrap_or_default();
+        *clock.last.lock() = Some(Comparison { made, shown, correction, had_majority: agreed.is_some() });
+    }
+}
+
+/// What a majority of the clocks would add to this node's, given how far each of the others is ahead of it.
+fn agreed_correction(mut leads: Vec<SignedDuration>) -> Option<SignedDuration> {
+    leads.push(SignedDuration::ZERO);
+    leads.sort();
+    let median = leads[leads.len() / 2];
+    let agreeing = leads.iter().filter(|&&lead| (lead - median).abs() <= TOLERANCE).count();
+    let correction = if median.abs() <= TOLERANCE { SignedDuration::ZERO } else { median };
+    (agreeing >= 2 && 2 * agreeing > leads.len()).then_some(correction)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_corrects_a_clock() {
+        let agreed = |leads: &[i64]| {
+            agreed_correction(leads.iter().map(|&lead| SignedDuration::from_secs(lead)).collect())
+                .map(|it| it.as_secs())
+        };
+        assert_eq!([&[1][..], &[0, 900], &[-900, -900, 0, 1]].map(agreed), [Some(0); 3]);
+        assert_eq!([&[-900, -900][..], &[-900, -901, -900, 500]].map(agreed), [Some(-900); 2]);
+        assert_eq!([&[][..], &[900], &[900, -900], &[900, 900, 0]].map(agreed), [None; 4]);
+    }
+}
