@@ -10,9 +10,13 @@ that were written as an epoch, as `YYYYMMDD` or as `YYYYMM`.
 **Fix.** A default is followed to its comparison. The other side is evaluated there, at W and at the point from which a default means "no end".
 The earlier judgment stays as well: it alone covers a default that is computed with other data before it is compared.
 
-**Cost.** A default that is compared with a form that cannot be evaluated needs a plain upper limit beside it, however far it lies.
+There it is also read as W + 1, as seconds or milliseconds since 1970, and as `YYYYMM` or `YYYYMMDD`.
 
-**Open.** Such a default is still read only as a block, a year or a time, so an epoch or W + 1 passes there.
-`known_issue_a_default_that_meets_other_data_is_judged_only_as_a_block_a_year_or_a_time` shows it.
+**What I first got wrong.** Any default beside a form that cannot be evaluated was refused, so `block * 100000 + tx_index > coalesce(x, 0)` was.
+A second independent test found that (`default-of-zero-is-refused`). A number up to 0, and a time that ends no open period, now pass.
 
-**Test.** `no_spelling_of_a_limit_past_the_watermark_is_answered`, with six more limits.
+**Cost.** A positive default that is compared with such a form needs a plain upper limit beside it, however far it lies.
+
+**Limit.** A default on a scale of the query's own that is mixed with data before its comparison counts as data, which is not judged.
+
+**Test.** `no_spelling_of_a_limit_past_the_watermark_is_answered` and `grouping_cyclic_parts_and_limits_from_data_are_answered`.

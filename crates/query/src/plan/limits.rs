@@ -217,7 +217,7 @@ impl Walk<'_> {
                 if is_repeat
                     && new
                         .iter()
-                        .any(|it| matches!(it, Origin::Plain { .. } | Origin::Written { .. } | Origin::Default(_)))
+                        .any(|it| matches!(it, Origin::Plain { .. } | Origin::Written { .. } | Origin::Default { .. }))
                 {
                     new = origins::blended([&new, &vec![Origin::Generated]]);
                     new.retain(|origin| !known.contains(origin));

@@ -42,6 +42,7 @@ mod refusals;
 mod repeats;
 pub(crate) mod rules;
 pub(crate) mod size;
+mod spellings;
 pub(crate) mod syntax;
 mod texts;
 pub(crate) mod ties;

@@ -1,7 +1,7 @@
 //! Uses of supported constructs that DataFusion, or its parser, would misread.
 
-use super::syntax::{Param, literal};
-use super::{lists, twins, walk::Tree};
+use super::spellings::{as_planned, spelling};
+use super::{syntax::Param, twins};
 use crate::error::{QueryError, invalid};
 use crate::exact::function::Exact;
 use crate::memory::values::MAX_CONSTANT_BYTES;
@@ -54,20 +54,14 @@ const EQUAL_KEYS: &str = "two keys of these grouping sets have the same value: w
 
 /// In grouping sets, PostgreSQL has two keys where they differ in a parameter, a `+` or a type of text, even if their
 /// values are equal.
-pub(super) fn check_filled_keys(select: &Select, params: &[Param]) -> Result<(), QueryError> {
+pub(super) fn check_filled_keys(select: &Select, params: Option<&[Param]>) -> Result<(), QueryError> {
     let is_set = |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
     if !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.iter().any(is_set)) {
         return Ok(());
     }
-    let filled = |key: &Expr| {
-        let mut key = key.clone();
-        key.each_expr(|part| {
-            lists::position(part).and_then(|nth| params.get(nth)).into_iter().for_each(|it| *part = literal(it))
-        });
-        twins::as_planned(&key)
-    };
-    let keys: HashSet<_> = twins::keys(select).into_iter().map(twins::spelling).collect();
-    if keys.iter().map(filled).collect::<HashSet<_>>().len() < keys.len() { invalid!("{EQUAL_KEYS}") } else { Ok(()) }
+    let keys: HashSet<_> = twins::keys(select).into_iter().map(spelling).collect();
+    let planned: HashSet<_> = keys.iter().map(|key| as_planned(key, params)).collect();
+    if planned.len() < keys.len() { invalid!("{EQUAL_KEYS}") } else { Ok(()) }
 }
 
 /// In grouping sets, PostgreSQL has one key where two differ only in a cast that changes nothing.

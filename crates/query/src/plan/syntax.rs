@@ -26,8 +26,7 @@ pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Re
     lists::spell_out(statement, params.unwrap_or_default())?;
     let mut preparer = Preparer { params, numbers: HashMap::new() };
     statement.try_walk(|step| preparer.visit(step))?;
-    twins::tell_apart(statement);
-    Ok(())
+    twins::tell_apart(statement)
 }
 
 struct Preparer<'a> {
@@ -45,7 +44,7 @@ impl Preparer<'_> {
                 widen_values(&mut query.body);
             }
             Enter(Node::Select(select)) => {
-                refusals::check_filled_keys(select, self.params.unwrap_or_default())?;
+                refusals::check_filled_keys(select, self.params)?;
                 select.selection.iter_mut().for_each(lookups::rows_as_exists)
             }
             Leave(Node::Relation(relation)) => {
@@ -56,67 +55,69 @@ impl Preparer<'_> {
                 }
                 keys::mark(relation);
             }
-            Leave(Node::Expr(expr)) => *expr = self.rewrite(std::mem::replace(expr, Expr::value(Value::Null)))?,
+            Leave(Node::Expr(expr)) => rewrite(expr, self.params)?,
             _ => {}
         }
         Ok(())
     }
+}
 
-    fn rewrite(&self, expr: Expr) -> Result<Expr, QueryError> {
-        refusals::check_expr(&expr)?;
-        Ok(match expr {
-            Expr::AtTimeZone { timestamp, time_zone } => names::call(functions::TIMEZONE, vec![*time_zone, *timestamp]),
-            Expr::Value(ref value) => match (&value.value, self.params) {
-                (Value::Number(digits, _), _) => number(digits.clone()),
-                (Value::Placeholder(name), Some(params)) => {
-                    match lists::position(&expr).and_then(|nth| params.get(nth)) {
-                        Some(param) => literal(param),
-                        None => return invalid!("no value is given for {name}"),
-                    }
-                }
-                _ => expr,
+/// The operands of `expr` have been rewritten already.
+pub(super) fn rewrite(expr: &mut Expr, params: Option<&[Param]>) -> Result<(), QueryError> {
+    rewritten(std::mem::replace(expr, Expr::value(Value::Null)), params).map(|rewritten| *expr = rewritten)
+}
+
+fn rewritten(expr: Expr, params: Option<&[Param]>) -> Result<Expr, QueryError> {
+    refusals::check_expr(&expr)?;
+    Ok(match expr {
+        Expr::Value(ref value) => match (&value.value, params) {
+            (Value::Number(digits, _), _) => number(digits.clone()),
+            (Value::Placeholder(name), Some(params)) => match lists::position(&expr).and_then(|nth| params.get(nth)) {
+                Some(param) => literal(param),
+                None => return invalid!("no value is given for {name}"),
             },
-            Expr::UnaryOp { op: UnaryOperator::Plus, expr } => *expr,
-            // DataFusion's own negation wraps, and knows no exact numbers.
-            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !takes_sign(&expr) => {
-                names::call(functions::NEGATE, vec![*expr])
+            _ => expr,
+        },
+        Expr::UnaryOp { op: UnaryOperator::Plus, expr } => *expr,
+        // DataFusion's own negation wraps, and knows no exact numbers.
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !takes_sign(&expr) => {
+            names::call(functions::NEGATE, vec![*expr])
+        }
+        Expr::TypedString(typed) if fitting(&typed.data_type).is_some() => {
+            rewritten(cast(Expr::Value(typed.value), typed.data_type), params)?
+        }
+        Expr::Interval(mut interval) => {
+            if let (Expr::Value(value), None) = (&mut *interval.value, &interval.leading_field)
+                && let Value::SingleQuotedString(text) = &mut value.value
+            {
+                *text = crate::exact::interval::respelt(text)?;
             }
-            Expr::TypedString(typed) if fitting(&typed.data_type).is_some() => {
-                self.rewrite(cast(Expr::Value(typed.value), typed.data_type))?
-            }
-            Expr::Interval(mut interval) => {
-                if let (Expr::Value(value), None) = (&mut *interval.value, &interval.leading_field)
-                    && let Value::SingleQuotedString(text) = &mut value.value
-                {
-                    *text = crate::exact::interval::respelt(text)?;
-                }
-                Expr::Interval(interval)
-            }
-            // The arguments of a table function are cast by DataFusion alone.
-            Expr::Cast { expr, data_type: INTERVAL, .. } if is_quoted(&expr) => {
-                self.rewrite(Expr::Interval(Interval {
-                    value: expr,
-                    leading_field: None,
-                    leading_precision: None,
-                    last_field: None,
-                    fractional_seconds_precision: None,
-                }))?
-            }
-            // Unlike `extract`, it gives a float.
-            Expr::Function(_) if names::name_of(&expr).is_some_and(|name| name == "date_part") => {
-                cast(expr, DataType::DoublePrecision)
-            }
-            Expr::Cast { kind, expr, data_type, array, format } => {
-                let fitting = fitting(&data_type);
-                let cast = Expr::Cast { kind, expr, data_type, array, format };
-                let fit = |value, (function, size): (&str, i128)| {
-                    names::call(function, vec![value, number(size.to_string())])
-                };
-                fitting.into_iter().flatten().fold(cast, fit)
-            }
-            other => conditions::rewrite(other)?,
-        })
-    }
+            Expr::Interval(interval)
+        }
+        // The arguments of a table function are cast by DataFusion alone.
+        Expr::Cast { expr, data_type: INTERVAL, .. } if is_quoted(&expr) => rewritten(
+            Expr::Interval(Interval {
+                value: expr,
+                leading_field: None,
+                leading_precision: None,
+                last_field: None,
+                fractional_seconds_precision: None,
+            }),
+            params,
+        )?,
+        // Unlike `extract`, it gives a float.
+        Expr::Function(_) if names::name_of(&expr).is_some_and(|name| name == "date_part") => {
+            cast(expr, DataType::DoublePrecision)
+        }
+        Expr::Cast { kind, expr, data_type, array, format } => {
+            let fitting = fitting(&data_type);
+            let cast = Expr::Cast { kind, expr, data_type, array, format };
+            let fit =
+                |value, (function, size): (&str, i128)| names::call(function, vec![value, number(size.to_string())]);
+            fitting.into_iter().flatten().fold(cast, fit)
+        }
+        other => conditions::rewrite(other)?,
+    })
 }
 
 fn is_quoted(expr: &Expr) -> bool {

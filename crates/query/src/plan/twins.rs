@@ -4,26 +4,32 @@
 //! subqueries, so `time::date` has the name of `time`. Here each computed expression that such a name is made of gets a
 //! number, which changes no value. Equal expressions get the same number, however they are spelt.
 
-use super::functions::{MAKE_ARRAY, NUMBERED};
-use super::names::{arguments, call, name_of, normalized};
-use super::syntax::{Param, cast, literal};
+use super::functions::NUMBERED;
+use super::names::{call, name_of};
+use super::spellings::respell;
+use super::syntax::{Param, literal};
 use super::walk::{Node, Step, Step::*, Tree};
+use crate::error::{QueryError, invalid};
 use crate::supported::{Form, find};
-use datafusion::sql::sqlparser::ast::BinaryOperator::{PGILikeMatch, PGLikeMatch, PGNotILikeMatch, PGNotLikeMatch};
 use datafusion::sql::sqlparser::ast::{
-    ArrayElemTypeDef, CastKind, DataType, DateTimeField, Distinct, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, ObjectName, OrderBy, OrderByKind, Select,
-    SelectItem, SetExpr, Statement, TimezoneInfo, TrimWhereField, UnaryOperator, Value, WindowType,
+    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr,
+    NamedWindowDefinition, NamedWindowExpr, OrderBy, OrderByKind, Select, SelectItem, SetExpr, Statement,
+    UnaryOperator, Value, WindowSpec, WindowType,
 };
 use std::collections::{HashMap, HashSet};
 
+type Result = std::result::Result<(), QueryError>;
+
 /// `statement` must be bound, and rewritten in every other way: brackets no longer matter then.
-pub(super) fn tell_apart(statement: &mut Statement) {
+pub(super) fn tell_apart(statement: &mut Statement) -> Result {
     let mut numbers = Numbers::default();
-    statement.walk(|step| match step {
-        Leave(Node::Expr(expr)) => respell(expr),
-        Leave(Node::Query(query)) => numbers.in_body(&mut query.body, query.order_by.as_mut()),
-        _ => {}
+    statement.try_walk(|step| {
+        match step {
+            Leave(Node::Expr(expr)) => respell(expr),
+            Leave(Node::Query(query)) => numbers.in_body(&mut query.body, query.order_by.as_mut())?,
+            _ => {}
+        }
+        Ok(())
     })
 }
 
@@ -31,32 +37,34 @@ pub(super) fn tell_apart(statement: &mut Statement) {
 struct Numbers(HashMap<Expr, usize>);
 
 impl Numbers {
-    fn in_body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>) {
+    fn in_body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>) -> Result {
         match body {
             SetExpr::Select(select) => self.in_select(select, order),
             SetExpr::SetOperation { left, right, .. } => {
-                [left, right].into_iter().for_each(|it| self.in_body(it, None))
+                [left, right].into_iter().try_for_each(|it| self.in_body(it, None))
             }
-            _ => {}
+            _ => Ok(()),
         }
     }
 
-    fn in_select(&mut self, select: &mut Select, mut order: Option<&mut OrderBy>) {
+    fn in_select(&mut self, select: &mut Select, mut order: Option<&mut OrderBy>) -> Result {
         let ungrouped = (std::mem::take(&mut select.from), select.selection.take());
         if let (Some(Distinct::Distinct), Some(order)) = (&select.distinct, &mut order) {
             name_results(order, &select.projection);
         }
-        self.in_constant_keys(select, order.as_deref_mut());
+        self.in_constant_keys(select, order.as_deref_mut())?;
         self.in_keys(select, order.as_deref_mut());
         let mut in_call = |part: &mut Expr| operands(part).into_iter().for_each(|operand| self.in_operand(operand));
         select.each_own_expr(&mut in_call);
         order.into_iter().for_each(|order| order.each_own_expr(&mut in_call));
         (select.from, select.selection) = ungrouped;
+        Ok(())
     }
 
-    /// A constant key of grouping sets is NULL in totals only as the result that it is. Equal constants are not the key.
-    fn in_constant_keys(&mut self, select: &mut Select, order: Option<&mut OrderBy>) {
-        let GroupByExpr::Expressions(groupings, _) = &mut select.group_by else { return };
+    /// A constant key of grouping sets is NULL in totals only where it stands alone: as the result that it is, or as the
+    /// key of a window. Equal constants within other expressions are not the key.
+    fn in_constant_keys(&mut self, select: &mut Select, mut order: Option<&mut OrderBy>) -> Result {
+        let GroupByExpr::Expressions(groupings, _) = &mut select.group_by else { return Ok(()) };
         let mut constants = HashMap::new();
         for grouping in groupings {
             let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = grouping else { continue };
@@ -70,7 +78,7 @@ impl Numbers {
             }
         }
         if constants.is_empty() {
-            return;
+            return Ok(());
         }
         let mut unseen = constants.clone();
         for item in &mut select.projection {
@@ -78,15 +86,30 @@ impl Numbers {
                 unseen.remove(expr).into_iter().for_each(|nth| add_number(expr, nth));
             }
         }
-        let mut in_grouping = |part: &mut Expr| {
-            if matches!(part, Expr::Function(_)) && name_of(part).is_some_and(|name| name == "grouping") {
-                for key in operands(part) {
-                    constants.get(key).into_iter().for_each(|&nth| add_number(key, nth));
-                }
+        let as_key = |key: &mut Expr| constants.get(key).into_iter().for_each(|&nth| add_number(key, nth));
+        let mut in_call = |part: &mut Expr| match part {
+            Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) => {
+                window_keys(window).for_each(as_key)
             }
+            Expr::Function(_) if name_of(part).is_some_and(|name| name == "grouping") => {
+                operands(part).into_iter().for_each(as_key)
+            }
+            _ => {}
         };
-        select.each_own_expr(&mut in_grouping);
-        order.into_iter().for_each(|order| order.each_own_expr(&mut in_grouping));
+        select.each_own_expr(&mut in_call);
+        for NamedWindowDefinition(_, window) in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = window {
+                window_keys(window).for_each(as_key)
+            }
+        }
+        order.iter_mut().for_each(|order| order.each_own_expr(&mut in_call));
+        // PostgreSQL takes a computed constant for the key after all, if it could depend on a setting.
+        constants.retain(|key, _| !is_literal(key));
+        if has_outside_aggregates(select, &constants) || order.is_some_and(|it| has_outside_aggregates(it, &constants))
+        {
+            return invalid!("a key of grouping sets reads no column and is repeated: compute it in a subquery");
+        }
+        Ok(())
     }
 
     /// Numbers each computed key wherever it stands, since DataFusion finds it there by its form.
@@ -150,15 +173,38 @@ fn is_computed(expr: &Expr) -> bool {
     }
 }
 
-/// Whether it reads no row, parameter or clock.
+fn is_literal(expr: &Expr) -> bool {
+    !is_computed(if let Expr::Cast { expr, .. } = expr { expr } else { expr })
+}
+
+/// Whether one of `constants` stands in a grouped part of `tree`, with no number.
+fn has_outside_aggregates(tree: &mut impl Tree, constants: &HashMap<Expr, usize>) -> bool {
+    let hides = |part: &Expr| {
+        matches!(part, Expr::Function(Function { over: None, .. }))
+            && name_of(part).is_some_and(|name| name == NUMBERED || find(&[Form::Aggregate], &name).is_some())
+    };
+    let (mut hidden, mut is_found) = (0, false);
+    tree.walk(|step| match step {
+        Enter(Node::Query(_)) => hidden += 1,
+        Leave(Node::Query(_)) => hidden -= 1,
+        Enter(Node::Expr(part)) if hides(part) => hidden += 1,
+        Leave(Node::Expr(part)) if hides(part) => hidden -= 1,
+        Enter(Node::Expr(part)) => is_found |= hidden == 0 && constants.contains_key(part),
+        _ => {}
+    });
+    is_found
+}
+
+/// Whether it reads no row, parameter or clock, and has no `to_char`, which PostgreSQL never works out in advance.
 fn is_constant(expr: &mut Expr) -> bool {
-    let is_clock = |name: String| name == "now" || name.starts_with("current_") || name.starts_with("local");
+    let is_late =
+        |name: String| matches!(&*name, "now" | "to_char") || name.starts_with("current_") || name.starts_with("local");
     let mut varies = false;
     expr.walk(|step| {
         varies |= match step {
             Enter(Node::Query(_) | Node::Expr(Expr::Identifier(_) | Expr::CompoundIdentifier(_))) => true,
             Enter(Node::Expr(Expr::Value(value))) => matches!(value.value, Value::Placeholder(_)),
-            Enter(Node::Expr(part @ Expr::Function(_))) => name_of(part).is_some_and(is_clock),
+            Enter(Node::Expr(part @ Expr::Function(_))) => name_of(part).is_some_and(is_late),
             _ => false,
         }
     });
@@ -168,7 +214,8 @@ fn is_constant(expr: &mut Expr) -> bool {
 /// What the keys of `GROUP BY` and `DISTINCT ON` stand for.
 pub(super) fn keys(select: &Select) -> Vec<&Expr> {
     let aliased = select.projection.iter().map(|item| match item {
-        SelectItem::ExprWithAlias { expr, alias } => Some((alias, expr)),
+        SelectItem::ExprWithAlias { expr, alias } => Some((Some(alias), expr)),
+        SelectItem::UnnamedExpr(expr) => Some((None, expr)),
         _ => None,
     });
     let results: Vec<_> = aliased.collect();
@@ -182,7 +229,9 @@ pub(super) fn keys(select: &Select) -> Vec<&Expr> {
                 let result = place.parse::<usize>().ok().and_then(|place| *results.get(place.checked_sub(1)?)?);
                 keys.extend(result.map(|(_, value)| value));
             }
-            Expr::Identifier(name) => keys.extend(results.iter().flatten().find(|it| it.0 == name).map(|it| it.1)),
+            Expr::Identifier(name) => {
+                keys.extend(results.iter().flatten().find(|it| it.0 == Some(name)).map(|it| it.1))
+            }
             key => keys.push(key),
         }
     }
@@ -210,116 +259,11 @@ fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
         }
     }
     if let Some(WindowType::WindowSpec(window)) = over {
-        operands.extend(window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)));
+        operands.extend(window_keys(window));
     }
     operands
 }
 
-/// The same for bound expressions that PostgreSQL takes for one.
-pub(super) fn spelling(expr: &Expr) -> Expr {
-    after_each(expr, |part| match part {
-        Expr::Cast { data_type: DataType::Varchar(size) | DataType::CharacterVarying(size), expr, .. } => {
-            *part = cast((**expr).clone(), DataType::Varchar(*size))
-        }
-        _ => respell(part),
-    })
-}
-
-/// The same for bound expressions that are planned as one. PostgreSQL tells `+x` from `x`, and `varchar` from `text`.
-pub(super) fn as_planned(expr: &Expr) -> Expr {
-    after_each(&spelling(expr), |part| match part {
-        Expr::UnaryOp { op: UnaryOperator::Plus, expr } => *part = (**expr).clone(),
-        Expr::Cast { data_type: data_type @ DataType::Varchar(None), .. } => *data_type = DataType::Text,
-        _ => {}
-    })
-}
-
-fn after_each(expr: &Expr, change: impl Fn(&mut Expr)) -> Expr {
-    let mut expr = expr.clone();
-    expr.walk(|step| {
-        if let Leave(Node::Expr(part)) = step {
-            change(part)
-        }
-    });
-    expr
-}
-
-/// Writes `expr` in one of the ways that mean the same. Its operands are written so already.
-fn respell(expr: &mut Expr) {
-    match expr {
-        // `ANY ((select ...))` takes an array.
-        Expr::Nested(inner) if !matches!(**inner, Expr::Subquery(_)) => {
-            *expr = std::mem::replace(inner, literal(&Param::Null))
-        }
-        Expr::TypedString(typed) => {
-            *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone());
-            respell(expr)
-        }
-        Expr::Cast { kind, data_type, .. } => {
-            *kind = CastKind::Cast;
-            respell_type(data_type)
-        }
-        // DataFusion plans the items of `ARRAY[...]` with no CTE and no outer row in sight.
-        Expr::Array(list) if !list.elem.is_empty() => *expr = call(MAKE_ARRAY, std::mem::take(&mut list.elem)),
-        Expr::Function(function)
-            if function.name.to_string().eq_ignore_ascii_case("date")
-                && let [Some(time)] = arguments(function).collect::<Vec<_>>()[..] =>
-        {
-            *expr = cast(time.clone(), DataType::Date)
-        }
-        Expr::Function(Function { name, .. }) => respell_name(name),
-        Expr::Trim { expr: text, trim_where, trim_what, trim_characters: None } => {
-            let name = match trim_where {
-                Some(TrimWhereField::Leading) => "ltrim",
-                Some(TrimWhereField::Trailing) => "rtrim",
-                Some(TrimWhereField::Both) | None => "btrim",
-            };
-            *expr = call(name, [&*text].into_iter().chain(&*trim_what).map(|it| (**it).clone()).collect())
-        }
-        Expr::BinaryOp { left, op: op @ (PGLikeMatch | PGNotLikeMatch | PGILikeMatch | PGNotILikeMatch), right } => {
-            let (negated, text, pattern) =
-                (matches!(op, PGNotLikeMatch | PGNotILikeMatch), left.clone(), right.clone());
-            *expr = match op {
-                PGLikeMatch | PGNotLikeMatch => {
-                    Expr::Like { negated, any: false, expr: text, pattern, escape_char: None }
-                }
-                _ => Expr::ILike { negated, any: false, expr: text, pattern, escape_char: None },
-            }
-        }
-        Expr::Extract { field, .. } => {
-            *field = DateTimeField::Custom(Ident::new(field.to_string().trim_matches(['\'', '"']).to_uppercase()))
-        }
-        Expr::Substring { special, shorthand, .. } => (*special, *shorthand) = (false, false),
-        Expr::Value(value) if let Value::EscapedStringLiteral(text) = &value.value => {
-            value.value = Value::SingleQuotedString(text.clone())
-        }
-        _ => {}
-    }
-}
-
-fn respell_type(data_type: &mut DataType) {
-    use DataType::*;
-    match data_type {
-        Int2(_) => *data_type = SmallInt(None),
-        Int4(_) | Integer(_) => *data_type = Int(None),
-        Int8(_) => *data_type = BigInt(None),
-        Bool => *data_type = Boolean,
-        Float(_) | Float8 => *data_type = DoublePrecision,
-        Decimal(size) => *data_type = Numeric(*size),
-        Varchar(_) | CharacterVarying(_) => *data_type = Text,
-        Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => *data_type = Timestamp(None, TimezoneInfo::Tz),
-        Timestamp(..) => *data_type = Timestamp(None, TimezoneInfo::None),
-        Time(places, TimezoneInfo::WithoutTimeZone) => *data_type = Time(*places, TimezoneInfo::None),
-        Custom(name, _) => respell_name(name),
-        Array(ArrayElemTypeDef::SquareBracket(item, _)) => respell_type(item),
-        _ => {}
-    }
-}
-
-fn respell_name(name: &mut ObjectName) {
-    if let [part] = &name.0[..]
-        && let Some(written) = part.as_ident()
-    {
-        *name = Ident::new(normalized(written)).into();
-    }
+fn window_keys(window: &mut WindowSpec) -> impl Iterator<Item = &mut Expr> {
+    window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr))
 }

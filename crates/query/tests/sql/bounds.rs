@@ -130,15 +130,6 @@ async fn no_spelling_of_a_limit_past_the_watermark_is_answered() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a default past W is answered")]
-async fn known_issue_a_default_that_meets_other_data_is_judged_only_as_a_block_a_year_or_a_time() {
-    let of_no_fund = |total: &str| format!("(select {total} from funds where fund = 'none')");
-    let end = format!("coalesce({}, 1775000000) - {}", of_no_fund("max(from_block)"), of_no_fund("count(*)"));
-    let sql = format!("select count(*) from blocks where extract(epoch from time) <= {end}");
-    assert!(Cluster::new().await.outcome(&sql, Ask::default()).await != "ok", "a default past W is answered");
-}
-
-#[tokio::test]
 async fn questions_about_periods_that_are_over_get_answers_that_later_blocks_do_not_change() {
     let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
     for line in queries(include_str!("limits/ended.sql")) {

@@ -133,23 +133,3 @@ async fn groups_are_made_of_columns_whose_nulls_are_in_doubt() {
     ])
     .await
 }
-
-async fn first_value(sql: &str) -> serde_json::Value {
-    Cluster::new().await.rows(sql).await[0][0].clone()
-}
-
-#[tokio::test]
-#[should_panic(expected = "the total has no month")]
-async fn known_issue_a_key_of_a_rollup_that_reads_no_column_keeps_its_value_in_the_total() {
-    let key = "to_char(date '2024-10-13', 'YYYY-MM')";
-    let labels = format!("select coalesce({key}, 'total') label, count(*) from blocks group by rollup({key})");
-    assert_eq!(first_value(&format!("select max(label) from ({labels}) l")).await, "total", "the total has no month");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the subtotal has no first key")]
-async fn known_issue_two_spellings_of_a_zone_become_one_key_of_grouping_sets() {
-    let keys = "(time at time zone 'UTC')::date a, timezone('UTC', time)::date b";
-    let rows = format!("select {keys} from blocks where block = 0 group by rollup(a), b");
-    assert_eq!(first_value(&format!("select count(a) from ({rows}) r")).await, 1, "the subtotal has no first key");
-}

@@ -339,6 +339,23 @@ async fn a_constant_key_of_grouping_sets_leaves_equal_constants_alone() {
 }
 
 #[tokio::test]
+async fn a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key() {
+    let (day, month) = ("date '2025-01-02'", "to_char(date '2024-10-13', 'YYYY-MM')");
+    let first = format!("date_trunc('month', {day})");
+    let most = |window: &str, named: &str| {
+        format!("select max(n) from (select {day} d, count(*) over {window} n from @a group by rollup (d) {named}) t")
+    };
+    expect(&[
+        (&format!("select coalesce({month}, 'total') from @a group by rollup ({month}) order by 1 desc"), "total"),
+        (&most(&format!("(partition by {day})"), ""), "1"),
+        (&most("w", &format!("window w as (partition by {day})")), "1"),
+        (&format!("select {first} is null from @a group by rollup ({first})"), "!reads no column and is repeated"),
+        (&format!("select count({first}), {first} m from @a group by rollup (m) order by m desc"), "5 null"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_key_of_grouping_sets_is_known_in_each_spelling() {
     let twins = |a: &str, b: &str| format!("select {a} a, {b} b from blocks group by rollup (a), b");
     let totals = |result: &str, key: &str| {
@@ -349,10 +366,14 @@ async fn a_key_of_grouping_sets_is_known_in_each_spelling() {
         (&twins("abs(block)", "ABS(block)"), "!is a result twice"),
         (&twins("time::date", "cast(time as date)"), "!is a result twice"),
         (&twins("time::date", "date(time)"), "!is a result twice"),
+        (&twins("time at time zone 'UTC'", "timezone('UTC', time)"), "!is a result twice"),
+        (&twins("block = any (array[1])", "block in (1)"), "!is a result twice"),
         ("select count(*) from blocks group by rollup (+block), block", "!have the same value"),
+        ("select +block, block from blocks group by block, rollup (+block)", "!have the same value"),
         ("select count(*) from blocks group by rollup (block::varchar), block::text", "!have the same value"),
         ("select count(*) from (select from @c group by rollup (abs(k), ABS(k))) t", "9"),
         (&totals("btrim(s)", "trim(s)"), "2 1"),
+        (&totals("timezone('UTC', d::timestamp)", "d::timestamp at time zone 'UTC'"), "2 1"),
         (&totals("s ~~ 'a'", "s like 'a'"), "2 1"),
         (&totals("extract('year' from d)", "extract(year from d)"), "2 1"),
     ])

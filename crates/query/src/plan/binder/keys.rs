@@ -3,7 +3,7 @@
 use super::select::Item;
 use super::{Binder, Result, scope};
 use crate::plan::names::{normalized, without_brackets};
-use crate::plan::twins::as_planned;
+use crate::plan::spellings::as_planned;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator, Value};
 use std::collections::HashSet;
@@ -104,7 +104,7 @@ impl Copies {
     fn list_sets(&mut self, grouping: &mut Expr) -> Result<()> {
         let (Expr::Rollup(steps) | Expr::Cube(steps)) = &*grouping else { return Ok(()) };
         let mut seen = HashSet::new();
-        if steps.iter().all(|keys| matches!(&keys[..], [key] if seen.insert(as_planned(key)))) {
+        if steps.iter().all(|keys| matches!(&keys[..], [key] if seen.insert(as_planned(key, None)))) {
             return Ok(());
         }
         let sets: Vec<Vec<usize>> = match &*grouping {
@@ -131,7 +131,7 @@ pub(super) fn named(results: &[Item], name: &str) -> Result<Option<usize>> {
 
 /// In `select x as a, x as b ... group by a, rollup (b)` PostgreSQL has two keys, and DataFusion one.
 fn check_twins(keys: &[usize], results: &[Item]) -> Result<()> {
-    let values: Vec<_> = results.iter().map(|item| as_planned(&item.value)).collect();
+    let values: Vec<_> = results.iter().map(|item| as_planned(&item.value, None)).collect();
     if let Some(&key) = keys.iter().find(|&&key| values.iter().filter(|value| **value == values[key]).count() > 1) {
         let name = &results[key].output.name;
         return invalid!("{name} is a result twice, and a key of grouping sets: group by the expression");

@@ -7,7 +7,7 @@ use crate::exact::{NUMERIC, function::Exact, time::instant_type};
 use corvid::{Height, Millis};
 use datafusion::arrow::datatypes::DataType::{Date32, Float64, Timestamp};
 use datafusion::common::{Result, ScalarValue, tree_node::TreeNode};
-use datafusion::logical_expr::{Case, Expr, Operator, Volatility, cast};
+use datafusion::logical_expr::{Case, Expr, Operator, Volatility, cast, lit};
 use jiff::tz::Offset;
 
 /// A block means "no end" from so many times the horizon's, or from this number. A time does so many years after it.
@@ -15,6 +15,15 @@ const ENDLESS_TIMES: f64 = 10.0;
 const ENDLESS_BLOCK: f64 = 999_999_999.0;
 const ENDLESS_YEARS: i64 = 20;
 const ENDLESS_MS: i64 = ENDLESS_YEARS * 365 * 86_400_000;
+
+/// What a default may say about the chain.
+enum Reading {
+    /// A number, or those in a text.
+    Numbers(Vec<f64>),
+    /// In milliseconds.
+    Time(i64),
+    Other,
+}
 
 impl Walk<'_> {
     /// The origins of the first of `choices` that is not NULL. Those after a constant count too, since it may come from a
@@ -53,11 +62,13 @@ impl Walk<'_> {
             return None;
         }
         let written = Origin::written([default.clone()]);
-        if self.ends_later(default) {
-            Some(Origin::Raised)
-        } else {
-            (!self.is_label(&written)).then(|| Origin::Default(Box::new(written)))
+        let reading = self.reading(default);
+        if self.ends_later(&reading) {
+            return Some(Origin::Raised);
         }
+        let may_end_later =
+            matches!(&reading, Reading::Numbers(ends) if ends.iter().any(|&end| self.is_later_key(end)));
+        (!self.is_label(&written)).then(|| Origin::Default { written: Box::new(written), may_end_later })
     }
 
     /// `limit` without its defaults. It is raised if one takes `column` past the horizon, and is not so far as to be no end.
@@ -68,10 +79,17 @@ impl Walk<'_> {
         let far = Horizon { block: block.saturating_sub(2), time: self.horizon.time + ENDLESS_MS as Millis };
         for origin in column.iter().filter(|origin| origin.scan().is_some()) {
             for default in limit {
-                let Origin::Default(written) = default else { continue };
+                let Origin::Default { written, .. } = default else { continue };
                 let constants = self.constants(&vec![(**written).clone()])?;
                 let reach = |horizon| self.reach(origin, operator, &constants, horizon);
-                if !matches!(reach(self.horizon), Reach::Ends | Reach::Starts) && !matches!(reach(far), Reach::Past) {
+                let is_harmless = match reach(self.horizon) {
+                    Reach::Ends | Reach::Starts => true,
+                    Reach::Unknown if constants.is_whole && constants.ends.iter().all(|end| self.is_no_end(end)) => {
+                        true
+                    }
+                    _ => matches!(reach(far), Reach::Past),
+                };
+                if !is_harmless {
                     judged.push(Origin::Raised);
                     return Ok(judged);
                 }
@@ -80,30 +98,58 @@ impl Walk<'_> {
         Ok(judged)
     }
 
-    /// Whether it could end a period that is not over as a block, a year or a time, whatever is then made of it.
-    fn ends_later(&self, default: &Expr) -> bool {
+    /// Whether it ends no period that is not over, whatever scale the other side has.
+    fn is_no_end(&self, default: &ScalarValue) -> bool {
+        match self.reading(&lit(default.clone())) {
+            Reading::Numbers(ends) => !default.data_type().is_string() && ends.iter().all(|&end| end <= 0.0),
+            time @ Reading::Time(_) => !self.ends_later(&time),
+            Reading::Other => false,
+        }
+    }
+
+    fn reading(&self, default: &Expr) -> Reading {
         let comparable = match self.fold(default).map(|value| value.data_type()) {
             Ok(Date32 | Timestamp(..)) => cast(default.clone(), instant_type()),
             Ok(number) if number.is_numeric() || number == NUMERIC => Exact::Cast(Float64).call(vec![default.clone()]),
             Ok(text) if text.is_string() => default.clone(),
-            _ => return false,
-        };
-        let (block, time) = (self.horizon.block as f64, self.horizon.time as i64);
-        let year = jiff::Timestamp::from_millisecond(time).map_or(0, |time| Offset::UTC.to_datetime(time).year());
-        let is_block_or_year = |end: f64| {
-            block + 1.0 < end && end < ENDLESS_BLOCK.min(block * ENDLESS_TIMES)
-                || (0.0..ENDLESS_YEARS as f64).contains(&(end - f64::from(year)))
+            _ => return Reading::Other,
         };
         match self.fold(&comparable) {
-            Ok(ScalarValue::Float64(Some(end))) => is_block_or_year(end),
-            Ok(ref value) if let Some(Some(text)) = value.try_as_str() => text
-                .split(|it: char| !it.is_ascii_digit())
-                .filter_map(|digits| digits.parse().ok())
-                .any(is_block_or_year),
-            Ok(ScalarValue::TimestampMicrosecond(Some(end), _)) => {
-                (time + 1..time + ENDLESS_MS).contains(&(end / 1000))
-            }
-            _ => false,
+            Ok(ScalarValue::Float64(Some(end))) => Reading::Numbers(vec![end]),
+            Ok(ref value) if let Some(Some(text)) = value.try_as_str() => Reading::Numbers(
+                text.split(|it: char| !it.is_ascii_digit()).filter_map(|digits| digits.parse().ok()).collect(),
+            ),
+            Ok(ScalarValue::TimestampMicrosecond(Some(end), _)) => Reading::Time(end / 1000),
+            _ => Reading::Other,
         }
+    }
+
+    /// Whether it could end a period that is not over as a block, a year or a time, whatever is then made of it.
+    fn ends_later(&self, default: &Reading) -> bool {
+        let block = self.horizon.block as f64;
+        let is_later_block = |end: f64| block + 1.0 < end && end < ENDLESS_BLOCK.min(block * ENDLESS_TIMES);
+        match *default {
+            Reading::Numbers(ref ends) => ends.iter().any(|&end| is_later_block(end) || self.is_later_year(end)),
+            Reading::Time(end) => self.is_later_time(end),
+            Reading::Other => false,
+        }
+    }
+
+    /// The same as the next block, seconds or milliseconds since 1970, `YYYYMM` or `YYYYMMDD`.
+    fn is_later_key(&self, end: f64) -> bool {
+        end == self.horizon.block as f64 + 1.0
+            || [1000.0, 1.0].into_iter().any(|millis| self.is_later_time((end * millis) as i64))
+            || [100.0, 10_000.0].into_iter().any(|per_year| self.is_later_year(end / per_year))
+    }
+
+    fn is_later_year(&self, end: f64) -> bool {
+        let time = jiff::Timestamp::from_millisecond(self.horizon.time as i64);
+        let year = time.map_or(0, |time| Offset::UTC.to_datetime(time).year());
+        (0.0..ENDLESS_YEARS as f64).contains(&(end - f64::from(year)))
+    }
+
+    fn is_later_time(&self, end: i64) -> bool {
+        let time = self.horizon.time as i64;
+        (time + 1..time + ENDLESS_MS).contains(&end)
     }
 }

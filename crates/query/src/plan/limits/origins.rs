@@ -42,7 +42,8 @@ pub(super) enum Origin {
     /// Something that is read, and that constants may have raised.
     Raised,
     /// A written value that stands in where another is missing. Only a comparison shows whether it ends a period.
-    Default(Box<Origin>),
+    /// If it is mixed with data before that, it counts as raised where it `may_end_later` on some scale.
+    Default { written: Box<Origin>, may_end_later: bool },
     /// No position on the chain, and not known either: a cyclic part, a distance in one scan, a truth value.
     Derived,
     /// Any other column of a table, or a count of rows.
@@ -71,7 +72,7 @@ impl Origin {
     }
 
     pub fn is_default(&self) -> bool {
-        matches!(self, Self::Default(_))
+        matches!(self, Self::Default { .. })
     }
 
     pub fn is_generated(&self) -> bool {
@@ -88,7 +89,7 @@ impl Origin {
         let mut next = self.clone();
         match (&mut next, form) {
             (Self::Generated | Self::Numbered(_) | Self::Raised | Self::Derived | Self::Data, _) => {}
-            (Self::Default(written), _) => **written = written.through(form, step),
+            (Self::Default { written, .. }, _) => **written = written.through(form, step),
             (Self::Written { steps, is_series: false, .. }, _)
             | (Self::Written { steps, .. } | Self::Plain { steps, .. }, Form::Ordered) => steps.push(step.clone()),
             (Self::Written { .. }, _) => return Self::Generated,
@@ -112,6 +113,7 @@ pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Valu
         Origin::Plain { steps, .. } => {
             steps.iter().any(|step| (forms::is_additive(step) || forms::joins_parts(step)) && forms::may_advance(step))
         }
+        Origin::Default { may_end_later, .. } => *may_end_later,
         other => **other == Origin::Raised,
     };
     if origins.iter().any(|origin| origin.is_generated()) {

@@ -31,8 +31,8 @@ pub(super) enum Reach {
 /// What a limit may be, apart from what it takes from data.
 pub(super) struct Constants {
     /// The least and the greatest of each list, or none if it has only NULLs.
-    ends: Vec<ScalarValue>,
-    is_whole: bool,
+    pub ends: Vec<ScalarValue>,
+    pub is_whole: bool,
 }
 
 impl Walk<'_> {

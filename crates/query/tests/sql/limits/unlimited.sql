@@ -34,6 +34,9 @@ select count(*) from blocks where block < coalesce((select max(from_block) from 
 select count(*) from blocks where extract(epoch from time) between coalesce((select max(from_block) from funds where fund = 'none'), 0) and coalesce((select max(from_block) from funds where fund = 'none'), 99999999999)
 select count(*) from transfers join funds on wallet = recipient and block < case when to_block is null then 999999999 else to_block end
 select count(*) from transfers join funds on wallet = recipient and block < coalesce(null, to_block, 999999999)
+select count(*) from transfers where block * 100000 + tx_index > coalesce((select max(from_block) from funds where fund = 'none'), 0)
+select count(*) from (select block * 100000 + tx_index k, lag(block * 100000 + tx_index, 1, -1) over (order by block, tx_index) p from transfers) s where k > p
+select count(*) from transfers where block_time + tx_index * interval '1 microsecond' between coalesce((select min(block_time) from undecoded where false), '1970-01-01') and coalesce((select min(block_time) from undecoded where false), '9999-12-31')
 select count(*) from blocks where block <= coalesce(null, block) and time <= case when null::timestamptz is null then time else null end
 select count(*) from (select time, lead(time) over (order by block) as next from blocks) a join undecoded on block_time >= time and block_time < coalesce(next, '9999-12-31') and block_time < coalesce(next, now())
 select count(*) from transfers where block_time >= (select make_date(extract(year from max(time))::int, 1, 1) from blocks)

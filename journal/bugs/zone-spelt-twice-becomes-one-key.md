@@ -1,0 +1,15 @@
+# Two keys of grouping sets became one after a rewrite
+
+**Found by.** An independent test of the fixes to SQL against PostgreSQL, run by a model. 0.3.0 has it too.
+
+**How it showed.** With results `time at time zone 'UTC'` and `timezone('UTC', time)`, `group by rollup (a), b` repeated each detail and had no
+subtotal. So did `select +block, block ... group by block, rollup (+block)`.
+
+**Cause.** The check for keys that are planned as one had its own list of rewrites, which lacked some. And a key that the binder had
+turned into a position was not followed if its result had no alias.
+
+**Fix.** The check runs the planner's own rewrites, so a new one cannot be forgotten. Positions are followed to any result.
+
+**Not changed.** `ceil` beside `ceiling` as keys of grouping sets is refused for the same reason. `select 1 end` needs `AS`.
+
+**Test.** `a_key_of_grouping_sets_is_known_in_each_spelling`, with four more cases.
