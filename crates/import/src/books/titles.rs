@@ -12,6 +12,10 @@ const SCALES: &str =
 /// The same, unless they start a name, as in `in M&G custody`.
 const SHORT_SCALES: [&str; 4] = ["k", "m", "mn", "bn"];
 
+/// A scale may follow one of these, as in `USD m`.
+const CURRENCIES: [&str; 12] = ["usd", "eur", "gbp", "chf", "jpy", "cad", "aud", "cny", "hkd", "sgd", "inr", "sek"];
+const CURRENCY_SIGNS: [char; 4] = ['$', '€', '£', '¥'];
+
 /// What may follow a short scale, beside the code of a currency.
 const UNITS: [&str; 10] = ["unless", "except", "of", "base", "tokens", "units", "dollars", "euro", "euros", "pounds"];
 
@@ -53,7 +57,7 @@ fn is_label_of(text: &str, number: &str) -> bool {
     (is_year && is_prose) || matches!(last_word, "block" | "Block" | "page" | "Page")
 }
 
-/// As in `Amounts in thousands`, `(millions)`, `USD '000` or `000s`.
+/// As in `Amounts in thousands`, `(millions)`, `EUR bn`, `US$m`, `USD '000` or `000s`.
 fn states_a_scale(text: &str) -> bool {
     let is_code = |piece: &&str| piece.contains("-000") || piece.contains("000-");
     let pieces = text.split_whitespace().filter(|piece| !is_code(piece));
@@ -64,17 +68,30 @@ fn states_a_scale(text: &str) -> bool {
         let is_currency = |word: &str| word.len() == 3 || (word.len() > 3 && !word.contains(char::is_lowercase));
         written.get(nth).is_none_or(|word| is_currency(word) || UNITS.contains(&&*words[nth]))
     };
-    let stands_apart = |nth: usize| {
-        let (before, rest) = text.split_at(written[nth].as_ptr().addr() - text.as_ptr().addr());
-        before.ends_with(['$', '€', '£', '¥']) || rest[written[nth].len()..].trim_start().starts_with([',', ';', ')'])
+    let around = |nth: usize| text.split_at(written[nth].as_ptr().addr() - text.as_ptr().addr());
+    let follows_sign = |nth: usize| around(nth).0.trim_end().ends_with(CURRENCY_SIGNS);
+    let stands_apart =
+        |nth: usize| follows_sign(nth) || around(nth).1[written[nth].len()..].trim_start().starts_with([',', ';', ')']);
+    let is_scale = |word: &str| SHORT_SCALES.contains(&word) || SCALES.split(' ').any(|scale| scale == word);
+    let scales_currency = |(nth, word): (usize, &String)| {
+        let follows_code = nth > 0 && CURRENCIES.contains(&&*words[nth - 1]);
+        // In capitals, as `USDM` or `TUSD`, such a word is a token's symbol.
+        let is_joined = matches!(written[nth], "TEUR" | "kEUR" | "kUSD" | "TCHF")
+            || CURRENCIES.iter().filter_map(|code| written[nth].strip_prefix(&code.to_uppercase())).any(is_scale);
+        let starts_name = around(nth).1[written[nth].len()..].starts_with('&');
+        is_joined || is_scale(word) && (follows_code || follows_sign(nth)) && !starts_name
     };
     let is_plural = |word: &str| matches!(word, "thousands" | "millions" | "billions" | "000s");
     let follows = |(nth, [before, word]): (usize, &[String; 2])| match (&**before, &**word) {
         ("in", word) if SHORT_SCALES.contains(&word) => stands_apart(nth + 1) || is_unit(nth + 2),
         (before, "000" | "000s") => !is_digits(before),
-        ("in", word) => SCALES.split(' ').any(|scale| scale == word),
+        ("in", word) => is_scale(word),
         ("en", word) => matches!(word, "milliers" | "millions" | "miles" | "millones"),
         (before, word) => is_plural(before) && word == "of",
     };
-    words.array_windows().enumerate().any(follows) || words.last().is_some_and(|word| is_plural(word))
+    // A name has a capital, as in `Ten Millions Fund`.
+    let is_plain_plural =
+        |(nth, word): (usize, &String)| is_plural(word) && (written[nth] == word || nth + 1 == words.len());
+    words.array_windows().enumerate().any(follows)
+        || words.iter().enumerate().any(|word| scales_currency(word) || is_plain_plural(word))
 }

@@ -100,7 +100,7 @@ impl<'a> Workbook<'a> {
     }
 
     /// The columns in which a formula's 0 is only what the writer saves for every formula, since none below the header has
-    /// another result.
+    /// another number as its result.
     fn uncalculated_columns(&mut self, name: &str, header_line: u64) -> Result<HashSet<u32>, ImportError> {
         let (mut zeros, mut others) = (HashSet::default(), HashSet::default());
         if self.survey.may_be_uncalculated() {
@@ -108,7 +108,9 @@ impl<'a> Workbook<'a> {
             while let Some(cell) = cells.next_cell_with_formula_metadata().map_err(damaged)? {
                 if is_formulas_zero(&cell) {
                     zeros.insert(cell.pos.1);
-                } else if cell.formula.is_some() && cell.value != DataRef::Empty && u64::from(cell.pos.0) >= header_line
+                } else if cell.formula.is_some()
+                    && is_number(&text_of(&cell, false))
+                    && u64::from(cell.pos.0) >= header_line
                 {
                     others.insert(cell.pos.1);
                 }
@@ -167,6 +169,10 @@ impl Rows for Sheet<'_, '_> {
             Err(_) => Ok(()),
         }
     }
+}
+
+fn is_number(text: &str) -> bool {
+    text.contains(|c: char| c.is_ascii_digit()) && !text.contains(char::is_alphabetic)
 }
 
 fn is_formulas_zero(cell: &XlsxCellFormulaMetadataRecord<'_>) -> bool {

@@ -277,6 +277,40 @@ fn an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about() {
 }
 
 #[test]
+fn a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund() {
+    let skips = |asked: &str, other: &str| {
+        books(format!("fund,token,amount\nYew,GOLD,7\n{other},GOLD,1")).unwrap().skip_unlisted_beside(asked)
+    };
+    for slip in ["fund-000l", "fund-00o1", "fund-O001", "fund-00x01", "fund-0001q"] {
+        assert_refused(skips("fund-0001", slip), 3, "may be meant for");
+    }
+    for (asked, other) in
+        [("fund-0001", "fund-0011"), ("Class 1", "Class 1A"), ("Class 1", "Class A"), ("Oak 1", "Oak 10")]
+    {
+        assert_eq!(skips(asked, other), Ok(()), "{other}");
+    }
+}
+
+#[test]
+fn a_scale_is_noticed_beside_a_currency() {
+    let read = |title: &str| books(format!("\"{title}\"\nfund,token,amount\nYew,GOLD,7"));
+    for title in [
+        "Amounts in USD thousands (unaudited)",
+        "ETH millions, unless otherwise stated",
+        "US$m",
+        "EUR bn",
+        "Books, \u{20ac} Million rounded",
+        "Positions (USDm)",
+        "Bilanz in TEUR",
+    ] {
+        assert_refused(read(title), 1, "in full");
+    }
+    for title in ["USDM positions", "TUSD and USDT", "USD M&G custody", "EUR March 2026", "Class M USD"] {
+        assert_eq!(amounts(read(title)), ["7"], "{title}");
+    }
+}
+
+#[test]
 fn a_short_scale_is_noticed_though_the_title_goes_on() {
     for title in ["Amounts in $m, unless otherwise stated", "in $bn rounded", "(in k) audited", "in mn except prices"] {
         assert_refused(books(format!("\"{title}\"\nfund,token,amount\nYew,GOLD,7")), 1, "in full");

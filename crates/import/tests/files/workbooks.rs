@@ -273,6 +273,7 @@ fn a_formulas_zero_is_a_result_only_if_its_column_has_another() {
         };
         assert_eq!(amounts(read("Yew|GOLD|<c><f>3+4</f><v>7</v></c>")), ["0", "7"]);
         assert_refused(read("Yew|GOLD|#7"), 2, "no saved result");
+        assert_refused(read(r#"||<c t="str"><f>A9</f><v xml:space="preserve"> </v></c>"#), 2, "no saved result");
         assert_refused(read(r#"<c t="str"><f>A2</f><v>Yew</v></c>|GOLD|#7"#), 2, "no saved result");
     }
 }

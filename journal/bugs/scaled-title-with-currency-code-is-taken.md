@@ -1,0 +1,13 @@
+# A scale after a currency was not noticed in a title
+
+**Found by.** An independent test of the fixes to files, run by a model.
+
+**How it showed.** Books under "Amounts in USD thousands (unaudited)", "US$m" or "EUR bn" were read as written.
+
+**Cause.** A scale counted only straight after `in`, or as the title's last word.
+
+**Fix.** It also counts after a currency's sign or a common code, joined to such a code, and as a plural in small letters anywhere.
+
+**Limit.** Titles are prose, so some wording will always be missed. The title's line is reported, and amounts that are a thousand times too small are breaks.
+
+**Test.** `a_scale_is_noticed_beside_a_currency`.
