@@ -168,7 +168,7 @@ impl Administer {
         let client = options.connect()?;
         let body = match &shown {
             Shown::User(token) => client.issue(&call, token).await?.to_string().into(),
-            _ => client.send(&call).await?.bytes().await?,
+            _ => client.bytes(&call).await?,
         };
         let (list, columns) = match shown {
             Shown::Nothing | Shown::Log => return Ok(ExitCode::SUCCESS),

@@ -212,10 +212,10 @@ async fn sql(
     let call = Call::post("sql", request.to_string());
     if format == Format::Table {
         let uncertified = if bound.provisional { PROVISIONAL } else { READS_PRESENT };
-        return print_table(&client.send(&call).await?.bytes().await?, uncertified);
+        return print_table(&client.bytes(&call).await?, uncertified);
     }
     let mut out = std::io::stdout().lock();
-    download(client.send(&call).await?, &mut out).await?;
+    download(client.stream(&call).await?, &mut out).await?;
     out.write_all(if format == Format::Json { b"\n" } else { b"" })?;
     Ok(out.flush()?)
 }

@@ -3,14 +3,13 @@
 use crate::http::{LEDGER_REVISION, MAX_BODY_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use reqwest::header::{HeaderValue, LOCATION, RETRY_AFTER};
 use reqwest::{Certificate, Method, Response, StatusCode, Url, redirect};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use std::path::Path;
 use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
 
 /// How long a node may be silent before the next is asked as well. A paused node accepts connections and says nothing.
 const PROBE_STAGGER: Duration = Duration::from_millis(150);
@@ -95,6 +94,29 @@ impl std::fmt::Display for Refused {
     }
 }
 
+/// Whether a reply is read to its end before it counts. Only then can another node make up for one that stops halfway.
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    Whole,
+    Streamed,
+}
+
+/// A successful response, and the node that it comes from.
+pub struct Reply<'a> {
+    client: &'a Client,
+    url: &'a Url,
+    response: Response,
+    /// Empty if it is streamed.
+    body: Vec<u8>,
+}
+
+impl Reply<'_> {
+    /// The next part of a streamed body.
+    pub async fn chunk(&mut self) -> reqwest::Result<Option<Bytes>> {
+        self.client.while_alive(self.url, self.response.chunk()).await
+    }
+}
+
 enum Failure {
     /// Asking again will not help.
     Final(anyhow::Error),
@@ -151,29 +173,40 @@ impl Client {
     }
 
     pub async fn json<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
-        Ok(serde_json::from_slice(&self.send(call).await?.bytes().await?)?)
+        Ok(serde_json::from_slice(&self.bytes(call).await?)?)
+    }
+
+    pub async fn bytes(&self, call: &Call) -> Result<Vec<u8>> {
+        Ok(self.send(call, Reading::Whole).await?.body)
+    }
+
+    pub async fn stream(&self, call: &Call) -> Result<Reply<'_>> {
+        self.send(call, Reading::Streamed).await
     }
 
     /// The first successful response.
-    pub async fn send(&self, call: &Call) -> Result<Response> {
+    async fn send(&self, call: &Call, reading: Reading) -> Result<Reply<'_>> {
         let (started, mut in_doubt) = (Instant::now(), None);
         loop {
             let (mut errors, mut patience, mut pause) = (Vec::new(), Duration::ZERO, RETRY_PAUSE);
-            let mut probes: FuturesUnordered<_> = (self.urls.iter().zip(0..))
-                .map(async |(url, nth)| {
-                    if nth > 0 {
-                        tokio::time::sleep(PROBE_STAGGER * nth).await;
-                    }
-                    (url, self.probe(url, "healthz").await)
-                })
-                .collect();
-            while let Some((url, alive)) = probes.next().await {
+            // As tasks, so that none times out unattended while another node is being asked.
+            let mut probes = JoinSet::new();
+            for (nth, url) in self.urls.iter().enumerate() {
+                let client = self.clone();
+                let url = url.clone();
+                probes.spawn(async move {
+                    tokio::time::sleep(PROBE_STAGGER * nth as u32).await;
+                    (nth, client.probe(&url, "healthz").await)
+                });
+            }
+            while let Some((nth, alive)) = probes.join_next().await.transpose()? {
+                let url = &self.urls[nth];
                 let attempt = match alive {
-                    Ok(_) => self.attempt(url, call, &mut in_doubt).await,
+                    Ok(_) => self.attempt(url, call, reading, &mut in_doubt).await,
                     Err(error) => Err(unreachable(error)),
                 };
                 match attempt {
-                    Ok(response) => return Ok(response),
+                    Ok(reply) => return Ok(reply),
                     Err(Failure::Final(error)) if in_doubt.is_some() => bail!("{error}{IN_DOUBT}"),
                     Err(Failure::Final(error)) => bail!(Refused(error)),
                     Err(Failure::Passing(error, wait)) => {
@@ -203,29 +236,45 @@ impl Client {
 
     /// Once an attempt at a change may have been made, all later ones name its revision, `in_doubt`. With a newer
     /// one they could make the change a second time, over another admin's correction.
-    async fn attempt(&self, url: &Url, call: &Call, in_doubt: &mut Option<HeaderValue>) -> Result<Response, Failure> {
+    async fn attempt<'a>(
+        &'a self,
+        url: &'a Url,
+        call: &Call,
+        reading: Reading,
+        in_doubt: &mut Option<HeaderValue>,
+    ) -> Result<Reply<'a>, Failure> {
         if !call.is_change {
-            return self.request(url, call, None).await;
+            return self.request(url, call, reading, None).await;
         }
-        let me = self.request(url, &Call::get("me"), None).await?;
+        let me = self.request(url, &Call::get("me"), Reading::Whole, None).await?.response;
         let revision = in_doubt.as_ref().or(me.headers().get(LEDGER_REVISION)).cloned();
-        let result = self.request(url, call, revision.as_ref()).await;
+        let result = self.request(url, call, reading, revision.as_ref()).await;
         if let Err(Failure::Passing(..)) = result {
             *in_doubt = revision;
         }
         result
     }
 
-    async fn request(&self, url: &Url, call: &Call, revision: Option<&HeaderValue>) -> Result<Response, Failure> {
+    async fn request<'a>(
+        &'a self,
+        url: &'a Url,
+        call: &Call,
+        reading: Reading,
+        revision: Option<&HeaderValue>,
+    ) -> Result<Reply<'a>, Failure> {
         let mut request = self.http.request(call.method.clone(), below(url, &call.path)).query(&call.query);
         if let Some(revision) = revision {
             request = request.header(LEDGER_REVISION, revision);
         }
-        let response = tokio::select! {
-            response = request.bearer_auth(&self.token).body(call.body.clone()).send() => response,
-            error = self.watch(url) => Err(error),
+        let exchange = async {
+            let mut response = request.bearer_auth(&self.token).body(call.body.clone()).send().await?;
+            let (mut body, is_read) = (Vec::new(), reading == Reading::Whole || !response.status().is_success());
+            while is_read && let Some(part) = response.chunk().await? {
+                body.extend_from_slice(&part);
+            }
+            Ok((response, body))
         };
-        let response = response.map_err(|error| match error.is_builder() {
+        let (response, body) = self.while_alive(url, exchange).await.map_err(|error| match error.is_builder() {
             true => Failure::Final(anyhow!("the arguments have over 64 KiB, or the token has a control character")),
             false => unreachable(error),
         })?;
@@ -236,7 +285,7 @@ impl Client {
                 response.headers().get(SKIPPED_LINES).and_then(|it| it.to_str().ok()),
             );
             response.headers().get(SKIPPED_FUNDS).inspect(|funds| note_skipped_funds(funds));
-            return Ok(response);
+            return Ok(Reply { client: self, url, response, body });
         }
         if let Some(place) = response.headers().get(LOCATION).filter(|_| status.is_redirection()) {
             return Err(Failure::Passing(
@@ -245,7 +294,7 @@ impl Client {
             ));
         }
         let retry_after = response.headers().get(RETRY_AFTER).and_then(|seconds| seconds.to_str().ok()?.parse().ok());
-        let body: Value = response.json().await.unwrap_or_default();
+        let body: Value = serde_json::from_slice(&body).unwrap_or_default();
         let [code, message] = ["code", "message"].map(|field| body["error"][field].as_str());
         let error =
             code.zip(message).map_or_else(|| anyhow!("{status}"), |(code, message)| anyhow!("{message} [{code}]"));
@@ -254,21 +303,27 @@ impl Client {
             (StatusCode::SERVICE_UNAVAILABLE, _) if let Some(seconds) = retry_after => {
                 Failure::Busy(error, Duration::from_secs(seconds).min(UNAVAILABLE_PATIENCE))
             }
-            // The last two are a proxy's, and leave it open what its node did.
-            (StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _) => {
+            (StatusCode::SERVICE_UNAVAILABLE, _) => Failure::Passing(error, UNAVAILABLE_PATIENCE),
+            // With no code it is a proxy's, and leaves it open what its node did.
+            (_, None) if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
                 Failure::Passing(error, UNAVAILABLE_PATIENCE)
             }
             _ => Failure::Final(error),
         })
     }
 
-    /// Returns once the node stops showing signs of life. A slow query is no such thing, so it needs no time-out.
-    async fn watch(&self, url: &Url) -> reqwest::Error {
-        loop {
-            tokio::time::sleep(PROBE_TIMEOUT).await;
-            if let Err(error) = self.probe(url, "healthz").await {
-                return error;
+    /// Gives `work` up once the node stops showing signs of life. A slow query is no such thing, so it needs no time-out.
+    async fn while_alive<T>(&self, url: &Url, work: impl Future<Output = reqwest::Result<T>>) -> reqwest::Result<T> {
+        let watch = async {
+            loop {
+                tokio::time::sleep(PROBE_TIMEOUT).await;
+                self.probe(url, "healthz").await?;
             }
+        };
+        tokio::select! {
+            biased;
+            done = work => done,
+            failed = watch => failed,
         }
     }
 }

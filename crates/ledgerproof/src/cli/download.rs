@@ -1,18 +1,18 @@
 //! Writes out a file as it arrives. One that is cut gives an error, and says so itself in its last line.
 
+use super::client::Reply;
 use crate::http::export::{failure_in, failure_line};
 use anyhow::{Error, Result, anyhow};
-use reqwest::Response;
 use std::io::Write;
 
 /// Room for the longest error that a node sends.
 const TAIL_BYTES: usize = 32 << 10;
 
-/// Copies the body of `response` to `out`.
-pub async fn download(mut response: Response, mut out: impl Write) -> Result<()> {
+/// Copies the body of `reply` to `out`.
+pub async fn download(mut reply: Reply<'_>, mut out: impl Write) -> Result<()> {
     let (mut tail, mut is_in_quotes) = (Vec::new(), false);
     let broken = loop {
-        let part = match response.chunk().await {
+        let part = match reply.chunk().await {
             Ok(Some(part)) => part,
             end => break end.err(),
         };

@@ -155,7 +155,7 @@ impl Output {
     /// Asks for a file under the root `log` and extending `since`, where those are given, and saves it.
     async fn fetch(self, options: &Options, call: Call, since: Option<Head>, log: Option<Head>) -> Result<()> {
         let call = call.with("since", since.map(|head| head.size)).with("log_size", log.map(|head| head.size));
-        let file = options.connect()?.send(&call).await?.bytes().await?;
+        let file = options.connect()?.bytes(&call).await?;
         let document = Document::parse(&file).context("the node sent a wrong file")?;
         let signed = evidence::verify(&file, &document.own_keys()).context("the node sent a wrong file")?;
         for (wanted, given) in [(since, document.since.as_ref().map(|since| since.head())), (log, Some(document.log))] {

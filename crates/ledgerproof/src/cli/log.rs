@@ -82,8 +82,8 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
 }
 
 async fn save(client: &Client, call: &Call, mut file: impl Write) -> Result<()> {
-    let mut response = client.send(call).await?;
-    while let Some(part) = response.chunk().await.context("the reply is incomplete")? {
+    let mut reply = client.stream(call).await?;
+    while let Some(part) = reply.chunk().await.context("the reply is incomplete")? {
         file.write_all(&part).context("cannot save the reply")?;
     }
     file.flush().context("cannot save the reply")

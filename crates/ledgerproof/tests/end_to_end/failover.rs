@@ -3,10 +3,9 @@
 use axum::routing::{get, post};
 use axum::{Router, body::Body, http::StatusCode};
 use futures::{StreamExt, future, stream};
-use std::process::Stdio;
+use std::process::Output;
 use std::time::Duration;
-use tokio::io::AsyncReadExt;
-use tokio::process::{Child, Command};
+use tokio::process::Command;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -18,10 +17,10 @@ async fn serve(node: Router) -> String {
     format!("http://{address}")
 }
 
-fn export(urls: &str) -> Child {
+async fn ask(format: &str, urls: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerproof"));
-    command.args(["sql", "SELECT 1 AS n", "--format=csv", "--token=any", "--url", urls]);
-    command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+    command.args(["sql", "SELECT 1 AS n", "--format", format, "--token=any", "--url", urls]).kill_on_drop(true);
+    timeout(Duration::from_secs(120), command.output()).await.expect("the command ends").unwrap()
 }
 
 /// Something that happens once, and that others can wait for.
@@ -38,30 +37,55 @@ impl Event {
     }
 }
 
-/// Before a reply begins, the command notices a paused node within 6 s.
-#[tokio::test]
-#[should_panic(expected = "the command notices that its node is paused")]
-async fn known_issue_the_command_waits_for_ever_for_a_node_that_is_paused_during_its_reply() {
-    let (pause, is_paused) = watch::channel(false);
+/// A node that sends `start` as the beginning of its answer, and is paused from then on.
+async fn pausing(start: &'static str, asked: Event) -> String {
+    let is_paused = asked.0.subscribe();
     let health = async move || {
         if *is_paused.borrow() {
             future::pending().await
         }
     };
-    let begun = async || Body::from_stream(stream::iter([anyhow::Ok(ROWS)]).chain(stream::pending()));
-    let mut command = export(&serve(Router::new().route("/healthz", get(health)).route("/v1/sql", post(begun))).await);
-    command.stdout.as_mut().unwrap().read_exact(&mut [0; ROWS.len()]).await.unwrap();
-    pause.send_replace(true);
-    let output = timeout(Duration::from_secs(12), command.wait_with_output()).await;
-    let output = output.expect("the command notices that its node is paused").unwrap();
+    let begun = async move || {
+        asked.happen();
+        Body::from_stream(stream::iter([anyhow::Ok(start)]).chain(stream::pending()))
+    };
+    serve(Router::new().route("/healthz", get(health)).route("/v1/sql", post(begun))).await
+}
+
+#[tokio::test]
+async fn an_export_whose_node_is_paused_halfway_ends_as_incomplete() {
+    let output = ask("csv", &pausing(ROWS, Event::default()).await).await;
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stdout).contains("INCOMPLETE_EXPORT"));
 }
 
+#[tokio::test]
+async fn a_table_whose_node_is_paused_halfway_is_asked_of_the_next() {
+    let first_asked = Event::default();
+    let first = pausing("{", first_asked.clone()).await;
+    let refuse = async || (StatusCode::BAD_REQUEST, r#"{"error": {"code": "invalid", "message": "asked next"}}"#);
+    let next = Router::new().route("/healthz", get(async move || first_asked.happened().await));
+    let output = ask("table", &[first, serve(next.route("/v1/sql", post(refuse))).await].join(",")).await;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(complaint.contains("asked next"), "{complaint}");
+}
+
+#[tokio::test]
+async fn a_failure_that_a_proxy_words_makes_the_command_ask_again() {
+    for status in [408, 500, 502, 522] {
+        let has_failed = Event::default();
+        let answer = async move || match has_failed.0.send_replace(true) {
+            false => Err(StatusCode::from_u16(status).unwrap()),
+            true => Ok(ROWS),
+        };
+        let output = ask("csv", &serve(Router::new().route("/v1/sql", post(answer))).await).await;
+        assert_eq!(output.stdout, ROWS.as_bytes(), "{status}");
+    }
+}
+
 /// The healthy node's probe is under way at the moment when the other node is asked.
 #[tokio::test]
-#[should_panic(expected = "the healthy node's answer is printed")]
-async fn known_issue_a_slow_refusal_by_one_node_makes_the_command_pass_over_a_healthy_one() {
+async fn a_slow_refusal_by_one_node_does_not_make_the_command_pass_over_a_healthy_one() {
     let (probed, asked) = (Event::default(), Event::default());
     let (was_probed, was_asked) = (probed.clone(), asked.clone());
     let refuse = async move || {
@@ -76,8 +100,7 @@ async fn known_issue_a_slow_refusal_by_one_node_makes_the_command_pass_over_a_he
     let cut_off = Router::new().route("/healthz", get(async move || was_probed.happened().await));
     let healthy = Router::new().route("/healthz", get(late_health)).route("/v1/sql", post(async || ROWS));
     let urls = [serve(cut_off.route("/v1/sql", post(refuse))).await, serve(healthy).await];
-    let output = export(&urls.join(",")).wait_with_output().await.unwrap();
+    let output = ask("csv", &urls.join(",")).await;
     let complaint = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() || complaint.contains("timed out"), "{complaint}");
-    assert_eq!(output.stdout, ROWS.as_bytes(), "the healthy node's answer is printed: {complaint}");
+    assert_eq!(output.stdout, ROWS.as_bytes(), "{complaint}");
 }
