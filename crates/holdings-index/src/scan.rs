@@ -152,7 +152,7 @@ pub struct Scanner {
     store: Arc<dyn Store>,
     /// For each [`ScanClass`], how many targets are read at once, and last for single pages in the background. It bounds memory,
     /// yet lets some compute while others wait.
-    slots: [(usize, Semaphore); 5],
+    slots: [(usize, Arc<Semaphore>); 5],
     rosters: Cache<Vec<Key>, Arc<Wanted>>,
     /// Files never change, so nothing here is ever stale.
     found: Cache<(Key, Target), Bytes>,
@@ -171,7 +171,7 @@ impl Scanner {
     pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let segments = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
         let slots = [PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE]
-            .map(|width| (width, Semaphore::new(width)));
+            .map(|width| (width, Arc::new(Semaphore::new(width))));
         let rosters = cache(ROSTERS_BYTES, |_, it: &Arc<Wanted>| BYTES_PER_WALLET * stakes(&it.roster.definitions));
         Self { remote, store, slots, rosters, found: cache(cache_bytes, |_, bytes| bytes.len()) }
     }
@@ -194,21 +194,22 @@ impl Scanning<'_> {
         wanted
     }
 
-    fn slots(&self, pages: u64) -> &(usize, Semaphore) {
+    fn slots(&self, pages: u64) -> &(usize, Arc<Semaphore>) {
         &self.scanner.slots
             [self.class as usize + usize::from(self.class == ScanClass::Background && pages <= FEW_PAGES)]
     }
 
     /// A section for each definition.
     async fn read(&self, wanted: &Arc<Wanted>, target: Target) -> Result<Vec<Bytes>, HoldingsError> {
-        let _slot = self.slots(target.pages).1.acquire().await;
+        // A thread cannot be stopped, so the slot goes with the work, and outlasts a caller that gives up.
+        let slot = self.slots(target.pages).1.clone().acquire_owned().await;
         let (store, view, wanted) = (self.scanner.store.clone(), self.view.clone(), wanted.clone());
         let (is_alone, is_look_up) = (self.definitions.len() == 1, self.class == ScanClass::LookUp);
         let read = async move {
             let (segment, wallets) = (listed(&view, target.span.start, target.events)?, wanted.wallets.as_ref());
             let transfers = transfers(&*store, &view, segment, target.decoder, target.span, wallets).await?;
             let is_small = transfers.rows.len() < 64 && is_alone && target.pages == 1;
-            let make = move || sections(&wanted.roster, target, &transfers);
+            let make = move || (sections(&wanted.roster, target, &transfers), slot).0;
             if is_small || !is_look_up { make() } else { blocking(make).await }
         };
         if is_look_up {

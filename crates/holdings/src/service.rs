@@ -99,13 +99,12 @@ impl Holdings {
         holdings
     }
 
-    /// Nothing is uploaded, but only such a route tells the caller that it is still working.
     fn serve<C: net::Call, F>(self: &Arc<Self>, routes: &mut net::Routes, handler: fn(Arc<Self>, C) -> F)
     where
         F: Future<Output = C::Reply> + Send + 'static,
     {
         let this = self.clone();
-        routes.handle_upload(move |call, _| handler(this.clone(), call));
+        routes.handle_question(move |call| handler(this.clone(), call));
     }
 
     /// How many pieces of background work the index could start now. It is 0 once folding has caught up with W.

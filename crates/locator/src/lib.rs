@@ -153,13 +153,12 @@ impl Locator {
             config,
             ledger,
         });
-        // Nothing is uploaded, but only such a route tells the caller that it is still working.
         let [probing, fetching] = [locator.clone(), locator.clone()];
-        routes.handle_upload(move |probe: look_up::Probe, _| {
+        routes.handle_question(move |probe: look_up::Probe| {
             let locator = probing.clone();
             async move { locator.probe(&locator.ledger.view(), &probe).await }
         });
-        routes.handle_upload(move |fetch: merge::Fetch, _| {
+        routes.handle_question(move |fetch: merge::Fetch| {
             let locator = fetching.clone();
             async move { locator.fetch(&locator.ledger.view(), fetch).await }
         });

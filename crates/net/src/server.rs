@@ -84,6 +84,15 @@ impl Routes {
         self.add(true, move |call: C, upload| single(handler(call, upload)));
     }
 
+    /// For work that changes nothing. The caller sees a [`crate::Pulse`] until the reply, and the handler is dropped when
+    /// the caller goes away.
+    pub fn handle_question<C: Call, F>(&mut self, handler: impl Fn(C) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        self.add(true, move |call: C, _| handler(call).map(|reply| frame(Kind::Reply, &reply)).into_stream().boxed());
+    }
+
     /// The stream is polled as fast as the caller reads, and dropped when the caller goes away.
     pub fn handle_stream<C: Call, S>(&mut self, handler: impl Fn(C) -> S + Send + Sync + 'static)
     where

@@ -75,6 +75,18 @@ where
     stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(failure).boxed()
 }
 
+/// Makes each item in a task of its own, begun when that item is asked for. So one that is under way is finished, and gives
+/// back whatever it holds, even if the stream is never polled again. Dropping the stream stops it.
+pub(crate) fn each_on<T: Send + 'static>(
+    runtime: Handle,
+    items: BoxStream<'static, Result<T, QueryError>>,
+) -> BoxStream<'static, Result<T, QueryError>> {
+    let next = move |mut items: BoxStream<'static, _>| {
+        run_on(&runtime, async move { Ok(items.next().await.transpose()?.map(|item| (item, items))) })
+    };
+    stream::try_unfold(items, next).boxed()
+}
+
 /// Sends each item, up to the first error.
 pub(crate) async fn forward<T>(
     items: impl Stream<Item = Result<T, QueryError>>,

@@ -1,16 +1,22 @@
 //! Runs work on the nodes that hold its files.
 
+use crate::remote::Attempts;
 use crate::{Patience, Remote, RemoteError, holders};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
 use itertools::Itertools;
 use ledger::{File, State};
+use std::time::Duration;
 
 /// The most calls that one errand has under way. It bounds the replies that wait in memory.
 const CALLS_AT_ONCE: usize = 256;
 
 /// The most pages of events that one call reads: about 32 segments. It bounds a reply, and the work lost with a node.
 const PAGES_PER_CALL: u64 = 4096;
+
+/// Work that is done away from its files fetches them from the same holders, which costs those far more than the work. So it
+/// begins only once each has failed, or has been silent for so long that the view may name the wrong ones.
+const LAST_RESORT_SILENCE: Duration = Duration::from_secs(5);
 
 type Results<E> = Result<Vec<<E as Errand>::Result>, <E as Errand>::Error>;
 
@@ -40,22 +46,23 @@ pub fn on_holders<'a, E: Errand>(
     errand: &'a E,
     items: Vec<E::Item>,
 ) -> BoxStream<'a, Results<E>> {
-    by_rank(remote, view, errand, items, 0)
+    on_untried(remote, view, errand, items, Attempts::default())
 }
 
-/// Asks each file's holder of this rank. What one fails to give is asked of the next, and at last done here.
-fn by_rank<'a, E: Errand>(
+/// Asks each file's next holder, leaving those that have stalled to the last. What none gives is done here.
+fn on_untried<'a, E: Errand>(
     remote: &'a Remote,
     view: &'a State,
     errand: &'a E,
     items: Vec<E::Item>,
-    rank: usize,
+    attempts: Attempts<'a>,
 ) -> BoxStream<'a, Results<E>> {
     let holder = |item: &E::Item| {
         let (file, first) = errand.file(item)?;
         let holders = holders(&view.nodes, file);
-        let holder = (rank < holders.len()).then(|| &holders[(first + rank) % holders.len()].info.name);
-        holder.filter(|&holder| holder != remote.here())
+        let in_turn = (0..holders.len()).map(|rank| holders[(first + rank) % holders.len()]);
+        let untried = in_turn.filter(|holder| !attempts.have_tried(holder)).map(|holder| &holder.info.name);
+        untried.min_by_key(|holder| remote.is_stalled(holder, errand.patience()))
     };
     let shares = items.into_iter().into_group_map_by(holder);
     let (width, mut calls) = (shares.len().clamp(1, CALLS_AT_ONCE), Vec::new());
@@ -69,13 +76,22 @@ fn by_rank<'a, E: Errand>(
         calls.extend(items.into_iter().chunk_by(round_of).into_iter().map(|(at, it)| (at, holder, it.collect_vec())));
     }
     calls.sort_by_key(|&(round, ..)| round);
-    let call = move |(_, holder, items): (u64, Option<&'a _>, Vec<E::Item>)| match holder {
-        None => errand.here(items),
-        Some(holder) => async move {
-            let next = async { by_rank(remote, view, errand, items.clone(), rank + 1).try_concat().await };
-            remote.call_or(view.nodes.get(holder), || errand.call(items.clone()), errand.patience(), next).await
+    let call = move |(_, holder, items): (u64, Option<&'a _>, Vec<E::Item>)| {
+        let attempts = attempts.clone();
+        match holder.and_then(|holder| view.nodes.get(holder)) {
+            Some(holder) if holder.info.name == *remote.here() => errand.here(items),
+            Some(holder) => async move {
+                let (attempts, call) = (attempts.and(holder), errand.call(items.clone()));
+                let next = async { on_untried(remote, view, errand, items, attempts.clone()).try_concat().await };
+                remote.race(&attempts, call, errand.patience(), next).await
+            }
+            .boxed(),
+            None => async move {
+                attempts.until_silent_for(LAST_RESORT_SILENCE).await;
+                errand.here(items).await
+            }
+            .boxed(),
         }
-        .boxed(),
     };
     stream::iter(calls.into_iter().map(call).collect_vec()).buffer_unordered(width).boxed()
 }

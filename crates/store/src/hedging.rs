@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 /// Work of one kind that is being done twice.
 pub struct Hedges {
-    least_silence: Duration,
+    pub(crate) least_silence: Duration,
     under_way: AtomicU32,
 }
 

@@ -1,11 +1,12 @@
 //! Has another node do a piece of work, and finds another way if that node fails or is slow.
 
 use crate::Hedges;
-use futures::{FutureExt, future::FusedFuture};
+use futures::future::{self, FusedFuture, FutureExt};
 use ledger::{Ledger, Node, NodeName, State, View};
 use net::{CallError, PULSE_INTERVAL, Peers, Pulse};
 use parking_lot::Mutex;
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -33,14 +34,52 @@ pub enum Patience {
     Scan,
 }
 
+/// What has been heard of one call.
+#[derive(Default)]
+struct Signs {
+    pulse: Pulse,
+    has_failed: AtomicBool,
+}
+
+/// The calls that have been made for one piece of work, in order.
+#[derive(Clone, Default)]
+pub(crate) struct Attempts<'a>(Vec<(&'a Node, Arc<Signs>)>);
+
+impl<'a> Attempts<'a> {
+    /// With one more, which begins now.
+    pub fn and(mut self, node: &'a Node) -> Self {
+        self.0.push((node, Arc::default()));
+        self
+    }
+
+    pub fn have_tried(&self, node: &Node) -> bool {
+        self.0.iter().any(|(tried, _)| tried.info.name == node.info.name)
+    }
+
+    /// Returns at once if none is under way. It counts in steps, so that a pause of this node is not taken for their silence.
+    pub async fn until_silent_for(&self, limit: Duration) {
+        let mut counted = Duration::ZERO;
+        while let Some(silence) = self.silence().filter(|&silence| silence.min(counted) < limit) {
+            tokio::time::sleep(PULSE_INTERVAL).await;
+            counted = counted.min(silence) + PULSE_INTERVAL;
+        }
+    }
+
+    /// For how long none has shown that it is working, if any is under way.
+    fn silence(&self) -> Option<Duration> {
+        let under_way = self.0.iter().filter(|(_, signs)| !signs.has_failed.load(Relaxed));
+        under_way.map(|(_, signs)| signs.pulse.silence()).min()
+    }
+}
+
 #[derive(Clone)]
 pub struct Remote {
     pub ledger: Arc<dyn Ledger>,
     peers: Peers,
     /// For each [`Patience`].
     hedges: Arc<[Hedges; 2]>,
-    /// For each node, one call whose work was begun another way, for as long as it goes on.
-    overtaken: Arc<Mutex<HashMap<NodeName, Weak<Pulse>>>>,
+    /// For each node, one call whose work was begun another way, until the node is heard again.
+    overtaken: Arc<Mutex<HashMap<NodeName, Weak<Signs>>>>,
 }
 
 impl Remote {
@@ -55,8 +94,8 @@ impl Remote {
 
     /// Gives `node`'s reply, or the result of `otherwise` if that fails or is no other node. Both do the same work.
     ///
-    /// If the node is silent for too long, `otherwise` starts, and the first to finish counts. The call then goes on, to
-    /// tell when the node is back. So only the first to meet a paused node wait for it, and not all until it is listed as down.
+    /// If the node is silent for too long, `otherwise` starts, and the first to finish counts. The call then goes on until the
+    /// node is heard again. So only the first to meet a paused node wait for it, and not all until it is listed as down.
     pub async fn call_or<C, T, E: RemoteError>(
         &self,
         node: Option<&Node>,
@@ -67,12 +106,26 @@ impl Remote {
     where
         C: net::Call<Reply = Result<T, E>>,
     {
-        let Some(node) = node.filter(|node| node.info.name != *self.here() && !self.is_stalled(&node.info.name)) else {
-            return otherwise.await;
-        };
-        let pulse = Arc::<Pulse>::default();
+        match node.filter(|node| node.info.name != *self.here() && !self.is_stalled(&node.info.name, patience)) {
+            Some(node) => self.race(&Attempts::default().and(node), call(), patience, otherwise).await,
+            None => otherwise.await,
+        }
+    }
+
+    /// Makes the last of `attempts`. `otherwise` starts if that fails, or if all of them are silent.
+    pub(crate) async fn race<C, T, E: RemoteError>(
+        &self,
+        attempts: &Attempts<'_>,
+        call: C,
+        patience: Patience,
+        otherwise: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E>
+    where
+        C: net::Call<Reply = Result<T, E>>,
+    {
+        let (node, signs) = attempts.0.last().expect("a node was chosen");
         let (address, limit) = (node.info.callee(), CALL_TIMEOUTS[patience as usize]);
-        let mut there = Box::pin(ask(self.peers.clone(), address, call(), pulse.clone(), limit)).fuse();
+        let mut there = Box::pin(ask(self.peers.clone(), address, call, signs.clone(), limit)).fuse();
         let judged = (&mut there).map(|reply| {
             let cause = match reply {
                 Ok(Err(error)) if !error.is_final() => error.to_string(),
@@ -80,31 +133,35 @@ impl Remote {
                 Err(error) => error.to_string(),
             };
             tracing::debug!(node = %node.info.name, call = C::NAME, cause, "a call failed, and its work is done another way");
+            signs.has_failed.store(true, Relaxed);
             Err(())
         });
         let mut is_watched = false;
         // From its start, since the other way may lead to the same node.
         let otherwise = async {
-            is_watched = self.watch(&node.info.name, &pulse);
+            is_watched = self.watch(&node.info.name, signs);
             Ok(otherwise.await)
         };
-        let attempts = vec![judged.left_future(), otherwise.right_future()];
-        let first = self.hedges[patience as usize].race(attempts, 1, |_| pulse.silence()).await;
+        let ways = vec![judged.left_future(), otherwise.right_future()];
+        let first = self.hedges[patience as usize].race(ways, 1, |_| attempts.silence().unwrap_or_default()).await;
         if is_watched && !there.is_terminated() {
-            tokio::spawn(async move { drop(there.await) });
+            let heard = until_heard(signs.clone()).boxed();
+            tokio::spawn(async move { drop(future::select(there, heard).await) });
         }
         first.expect("the other way always ends the race").remove(0)
     }
 
     /// Whether this call is now the one by which the node is judged.
-    fn watch(&self, node: &NodeName, pulse: &Arc<Pulse>) -> bool {
+    fn watch(&self, node: &NodeName, signs: &Arc<Signs>) -> bool {
         let mut overtaken = self.overtaken.lock();
         let watched = overtaken.entry(node.clone()).or_default();
-        (watched.strong_count() == 0).then(|| *watched = Arc::downgrade(pulse)).is_some()
+        (watched.strong_count() == 0).then(|| *watched = Arc::downgrade(signs)).is_some()
     }
 
-    fn is_stalled(&self, node: &NodeName) -> bool {
-        self.overtaken.lock().get(node).and_then(Weak::upgrade).is_some_and(|pulse| pulse.silence() >= STALLED)
+    /// Whether the node has already been silent for as long as a new call would wait.
+    pub(crate) fn is_stalled(&self, node: &NodeName, patience: Patience) -> bool {
+        let least = STALLED.max(self.hedges[patience as usize].least_silence);
+        self.overtaken.lock().get(node).and_then(Weak::upgrade).is_some_and(|signs| signs.pulse.silence() >= least)
     }
 
     /// Waits up to `limit` for this node to learn what a caller's view already had.
@@ -124,8 +181,17 @@ async fn ask<C: net::Call>(
     peers: Peers,
     address: String,
     call: C,
-    pulse: Arc<Pulse>,
+    signs: Arc<Signs>,
     limit: Duration,
 ) -> Result<C::Reply, CallError> {
-    peers.upload(&address, &call, &[], &pulse, limit).await
+    peers.upload(&address, &call, &[], &signs.pulse, limit).await
+}
+
+async fn until_heard(signs: Arc<Signs>) {
+    loop {
+        tokio::time::sleep(PULSE_INTERVAL).await;
+        if signs.pulse.silence() < STALLED {
+            return;
+        }
+    }
 }

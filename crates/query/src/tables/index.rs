@@ -2,7 +2,7 @@
 
 use super::registries::{batch, bytes, integers, lazy, schema, texts};
 use crate::exact::{self, ADDRESS, HASH, NUMERIC};
-use crate::threads::{forward, produce_on, run_on};
+use crate::threads::{each_on, forward, produce_on, run_on};
 use crate::{Ask, At, Bound, QueryError, Snapshot, error::invalid};
 use async_trait::async_trait;
 use corvid::{Address, Height};
@@ -126,7 +126,7 @@ pub struct Listed {
 }
 
 /// Whatever answers from the holdings index. A list has at least one part, which may have no rows. Its rows come
-/// in one order.
+/// in one order. Each part is awaited to its end, but between two parts a list must hold nothing that others wait for.
 pub trait HoldingsSource: Send + Sync {
     fn list(&self, bound: Bound, owner: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>>;
 }
@@ -396,7 +396,7 @@ impl Call {
             let read = move |job: Job| {
                 let (call, parts) =
                     (self.clone(), self.index.source.list(job.bound.clone(), job.owner.clone(), job.list));
-                parts.map_ok(move |part| call.columns(&job, part))
+                each_on(call.index.home.clone(), parts).map_ok(move |part| call.columns(&job, part))
             };
             Ok::<_, QueryError>(stream::iter(jobs).flat_map_unordered(LISTS_AT_ONCE, read))
         };

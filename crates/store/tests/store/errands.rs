@@ -53,8 +53,7 @@ impl Errand for ScanOf {
 
 /// To scan a file itself, the asker has to fetch its pages from those same holders, which makes them slower still.
 #[tokio::test]
-#[should_panic(expected = "a scan stays with its holders while they are up")]
-async fn known_issue_a_scan_whose_holders_are_all_slow_fetches_their_pages() {
+async fn a_scan_whose_holders_are_all_slow_stays_with_them() {
     let (ledger, credentials) = (LocalLedger::new(info("w0", String::new())), net::testing::credentials());
     ledger.apply(Command::Found(Box::default())).unwrap();
     let mut listeners = Vec::new();
@@ -70,11 +69,14 @@ async fn known_issue_a_scan_whose_holders_are_all_slow_fetches_their_pages() {
     assert_eq!(store::holders(&view.nodes, &scan.0).len(), 3);
     let remote = Remote::new(ledger, net::Peers::new(&credentials).unwrap(), [Duration::from_millis(20); 2]);
 
-    let wake_late = async {
-        // In steps, so that a pause of this whole process does not shorten the silence that the asker sees.
-        for _ in 0..50 {
+    // In steps, so that a pause of this whole process does not change the silence that the asker sees.
+    let wait = async |steps| {
+        for _ in 0..steps {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
+    };
+    let wake_late = async {
+        wait(50).await;
         let serve = |listener| {
             let mut routes = net::Routes::default();
             routes.handle(|Scan| async { Ok(vec!["a holder".to_owned()]) });
@@ -82,6 +84,11 @@ async fn known_issue_a_scan_whose_holders_are_all_slow_fetches_their_pages() {
         };
         Vec::from_iter(listeners.into_iter().map(serve))
     };
-    let (scanners, _servers) = tokio::join!(store::on_holders(&remote, &view, &scan, vec![()]).try_concat(), wake_late);
-    assert_eq!(scanners.unwrap(), ["a holder"], "a scan stays with its holders while they are up");
+    let scan_after = async |steps| {
+        wait(steps).await;
+        store::on_holders(&remote, &view, &scan, vec![()]).try_concat().await.unwrap()
+    };
+    // The second begins when every holder is known to have stalled.
+    let (first, second, _servers) = tokio::join!(scan_after(0), scan_after(30), wake_late);
+    assert_eq!([first, second], [["a holder"]; 2], "a scan stays with its holders while they are up");
 }

@@ -5,7 +5,8 @@ use ledger::{Command, Ledger, LocalLedger};
 use serde::{Deserialize, Serialize};
 use std::{cell::Cell, time::Duration};
 use store::{Patience, Remote, RemoteError};
-use tokio::{sync::watch, time::sleep};
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
 
 #[derive(Serialize, Deserialize)]
 struct Where;
@@ -51,6 +52,28 @@ async fn a_stalled_node_is_not_called_again_until_it_answers() {
         }
     };
     tokio::time::timeout(PATIENCE, back).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_call_that_lost_its_race_is_stopped_once_its_node_is_heard() {
+    let (credentials, (listener, address)) = (net::testing::credentials(), net::testing::listener().await);
+    let ledger = LocalLedger::new(info("w0", String::new()));
+    ledger.apply(Command::Found(Box::default())).unwrap();
+    ledger.join(info("n1", address));
+    let (view, peers) = (ledger.view(), net::Peers::new(&credentials).unwrap());
+    let remote = Remote::new(ledger, peers, [Duration::from_millis(200); 2]);
+    let winner = remote.call_or(view.nodes.get(&"n1".into()), || Where, Patience::Scan, async { Ok("here".into()) });
+    assert_eq!(winner.await.unwrap(), "here");
+
+    let (mut routes, (begun, mut handlers)) = (net::Routes::default(), mpsc::unbounded_channel());
+    routes.handle_question(move |Where| {
+        let (alive, dropped) = mpsc::channel::<()>(1);
+        begun.send(dropped).unwrap();
+        async move { (std::future::pending().await, alive).0 }
+    });
+    routes.serve(listener, &credentials).unwrap();
+    let stopped = async { handlers.recv().await.unwrap().recv().await };
+    tokio::time::timeout(PATIENCE, stopped).await.expect("the work that nobody needs is stopped");
 }
 
 #[tokio::test]

@@ -1,0 +1,23 @@
+# Slow stores were asked for whole pages, which made them slower
+
+**Found by** an independent test under load, run by a model. It traced what a benchmark at 11 billion events had shown: wallet
+questions that timed out while many funds were imported.
+
+**How it showed.** Three stores shared one core, and 150 new funds were asked about. Some questions about wallets got no answer in
+10 s, and the nodes sent three times the size of all files.
+
+**Cause.** Work on a file goes to its holders in turn, to the next whenever one is silent. After the third, the asker did the work
+itself, and so fetched the pages from the same three. Two things brought that about sooner. Only the latest call's silence counted,
+even if an earlier holder was working again. And a store that had been silent for 120 ms on any call was not asked at all, even
+for a scan that would wait 1.5 s.
+
+**Fix.** The next holder is asked only when every call under way for that work is silent. A stalled holder is asked last, and counts
+as stalled only for the kinds of work that would not wait so long. The asker does the work itself once every holder has failed,
+or all have been silent for 5 s. [Calls that nobody waits for](calls-outlive-their-questions.md) stop, which takes more load off.
+
+**A wrong guess.** SQL's search of a single page was also made to wait for a holder that shows signs of life. A test with a stalled
+disk then hung, so it still fetches that one page after 100 ms.
+
+**Cost.** A question whose file has all its holders paused is refused about 5 s later than before. It was not run again at 11 billion events.
+
+**Test.** `a_scan_whose_holders_are_all_slow_stays_with_them`.
