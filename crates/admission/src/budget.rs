@@ -2,28 +2,61 @@
 
 use crate::Busy;
 use parking_lot::Mutex;
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use tokio::sync::oneshot;
 
+/// Its clones are the same budget.
+#[derive(Clone)]
 pub struct Budget {
     shared: Arc<Shared>,
-    accounts: Mutex<HashMap<String, Account>>,
+    accounts: Arc<Mutex<HashMap<String, Account>>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Shared {
     what: &'static str,
     for_one: usize,
     for_all: usize,
     used: AtomicUsize,
+    /// Whether the [backstop](crate::Backstop) wants no new work.
+    is_short: AtomicBool,
+    /// The requests that it can end, oldest first.
+    running: Mutex<BTreeMap<u64, Running>>,
+    begun: AtomicU64,
+    /// Those too that have been ended, until their work has stopped.
+    requests: AtomicUsize,
+}
+
+#[derive(Debug)]
+struct Running {
+    account: Account,
+    end: oneshot::Sender<()>,
+}
+
+/// What one request has of its user's account. Whatever is left is given back when this is dropped.
+#[derive(Debug)]
+struct Request {
+    user: Account,
+    used: AtomicUsize,
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.user.give_back(*self.used.get_mut());
+        self.user.shared.requests.fetch_sub(1, Relaxed);
+    }
 }
 
 /// One user's part of a budget.
 #[derive(Clone, Debug)]
 pub struct Account {
     shared: Arc<Shared>,
+    user: Arc<str>,
     used: Arc<AtomicUsize>,
+    request: Option<Arc<Request>>,
 }
 
 /// An amount that is given back when this is dropped.
@@ -36,17 +69,81 @@ pub struct Held {
 impl Budget {
     /// All users together may have a quarter more than one. A refusal names `what`.
     pub fn new(what: &'static str, for_one: usize) -> Self {
-        let shared = Shared { what, for_one, for_all: for_one + for_one / 4, used: 0.into() };
-        Self { shared: Arc::new(shared), accounts: Mutex::default() }
+        let shared = Shared { what, for_one, for_all: for_one + for_one / 4, ..Shared::default() };
+        Self { shared: Arc::new(shared), accounts: Arc::default() }
     }
 
     pub fn account(&self, user: &str) -> Account {
-        let open = || Account { shared: self.shared.clone(), used: Arc::default() };
+        let open = || Account { shared: self.shared.clone(), user: user.into(), used: Arc::default(), request: None };
         self.accounts.lock().entry(user.into()).or_insert_with(open).clone()
+    }
+
+    pub(crate) fn set_short(&self, is_short: bool) {
+        self.shared.is_short.store(is_short, Relaxed);
+    }
+
+    pub(crate) fn has_requests(&self) -> bool {
+        self.shared.requests.load(Relaxed) > 0
+    }
+
+    /// Ends up to `count` requests, and names their users. What a user holds for no request counts for all of theirs alike.
+    pub(crate) fn end_largest(&self, count: usize) -> Vec<Arc<str>> {
+        let (mut running, mut users) = (self.shared.running.lock(), HashMap::<&str, (usize, usize)>::new());
+        for Running { account, .. } in running.values() {
+            let (requests, bytes) = users.entry(&account.user).or_default();
+            (*requests, *bytes) = (*requests + 1, *bytes + account.used_by_request());
+        }
+        let size = |account: &Account| {
+            let (requests, bytes) = users[&*account.user];
+            account.used_by_request() + account.used().saturating_sub(bytes) / requests
+        };
+        let mut ranked = Vec::from_iter(running.iter().map(|(&number, it)| (Reverse(size(&it.account)), number)));
+        ranked.sort_unstable();
+        let end = |Running { account, end }| {
+            end.send(()).ok();
+            account.user
+        };
+        ranked.iter().take(count).filter_map(|(_, number)| running.remove(number)).map(end).collect()
     }
 }
 
 impl Account {
+    /// The same account, for one request. What is taken through it is given back, at the latest, with its last clone.
+    pub fn for_request(&self) -> Self {
+        self.shared.requests.fetch_add(1, Relaxed);
+        let user = Self { request: None, ..self.clone() };
+        Self { request: Some(Arc::new(Request { user: user.clone(), used: 0.into() })), ..user }
+    }
+
+    /// Refuses new work while the process is short of memory, whoever is charged for that.
+    pub fn check_node(&self) -> Result<(), Busy> {
+        if self.shared.is_short.load(Relaxed) { Err(Busy("it is short of memory".into())) } else { Ok(()) }
+    }
+
+    /// Returns if the request must end to save the node. It can be chosen only while this is waited for.
+    pub async fn ended(&self) -> Busy {
+        struct Listed<'a>(&'a Shared, u64);
+        impl Drop for Listed<'_> {
+            fn drop(&mut self) {
+                self.0.running.lock().remove(&self.1);
+            }
+        }
+        let (listed, (end, ended)) =
+            (Listed(&self.shared, self.shared.begun.fetch_add(1, Relaxed)), oneshot::channel());
+        self.shared.running.lock().insert(listed.1, Running { account: self.clone(), end });
+        ended.await.ok();
+        Busy("it was nearly out of memory, and ended this request".into())
+    }
+
+    /// An estimate that may be too high, cut to what a user who holds little else can get.
+    pub fn capped(&self, estimate: usize) -> usize {
+        estimate.min(self.limit() / 4 * 3)
+    }
+
+    pub fn used_by_request(&self) -> usize {
+        self.request.as_ref().map_or(0, |request| request.used.load(Relaxed))
+    }
+
     /// The most that one user may have.
     pub fn limit(&self) -> usize {
         self.shared.for_one
@@ -61,26 +158,30 @@ impl Account {
     }
 
     pub fn try_take(&self, amount: usize) -> Result<(), Busy> {
-        let Shared { what, for_one, for_all, used } = &*self.shared;
+        let Shared { what, for_one, for_all, used, .. } = &*self.shared;
         let add = |used: &AtomicUsize, limit: &usize| {
             used.fetch_update(Relaxed, Relaxed, |used| used.checked_add(amount).filter(|sum| sum <= limit))
         };
         add(&self.used, for_one).map_err(|_| Busy(format!("you hold all the {what} that one user may")))?;
-        add(used, for_all).map(drop).map_err(|_| {
+        add(used, for_all).map_err(|_| {
             self.used.fetch_sub(amount, Relaxed);
             Busy(format!("its users hold all its {what}"))
-        })
+        })?;
+        self.request.iter().for_each(|request| _ = request.used.fetch_add(amount, Relaxed));
+        Ok(())
     }
 
     /// For what is in use already. Nothing more can be taken until the account is within its limit again.
     pub fn take(&self, amount: usize) {
         self.used.fetch_add(amount, Relaxed);
         self.shared.used.fetch_add(amount, Relaxed);
+        self.request.iter().for_each(|request| _ = request.used.fetch_add(amount, Relaxed));
     }
 
     pub fn give_back(&self, amount: usize) {
         self.used.fetch_sub(amount, Relaxed);
         self.shared.used.fetch_sub(amount, Relaxed);
+        self.request.iter().for_each(|request| _ = request.used.fetch_sub(amount, Relaxed));
     }
 
     pub fn try_hold(&self, amount: usize) -> Result<Held, Busy> {
@@ -102,6 +203,15 @@ impl Held {
             self.amount = amount;
         }
         Ok(())
+    }
+
+    /// For what is in use already. If there is no room, it takes just enough to put its user over the limit, so that
+    /// they can begin nothing more and the others keep their quarter.
+    pub fn grow_to(&mut self, amount: usize) {
+        let room = (self.account.limit() + 1).saturating_sub(self.account.used());
+        let more = amount.saturating_sub(self.amount).min(room);
+        self.account.take(more);
+        self.amount += more;
     }
 }
 
@@ -126,5 +236,18 @@ mod tests {
         let _rest = bob.try_hold(25).unwrap();
         drop(all);
         assert_eq!([ann.used(), bob.used(), ann.used_by_all()], [0, 25, 25]);
+    }
+
+    #[test]
+    fn a_request_gives_back_what_it_took_and_what_is_in_use_stops_only_its_own_user() {
+        let budget = Budget::new("memory", 100);
+        let [ann, bob] = ["ann", "bob"].map(|user| budget.account(user));
+        let request = ann.for_request();
+        request.try_take(30).unwrap();
+        let mut held = request.hold(0);
+        held.grow_to(5000);
+        assert!(ann.try_hold(0).is_err() && bob.try_hold(24).is_ok());
+        drop((request, held));
+        assert_eq!(ann.used_by_all(), 0);
     }
 }

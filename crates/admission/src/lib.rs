@@ -1,10 +1,13 @@
 //! Shares a node among its users. `docs/limits.md` describes it as they see it.
 //!
 //! [`Turns`] decide whose work runs next, and a [`Budget`] how much memory or how many connections each may hold.
+//! A [`Backstop`] acts on the memory that the process really has.
 
+mod backstop;
 mod budget;
 mod turns;
 
+pub use backstop::{Backstop, Gauge, Usage};
 pub use budget::{Account, Budget, Held};
 pub use turns::{Arrival, Limits, Turn, Turns};
 

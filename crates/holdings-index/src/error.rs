@@ -20,6 +20,9 @@ pub enum HoldingsError {
     /// Ask again, perhaps on another node.
     #[error("{0}")]
     Unavailable(String),
+    /// Nothing is wrong but the load. Ask again in a moment.
+    #[error("{0}")]
+    Busy(String),
 }
 
 impl HoldingsError {
@@ -30,7 +33,7 @@ impl HoldingsError {
             HoldingsError::Invalid(_) => "invalid",
             HoldingsError::Limit(_) => "limit",
             HoldingsError::NotReady(_) => "not_ready",
-            HoldingsError::Unavailable(_) => "unavailable",
+            HoldingsError::Unavailable(_) | HoldingsError::Busy(_) => "unavailable",
         }
     }
 }

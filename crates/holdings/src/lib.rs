@@ -27,6 +27,7 @@ pub use cursor::{Cursor, MAX_PAGE_ROWS};
 pub use holdings_index::cpu::LARGE_NICENESS;
 pub use holdings_index::gather::Limits;
 pub use holdings_index::{Amount, HoldingsError, NotAnAmount, Subject, is_being_imported};
+pub use movements::MOVEMENT_BYTES;
 pub use parts::{MOST_PARTS_AHEAD, Parts};
 pub use question::AsOf;
 pub use reconcile::Books;

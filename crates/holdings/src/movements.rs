@@ -21,6 +21,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use store::blocking;
 
+/// What a row takes while its page is made: as it is outlined, picked, listed and written out.
+pub const MOVEMENT_BYTES: usize = 1 << 10;
+
 /// What the index says of the blocks that a page may reach.
 struct Outline {
     tokens: Tokens,

@@ -12,9 +12,12 @@ use ledger::{File, FileId, Revision, State};
 use segment::{Reader, WholeTransfer};
 use serde::{Deserialize, Serialize};
 use store::{Errand, Patience, Remote, Store};
+use tokio::sync::Semaphore;
 
 /// Segments that are read at once for one caller. Most have a single row.
 const SEGMENTS_AT_ONCE: usize = 16;
+/// The same for all callers on a node. A read holds up to 4 MiB, mostly for other nodes, where its user is not known.
+static READS: Semaphore = Semaphore::const_new(64);
 
 /// A segment's events, and the block and amount of each transfer wanted there. It has at least one.
 type Item = (FileId, Vec<(Height, U256)>);
@@ -77,6 +80,7 @@ impl Picking<'_> {
     }
 
     async fn read(&self, (events, wanted): Item) -> Found<Row> {
+        let _read = READS.acquire().await;
         let reader = Reader::new(self.store, self.view, listed(self.view, wanted[0].0, events)?);
         let times = times::within(reader, wanted.iter().map(|it| it.0).collect());
         let (transfers, times) =

@@ -4,9 +4,10 @@ use crate::keepers;
 use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{
-    Amount, AsOf, Break, BreakKind, Holding, Holdings, HoldingsError, Marks, Reconciliation, Subject, Warnings,
+    Amount, AsOf, Break, BreakKind, Holding, Holdings, HoldingsError, Label, Marks, Reconciliation, Subject, Warnings,
 };
-use corvid::Address;
+use admission::Account;
+use corvid::{Address, Height};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Name};
@@ -25,8 +26,10 @@ const FUNDS_PER_BATCH: usize = 24;
 /// Batches under way at once: one for each keeper, within these limits on this node's memory.
 const BATCHES_AT_ONCE: RangeInclusive<usize> = 8..=64;
 
-/// Each break is held in memory, twice over by the time that it is sent.
 const MAX_BREAKS: usize = 2_000_000;
+
+/// Each break is held twice by the time that it is sent: its JSON is about as large as it is.
+const BREAK_COPIES: usize = 2;
 
 /// A client's own record of what each fund holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -62,9 +65,41 @@ impl Marked {
     }
 }
 
+/// Charges for each break before it is kept.
+struct Tally {
+    memory: Account,
+    /// The breaks and their bytes, or why there may be no more.
+    kept: Mutex<Result<(usize, usize), HoldingsError>>,
+    block: Height,
+}
+
+impl Tally {
+    fn add(&self, fund: &str, label: &Label) -> Result<(), HoldingsError> {
+        let more = BREAK_COPIES * (size_of::<Break>() + fund.len() + label.symbol.as_ref().map_or(0, String::len));
+        let mut kept = self.kept.lock();
+        let (breaks, bytes) = kept.clone()?;
+        let too_many = |most| {
+            let advice = format!("check that the books are of block {}, or compare fewer funds", self.block);
+            HoldingsError::Limit(format!("there are over {most} breaks: {advice}"))
+        };
+        let taken = match breaks == MAX_BREAKS || self.memory.used_by_request() + more > self.memory.limit() {
+            true => Err(too_many(breaks)),
+            false => self.memory.try_take(more).map_err(|busy| HoldingsError::Busy(busy.to_string())),
+        };
+        // At once, so that of several reconciliations that fill the memory together, the last is answered.
+        *kept = taken.clone().inspect_err(|_| self.memory.give_back(bytes)).map(|()| (breaks + 1, bytes + more));
+        taken
+    }
+}
+
 impl Holdings {
-    /// Compares every fund in the books with the chain.
-    pub async fn reconcile(self: &Arc<Self>, as_of: &AsOf, books: Books) -> Result<Reconciliation, HoldingsError> {
+    /// Compares every fund in the books with the chain. The breaks stay charged to `memory`, which must be a request's.
+    pub async fn reconcile(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        books: Books,
+        memory: &Account,
+    ) -> Result<Reconciliation, HoldingsError> {
         let registry = &as_of.view.funds;
         let unlisted = registry.iter(as_of.funds).filter(|(name, _)| !books.funds.contains_key(*name));
         let not_in_books = unlisted.map(|(name, _)| name.to_owned()).collect();
@@ -73,8 +108,9 @@ impl Holdings {
         let tokens = self.tokens(as_of).await?;
 
         let (funds, marked) = (books.funds.len() as u64, Arc::new(Marked(std::array::from_fn(|_| Mutex::default()))));
+        let tally = Arc::new(Tally { memory: memory.clone(), kept: Mutex::new(Ok((0, 0))), block: as_of.block });
         let compare_batch = |(shard, batch): Batch| {
-            let (tokens, marked) = (future::ok(tokens.clone()), marked.clone());
+            let (tokens, marked, tally) = (future::ok(tokens.clone()), marked.clone(), tally.clone());
             let (definitions, books): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
             async move {
                 let (sheets, tokens) = self.openings.sheets(as_of, &definitions, shard, tokens).await?;
@@ -82,28 +118,17 @@ impl Holdings {
                     let (fund, books) = &*booked;
                     let books = &books[..books.partition_point(|it| !shard.is_below(&it.0))];
                     let books = &books[books.partition_point(|it| !shard.has(&it.0))..];
-                    ((fund.clone(), shard), compare(&tokens, fund, books, sheet, &marked))
+                    Ok(((fund.clone(), shard), compare(&tokens, fund, books, sheet, &marked, &tally)?))
                 };
                 let bytes = sheets.iter().map(Sheet::bytes).sum();
-                let compared = compute(bytes, shard, || sheets.into_iter().zip(books).map(compare).collect_vec());
-                Ok::<_, HoldingsError>(compared.await)
+                let all = || sheets.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, HoldingsError>>();
+                compute(bytes, shard, all).await
             }
             .boxed()
         };
         let batches: Vec<_> = self.batches(as_of, definitions, books).await?.into_iter().map(compare_batch).collect();
         let width = keepers::of_index(&as_of.view).len().clamp(*BATCHES_AT_ONCE.start(), *BATCHES_AT_ONCE.end());
-        let (mut batches, mut compared, mut breaks) =
-            (stream::iter(batches).buffer_unordered(width).boxed(), Vec::new(), 0);
-        while let Some(batch) = batches.try_next().await? {
-            breaks += batch.iter().map(|(_, part)| part.breaks.len()).sum::<usize>();
-            if breaks > MAX_BREAKS {
-                return Err(HoldingsError::Limit(format!(
-                    "there are over {MAX_BREAKS} breaks: check that the books are of block {}, or compare fewer funds",
-                    as_of.block
-                )));
-            }
-            compared.extend(batch);
-        }
+        let compared = stream::iter(batches).buffer_unordered(width).boxed().try_concat().await?;
         Ok(blocking(move || report(funds, compared, &marked, not_in_books)).await)
     }
 
@@ -127,7 +152,14 @@ impl Holdings {
     }
 }
 
-fn compare(tokens: &Tokens, fund: &str, books: &[(Address, Amount)], chain: Sheet, all_marked: &Marked) -> Compared {
+fn compare(
+    tokens: &Tokens,
+    fund: &str,
+    books: &[(Address, Amount)],
+    chain: Sheet,
+    all_marked: &Marked,
+    tally: &Tally,
+) -> Result<Compared, HoldingsError> {
     let (mut compared, mut marked, mut unheld) = (Compared::default(), Vec::new(), Vec::new());
     compared.warnings.add_wallets(&chain.warnings);
     let mut note = |kind, books: Amount, Holding { token, amount: chain, label }| {
@@ -135,23 +167,26 @@ fn compare(tokens: &Tokens, fund: &str, books: &[(Address, Amount)], chain: Shee
         if books == chain {
             compared.matched += 1;
         } else {
+            tally.add(fund, &label)?;
             let (fund, difference) = (fund.to_owned(), books - chain);
             compared.breaks.push(Break { fund, token, kind, books, chain, difference, label });
         }
+        Ok::<_, HoldingsError>(())
     };
     for pair in books.iter().merge_join_by(chain.rows(tokens), |books, chain| rank(&books.0).cmp(&rank(&chain.token))) {
         match pair {
-            EitherOrBoth::Both((_, books), chain) => note(BreakKind::Differs, *books, chain),
+            EitherOrBoth::Both((_, books), chain) => note(BreakKind::Differs, *books, chain)?,
             EitherOrBoth::Left(books) => unheld.push(*books),
-            EitherOrBoth::Right(chain) => note(BreakKind::OnlyOnChain, Amount::ZERO, chain),
+            EitherOrBoth::Right(chain) => note(BreakKind::OnlyOnChain, Amount::ZERO, chain)?,
         }
     }
     for (&(token, books), label) in unheld.iter().zip(tokens.labels(unheld.iter().map(|it| it.0))) {
-        note(BreakKind::OnlyInBooks, books, Holding { token, amount: Amount::ZERO, label });
+        note(BreakKind::OnlyInBooks, books, Holding { token, amount: Amount::ZERO, label })?;
     }
+    compared.breaks.shrink_to_fit();
     compared.breaks.sort_by_key(|it| rank(&it.token));
     all_marked.add(&marked);
-    compared
+    Ok(compared)
 }
 
 fn report(
@@ -165,11 +200,8 @@ fn report(
     let mut warnings = Warnings::default();
     marked.0.iter().for_each(|part| part.lock().values().for_each(|&marks| warnings.count_token(marks)));
     all().for_each(|part| warnings.add(&part.warnings));
-    Reconciliation {
-        funds,
-        matched: all().map(|fund| fund.matched).sum(),
-        warnings,
-        breaks: parts.into_iter().flat_map(|(_, compared)| compared.breaks).collect(),
-        not_in_books,
-    }
+    let matched = all().map(|part| part.matched).sum();
+    let mut breaks = Vec::with_capacity(all().map(|part| part.breaks.len()).sum());
+    parts.into_iter().for_each(|(_, compared)| breaks.extend(compared.breaks));
+    Reconciliation { funds, matched, warnings, breaks, not_in_books }
 }

@@ -3,6 +3,7 @@
 mod chain;
 mod cli;
 mod demo;
+mod gauge;
 mod http;
 mod node;
 mod postgres;

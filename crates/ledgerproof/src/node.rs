@@ -37,6 +37,10 @@ const MAX_CLIENT_DESCRIPTORS: u64 = 16_384;
 /// that the node cannot even refuse slows the refusals, and not the answers. See journal/admission.md.
 const HTTP_NICENESS: i32 = 4;
 
+/// The memory that docs/deployment.md allows: this for each worker core, and so many times one user's share.
+const WORKER_BYTES: usize = 1 << 30;
+const SHARES_ALLOWED: usize = 4;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
@@ -190,7 +194,10 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
     }
     engine_config.holdings = Some(Arc::new(SqlHoldings(holdings.clone())));
     engine_config.locator = Some(locator);
+    let allowed = workers * WORKER_BYTES + engine_config.memory_bytes * SHARES_ALLOWED;
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
+    let backstop = admission::Backstop::new(engine.budget(), crate::gauge::Kernel("/".into()), allowed);
+    std::thread::Builder::new().name("backstop".into()).spawn(|| backstop.run())?;
 
     let query_log = QueryLog::open(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
     tokio::spawn(query_log.clone().maintain());

@@ -10,6 +10,7 @@ use crate::settings::{REPORTED, Settings, TIME_ZONE};
 use crate::statement::{self, Statement};
 use crate::transaction::Transaction;
 use crate::wire::{Bind, Formats, MAX_MESSAGE_BYTES, Reader, Request, Target, Writer};
+use admission::{Account, Held};
 use datafusion::sql::sqlparser::ast;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
@@ -26,17 +27,29 @@ const MAX_PREPARED: usize = 2000;
 const MAX_PREPARED_BYTES: usize = 16 << 20;
 /// Portals on one connection, and likewise cursors. Each may hold a running query.
 pub const MAX_OPEN: usize = 32;
+/// What a prepared statement takes beside its text, parameters and columns.
+const PREPARED_BYTES: usize = 256;
+/// The unnamed statement and portal are free up to this, so that a user who has no memory left can close the others.
+const FREE_BYTES: usize = 64 << 10;
 
 /// The last description of any of a statement's portals. JDBC reads all later answers by it, without asking again.
 type Heard = Arc<parking_lot::Mutex<Option<Columns>>>;
 
+/// It is parsed again at each use, since its tree would take up to a hundred times its text.
 pub struct Prepared {
     sql: Arc<str>,
-    statement: Statement,
     parameters: Vec<Parameter>,
     /// What the client was told that the statement gives.
     columns: Option<Columns>,
     heard: Heard,
+    memory: Option<Held>,
+}
+
+impl Prepared {
+    fn bytes(&self, name: &str) -> usize {
+        let columns = self.columns.iter().flat_map(|all| all.iter().map(|it| size_of_val(it) + it.name.len()));
+        PREPARED_BYTES + name.len() + self.sql.len() + size_of_val(&*self.parameters) + columns.sum::<usize>()
+    }
 }
 
 /// A statement with its values.
@@ -48,13 +61,14 @@ pub struct Portal {
     pub heard: Heard,
     pub stage: Stage,
     pub suspended: Suspended,
+    _memory: Option<Held>,
 }
 
 impl Portal {
     /// One that comes from no prepared statement.
     pub fn of(request: Arc<str>, statement: Statement) -> Self {
         let (formats, promised, heard, suspended) = Default::default();
-        Self { request, formats, promised, heard, suspended, stage: Stage::Bound(statement, Vec::new()) }
+        Self { request, formats, promised, heard, suspended, stage: Stage::Bound(statement, Vec::new()), _memory: None }
     }
 }
 
@@ -68,6 +82,7 @@ pub enum Stage {
 
 pub struct Connection {
     pub backend: Backend,
+    memory: Account,
     pub writer: Writer,
     pub transaction: Transaction,
     pub prepared: HashMap<String, Prepared>,
@@ -85,6 +100,7 @@ impl Connection {
     pub fn new(backend: Backend, settings: Settings, writer: Writer) -> Self {
         let (prepared, portals, cursors, request, answering, reported_zone) = Default::default();
         Self {
+            memory: backend.server.engine.memory(&backend.name),
             backend,
             writer,
             transaction: Transaction::new(settings),
@@ -214,6 +230,7 @@ impl Connection {
 
     async fn query(&mut self, sql: Arc<str>) -> Result<()> {
         self.request = Some(sql.clone());
+        let _trees = query::hold_tree(&sql, &self.memory)?;
         let mut statements = statement::parse(&sql)?;
         if statements.is_empty() {
             statements.push((String::new(), Ok(Statement::Empty)));
@@ -245,22 +262,40 @@ impl Connection {
         } else if !name.is_empty() && (self.prepared.len() >= MAX_PREPARED || bytes() > MAX_PREPARED_BYTES) {
             return Err(Error::limit("this connection has too many prepared statements: close some"));
         }
-        let mut statements = statement::parse(&sql)?;
-        let mut statement = statements.pop().map_or(Ok(Statement::Empty), |(_, statement)| statement)?;
+        let (mut statement, _tree) = self.parse_one(&sql)?;
+        let parameters = params::declare(query_of(&mut statement), types);
+        let mut prepared = Prepared { sql, parameters, columns: None, heard: Heard::default(), memory: None };
+        prepared.memory = self.hold(&name, prepared.bytes(&name))?;
+        self.prepared.insert(name, prepared);
+        self.writer.send(ParseComplete::new())
+    }
+
+    /// The statement, and the memory for its tree.
+    fn parse_one(&self, sql: &str) -> Result<(Statement, Option<Held>)> {
+        let tree = query::hold_tree(sql, &self.memory)?;
+        let mut statements = statement::parse(sql)?;
+        let statement = statements.pop().map_or(Ok(Statement::Empty), |(_, statement)| statement)?;
         if !statements.is_empty() {
             return Err(Error::invalid("42601", "only one statement can be prepared at a time"));
         }
-        let parameters = params::declare(query_of(&mut statement), types);
-        self.prepared.insert(name, Prepared { sql, statement, parameters, columns: None, heard: Heard::default() });
-        self.writer.send(ParseComplete::new())
+        Ok((statement, tree))
+    }
+
+    /// Charges for keeping a statement or a portal.
+    fn hold(&self, name: &str, bytes: usize) -> Result<Option<Held>> {
+        let held = (!name.is_empty() || bytes > FREE_BYTES).then(|| self.memory.try_hold(self.memory.capped(bytes)));
+        Ok(held.transpose().map_err(query::QueryError::from)?)
     }
 
     /// Gives a statement's parameters the types that were not declared, when it is first used.
     async fn infer_types(&mut self, name: &str) -> Result<()> {
-        let prepared = self.prepared.get_mut(name).ok_or_else(|| not_prepared(name))?;
+        let prepared = self.prepared.get(name).ok_or_else(|| not_prepared(name))?;
         self.request = Some(prepared.sql.clone());
-        let is_typed = prepared.parameters.iter().all(Parameter::has_type);
-        let Some(query) = query_of(&mut prepared.statement).filter(|_| !is_typed).cloned() else { return Ok(()) };
+        if prepared.parameters.iter().all(Parameter::has_type) {
+            return Ok(());
+        }
+        let (mut statement, _tree) = self.parse_one(&prepared.sql)?;
+        let Some(query) = query_of(&mut statement).cloned() else { return Ok(()) };
         let declared = prepared.parameters.iter().map(Parameter::declared).collect();
         let found = self.parameter_types(query, declared).await?;
         let parameters = self.prepared.get_mut(name).into_iter().flat_map(|prepared| &mut prepared.parameters);
@@ -279,14 +314,18 @@ impl Connection {
         } else if !portal.is_empty() && self.portals.len() >= MAX_OPEN {
             return Err(Error::limit(format_args!("a connection may have {MAX_OPEN} portals open")));
         }
-        let (mut statement, mut parameters) = (prepared.statement.clone(), prepared.parameters.clone());
+        // A value is kept as it was sent, as it is read, and in the request.
+        let value_bytes: usize = values.iter().flatten().map(|value| 3 * value.len()).sum();
+        let (mut statement, mut parameters) = (self.parse_one(&prepared.sql)?.0, prepared.parameters.clone());
+        let _memory = self.hold(&portal, query::tree_bytes(&prepared.sql) + portal.len() + value_bytes)?;
         let values = params::decode(&mut parameters, &formats, values)?;
         query_of(&mut statement).into_iter().for_each(|query| params::cast_uses(query, &parameters));
         let request =
             if values.is_empty() { prepared.sql.clone() } else { format!("{} -- {values:?}", prepared.sql).into() };
         let (promised, stage) = (prepared.columns.clone(), Stage::Bound(statement, values));
         let (heard, suspended) = (prepared.heard.clone(), Suspended::default());
-        self.portals.insert(portal, Portal { request, formats: result_formats, promised, heard, stage, suspended });
+        self.portals
+            .insert(portal, Portal { request, formats: result_formats, promised, heard, stage, suspended, _memory });
         self.writer.send(BindComplete::new())
     }
 
@@ -316,7 +355,7 @@ impl Connection {
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         self.infer_types(name).await?;
         let prepared = self.prepared.get(name).ok_or_else(|| not_prepared(name))?;
-        let (mut statement, mut parameters) = (prepared.statement.clone(), prepared.parameters.clone());
+        let ((mut statement, _tree), mut parameters) = (self.parse_one(&prepared.sql)?, prepared.parameters.clone());
         let mut columns = self.fixed_columns(&statement)?;
         let gives_rows = matches!(statement, Statement::Query(_));
         if let Some(query) = query_of(&mut statement) {
@@ -328,6 +367,8 @@ impl Connection {
         self.writer.send(ParameterDescription::new(parameters.iter_mut().map(Parameter::tell).collect()))?;
         if let Some(prepared) = self.prepared.get_mut(name) {
             (prepared.parameters, prepared.columns) = (parameters, columns.clone());
+            let bytes = prepared.bytes(name);
+            prepared.memory.iter_mut().for_each(|memory| memory.grow_to(bytes));
         }
         self.describe_rows(columns, &Formats::default())
     }

@@ -30,7 +30,7 @@ const WIDE_NICENESS: i32 = 15;
 const QUICK_QUERIES: (usize, usize) = (4, 64);
 /// Queries of either kind that may wait, however slowly the others end.
 const QUEUE: usize = 64;
-/// What a query that is not being read is charged for each thread that runs it.
+/// What a query that is not being read is charged for each thread that runs it, beside its rows.
 const QUICK_IDLE_BYTES: usize = 1 << 20;
 const WIDE_IDLE_BYTES: usize = 8 << 20;
 
@@ -150,13 +150,21 @@ impl Engine {
         let engine =
             Arc::new(Self { config, quick, wide, ledger, store, holders, scattering, runtime, memory, shares });
         let serving = engine.clone();
-        routes.handle_stream(move |call: RunTask| serving.share(&call.user).cluster.clone().serve(call));
+        routes.handle_stream(move |call: RunTask| {
+            let share = serving.share(&call.user);
+            share.cluster.clone().serve(call, share.memory.for_request())
+        });
         Ok(engine)
     }
 
     /// The user's part of this node's one memory budget, which questions other than SQL are charged to as well.
     pub fn memory(&self, user: &str) -> Account {
         self.memory.account(user)
+    }
+
+    /// The whole of it, for a backstop to act on.
+    pub fn budget(&self) -> Budget {
+        self.memory.clone()
     }
 
     /// Refuses a user whose statements fill their queue, before anything is spent on another.

@@ -1,6 +1,7 @@
 //! Plans and runs one user's statements at one bound.
 
 use crate::engine::{QueryClass, Share};
+use crate::memory::Pool;
 use crate::plan::{
     binder, exactness, finish::finished, limits, names, narrowing::narrow, parameters, passes, size, syntax, ties,
     using, zones,
@@ -12,14 +13,14 @@ use crate::threads::{preemptible, produce_on, run_on};
 use crate::{
     Answer, CATALOG, Engine, Extra, Param, ParamType, QueryError, SCHEMA, Snapshot, Stamp, Zone, error::invalid,
 };
-use admission::{Held, Turn};
+use admission::{Account, Held, Turn};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList, SchemaProvider,
 };
 use datafusion::datasource::memory::MemorySourceConfig;
-use datafusion::execution::{SessionState, context::SQLOptions};
+use datafusion::execution::{SessionState, TaskContext, context::SQLOptions, runtime_env::RuntimeEnv};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
@@ -38,13 +39,16 @@ pub enum Sql {
 }
 
 impl Sql {
-    fn statement(self) -> Result<Statement, QueryError> {
-        match self {
-            Self::Parsed(statement) => Ok(*statement),
-            Self::Text(text) => match <[Statement; 1]>::try_from(crate::parse(&text)?) {
-                Ok([statement]) => Ok(statement),
-                Err(all) => invalid!("one statement is needed, and {} were given", all.len()),
-            },
+    /// The tree, and the memory for it unless it was parsed by a caller, who holds that.
+    fn statement(self, memory: &Account) -> Result<(Statement, Option<Held>), QueryError> {
+        let text = match self {
+            Self::Parsed(statement) => return Ok((*statement, None)),
+            Self::Text(text) => text,
+        };
+        let held = crate::hold_tree(&text, memory)?;
+        match <[Statement; 1]>::try_from(crate::parse(&text)?) {
+            Ok([statement]) => Ok((statement, held)),
+            Err(all) => invalid!("one statement is needed, and {} were given", all.len()),
         }
     }
 }
@@ -76,6 +80,8 @@ struct Planned {
 pub struct Session {
     engine: Arc<Engine>,
     share: Arc<Share>,
+    /// The user's, as this session's statements use it.
+    memory: Account,
     tables: Arc<Tables>,
     catalog: Arc<MemoryCatalogProvider>,
     state: Arc<SessionState>,
@@ -96,7 +102,8 @@ impl Session {
         catalogs.register_catalog(CATALOG.into(), catalog.clone());
         state.register_catalog_list(Arc::new(catalogs));
         let tables = Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default() });
-        let session = Self { engine, share, tables, catalog, state: Arc::new(state), zone: Zone::default() };
+        let memory = share.memory.for_request();
+        let session = Self { engine, share, memory, tables, catalog, state: Arc::new(state), zone: Zone::default() };
         session.add_schema(SCHEMA, session.tables.clone());
         session.in_zone(Zone::default())
     }
@@ -136,9 +143,9 @@ impl Session {
         sql: impl Into<Sql>,
         declared: Vec<Option<ParamType>>,
     ) -> Result<Vec<Option<ParamType>>, QueryError> {
-        let (state, sql) = (self.state.clone(), sql.into());
+        let (state, memory, sql) = (self.state.clone(), self.memory.clone(), sql.into());
         let inferring = async move {
-            let mut statement = sql.statement()?;
+            let (mut statement, _tree) = sql.statement(&memory)?;
             crate::supported::syntax::check(&mut statement)?;
             binder::bind(&mut statement, &state).await?;
             parameters::infer(&mut statement, &state, declared).await
@@ -150,7 +157,7 @@ impl Session {
     pub async fn describe(&self, sql: impl Into<Sql>) -> Result<SchemaRef, QueryError> {
         let (session, sql) = (self.clone(), sql.into());
         let describing = async move {
-            let mut statement = sql.statement()?;
+            let (mut statement, _tree) = sql.statement(&session.memory)?;
             crate::supported::syntax::check(&mut statement)?;
             let (plan, _memory) = session.parse(statement, None).await?;
             Ok(shown(session.coerce(exactness::make_exact(plan)?)?.schema().as_arrow()))
@@ -159,6 +166,7 @@ impl Session {
     }
 
     pub async fn run(&self, sql: impl Into<Sql>, params: Vec<Param>) -> Result<Answer, QueryError> {
+        self.memory.check_node()?;
         let (engine, session, sql, supervisor) = (&self.engine, self.clone(), sql.into(), self.supervisor());
         let planning = async move { session.plan(sql, params).await };
         let (mut turn, planned) = self.in_turn(&engine.quick, &supervisor, planning).await?;
@@ -190,7 +198,7 @@ impl Session {
             };
             outer.watch(async move { run_on(&threads, work).await })
         });
-        let (json_bytes, memory) = (engine.config.json_bytes, self.share.memory.clone());
+        let (json_bytes, memory) = (engine.config.json_bytes, self.memory.clone());
         // The same question would get other rows later.
         let bound = Stamp { certified: self.snapshot().stamp.certified && !reads_present, ..self.snapshot().stamp };
         Ok(Answer { bound, columns, batches, threads, json_bytes, memory })
@@ -199,7 +207,7 @@ impl Session {
     fn supervisor(&self) -> Supervisor {
         let (ledger, user) = (self.engine.ledger.clone(), &self.tables.user);
         let is_listed = [&self.snapshot().view, &ledger.view()].iter().any(|view| admission::is_current(view, user));
-        Supervisor::start(ledger, is_listed.then(|| user.clone()), self.engine.config.time_limit)
+        Supervisor::start(ledger, is_listed.then(|| user.clone()), self.memory.clone(), self.engine.config.time_limit)
     }
 
     /// Waits for a turn and plans in it. The turn lasts until the planner has stopped, even if nobody waits for that.
@@ -217,7 +225,7 @@ impl Session {
     }
 
     fn running(&self, class: &QueryClass, turn: Turn) -> Running {
-        Running { turn, memory: self.share.memory.clone(), idle_bytes: class.idle_bytes }
+        Running { turn, memory: self.memory.clone(), idle_bytes: class.idle_bytes, batch_bytes: 0 }
     }
 
     fn execute(&self, plan: Arc<dyn ExecutionPlan>, columns: SchemaRef) -> Result<Batches, QueryError> {
@@ -225,7 +233,10 @@ impl Session {
             let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(columns.clone(), batch.columns().to_vec(), &options)?)
         };
-        Ok(execute_stream(crate::groups::with_quick_groups(plan)?, self.state.task_ctx())?
+        let memory_pool = Arc::new(Pool(self.memory.clone()));
+        let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(self.state.runtime_env()) };
+        let context = TaskContext::from(&*self.state).with_runtime(Arc::new(runtime));
+        Ok(execute_stream(crate::groups::with_quick_groups(plan)?, Arc::new(context))?
             .map(move |batch| rename(batch?))
             .boxed())
     }
@@ -272,7 +283,7 @@ impl Session {
         syntax::prepare(&mut statement, params)?;
         let plan = self.state.statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
         size::check_plan(&plan)?;
-        let memory = self.share.memory.try_hold(size::planning_bytes(&plan)?)?;
+        let memory = self.memory.try_hold(size::planning_bytes(&plan)?)?;
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
@@ -288,7 +299,7 @@ impl Session {
     }
 
     async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
-        let mut statement = sql.statement()?;
+        let (mut statement, _tree) = sql.statement(&self.memory)?;
         let reads_clock = crate::supported::syntax::check(&mut statement)?;
         let (plan, memory) = self.parse(statement, Some(&params)).await?;
         let reads_present = reads_clock || crate::tables::registries::reads_gaps(&plan)?;

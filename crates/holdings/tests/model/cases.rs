@@ -1,7 +1,7 @@
 //! Particular cases, with answers worked out by hand.
 
 use crate::world::{Layout, World};
-use crate::{holdings_of, ready};
+use crate::{holdings_of, memory, ready};
 use alloy_primitives::{Address, U256, keccak256};
 use corvid::{Height, Span};
 use holdings::{AsOf, Books, BreakKind, Cursor, HoldingsError, Subject};
@@ -91,7 +91,7 @@ async fn small_questions_are_answered_at_the_first_try() {
             node.holdings(&as_of, &Subject::Wallet(STRANGER)).await.map(drop),
             node.statement(&as_of, &fund("oak"), 8).await.map(drop),
             node.movements(&as_of, &Cursor::first(&as_of, Some(fund("oak")), 0, None), 1).await.map(drop),
-            node.reconcile(&as_of, Books { funds: [("yew".into(), Vec::new())].into() }).await.map(drop),
+            node.reconcile(&as_of, Books { funds: [("yew".into(), Vec::new())].into() }, &memory()).await.map(drop),
         ];
         if !answers.iter().any(|answer| matches!(answer, Err(HoldingsError::NotReady(_)))) {
             return answers.into_iter().for_each(Result::unwrap);
@@ -134,7 +134,7 @@ async fn reconciliation_lists_every_break() {
         funds: [(fund.into(), rows.iter().map(|&(token, amount)| (token, U256::from(amount).into())).collect())].into(),
     };
     let rows = [(ONE, 7), (TWO, 0), (TOKEN, 34)];
-    let report = ready(async || node.reconcile(&as_of, books("oak", &rows)).await).await;
+    let report = ready(async || node.reconcile(&as_of, books("oak", &rows), &memory()).await).await;
     let breaks: Vec<_> = report.breaks.iter().map(|row| (row.token, row.kind, row.difference.to_string())).collect();
     let expected = [
         (ONE, BreakKind::OnlyInBooks, "7".into()),
@@ -143,10 +143,47 @@ async fn reconciliation_lists_every_break() {
     ];
     assert_eq!((&breaks[..], report.matched, report.not_in_books), (&expected[..], 1, vec!["yew".to_owned()]));
 
-    let only_yew = ready(async || node.reconcile(&as_of, books("yew", &[])).await).await;
+    let only_yew = ready(async || node.reconcile(&as_of, books("yew", &[]), &memory()).await).await;
     assert_eq!(only_yew.breaks.iter().map(|row| row.chain.to_string()).collect::<Vec<_>>(), ["65"]);
-    let unknown = node.reconcile(&as_of, books("ash", &[(TOKEN, 1)])).await;
+    let unknown = node.reconcile(&as_of, books("ash", &[(TOKEN, 1)]), &memory()).await;
     assert_eq!(unknown, Err(HoldingsError::UnknownFund { name: "ash".into(), version: FundsVersion(1) }));
+}
+
+#[tokio::test]
+async fn breaks_are_charged_as_they_are_found() {
+    let (world, budget) = (oak().await, admission::Budget::new("memory", 1 << 20));
+    let reconcile = async |lines: u32, memory: &admission::Account| {
+        let rows = (1..=lines).map(|nth| (Address::left_padding_from(&nth.to_be_bytes()), U256::ONE.into())).collect();
+        world.nodes[0].reconcile(&at(&world, 600), Books { funds: [("yew".into(), rows)].into() }, memory).await
+    };
+    let [first, second] = [(); 2].map(|()| budget.account("ann").for_request());
+    let breaks = ready(async || reconcile(2000, &first).await).await.breaks;
+    assert!(first.used() >= size_of_val(&*breaks) + json!(breaks).to_string().len());
+    assert!(matches!(reconcile(2000, &second).await, Err(HoldingsError::Busy(_))));
+    drop(first);
+    assert_eq!(second.used(), 0);
+    assert!(matches!(reconcile(10_000, &second).await, Err(HoldingsError::Limit(_))));
+    assert_eq!(reconcile(2000, &second).await.unwrap().breaks, breaks);
+}
+
+#[tokio::test]
+async fn many_pages_of_movements_read_only_so_many_segments_at_once() {
+    let world = oak().await;
+    let (node, as_of) = (&world.nodes[0], at(&world, 45));
+    let cursor = Cursor::first(&as_of, Some(fund("oak")), 0, None);
+    let page = ready(async || node.movements(&as_of, &cursor, 100).await).await;
+    let closed = world.store.gate.write().await;
+    let pages = futures::future::join_all((0..600).map(|_| ready(async || node.movements(&as_of, &cursor, 100).await)));
+    let watch = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let waiting = world.store.waiting.load(std::sync::atomic::Ordering::Relaxed);
+        drop(closed);
+        waiting
+    };
+    let (pages, waiting) = tokio::join!(pages, watch);
+    assert!(pages.iter().all(|it| *it == page));
+    // A segment's events and times are read together, and each page reads the times of its joinings.
+    assert!(waiting <= 2 * 64 + 600, "{waiting} reads were under way");
 }
 
 #[tokio::test]

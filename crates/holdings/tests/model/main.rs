@@ -294,7 +294,7 @@ impl Trial {
             (name.to_owned(), Naive::new(&stakes, transfers).holdings(as_of.block).into_iter().collect::<Vec<_>>())
         };
         let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };
-        let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone()).await).await;
+        let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone(), &memory()).await).await;
         assert_eq!(report.breaks, []);
         let skipped = self.skipped(as_of);
         let wallet_events = as_of.view.funds.iter(as_of.funds).map(|(_, stakes)| skipped.naming(&stakes)).sum();
@@ -515,4 +515,9 @@ async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late
         // The undecoded events need ten again. Each takes two reads at most, where a scan would take 150 at least.
         assert!(trial.world.store.reads.load(Ordering::Relaxed) <= 2 * 20, "{name}");
     }
+}
+
+/// A request's, with no limit that matters.
+fn memory() -> admission::Account {
+    admission::Budget::new("memory", 1 << 40).account("analyst").for_request()
 }

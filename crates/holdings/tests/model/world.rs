@@ -34,6 +34,7 @@ pub struct CountingStore {
     pub files_read: parking_lot::Mutex<std::collections::BTreeSet<ledger::FileId>>,
     /// Reads wait while a test holds this for writing.
     pub gate: tokio::sync::RwLock<()>,
+    pub waiting: AtomicUsize,
     /// With it, each file is listed on three of its nodes at random.
     scatters_over: Option<Arc<LocalLedger>>,
 }
@@ -55,7 +56,9 @@ impl Store for CountingStore {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.waiting.fetch_add(1, Ordering::Relaxed);
         drop(self.gate.read().await);
+        self.waiting.fetch_sub(1, Ordering::Relaxed);
         self.reads.fetch_add(1, Ordering::Relaxed);
         self.files_read.lock().insert(file.id);
         self.store.read(file, range).await
@@ -167,6 +170,7 @@ impl World {
             reads: AtomicUsize::new(0),
             files_read: Default::default(),
             gate: Default::default(),
+            waiting: Default::default(),
             scatters_over: (layout == Layout::Uneven).then(|| ledger.clone()),
         });
         let credentials = net::testing::credentials();

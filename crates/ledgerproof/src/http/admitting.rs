@@ -8,7 +8,7 @@ use super::error::{ApiError, Result};
 use super::logging::{Entry, Sending, TurnedAway};
 use super::request::{self, Caller};
 use crate::node::Node;
-use admission::{Arrival, Budget, Busy, Held, Limits, Turn, Turns};
+use admission::{Account, Arrival, Budget, Busy, Held, Limits, Turn, Turns};
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
@@ -94,7 +94,7 @@ impl Admission {
 
 /// What a request holds from when its user is known. It is among the request's extensions.
 #[derive(Clone, Default)]
-struct Pass(Arc<Mutex<Option<Admitted>>>);
+pub struct Pass(Arc<Mutex<Option<Admitted>>>);
 
 /// A question's place in its queue, until it asks for its turn. It is among the request's extensions too.
 #[derive(Clone)]
@@ -104,10 +104,21 @@ struct Admitted {
     user: User,
     in_use: InUse,
     open: Held,
+    /// Of a question. The engine keeps a statement's.
+    memory: Option<Account>,
     turn: Option<Turn>,
 }
 
 impl Pass {
+    /// The account of a [`Caller`]'s question. What is taken from it stays charged until the reply is charged in its place.
+    pub fn memory(&self) -> Account {
+        self.question_memory().expect("a question has been admitted")
+    }
+
+    fn question_memory(&self) -> Option<Account> {
+        self.0.lock().as_ref()?.memory.clone()
+    }
+
     /// Does nothing the second time.
     fn admit(&self, node: &Node, parts: &Parts, user: &User) -> std::result::Result<(), Busy> {
         let mut admitted = self.0.lock();
@@ -119,17 +130,21 @@ impl Pass {
             node.admission.turned_away.count(node, &user.name, (&parts.method, &parts.uri), busy);
         })?;
         parts.extensions.get::<Entry>().expect("it comes with the pass").open(node, &user.name);
-        *admitted = Some(Admitted { user: user.clone(), in_use, open, turn: None });
+        let is_question = matches!(node.admission.kind(&node.ledger.view(), &parts.uri), Kind::Question(_));
+        let memory = is_question.then(|| node.engine.memory(&user.name).for_request());
+        *admitted = Some(Admitted { user: user.clone(), in_use, open, memory, turn: None });
         Ok(())
     }
 }
 
-/// Whether the sender's queue is full. In a flood nine requests in ten end here, so this comes before the router.
+/// Whether the sender's queue or the node's memory is full. In a flood nine requests in ten end here, so this comes
+/// before the router.
 pub fn check_queue<B>(node: &Node, request: &mut axum::http::Request<B>) -> std::result::Result<(), Busy> {
     let view = node.ledger.view();
     let user = request::bearer(request.headers()).ok().and_then(|token| view.access.authenticate(token));
     let Some(User { name, .. }) = user else { return Ok(()) };
     let admitted = match node.admission.kind(&view, request.uri()) {
+        Kind::Question(_) | Kind::Sql if let Err(busy) = node.engine.memory(name).check_node() => Err(busy),
         Kind::Question(turns) => turns.arrive(name).map(|arrival| {
             request.extensions_mut().insert(Place(Arc::new(Some(arrival).into())));
         }),
@@ -166,6 +181,13 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         request::discard(body);
         return ApiError::from(busy).into_response();
     }
+    let memory = pass.question_memory();
+    let ended = async move {
+        match memory {
+            Some(memory) => memory.ended().await,
+            None => std::future::pending().await,
+        }
+    };
     let revoked = async {
         match user.filter(|_| is_question) {
             Some(user) => admission::revocation(&*node.ledger, &user).await,
@@ -177,6 +199,7 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         biased;
         response = next.run(Request::from_parts(parts, body)) => response,
         () = revoked => ApiError::unauthorized(REVOKED).into_response(),
+        busy = ended => ApiError::from(busy).into_response(),
     };
     let sending = match entry.record(&mut response, PART_BYTES).await {
         Ok(sending) => sending,

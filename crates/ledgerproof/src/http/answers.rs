@@ -1,6 +1,7 @@
 //! Analysts' questions. Every answer names its bound, and is noted in the query log before it is sent.
 
 use super::App;
+use super::admitting::Pass;
 use super::ahead::Ahead;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
@@ -18,7 +19,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
-use holdings::{Books, Cursor};
+use holdings::{Books, Cursor, MAX_PAGE_ROWS, MOVEMENT_BYTES};
 use ledger::Pin;
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
@@ -277,9 +278,15 @@ async fn statement(
         cursor, or null."),
     ApiError,
 ))]
-async fn movements(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
+async fn movements(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    caller: Caller,
+    Params(question): Params<Question>,
+) -> Result<Response> {
     let (bound, cursor) = question.page(&node, &caller).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
+    pass.memory().try_take(limit.min(MAX_PAGE_ROWS) * MOVEMENT_BYTES)?;
     stamped(&bound, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
 }
 
@@ -308,6 +315,7 @@ async fn reconcile(
     State(node): App,
     uri: Uri,
     Extension(entry): Extension<Entry>,
+    Extension(pass): Extension<Pass>,
     WithFileParams(question, params): WithFileParams<Question>,
     upload: BooksUpload,
 ) -> Result<Response> {
@@ -316,6 +324,6 @@ async fn reconcile(
     entry.rename(with_sha256(uri, upload.sha256));
     let read = question.books(caller, &params, &upload)?;
     let unread = Unread::of(&read);
-    let (bound, result) = question.reconcile(&node, caller, read).await?;
+    let (bound, result) = question.reconcile(&node, caller, read, &pass.memory()).await?;
     block_in_place(|| stamped(&bound, result)).map(|reply| unread.noted_on(reply))
 }

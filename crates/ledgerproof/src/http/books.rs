@@ -16,7 +16,6 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use bytes::Bytes;
 use corvid::B256;
 use early::Early;
-use futures::TryStreamExt;
 use import::{BooksFile, ImportError, Input, Lists};
 use ledger::{Ledger, User};
 use parking_lot::Mutex;
@@ -104,7 +103,7 @@ async fn receive(
         Ok::<_, ApiError>(())
     };
     let (mut bytes, mut unwritten) = (0, Vec::new());
-    while let Some(chunk) = chunks.try_next().await.map_err(ApiError::invalid)? {
+    while let Some(chunk) = request::next_chunk(chunks).await? {
         bytes += chunk.len();
         endings = [0, 1].map(|nth| endings[nth] + memchr::memchr_iter(b"\n\r"[nth], &chunk).count());
         let most_lines = memory.limit() / LINE_BYTES;

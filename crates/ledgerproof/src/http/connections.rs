@@ -16,8 +16,9 @@ use tokio::time::Instant;
 
 /// How long a connection on which no valid token was ever sent is kept without a request.
 const STRANGER_IDLE_TIME: Duration = Duration::from_secs(30);
-/// How long any other is kept between requests, or while a reply is not read. It outlasts the longest query.
-const IDLE_TIME: Duration = Duration::from_secs(11 * 60);
+/// How long any other is kept between requests, in a silent upload, or while a reply is not read. It outlasts the
+/// longest query.
+pub const IDLE_TIME: Duration = Duration::from_secs(11 * 60);
 /// A connection that is this new may not have had its first request read yet, and is closed last.
 const NEW_TIME: Duration = Duration::from_secs(1);
 /// One in so many connections is closed when there is no room, so that the search for them is seldom made.
@@ -40,7 +41,7 @@ struct Activity {
     has_user: bool,
     /// Requests of users, until their replies have been sent.
     requests: usize,
-    /// Those among them whose replies have not begun. An upload or a check may take any time.
+    /// Those among them whose replies have not begun. A check may take any time, and an upload watches itself.
     unanswered: usize,
     last: Instant,
 }

@@ -4,6 +4,7 @@ mod issuer;
 mod report;
 
 use super::App;
+use super::admitting::Pass;
 use super::answers::with_sha256;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
@@ -27,6 +28,9 @@ use std::sync::Arc;
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// What a certificate's row takes as an answer, as a report, and in the file that is written and checked.
+const ROW_BYTES: usize = 1 << 10;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
@@ -107,6 +111,7 @@ impl Order {
 async fn certify(
     State(node): App,
     Extension(issuer): Extension<Arc<Issuer>>,
+    Extension(pass): Extension<Pass>,
     caller: Caller,
     Params(order): Params<Order>,
 ) -> Result<Response> {
@@ -120,9 +125,11 @@ async fn certify(
         }
         cut_offs.opening = first.checked_sub(1).zip(cut_off(&question.after));
         let statement = node.holdings.statement(&as_of(&bound), &subject, first).await?;
+        charge_rows(&pass, statement.lines.len())?;
         block_in_place(|| report::of_statement(&bound, subject, statement))
     } else {
         let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
+        charge_rows(&pass, balances.holdings.len())?;
         block_in_place(|| report::of_holdings(&bound, subject, balances))
     };
     issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await
@@ -138,6 +145,7 @@ async fn certify_books(
     Extension(issuer): Extension<Arc<Issuer>>,
     uri: Uri,
     Extension(entry): Extension<Entry>,
+    Extension(pass): Extension<Pass>,
     WithFileParams(order, params): WithFileParams<Order>,
     upload: BooksUpload,
 ) -> Result<Response> {
@@ -149,10 +157,16 @@ async fn certify_books(
     let read = question.books(caller, &params, &upload)?;
     let (books, unread) = (block_in_place(|| report::KeptBooks::of(&read.books)), Unread::of(&read));
     let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
-    let (bound, result) = question.reconcile(&node, caller, read).await?;
+    let (bound, result) = question.reconcile(&node, caller, read, &pass.memory()).await?;
+    charge_rows(&pass, result.breaks.len())?;
     let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, books, result));
     let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
     Ok(unread.noted_on(reply))
+}
+
+fn charge_rows(pass: &Pass, rows: usize) -> Result<()> {
+    let memory = pass.memory();
+    Ok(memory.try_take(memory.capped(rows * ROW_BYTES).saturating_sub(memory.used_by_request()))?)
 }
 
 #[derive(Deserialize, IntoParams)]

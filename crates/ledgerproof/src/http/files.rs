@@ -4,6 +4,7 @@ use super::error::{ApiError, Result};
 use super::request::Caller;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
+use admission::Account;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{Uri, request::Parts};
 use axum::response::{IntoResponse, Response};
@@ -203,10 +204,11 @@ pub async fn compare(
     ask: Ask,
     books: Books,
     assumed: Option<Unit>,
+    memory: &Account,
 ) -> Result<(Bound, Reconciliation)> {
     let bound = Bound::resolve(caller.view.clone(), &*node.store, ask).await?;
     let unit = assumed.map(|unit| block_in_place(|| UnitCheck::new(unit, &books)));
-    let result = node.holdings.reconcile(&as_of(&bound), books).await?;
+    let result = node.holdings.reconcile(&as_of(&bound), books, memory).await?;
     unit.map_or(Ok(()), |unit| block_in_place(|| unit.judge(&result.breaks)))?;
     Ok((bound, result))
 }
@@ -215,7 +217,8 @@ pub async fn compare(
 pub async fn dated_in_unit(node: &Node, caller: &Caller, ask: Ask, file: &BooksFile) -> Result<Ask> {
     let ask = dated(node, caller, ask, file).await?;
     if file.assumed_unit.is_some() {
-        compare(node, caller, ask, file.books.clone(), file.assumed_unit).await?;
+        let memory = node.engine.memory(&caller.user.name).for_request();
+        compare(node, caller, ask, file.books.clone(), file.assumed_unit, &memory).await?;
     }
     Ok(ask)
 }

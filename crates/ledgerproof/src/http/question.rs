@@ -96,9 +96,15 @@ impl Question {
     }
 
     /// Compares books with the chain. The result names no fund that the caller may not see.
-    pub async fn reconcile(&self, node: &Node, caller: &Caller, file: BooksFile) -> Result<(Bound, Reconciliation)> {
+    pub async fn reconcile(
+        &self,
+        node: &Node,
+        caller: &Caller,
+        file: BooksFile,
+        memory: &admission::Account,
+    ) -> Result<(Bound, Reconciliation)> {
         let ask = dated(node, caller, self.ask(self.at.as_deref().map(str::parse).transpose()?), &file).await?;
-        let (bound, mut result) = compare(node, caller, ask, file.books, file.assumed_unit).await?;
+        let (bound, mut result) = compare(node, caller, ask, file.books, file.assumed_unit, memory).await?;
         result.not_in_books.retain(|fund| self.fund.is_none() && caller.user.may_see(fund));
         Ok((bound, result))
     }

@@ -1,9 +1,10 @@
 //! Who is asking, and what they sent. A body is kept only after its sender is known.
 
 use super::MAX_BODY_BYTES;
+use super::connections::IDLE_TIME;
 use super::error::{ApiError, Result};
 use crate::node::Node;
-use admission::Held;
+use admission::{Account, Held};
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
@@ -104,7 +105,10 @@ impl<Sender: FromRequestParts<Arc<Node>, Rejection = ApiError>> FromRequest<Arc<
         let (mut parts, body) = request.into_parts();
         let declared_bytes = body.size_hint().lower();
         let mut chunks = body.into_data_stream();
-        let received = async { receive(&mut chunks, declared_bytes, &sender(&parts, node).await?, node).await };
+        let received = async {
+            let memory = node.engine.memory(&sender(&parts, node).await?.name);
+            receive(&mut chunks, declared_bytes, &memory).await
+        };
         let body = received.await.inspect_err(|_| discard(Body::from_stream(chunks)))?;
         Ok(Self(Sender::from_request_parts(&mut parts, node).await?, body))
     }
@@ -121,7 +125,7 @@ pub async fn sender(parts: &Parts, node: &Node) -> Result<User> {
 }
 
 /// The whole body, which is charged to its sender's memory for as long as it is kept.
-async fn receive(chunks: &mut BodyDataStream, declared_bytes: u64, sender: &User, node: &Node) -> Result<Bytes> {
+async fn receive(chunks: &mut BodyDataStream, declared_bytes: u64, memory: &Account) -> Result<Bytes> {
     struct Charged(Vec<u8>, Held);
     impl AsRef<[u8]> for Charged {
         fn as_ref(&self) -> &[u8] {
@@ -132,8 +136,8 @@ async fn receive(chunks: &mut BodyDataStream, declared_bytes: u64, sender: &User
     if declared_bytes > MAX_BODY_BYTES as u64 {
         return Err(too_large());
     }
-    let mut body = Charged(Vec::new(), node.engine.memory(&sender.name).hold(0));
-    while let Some(chunk) = chunks.try_next().await.map_err(ApiError::invalid)? {
+    let mut body = Charged(Vec::new(), memory.hold(0));
+    while let Some(chunk) = next_chunk(chunks).await? {
         let bytes = body.0.len() + chunk.len();
         if bytes > MAX_BODY_BYTES {
             return Err(too_large());
@@ -143,6 +147,12 @@ async fn receive(chunks: &mut BodyDataStream, declared_bytes: u64, sender: &User
         body.0.extend_from_slice(&chunk);
     }
     Ok(Bytes::from_owner(body))
+}
+
+/// A sender that has vanished closes nothing, and would keep its user's memory for good.
+pub async fn next_chunk(chunks: &mut BodyDataStream) -> Result<Option<Bytes>> {
+    let silent = |_| ApiError::invalid(format!("no more of the body came for {} minutes", IDLE_TIME.as_secs() / 60));
+    tokio::time::timeout(IDLE_TIME, chunks.try_next()).await.map_err(silent)?.map_err(ApiError::invalid)
 }
 
 /// Many clients read no reply until they have sent everything, and would see only a broken connection.
@@ -155,4 +165,21 @@ pub fn discard(body: Body) {
 
 pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     serde_json::from_slice(body).map_err(|error| ApiError::invalid(format!("the JSON body is wrong: {error}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::{StreamExt, stream};
+    use tokio::time::{Instant, sleep, timeout};
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_may_be_slow_but_one_that_falls_silent_gives_its_memory_back() {
+        let (memory, began) = (admission::Budget::new("memory", 1000).account("ann"), Instant::now());
+        let slow = stream::iter(0..4).then(async |_| (sleep(IDLE_TIME / 2).await, Ok::<_, String>("part")).1);
+        let mut chunks = Body::from_stream(slow.chain(stream::pending())).into_data_stream();
+        let outcome = timeout(IDLE_TIME * 100, receive(&mut chunks, 100, &memory)).await.expect("it is given up");
+        assert!(outcome.unwrap_err().message.contains("11 minutes"));
+        assert_eq!((began.elapsed(), memory.used()), (IDLE_TIME * 3, 0));
+    }
 }

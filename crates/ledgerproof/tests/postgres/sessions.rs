@@ -50,8 +50,7 @@ fn sync() -> Vec<u8> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "prepared statements are charged to their user")]
-async fn known_issue_prepared_statements_may_take_more_than_their_users_memory() {
+async fn prepared_statements_are_charged_to_their_user() {
     let sql = format!("SELECT '{}'", "x".repeat(USERS_MEMORY / 100));
     let prepare = async |count| {
         let statements = (0..count).map(|nth| parse(&format!("s{nth}"), &sql));
@@ -61,6 +60,16 @@ async fn known_issue_prepared_statements_may_take_more_than_their_users_memory()
     // Their text alone is half as much again, and within the limits of one connection.
     let words = prepare(150).await;
     assert!(words.starts_with("57P03") || words.starts_with("54000"), "prepared statements are charged to their user");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_costs_its_text_and_a_portal_its_tree_and_both_can_be_closed() {
+    let sql = format!("SELECT 1 WHERE 1 IN ({})", ["1"; 1500].join(", "));
+    let statements = (0..100).map(|nth| parse(&format!("s{nth}"), &sql));
+    let portals = (0..20).map(|nth| bind(&format!("p{nth}"), "s0", &[]));
+    let after = [sync(), query("DEALLOCATE ALL"), query("SHOW server_encoding")];
+    assert_eq!(session(&Vec::from_iter(statements.clone().chain(after.clone()))).await, "UTF8");
+    assert_eq!(session(&Vec::from_iter(statements.chain(portals).chain(after))).await, "57P03 UTF8");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,7 @@
 
 use super::dialect::{Bounded, MAX_NESTING};
 use crate::{Mistake, QueryError};
+use admission::{Account, Held};
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -14,6 +15,24 @@ const MAX_WORDS: usize = 20_000;
 /// A statement with no more words and nesting than this is shallow enough for any thread's stack.
 const FEW_WORDS: usize = 500;
 const LITTLE_NESTING: usize = 8;
+/// What a word or a constant takes as tokens, in the tree and in the first plan.
+const WORD_BYTES: usize = 384;
+/// Each blank and each comma is a token too.
+const SEPARATOR_BYTES: usize = 128;
+/// A tree that is no larger is not charged while it is planned: threads and turns bound those.
+const FREE_TREE_BYTES: usize = 1 << 20;
+
+/// About the memory that parsing `text` takes.
+pub fn tree_bytes(text: &str) -> usize {
+    let words = text.as_bytes().split(|byte| b" \t\r\n,".contains(byte));
+    words.map(|word| SEPARATOR_BYTES + if word.is_empty() { 0 } else { WORD_BYTES + 3 * word.len() }).sum()
+}
+
+/// Charges for parsing `text`, before that is done. Text that [`parse`] refuses for its length costs nothing.
+pub fn hold_tree(text: &str, memory: &Account) -> Result<Option<Held>, QueryError> {
+    let bytes = (text.len() <= MAX_SQL_BYTES).then(|| tree_bytes(text)).filter(|bytes| *bytes > FREE_TREE_BYTES);
+    Ok(bytes.map(|bytes| memory.try_hold(memory.capped(bytes))).transpose()?)
+}
 
 /// Parses any number of statements, and refuses those too deep to handle safely.
 pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {

@@ -17,17 +17,23 @@ use std::{collections::HashSet, sync::Arc};
 const BOUND_KEY: &str = "ledgerproof.bound";
 /// A row group is held in memory until it is full.
 const ROW_GROUP_ROWS: usize = 128 << 10;
+const ROW_GROUP_BYTES: usize = 64 << 20;
+/// The parts of a file that may wait for its reader: one with the connection, two in the channel and one in hand.
+const WAITING_PARTS: usize = 4;
 
 impl Answer {
     pub fn csv(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
         produce_on(&self.threads.clone(), async move |sender| {
             let mut out = Csv::new(self.columns.fields().iter().map(|field| field.name()), Some(self.bound));
+            let mut memory = self.memory.hold(0);
             while let Some(batch) = self.batches.try_next().await? {
                 let columns = batch.columns().iter().map(text).collect::<Result<Vec<_>, _>>()?;
                 for row in 0..batch.num_rows() {
                     out.row(columns.iter().map(|texts| if texts.is_valid(row) { texts.value(row) } else { "" }));
                 }
-                sender.send(out.take()).await.ok();
+                let part = out.take();
+                memory.grow_to(WAITING_PARTS * part.len());
+                sender.send(part).await.ok();
             }
             sender.send(out.take()).await.ok();
             Ok(())
@@ -45,12 +51,18 @@ impl Answer {
                 .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
                 .set_key_value_metadata(Some(vec![bound]));
             let mut out = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties.build())).map_err(failed)?;
+            let (mut memory, mut part_bytes) = (self.memory.hold(0), 0);
             while let Some(batch) = self.batches.try_next().await? {
                 let column = |column: &ArrayRef| {
                     Ok(if is_kept(column.data_type()) { column.clone() } else { Arc::new(text(column)?) })
                 };
                 let columns = batch.columns().iter().map(column).collect::<Result<_, QueryError>>()?;
                 out.write(&RecordBatch::try_new(schema.clone(), columns)?).map_err(failed)?;
+                if out.memory_size() > ROW_GROUP_BYTES {
+                    out.flush().map_err(failed)?;
+                }
+                part_bytes = part_bytes.max(out.inner().len());
+                memory.grow_to(out.memory_size() + WAITING_PARTS * part_bytes);
                 if !out.inner().is_empty() {
                     sender.send(std::mem::take(out.inner_mut()).into()).await.ok();
                 }

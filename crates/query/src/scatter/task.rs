@@ -5,6 +5,7 @@ use super::shuffle::{Packed, Sizes, Writer};
 use super::{Cluster, TASKS_PER_THREAD, frames, shares::Part, spool::Spool};
 use crate::threads::{produce_on, run_on};
 use crate::{QueryError, tables::scan::Source};
+use admission::Account;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use ledger::NodeName;
@@ -65,9 +66,26 @@ impl net::Call for RunTask {
 }
 
 impl Cluster {
-    pub(crate) fn serve(self: Arc<Self>, call: RunTask) -> impl Stream<Item = Progress> {
+    pub(crate) fn serve(self: Arc<Self>, call: RunTask, memory: Account) -> impl Stream<Item = Progress> {
         let source = Source { store: self.node.store.clone(), view: self.node.ledger.view() };
-        stream::unfold(self.run(call, source), async |mut replies| {
+        // As unavailable, the task may be given to another node.
+        let failed = |busy: admission::Busy| Progress::Failed(QueryError::Unavailable(busy.to_string()));
+        let replies = match memory.check_node() {
+            Ok(()) => {
+                let running = (self.run(call, source), Box::pin(async move { memory.ended().await }));
+                let next = stream::unfold(Some(running), move |running| async move {
+                    let (mut replies, mut ended) = running?;
+                    tokio::select! {
+                        biased;
+                        busy = &mut ended => Some((failed(busy), None)),
+                        reply = replies.next() => Some((reply?, Some((replies, ended)))),
+                    }
+                });
+                next.boxed()
+            }
+            Err(busy) => stream::iter([failed(busy)]).boxed(),
+        };
+        stream::unfold(replies, async |mut replies| {
             Some((tokio::time::timeout(PULSE, replies.next()).await.unwrap_or(Some(Progress::Working))?, replies))
         })
     }

@@ -12,11 +12,11 @@ use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableFunctionArgs, TableFunctionImpl, TableProvider, streaming::StreamingTable};
 use datafusion::common::Result;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::{ExecutionPlan, stream::RecordBatchStreamAdapter, streaming::PartitionStream};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{FutureExt, StreamExt, TryStreamExt, future};
 use ledger::{Ownership, User};
 use std::fmt::{self, Write};
 use std::iter::repeat_n;
@@ -30,6 +30,9 @@ const MAX_MOMENTS: usize = 400;
 /// A table is read in this many partitions, each with this many lists under way.
 const PARTITIONS: usize = 4;
 const LISTS_AT_ONCE: usize = 16;
+/// Fewer of movements, which come in pages of 10,000 rows. Each list is charged for its page under way.
+const MOVEMENT_LISTS_AT_ONCE: usize = 2;
+const MOVEMENT_PAGE_BYTES: usize = 12 << 20;
 
 /// What the functions give, but for `holdings`. Its `block` may no more be limited past W than that of the chain's tables.
 #[derive(Debug)]
@@ -393,12 +396,13 @@ impl Call {
     fn rows(self: Arc<Self>, partition: usize) -> BoxStream<'static, Result<Vec<ArrayRef>, QueryError>> {
         let lists = async move {
             let jobs = self.jobs().await?.into_iter().skip(partition).step_by(PARTITIONS);
+            let at_once = if self.function == Function::Movements { MOVEMENT_LISTS_AT_ONCE } else { LISTS_AT_ONCE };
             let read = move |job: Job| {
                 let (call, parts) =
                     (self.clone(), self.index.source.list(job.bound.clone(), job.owner.clone(), job.list));
                 each_on(call.index.home.clone(), parts).map_ok(move |part| call.columns(&job, part))
             };
-            Ok::<_, QueryError>(stream::iter(jobs).flat_map_unordered(LISTS_AT_ONCE, read))
+            Ok::<_, QueryError>(stream::iter(jobs).flat_map_unordered(at_once, read))
         };
         stream::once(lists).try_flatten().boxed()
     }
@@ -440,9 +444,17 @@ impl PartitionStream for Partition {
         &self.schema
     }
 
-    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+    fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let pages = MemoryConsumer::new("movements").register(context.memory_pool());
+        if self.call.function == Function::Movements {
+            let lists = self.call.owners.iter().skip(self.nth).step_by(PARTITIONS).take(MOVEMENT_LISTS_AT_ONCE);
+            if let Err(error) = pages.try_grow(lists.count() * MOVEMENT_PAGE_BYTES) {
+                return Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), stream::iter([Err(error)])));
+            }
+        }
         let (rows, schema) = (self.call.clone().rows(self.nth), self.schema.clone());
-        let rows = produce_on(&self.call.index.home, |sender| forward(rows, sender));
+        let rows =
+            produce_on(&self.call.index.home, |sender| forward(rows, sender).map(move |outcome| (outcome, pages).0));
         let batches = rows.map(move |columns| Ok::<RecordBatch, _>(batch(schema.clone(), columns?)?));
         Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
     }

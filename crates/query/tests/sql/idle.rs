@@ -15,23 +15,6 @@ fn always_quick(config: &mut Config) {
     config.quick_time = config.time_limit;
 }
 
-#[tokio::test]
-#[should_panic(expected = "an idle statement is charged for the rows that it holds")]
-async fn known_issue_an_idle_cursor_is_charged_a_mebibyte_whatever_it_holds() {
-    let cluster = Cluster::empty(None, always_quick).await.filled().await;
-    let sql = "select lpad(n::text, 1000, 'x') from generate_series(1, 200000) series(n)";
-    let (mut answer, memory) = (cluster.answer(sql, Ask::default()).await.unwrap(), cluster.engine().memory("analyst"));
-    let is_idle = async {
-        while memory.used() < 1 << 20 {
-            sleep(Duration::from_millis(10)).await;
-        }
-    };
-    timeout(Duration::from_secs(120), is_idle).await.unwrap();
-    let charged = memory.used();
-    let waiting = 1000 * answer.batches.next().await.unwrap().unwrap().num_rows();
-    assert!(charged >= waiting, "an idle statement is charged for the rows that it holds: {charged} for {waiting}");
-}
-
 const ROWS_IN_LIST: usize = 2000;
 
 /// Like the holdings index, it makes each list in a slot that all users share, and only while that list is polled.

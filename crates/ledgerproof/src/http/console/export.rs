@@ -1,6 +1,7 @@
 //! All pages of a list as one CSV file, the same that the command line writes.
 
 use crate::http::App;
+use crate::http::admitting::Pass;
 use crate::http::error::{ApiError, Result};
 use crate::http::export::Export;
 use crate::http::logging::bounded;
@@ -9,6 +10,7 @@ use crate::http::request::{Caller, Params};
 use crate::node::Node;
 use crate::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use crate::sql_holdings::as_of;
+use axum::Extension;
 use axum::extract::State;
 use axum::http::Version;
 use axum::response::Response;
@@ -20,13 +22,21 @@ use std::sync::Arc;
 use tokio::task::block_in_place;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+/// What a row of the page under way takes, mostly as a JSON value and as cells.
+const ROW_BYTES: usize = 4 << 10;
+
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new().routes(routes!(movements)).routes(routes!(wallets))
 }
 
 /// Every movement from `after` through `at`.
 #[utoipa::path(get, path = "/v1/console/movements.csv", params(Question), responses((status = OK, body = String), ApiError))]
-async fn movements(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
+async fn movements(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    caller: Caller,
+    Params(question): Params<Question>,
+) -> Result<Response> {
     question.check_takes(&["wallet", "after", "token"])?;
     let (bound, first) = question.page(&node, &caller).await?;
     let (service, as_of) = (node.holdings.clone(), as_of(&bound));
@@ -37,12 +47,17 @@ async fn movements(State(node): App, caller: Caller, Params(question): Params<Qu
             Ok((json!(page.movements), page.next))
         }
     };
-    file(&node, &bound, MOVEMENT_COLUMNS, first, page).await
+    file(&node, &pass, &bound, MOVEMENT_COLUMNS, first, page).await
 }
 
 /// Every balance of a fund's wallets.
 #[utoipa::path(get, path = "/v1/console/wallets.csv", params(Question), responses((status = OK, body = String), ApiError))]
-async fn wallets(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
+async fn wallets(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    caller: Caller,
+    Params(question): Params<Question>,
+) -> Result<Response> {
     question.check_takes(&["token"])?;
     let (bound, first) = question.page_by_wallet(&node, &caller).await?;
     let (service, as_of) = (node.holdings.clone(), as_of(&bound));
@@ -53,17 +68,19 @@ async fn wallets(State(node): App, caller: Caller, Params(question): Params<Ques
             Ok((json!(page.holdings), page.next))
         }
     };
-    file(&node, &bound, WALLET_COLUMNS, first, page).await
+    file(&node, &pass, &bound, WALLET_COLUMNS, first, page).await
 }
 
 /// It is made whole before any of it is sent, so that a failure reaches the browser with its reason.
 async fn file<F: Future<Output = Result<(Value, Option<String>)>> + Send + 'static>(
     node: &Node,
+    pass: &Pass,
     bound: &Bound,
     columns: &'static str,
     first: Cursor,
     page: impl Fn(Cursor) -> F + Send + 'static,
 ) -> Result<Response> {
+    pass.memory().try_take(MAX_PAGE_ROWS * ROW_BYTES)?;
     let csv = Csv::new(columns.split(' '), Some(bound.stamp()));
     let parts = stream::try_unfold((csv, Some(first)), move |(mut csv, cursor)| {
         let page = cursor.map(&page);

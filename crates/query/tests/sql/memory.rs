@@ -1,0 +1,125 @@
+//! What statements are charged, and what ends them when charges are not enough.
+
+use crate::fixture::Cluster;
+use admission::{Account, Backstop, Gauge, Usage};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use ledger::{Command, Ownership};
+use query::{Ask, Bound, Config, HoldingsSource, List, Listed, Owner, QueryError};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const MIB: usize = 1 << 20;
+/// A batch of it has 8 MB.
+const WIDE_ROWS: &str = "select lpad(n::text, 1000, 'x') from generate_series(1, 200000) series(n)";
+
+async fn cluster(memory_bytes: usize) -> Cluster {
+    let configure = |config: &mut Config| (config.quick_time, config.memory_bytes) = (config.time_limit, memory_bytes);
+    Cluster::empty(None, configure).await.filled().await
+}
+
+async fn charged(memory: &Account, bytes: usize) {
+    let reached = async {
+        while memory.used() < bytes {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), reached).await.expect("it is charged");
+}
+
+#[tokio::test]
+async fn idle_cursors_are_charged_for_their_rows_until_their_user_can_open_no_more() {
+    let cluster = cluster(60 * MIB).await;
+    let memory = cluster.engine().memory("analyst");
+    let first = cluster.answer(WIDE_ROWS, Ask::default()).await.unwrap();
+    charged(&memory, 24 * MIB).await;
+    let second = cluster.answer(WIDE_ROWS, Ask::default()).await.unwrap();
+    charged(&memory, 60 * MIB).await;
+    assert!(matches!(cluster.answer(WIDE_ROWS, Ask::default()).await, Err(QueryError::Busy(_))));
+    assert!(cluster.engine().memory("bob").try_hold(14 * MIB).is_ok());
+    for answer in [first, second] {
+        assert_eq!(answer.batches.try_fold(0, async |rows, it| Ok(rows + it.num_rows())).await, Ok(200_000));
+    }
+}
+
+#[tokio::test]
+async fn an_unread_export_is_charged_for_its_parts_too() {
+    let cluster = cluster(1024 * MIB).await;
+    let _file = cluster.answer(WIDE_ROWS, Ask::default()).await.unwrap().csv();
+    charged(&cluster.engine().memory("analyst"), 60 * MIB).await;
+}
+
+#[tokio::test]
+async fn a_long_list_is_charged_before_it_is_parsed() {
+    let cluster = cluster(64 * MIB).await;
+    let sql = format!("select 1 where 1 in ({})", vec!["1"; 20_000].join(","));
+    let others = cluster.engine().memory("analyst").hold(60 * MIB);
+    assert!(matches!(cluster.answer(&sql, Ask::default()).await, Err(QueryError::Busy(_))));
+    drop(others);
+    cluster.answer(&sql, Ask::default()).await.unwrap();
+}
+
+/// Counts the lists that are begun, and ends none.
+#[derive(Default)]
+struct Endless(AtomicUsize);
+
+impl HoldingsSource for Endless {
+    fn list(&self, _: Bound, _: Owner, _: List) -> BoxStream<'static, Result<Listed, QueryError>> {
+        self.0.fetch_add(1, Relaxed);
+        stream::pending().boxed()
+    }
+}
+
+#[tokio::test]
+async fn every_page_of_movements_that_is_under_way_is_charged() {
+    let source = Arc::<Endless>::default();
+    let configure = |config: &mut Config| {
+        (config.quick_time, config.memory_bytes) = (config.time_limit, 100 * MIB);
+        config.holdings = Some(source.clone());
+    };
+    let cluster = Cluster::empty(None, configure).await.filled().await;
+    let wallet = Ownership { wallet: corvid::Address::repeat_byte(1), from_block: 0, to_block: None };
+    cluster
+        .ledger
+        .apply(Command::ImportFunds((0..100).map(|nth| (format!("f{nth}"), vec![wallet])).collect()))
+        .unwrap();
+    let sql = "select count(*) from movements(null, null, null)";
+    let _first = cluster.answer(sql, Ask::default()).await.unwrap();
+    charged(&cluster.engine().memory("analyst"), 96 * MIB).await;
+    assert_eq!(cluster.outcome(sql, Ask::default()).await, "limit");
+    assert!(source.0.load(Relaxed) <= 8);
+}
+
+/// A machine of 1,000 bytes, and how many are taken.
+struct Machine(Arc<AtomicUsize>);
+
+impl Gauge for Machine {
+    fn read(&mut self) -> Option<Usage> {
+        let resident = self.0.load(Relaxed);
+        Some(Usage { resident, free: 1000 - resident })
+    }
+
+    fn release(&mut self) {}
+}
+
+#[tokio::test]
+async fn a_node_that_is_short_of_memory_refuses_statements_and_then_ends_the_largest() {
+    let (cluster, resident) = (cluster(1024 * MIB).await, Arc::<AtomicUsize>::default());
+    let mut backstop = Backstop::new(cluster.engine().budget(), Machine(resident.clone()), 1000);
+    let mut look_at = |bytes| (resident.store(bytes, Relaxed), backstop.look());
+    look_at(0);
+    let small = cluster.answer("select * from generate_series(1, 200000)", Ask::default()).await.unwrap();
+    let large = cluster.answer(WIDE_ROWS, Ask::default()).await.unwrap();
+    let (mut small, mut large) = (small.batches, large.batches);
+    small.next().await.unwrap().unwrap();
+    large.next().await.unwrap().unwrap();
+    charged(&cluster.engine().memory("analyst"), 24 * MIB).await;
+    look_at(850);
+    assert!(matches!(cluster.answer("select 1", Ask::default()).await, Err(QueryError::Busy(_))));
+    look_at(950);
+    assert!(matches!(large.try_collect::<Vec<_>>().await, Err(QueryError::Busy(why)) if why.contains("out of memory")));
+    small.try_collect::<Vec<_>>().await.unwrap();
+    look_at(100);
+    cluster.answer("select 1", Ask::default()).await.unwrap();
+}
