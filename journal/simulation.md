@@ -54,7 +54,7 @@ beside one that stays bad. Reading the code for that question gave the first two
 | A new decoder version came before lost outcomes | Where the new one failed its anti-join, the active one's were never made again |
 
 A reply is now left after 30 s if another endpoint is ready. With no such condition, a lone slow endpoint could never deliver a large
-block. Two that are both too slow for one still cannot.
+block. Two that are both too slow for one are [given more time](bugs/slow-block-never-delivered.md).
 
 ## Tests on the real clock
 

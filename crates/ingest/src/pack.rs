@@ -102,12 +102,11 @@ impl Ingest {
     ///
     /// Such segments are small and many, so none waits for its turn behind the sealing of a range.
     pub(crate) async fn unpack(&self, view: &State, segment: &Segment) -> Option<Vec<VerifiedBlock>> {
-        let readable = |id| view.files.get(id).filter(|_| view.file_loss(id).is_none());
-        let (records, events) = (readable(segment.records)?, readable(segment.events)?);
-        let (records, events) = (self.store.read_all(records).await.ok()?, self.store.read_all(events).await.ok()?);
-        let summary = segment.summary.clone();
-        let unsealed = self.cpu.computed(Class::Tip, move || segment::unseal(&summary, &records, &events)).await;
-        unsealed.ok().map(|(blocks, _)| blocks)
+        if [segment.records, segment.events].into_iter().any(|id| view.file_loss(id).is_some()) {
+            return None;
+        }
+        let unsealing = segment::Reader::new(&*self.store, view, segment).unsealing().await.ok()?;
+        self.cpu.computed(Class::Tip, unsealing).await.ok().map(|(blocks, _)| blocks)
     }
 
     /// Seals and indexes blocks as one segment. Pure CPU.

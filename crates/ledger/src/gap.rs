@@ -32,6 +32,13 @@ pub struct Gap {
     pub reason: Option<GapReason>,
 }
 
+impl Gap {
+    /// How many rows it makes in the list of gaps.
+    pub fn rows(&self) -> u64 {
+        self.events.map_or(1, |run| run.count.into())
+    }
+}
+
 /// What a report's position and kind do not say.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GapReason {
@@ -46,6 +53,7 @@ pub enum GapReason {
     Unsealed(String),
     /// On the last report of a block that has more.
     Abridged,
+    Unsigned,
 }
 
 impl std::fmt::Display for GapReason {
@@ -60,6 +68,7 @@ impl std::fmt::Display for GapReason {
             Self::NoFingerprints => "an event is altered, and no endpoint gave fingerprints that name it",
             Self::Unsealed(error) => return write!(f, "the block was served whole, but could not be stored: {error}"),
             Self::Abridged => "this block has more faults than are listed",
+            Self::Unsigned => "many of its events are faulty, and are listed once a checkpoint signs the block",
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Every open gap, as the rows that HTTP and SQL show.
 
 use corvid::{B256, Height, Span};
-use ledger::{EventRun, Gap, GapKind, Loss, State};
+use ledger::{Gap, GapKind, Loss, State};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,12 +50,15 @@ pub struct GapPage {
 
 /// Up to `limit` gaps in chain order. A lost segment counts as one.
 pub fn gaps(view: &State, after: Option<GapCursor>, limit: usize) -> GapPage {
-    let mut rows = rows_from(view, after.map_or(0, |after| after.block)).filter(|(place, _)| Some(*place) > after);
+    let first = after.map_or(GapCursor { block: 0, nth: 0 }, |it| GapCursor { nth: it.nth.saturating_add(1), ..it });
+    let mut rows = rows_from(view, first);
     let (places, gaps): (Vec<_>, _) = rows.by_ref().take(limit).unzip();
     GapPage { gaps, next: rows.next().and(places.last()).map(GapCursor::to_string) }
 }
 
-fn rows_from(view: &State, from: Height) -> impl Iterator<Item = (GapCursor, GapRow)> {
+/// The rows before `first` are counted, and not made: one report can stand for millions.
+fn rows_from(view: &State, first: GapCursor) -> impl Iterator<Item = (GapCursor, GapRow)> {
+    let from = first.block;
     let mut lost: BTreeMap<Height, _> =
         view.losses_in(Span::new(from, Height::MAX)).map(|it| (it.0.start, it)).collect();
     let reported = view.log.gaps.range(from..).map(|(block, _)| block);
@@ -63,8 +66,17 @@ fn rows_from(view: &State, from: Height) -> impl Iterator<Item = (GapCursor, Gap
     blocks.into_iter().flat_map(move |block| {
         let mut gaps = view.log.gaps.get(&block).cloned().unwrap_or_default();
         gaps.sort_by_key(|gap| (gap.events, gap.kind));
-        let rows = lost.remove(&block).map(row_of_loss).into_iter().chain(gaps.into_iter().flat_map(rows_of));
-        rows.zip(0..).map(move |(row, nth)| (GapCursor { block, nth }, row))
+        let loss = lost.remove(&block).map(|loss| (row_of_loss(loss), 1));
+        let runs = loss.into_iter().chain(gaps.into_iter().map(|gap| (first_row_of(&gap), gap.rows())));
+        let (passed, mut end) = (if block == from { first.nth } else { 0 }, 0);
+        runs.flat_map(move |(row, count)| {
+            let start = end;
+            end += count;
+            (start.max(passed)..end).map(move |nth| {
+                let event_index = row.event_index.map(|index| index.saturating_add((nth - start) as u32));
+                (GapCursor { block, nth }, GapRow { event_index, ..row.clone() })
+            })
+        })
     })
 }
 
@@ -80,14 +92,14 @@ fn row_of_loss((blocks, loss): (Span, Loss)) -> GapRow {
     }
 }
 
-fn rows_of(gap: Gap) -> impl Iterator<Item = GapRow> {
-    (0..gap.events.map_or(1, |run| run.count)).map(move |nth| GapRow {
+fn first_row_of(gap: &Gap) -> GapRow {
+    GapRow {
         block: gap.blocks.start,
         tx_index: gap.events.map(|run| run.tx_index),
-        event_index: gap.events.map(|EventRun { event_index, .. }| event_index.saturating_add(nth)),
+        event_index: gap.events.map(|run| run.event_index),
         kind: gap.kind,
         last_block: gap.blocks.last(),
         block_hash: gap.block_hash,
         note: gap.reason.as_ref().map(ToString::to_string),
-    })
+    }
 }

@@ -178,6 +178,16 @@ impl Decoder {
         }
     }
 
+    /// About how much it must hold before it can give the next frame, as far as it knows. At most [`MAX_CHUNK_BYTES`].
+    pub fn awaited_bytes(&self) -> usize {
+        match self.stage {
+            Stage::Payload { len, .. } | Stage::Body { len, .. } => len,
+            Stage::Counts { len, body_len, .. } => len + body_len,
+            Stage::Packed(head) => head.stored_len,
+            Stage::ChunkHead | Stage::FrameHead(_) | Stage::Unpacking(_) => 0,
+        }
+    }
+
     /// Checks that the reply ended between chunks.
     pub fn finish(self) -> Result<(), WireError> {
         if matches!(self.stage, Stage::ChunkHead) && self.input.0.is_empty() {

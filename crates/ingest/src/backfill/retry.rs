@@ -1,12 +1,13 @@
 //! Watching faulty ranges. The source is probed first, and a lease is taken only if the ledger would learn something.
 
 use super::Backfill;
-use crate::fetch::{BLOCKS_AT_ONCE, window_of};
+use crate::fetch::{BLOCKS_AT_ONCE, Settled, window_of};
 use crate::pack::Run;
 use crate::reports::{self, Named};
 use crate::{Class, Ingest, turns};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::{self, FuturesUnordered};
 use ledger::{Gap, GapReason, State};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Blocks that a node probes in one round, so that a broken source is not flooded. The lowest range is always among them.
 const PROBES_PER_ROUND: usize = 64;
+
+/// Windows between the ends of a gap that one round probes.
+const INNER_PROBES: usize = 4;
 
 /// Rounds in which another node probes a range once, if its own node has problems and may be cut off from the source.
 const STAND_IN_ROUNDS: u64 = 8;
@@ -31,7 +35,7 @@ impl Backfill {
             let due = self.due(&self.ingest.ledger.view(), round, &mut cursor);
             let probes = stream::iter(due).map(|(span, reports)| {
                 let ingest = self.ingest.clone();
-                let probe = async move { ingest.has_changed(span, reports).await.then_some(span) };
+                let probe = async move { ingest.has_changed(span, reports, round).await.then_some(span) };
                 self.ingest.cpu.driven(Class::Backfill, probe)
             });
             let mut probes = probes.buffer_unordered(BLOCKS_AT_ONCE);
@@ -75,7 +79,7 @@ impl Backfill {
 
 impl Ingest {
     /// Whether fetching `span` now would store blocks or change its reports.
-    async fn has_changed(self: &Arc<Self>, span: Span, reports: Vec<Vec<Gap>>) -> bool {
+    async fn has_changed(self: &Arc<Self>, span: Span, reports: Vec<Vec<Gap>>, round: u64) -> bool {
         let reported_to = reports.iter().flatten().try_fold(span.start, |end, gap| {
             (gap.blocks.start < end + CHECKPOINT_INTERVAL).then(|| end.max(window_of(gap.blocks.last()).end))
         });
@@ -85,14 +89,14 @@ impl Ingest {
         let probes = stream::iter(reports).map(|listed| async move {
             match listed[0].block_hash {
                 Some(hash) => self.block_has_changed(Named { height: listed[0].blocks.start, hash }, &listed).await,
-                None => self.headers_have_changed(&listed[0]).await,
+                None => self.headers_have_changed(&listed[0], round).await,
             }
         });
         probes.buffer_unordered(BLOCKS_AT_ONCE).any(std::future::ready).await
     }
 
     async fn block_has_changed(self: &Arc<Self>, block: Named, listed: &[Gap]) -> bool {
-        let fresh = match self.obtain_settled(block).await {
+        let fresh = match Settled::new(self).obtain(block).await {
             Ok(block) if matches!(listed[0].reason, Some(GapReason::Unsealed(_))) => {
                 self.pack_runs(Class::Backfill, vec![Run { blocks: vec![block], checkpoints: Vec::new() }], 1).await.1
             }
@@ -104,21 +108,27 @@ impl Ingest {
         !reports::is_unchanged(listed, &fresh)
     }
 
-    async fn headers_have_changed(&self, gap: &Gap) -> bool {
+    /// It probes the gap's ends, and a few windows between them that are evenly spread and change with the `round`.
+    async fn headers_have_changed(&self, gap: &Gap, round: u64) -> bool {
         if gap.reason == Some(GapReason::Unexamined) {
             return reports::has_room(&self.ledger.view().log, gap.blocks.start);
         }
-        let mut ends = vec![window_of(gap.blocks.start), window_of(gap.blocks.last())];
-        ends.dedup();
-        for end in ends {
-            let mut window = self.window_at(end.start);
-            let answered = self.find_headers(&mut window).await;
-            let is_back = answered && gap.reason != Some(GapReason::NoSignedHeader);
-            let has_header = window.signed().iter().any(|block| gap.blocks.contains(block.height));
-            if is_back || has_header || window.checkpoints.len() > 1 {
-                return true;
-            }
+        let (first, last) = (window_of(gap.blocks.start), window_of(gap.blocks.last()));
+        if self.window_has_changed(gap, first.start).await {
+            return true;
         }
-        false
+        let inner = (first.end..last.start).step_by(CHECKPOINT_INTERVAL as usize);
+        let stride = inner.clone().count().div_ceil(INNER_PROBES).max(1);
+        let inner = inner.skip(turns::scatter(round) as usize % stride).step_by(stride);
+        let probes = inner.chain((last != first).then_some(last.start)).map(|at| self.window_has_changed(gap, at));
+        probes.collect::<FuturesUnordered<_>>().any(std::future::ready).await
+    }
+
+    async fn window_has_changed(&self, gap: &Gap, block: Height) -> bool {
+        let mut window = self.window_at(block);
+        let answered = Settled::new(self).find_headers(&mut window).await;
+        let is_back = answered && gap.reason != Some(GapReason::NoSignedHeader);
+        let has_header = window.signed().iter().any(|block| gap.blocks.contains(block.height));
+        is_back || has_header || window.checkpoints.len() > 1
     }
 }

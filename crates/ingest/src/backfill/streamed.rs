@@ -8,13 +8,12 @@ use crate::fetch::weight;
 use crate::pack::Packed;
 use crate::source::SourceError;
 use crate::{Class, Ingest};
-use corvid::wire::{Compression, Frame, Request};
+use corvid::wire::Frame;
 use corvid::{Block, CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
 use holdings_index::Indexer;
 use segment::{Buffers, Decode, Sealer};
 use std::sync::Arc;
-use store::Priority;
 
 /// The first blocks, from which the size of the segment is guessed.
 const SAMPLE_BYTES: usize = 1 << 20;
@@ -72,15 +71,15 @@ impl Intake {
         loop {
             let endpoint = round.next().await?;
             let (span, windows) = (Span::new(self.next, self.span.end), self.signers.len());
-            let request = Request::Blocks { span, compression: Compression::None };
             let (asked, bytes_before) = (tokio::time::Instant::now(), self.bytes);
-            let mut reply = source.open(endpoint, request, Priority::Bulk);
+            let mut reply = source.blocks(endpoint, span);
             loop {
                 match reply.next().await {
                     Some(Ok(Frame::Block(block))) => self.add_block(block)?,
                     Some(Ok(Frame::Checkpoint(checkpoint))) => self.add_checkpoint(endpoint, checkpoint)?,
                     Some(Ok(_)) => return None,
-                    Some(Err(_)) => break round.refund(endpoint),
+                    Some(Err(error)) if error.is_passing() => break round.refund(endpoint),
+                    Some(Err(_)) => break,
                     None => break source.complain(endpoint, SourceError::Behind),
                 }
                 if self.signed_end() < self.next {

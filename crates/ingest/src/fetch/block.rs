@@ -14,24 +14,34 @@ pub(crate) const TRIES: u8 = 2;
 /// Blocks that are asked for at once when they are fetched one by one.
 pub(crate) const BLOCKS_AT_ONCE: usize = 8;
 
-/// The block, or else the reports on the least faulty form in which any endpoint served it.
-pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -> Result<VerifiedBlock, Vec<Gap>> {
+/// Why a block could not be had.
+pub(crate) struct Fault {
+    /// The reports on the least faulty form in which any endpoint served it.
+    pub gaps: Vec<Gap>,
+    /// Some endpoint did not have it, or had another at its height, and may yet get it.
+    pub is_lacked: bool,
+}
+
+pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -> Result<VerifiedBlock, Fault> {
     let request = Request::Blocks { span: Span::single(wanted.height), compression: Compression::None };
     let mut round = source.round(TRIES);
     let mut fallback = (GapKind::Missing, GapReason::NotServed);
     let mut fingerprints = None;
     let mut least: Option<(u64, Vec<Finding>)> = None;
-    let mut liars = Vec::new();
+    let (mut liars, mut is_lacked) = (Vec::new(), false);
     // A fault that is overcome shows in the status. One that is not shows as a gap.
     let blame = |liars: &[usize], block| {
         liars.iter().for_each(|&liar| source.caught_lying(liar, SourceError::BadEvents));
         Ok(block)
     };
     while let Some((endpoint, frames)) = round.ask(request, priority).await {
-        let Some(Frame::Block(block)) = frames.into_iter().next() else { continue };
-        if block.header.hash() != wanted.hash {
-            continue;
-        }
+        let block = match frames.into_iter().next() {
+            Some(Frame::Block(block)) if block.header.hash() == wanted.hash => block,
+            _ => {
+                is_lacked = true;
+                continue;
+            }
+        };
         let (error, block) = match block.verify() {
             Ok(block) => return blame(&liars, block),
             Err(fault) => fault,
@@ -55,10 +65,11 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
         // A total order, so that the report does not depend on which endpoint was asked first.
         least = least.into_iter().chain((events > 0).then_some((events, found))).min();
     }
-    Err(match least {
+    let gaps = match least {
         Some((_, found)) => found.into_iter().map(|(run, kind)| wanted.gap(kind, Some(run), None)).collect(),
         None => vec![wanted.gap(fallback.0, None, Some(fallback.1))],
-    })
+    };
+    Err(Fault { gaps, is_lacked })
 }
 
 /// The fingerprints that the block's header commits to.

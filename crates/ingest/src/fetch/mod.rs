@@ -5,19 +5,23 @@ mod diagnose;
 mod salvage;
 mod window;
 
-pub(crate) use block::{BLOCKS_AT_ONCE, obtain};
+pub(crate) use block::{BLOCKS_AT_ONCE, Fault, obtain};
+pub(crate) use salvage::Settled;
 pub(crate) use window::{Window, window_of};
 
 use crate::pack::Run;
-use crate::source::{Source, SourceError};
+use crate::source::{Reply, Source, SourceError};
 use crate::{Class, Ingest, reports};
-use corvid::wire::{Compression, Frame, Request};
+use corvid::wire::{Frame, Request};
 use corvid::{Checkpoint, Height, Span, VerifiedBlock};
-use futures::StreamExt;
-use futures::stream::{self, BoxStream};
+use futures::{StreamExt, stream};
 use ledger::{Command, Gap, GapReason};
 use std::sync::Arc;
-use store::Priority;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// How long one batch looks for the end of the blocks whose headers every endpoint refuses.
+const SEARCH_TIME: Duration = Duration::from_secs(2);
 
 /// What became of the first part of a span.
 #[derive(Default)]
@@ -80,8 +84,6 @@ impl Ingest {
     }
 }
 
-type Reply<'a> = BoxStream<'a, Result<Frame, SourceError>>;
-
 struct Fetch<'a> {
     ingest: &'a Ingest,
     span: Span,
@@ -107,7 +109,8 @@ impl Fetch<'_> {
                 self.stream(&mut window).await;
             }
             self.complete(window, &mut batch).await;
-            if !is_whole || batch.through == start || batch.gaps.len() >= reports::PER_COMMIT {
+            let is_unanswered = batch.gaps.last().is_some_and(|gap| gap.reason == Some(GapReason::NoAnswer));
+            if !is_whole || is_unanswered || batch.through == start || batch.gaps.len() >= reports::PER_COMMIT {
                 break;
             }
         }
@@ -128,8 +131,7 @@ impl Fetch<'_> {
                 Some(open) => open,
                 None => {
                     let Some(endpoint) = round.get_or_insert_with(|| source.round(1)).next().await else { return };
-                    let request = Request::Blocks { span, compression: Compression::None };
-                    (endpoint, source.open(endpoint, request, Priority::Bulk))
+                    (endpoint, source.blocks(endpoint, span))
                 }
             };
             match read_window(source, endpoint, &mut reply, window, self.ingest.sizes.segment_bytes).await {
@@ -142,17 +144,19 @@ impl Fetch<'_> {
                 }
                 Ok(Stop::TooLarge) => return,
                 Ok(Stop::Short) => source.complain(endpoint, SourceError::Behind),
-                Err(_) => round.iter_mut().for_each(|round| round.refund(endpoint)),
+                Err(error) if error.is_passing() => round.iter_mut().for_each(|round| round.refund(endpoint)),
+                Err(_) => {}
             }
         }
     }
 
     /// Gets what the stream left out or got wrong, and adds the window's blocks or its gaps to `batch`.
     async fn complete(&mut self, mut window: Window, batch: &mut Batch) {
-        let ingest = self.ingest;
+        let settled = &Settled::new(self.ingest);
         let wanted = Span::new(batch.through, window.span.end.min(self.span.end));
-        if window.lacks_headers() && !ingest.find_headers(&mut window).await {
-            return batch.skip(self.span.end, GapReason::NoAnswer);
+        if window.lacks_headers() && !settled.find_headers(&mut window).await {
+            let end = unanswered_end(&self.ingest.source, Span::new(wanted.end, self.span.end)).await;
+            return batch.skip(end, GapReason::NoAnswer);
         }
         if window.checkpoints.len() > 1 {
             batch.conflict.extend(window.checkpoints);
@@ -166,7 +170,7 @@ impl Fetch<'_> {
             async move {
                 match served {
                     Some(block) => Ok(block),
-                    None => Box::pin(ingest.obtain_settled(named)).await,
+                    None => Box::pin(settled.obtain(named)).await,
                 }
             }
         });
@@ -203,6 +207,21 @@ impl Fetch<'_> {
             }
         }
     }
+}
+
+/// How far into `rest` the endpoints refuse headers, as they have those just below it. In an outage that is all the way.
+async fn unanswered_end(source: &Source, rest: Span) -> Height {
+    if rest.is_empty() || !source.answers(Request::ChainId).await {
+        return rest.end;
+    }
+    let (mut end, began) = (rest.start, Instant::now());
+    while end < rest.end
+        && began.elapsed() < SEARCH_TIME
+        && !source.answers(Request::Headers { span: window_of(end) }).await
+    {
+        end = window_of(end).end.min(rest.end);
+    }
+    end
 }
 
 async fn read_window(

@@ -4,34 +4,50 @@ use super::{Window, obtain};
 use crate::Ingest;
 use crate::reports::Named;
 use corvid::{Span, VerifiedBlock};
-use ledger::{Gap, Segment};
+use ledger::{FileId, Gap};
 use std::sync::Arc;
 use store::Priority;
+use tokio::sync::Mutex;
 
-impl Ingest {
-    pub(crate) async fn obtain_settled(&self, wanted: Named) -> Result<VerifiedBlock, Vec<Gap>> {
-        for segment in self.salvage_in(Span::single(wanted.height)) {
-            if let Some(block) = self.salvaged(&segment).await.into_iter().find(|block| block.hash() == wanted.hash) {
-                return Ok(block);
+/// It keeps the saved segment that it read last, so blocks that are asked for in order unseal each segment once.
+pub(crate) struct Settled<'a> {
+    ingest: &'a Ingest,
+    /// By its events file. There are no blocks if it could not be read.
+    last_read: Mutex<Option<(FileId, Arc<[VerifiedBlock]>)>>,
+}
+
+impl<'a> Settled<'a> {
+    pub fn new(ingest: &'a Ingest) -> Self {
+        Self { ingest, last_read: Mutex::default() }
+    }
+
+    pub async fn obtain(&self, wanted: Named) -> Result<VerifiedBlock, Vec<Gap>> {
+        for segment in self.saved_in(Span::single(wanted.height)) {
+            if let Some(block) = self.read(&segment).await.iter().find(|block| block.hash() == wanted.hash) {
+                return Ok(block.clone());
             }
         }
-        obtain(&self.source, wanted, Priority::Bulk).await
+        obtain(&self.ingest.source, wanted, Priority::Bulk).await.map_err(|fault| fault.gaps)
     }
 
     /// Looks for headers until all are signed. Tells whether any endpoint answered, or none had to.
-    pub(crate) async fn find_headers(&self, window: &mut Window) -> bool {
-        for segment in self.salvage_in(window.span) {
-            self.salvaged(&segment).await.iter().for_each(|block| window.add_header(&block.header));
+    pub async fn find_headers(&self, window: &mut Window) -> bool {
+        for segment in self.saved_in(window.span) {
+            self.read(&segment).await.iter().for_each(|block| window.add_header(&block.header));
         }
-        !window.lacks_headers() || window.find_headers(&self.source).await
+        !window.lacks_headers() || window.find_headers(&self.ingest.source).await
     }
 
-    fn salvage_in(&self, span: Span) -> Vec<Arc<Segment>> {
-        self.ledger.view().salvage.segments_in(span).cloned().collect()
+    fn saved_in(&self, span: Span) -> Vec<Arc<ledger::Segment>> {
+        self.ingest.ledger.view().salvage.segments_in(span).cloned().collect()
     }
 
-    /// None if they cannot be read now.
-    async fn salvaged(&self, segment: &Arc<Segment>) -> Vec<VerifiedBlock> {
-        self.unpack(&self.ledger.view(), segment).await.unwrap_or_default()
+    async fn read(&self, segment: &ledger::Segment) -> Arc<[VerifiedBlock]> {
+        let mut last_read = self.last_read.lock().await;
+        let blocks = match last_read.take().filter(|(file, _)| *file == segment.events) {
+            Some((_, blocks)) => blocks,
+            None => self.ingest.unpack(&self.ingest.ledger.view(), segment).await.unwrap_or_default().into(),
+        };
+        last_read.insert((segment.events, blocks)).1.clone()
     }
 }

@@ -72,6 +72,10 @@ impl Window {
         signed
     }
 
+    pub fn parent_of(&self, block: Named) -> Option<B256> {
+        self.parents.get(&(block.height, block.hash)).copied()
+    }
+
     /// Holds what `endpoint` served against the checkpoint, and tells whether more headers are needed.
     pub fn lacks_headers_after(&self, source: &Source, endpoint: usize, served: u64) -> bool {
         let lacks_headers = self.lacks_headers();

@@ -1,8 +1,9 @@
 //! A native endpoint over HTTP.
 
+use super::reply::LARGE_FRAME_BYTES;
 use super::{Endpoint, SourceError};
 use bytes::Bytes;
-use corvid::wire::{Compression, Decoder, Frame, Request};
+use corvid::wire::{Compression, Decoder, Frame, MAX_CHUNK_BYTES, Request};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use store::Priority;
 use tokio::runtime;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 /// How long a reply may be silent. A long poll is silent for one second.
@@ -37,6 +39,8 @@ pub struct HttpEndpoint {
     /// One for each runtime that asks, so that a reply is read by the thread that uses it.
     clients: Mutex<HashMap<runtime::Id, Client>>,
     latency: Arc<Mutex<Latency>>,
+    /// Bytes for the large frames that are arriving, in all its replies together. Nothing can check one until it is whole.
+    room: Arc<Semaphore>,
 }
 
 /// What is known of the time until a reply begins.
@@ -65,6 +69,7 @@ impl HttpEndpoint {
             compression: if compress.unwrap_or(!is_local) { Compression::Packed } else { Compression::None },
             clients: Mutex::default(),
             latency: Arc::default(),
+            room: Arc::new(Semaphore::new(MAX_CHUNK_BYTES)),
         }
     }
 
@@ -107,7 +112,7 @@ impl Endpoint for HttpEndpoint {
             *compression = self.compression;
         }
         let sending = self.get(request).send();
-        let latency = self.latency.clone();
+        let (latency, room) = (self.latency.clone(), self.room.clone());
         let opening = async move {
             let (asked, allowance) = (Instant::now(), latency.lock().allowance);
             let response = before(&mut (asked + SILENCE + allowance), sending).await;
@@ -117,7 +122,9 @@ impl Endpoint for HttpEndpoint {
             }
             let response = response.map_err(|_| SourceError::Unreachable)?;
             match response.status() {
-                StatusCode::OK => Ok(stream::try_unfold((response, Decoder::default(), Bytes::new()), next_frame)),
+                StatusCode::OK => {
+                    Ok(stream::try_unfold((response, Decoder::default(), Bytes::new(), room), next_frame))
+                }
                 StatusCode::TOO_MANY_REQUESTS => Err(SourceError::RateLimited),
                 status => Err(SourceError::Status(status.as_u16())),
             }
@@ -137,15 +144,20 @@ async fn before<T>(deadline: &mut Instant, waiting: impl Future<Output = T>) -> 
     }
 }
 
-/// A reply, with the bytes of it that the decoder has not had yet.
-type Reading = (Response, Decoder, Bytes);
+/// A reply, with the bytes of it that the decoder has not had yet, and its endpoint's room.
+type Reading = (Response, Decoder, Bytes, Arc<Semaphore>);
 
 async fn next_frame(reading: Reading) -> Result<Option<(Frame, Reading)>, SourceError> {
-    let (mut response, mut decoder, mut bytes) = reading;
-    let mut deadline = Instant::now() + SILENCE;
+    let (mut response, mut decoder, mut bytes, room) = reading;
+    let (mut deadline, mut reserved) = (Instant::now() + SILENCE, None);
     loop {
         if let Some(frame) = decoder.read(&mut bytes).map_err(|_| SourceError::Malformed)? {
-            return Ok(Some((frame, (response, decoder, bytes))));
+            return Ok(Some((frame, (response, decoder, bytes, room))));
+        }
+        if reserved.is_none() && decoder.awaited_bytes() > LARGE_FRAME_BYTES {
+            let reserving = room.clone().acquire_many_owned(decoder.awaited_bytes() as u32);
+            reserved = Some(reserving.await.expect("the semaphore is never closed"));
+            deadline = Instant::now() + SILENCE;
         }
         let more = before(&mut deadline, response.chunk()).await?;
         let Some(more) = more.map_err(|_| SourceError::CutShort)? else {

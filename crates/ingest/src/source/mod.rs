@@ -3,17 +3,19 @@
 mod http;
 mod paces;
 mod problems;
+mod reply;
 mod round;
 
 pub use http::{HttpEndpoint, is_loopback};
+pub(crate) use reply::Reply;
 pub(crate) use round::Round;
 
 use crate::turns;
-use corvid::wire::{Frame, Request, Tip};
+use corvid::wire::{Frame, Request};
 use corvid::{Chain, Checkpoint, Span};
 use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use ledger::Ledger;
 use paces::Paces;
 use parking_lot::Mutex;
@@ -37,10 +39,10 @@ const LIAR_REST: Duration = Duration::from_secs(30);
 const SILENCE_STANDS: Duration = Duration::from_secs(5);
 /// The least time between two long polls, so that an endpoint that answers at once cannot make a node spin.
 const POLL_SPACING: Duration = Duration::from_millis(2);
-/// The seconds after which a reply is left if another endpoint is ready, however much it is still bringing.
-const LONGEST_REPLY_SECONDS: u32 = 30;
-/// How long the linked blocks may stand still, at a block every 2 s, before the endpoints in use are not enough.
-const STANDSTILL: Duration = Duration::from_secs(10);
+/// How often a silent endpoint is asked whether it is only slow, while others answer.
+const LATENCY_INTERVAL: Duration = Duration::from_secs(10);
+/// How long it is remembered that a round left an endpoint's reply for taking too long.
+const OVERRUN_STANDS: Duration = Duration::from_secs(600);
 
 /// What is wrong with an endpoint. The wording carries nothing that changes from one failure to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -69,6 +71,13 @@ pub enum SourceError {
     BadEvents,
     #[error("is behind or pruned: it lacks settled blocks")]
     Behind,
+}
+
+impl SourceError {
+    /// Whether asking again at once may help, after [`Source::blocks`] has ended with it.
+    pub(crate) fn is_passing(self) -> bool {
+        !matches!(self, Self::Slow | Self::Status(_))
+    }
 }
 
 /// One place that serves the chain. Nothing that it says is trusted.
@@ -110,6 +119,8 @@ struct Standing {
     last_lie: Option<Instant>,
     /// When a round last gave it up for its silence.
     found_silent: Option<Instant>,
+    /// When a reply to a round last took too long, and how often the usual time must be doubled for it.
+    overrun: Option<(Instant, u32)>,
 }
 
 impl Standing {
@@ -119,6 +130,10 @@ impl Standing {
 
     fn is_found_silent(&self) -> bool {
         self.found_silent.is_some_and(|found| found.elapsed() < SILENCE_STANDS)
+    }
+
+    fn doublings(&self) -> u32 {
+        self.overrun.filter(|(at, _)| at.elapsed() < OVERRUN_STANDS).map_or(0, |(_, doublings)| doublings)
     }
 }
 
@@ -149,6 +164,11 @@ impl Source {
 
     pub fn is_local(&self) -> bool {
         self.endpoints.iter().all(|endpoint| endpoint.is_local())
+    }
+
+    /// Whether every ready endpoint is being waited for longer than usual.
+    pub fn is_tardy(&self) -> bool {
+        self.endpoints().all(|endpoint| !self.is_ready(endpoint) || self.endpoints[endpoint].is_tardy())
     }
 
     pub fn chain(&self) -> Chain {
@@ -192,64 +212,6 @@ impl Source {
         if std::mem::replace(standing, change(*standing)) != *standing {
             self.standings_changed.notify_waiters();
         }
-    }
-
-    /// The frames of a reply. A failure makes the endpoint rest.
-    pub fn open(
-        &self,
-        endpoint: usize,
-        request: Request,
-        priority: Priority,
-    ) -> BoxStream<'_, Result<Frame, SourceError>> {
-        let mut reply = self.checked(endpoint, request, priority).take_until(Box::pin(self.until_overdue(endpoint)));
-        let reply = stream::poll_fn(move |context| {
-            reply.poll_next_unpin(context).map(|frame| frame.or_else(|| reply.take_result().map(Err)))
-        });
-        reply.inspect_err(move |&error| self.rest(endpoint, error)).boxed()
-    }
-
-    /// It counts second by second, so that a pause of this node is not held against the endpoint.
-    async fn until_overdue(&self, endpoint: usize) -> SourceError {
-        let mut seconds = 0;
-        while seconds < LONGEST_REPLY_SECONDS || !self.has_other_than(endpoint) {
-            sleep(Duration::from_secs(1)).await;
-            seconds += 1;
-        }
-        SourceError::Slow
-    }
-
-    fn checked(
-        &self,
-        endpoint: usize,
-        request: Request,
-        priority: Priority,
-    ) -> impl Stream<Item = Result<Frame, SourceError>> + use<> {
-        let ours = self.chain().id;
-        self.endpoints[endpoint].request(request, priority).map(move |frame| {
-            let theirs = match frame.as_ref().map_err(|&error| error)? {
-                Frame::ChainId(id) => *id,
-                Frame::Block(block) => block.header.chain_id,
-                Frame::Header(header) | Frame::Tip(Tip { head: header, .. }) => header.chain_id,
-                _ => ours,
-            };
-            if theirs == ours { frame } else { Err(SourceError::OtherChain) }
-        })
-    }
-
-    /// A whole reply, cut to as many frames as the request can rightly have.
-    pub async fn ask(&self, endpoint: usize, request: Request, priority: Priority) -> Result<Vec<Frame>, SourceError> {
-        let most = match request {
-            Request::Blocks { span, .. } | Request::Headers { span } | Request::Checkpoints { span } => 2 * span.len(),
-            _ => 1,
-        };
-        // Reading one frame further finds the reply's end, which frees its connection for another request.
-        let mut frames: Vec<Frame> =
-            self.open(endpoint, request, priority).take(most as usize + 1).try_collect().await?;
-        frames.truncate(most as usize);
-        if matches!(request, Request::Blocks { .. }) {
-            self.credit(endpoint);
-        }
-        Ok(frames)
     }
 
     /// The validly signed checkpoints that an endpoint has in `span`.
@@ -314,6 +276,10 @@ impl Source {
         self.change(endpoint, |it| Standing { found_silent: Some(Instant::now()), ..it });
     }
 
+    fn note_overrun(&self, endpoint: usize, doublings: u32) {
+        self.change(endpoint, |it| Standing { overrun: Some((Instant::now(), it.doublings().max(doublings))), ..it });
+    }
+
     /// Rests an endpoint that has served what a hash or a signature refutes. It stays ready: when all tell the same lie,
     /// such as a withheld event, the other blocks must still come from them.
     pub fn caught_lying(&self, endpoint: usize, lie: SourceError) {
@@ -338,15 +304,12 @@ impl Source {
         futures::future::join3(admitting, allowing, self.problems.tend()).await;
     }
 
-    /// A slow endpoint is better than none, or than one that is behind or lies. This runs beside admission, so a real
-    /// outage ends no later for it.
+    /// A slow endpoint is better than none, or than one that is behind or lies, and nothing that the quick ones serve
+    /// can show that they are neither. This runs beside admission, so a real outage ends no later for it.
     async fn allow_for_latency(&self, endpoint: usize) {
         loop {
-            let linked_end = self.ledger.view().log.linked_end();
             let outage = self.until(|all| all.iter().all(|other| !other.ready && other.failures > 0));
-            if timeout(STANDSTILL, outage).await.is_err() && self.ledger.view().log.linked_end() != linked_end {
-                continue;
-            }
+            timeout(LATENCY_INTERVAL, outage).await.ok();
             self.endpoints[endpoint].allow_for_latency().await;
             sleep(SHORT_REST).await;
         }

@@ -1,5 +1,6 @@
 //! What each endpoint takes the unsettled blocks to be, which of them to follow, and what that orphans.
 
+use crate::fetch::Window;
 use crate::reports::Named;
 use corvid::{B256, Header, Height, Millis, Span};
 use ledger::IngestLog;
@@ -29,6 +30,15 @@ impl Branch {
         Self { start: log.frontier, hashes: log.hash_before(log.frontier).into_iter().collect(), last_time }
     }
 
+    /// The blocks whose headers link down from the window's checkpoint, unless it has none or two. No header extends it.
+    pub fn signed_in(window: &Window) -> Option<Self> {
+        let [checkpoint] = window.checkpoints[..] else { return None };
+        let blocks = window.signed();
+        let parent = blocks.first().map_or(Some(checkpoint.hash), |&first| window.parent_of(first));
+        let hashes = parent.into_iter().chain(blocks.iter().map(|block| block.hash)).collect();
+        Some(Self { start: window.span.end - blocks.len() as u64, hashes, last_time: None })
+    }
+
     /// Its part above the frontier, if it stands on that.
     pub fn above_frontier(&self, log: &IngestLog) -> Option<Self> {
         (self.hash_before(log.frontier)? == log.hash_before(log.frontier)?).then(|| Self {
@@ -40,6 +50,11 @@ impl Branch {
 
     pub fn span(&self) -> Span {
         Span::new(self.start, self.start + self.hashes.len() as u64 - 1)
+    }
+
+    /// The end of its blocks that a checkpoint signs, given that none contradicts it.
+    pub fn signed_end(&self, log: &IngestLog) -> Height {
+        log.checkpoints.range(..self.span().end).next_back().map_or(0, |(_, checkpoint)| checkpoint.end())
     }
 
     /// The first header that it needs.
@@ -89,10 +104,19 @@ impl Branch {
 }
 
 /// The branch to follow: one that no checkpoint contradicts, as far signed and then as long as any.
-pub(super) fn choose<'a>(log: &IngestLog, branches: impl Iterator<Item = &'a Branch>) -> Option<Branch> {
+///
+/// One that contradicts `proven`, which is signed, is followed nowhere, since it is not known where they part.
+pub(super) fn choose<'a>(
+    log: &IngestLog,
+    branches: impl Iterator<Item = &'a Branch>,
+    proven: Option<&Branch>,
+) -> Option<Branch> {
     let signed = || log.checkpoints.range(log.frontier..).map(|(_, checkpoint)| checkpoint);
-    let branches = branches.filter_map(|branch| branch.above_frontier(log));
-    branches.filter(|branch| branch.is_possible(log)).max_by_key(|branch| {
+    let is_refuted = |branch: &Branch| {
+        proven.is_some_and(|it| (it.start..).zip(&it.hashes).any(|(end, &hash)| branch.contradicts(end, hash)))
+    };
+    let branches = branches.filter_map(|branch| branch.above_frontier(log)).filter(|branch| branch.is_possible(log));
+    branches.map(|branch| if is_refuted(&branch) { Branch::on_frontier(log) } else { branch }).max_by_key(|branch| {
         let reached = signed().filter(|checkpoint| checkpoint.end() <= branch.span().end).count();
         let is_stored = branch.rollback_from(log).is_none();
         (reached, branch.span().end + if is_stored { LOYALTY } else { 0 }, is_stored, branch.span().end)

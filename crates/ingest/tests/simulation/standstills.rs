@@ -128,40 +128,152 @@ fn after_backfill(refuses: fn(Span) -> Option<u16>, skipped: Option<Height>) -> 
 }
 
 #[test]
-#[should_panic(expected = "no gap names the block")]
-fn known_issue_a_block_for_which_the_endpoint_gives_an_error_is_long_unlisted_and_holds_w_far_below_it() {
+fn a_block_for_which_the_endpoint_gives_an_error_is_listed_and_w_comes_up_to_it() {
     let is_named = |state: View| is_listed(&state, 1000) && state.log.watermark_end() == 960;
     assert!(is_named(after_backfill(|_| None, Some(1000))));
     assert!(is_named(after_backfill(|span| span.contains(1000).then_some(500), None)), "no gap names the block");
 }
 
 #[test]
-#[should_panic(expected = "W is held back, and no reason is listed")]
-fn known_issue_an_endpoint_that_refuses_long_replies_holds_w_back_with_no_reason() {
-    assert_eq!(after_backfill(|_| None, None).log.watermark_end(), HISTORY);
-    let state = after_backfill(|span| (span.len() > 32).then_some(413), None);
-    let has_reason = !state.log.gaps.is_empty() || state.nodes.iter().all(|it| it.health.source.complaint().is_some());
-    assert!(state.log.watermark_end() == HISTORY || has_reason, "W is held back, and no reason is listed");
-}
-
-#[test]
-#[should_panic(expected = "no gap names the block")]
-fn known_issue_an_unserved_block_below_the_newest_checkpoint_is_not_listed() {
+fn blocks_whose_headers_are_refused_too_keep_no_later_ones_from_being_fetched() {
     on_virtual_time(async {
-        let (world, block) = (world(80), HISTORY + 50);
-        let replica = honest(&world);
-        replica.mood.lock().lies.insert(block, Lie::Skip);
-        start(&world, &[replica]);
-        certified(&world, HISTORY).await;
-        let is_signed = |state: &State| state.log.settled_tip().is_some_and(|tip| tip.height > block);
-        world.until("knew the checkpoint", PATIENCE, is_signed).await;
-        assert!(comes_true(&world, |state| is_listed(state, block)).await, "no gap names the block");
+        let (world, refused) = (world(0), Span::new(70, 200));
+        let proxy = Proxy::new(honest(&world), move |request, reply| match request {
+            Request::Blocks { span, .. } | Request::Headers { span } if span.overlaps(refused) => {
+                failure(SourceError::Status(404), Duration::from_millis(9))
+            }
+            _ => reply,
+        });
+        start(&world, &[proxy]);
+        let is_exact = |state: &State| {
+            let is_refused = |block| (64..256).contains(&block);
+            (0..HISTORY)
+                .all(|it| if is_refused(it) { is_listed(state, it) } else { state.log.segment_at(it).is_some() })
+        };
+        assert!(comes_true(&world, is_exact).await, "{:?}", world.state().log.gaps);
     });
 }
 
 #[test]
-#[should_panic(expected = "blocks that are served stay listed")]
-fn known_issue_the_middle_of_a_wide_gap_stays_listed_once_it_is_served() {
+fn an_endpoint_that_refuses_long_replies_is_asked_for_short_ones() {
+    assert_eq!(after_backfill(|_| None, None).log.watermark_end(), HISTORY);
+    let state = after_backfill(|span| (span.len() > 32).then_some(413), None);
+    assert_eq!(state.log.watermark_end(), HISTORY);
+}
+
+#[test]
+fn a_signed_block_at_the_tip_with_no_header_is_listed_and_those_above_it_are_stored() {
+    on_virtual_time(async {
+        let (world, block) = (world(80), HISTORY + 50);
+        let replica = honest(&world);
+        replica.mood.lock().lies.insert(block, Lie::Skip);
+        start(&world, std::slice::from_ref(&replica));
+        certified(&world, HISTORY).await;
+        let is_signed = |state: &State| state.log.settled_tip().is_some_and(|tip| tip.height > block);
+        world.until("knew the checkpoint", PATIENCE, is_signed).await;
+        assert!(comes_true(&world, |state| is_listed(state, block)).await, "no gap names the block");
+        let state = world.state();
+        assert_eq!(Vec::from_iter(state.log.gaps.values().flatten().map(|gap| gap.blocks)), [Span::single(block)]);
+        assert!((block + 1..HISTORY + 64).all(|above| state.log.segment_at(above).is_some()));
+        replica.mood.lock().lies.clear();
+        certified(&world, HISTORY + 64).await;
+    });
+}
+
+#[test]
+fn a_signed_block_at_the_tip_of_which_only_the_header_is_served_is_listed() {
+    on_virtual_time(async {
+        let (world, block) = (world(80), HISTORY + 63);
+        let proxy = Proxy::new(honest(&world), move |_, reply| {
+            reply.try_filter(move |it| ready(!matches!(it, Frame::Block(it) if it.header.height >= block))).boxed()
+        });
+        start(&world, &[proxy]);
+        assert!(comes_true(&world, |state| is_listed(state, block)).await, "no gap names the block");
+    });
+}
+
+/// The chain stops before a second checkpoint could hand the blocks to backfill, as in the next test.
+#[test]
+fn the_tip_is_followed_although_the_only_endpoint_takes_seconds_over_each_reply() {
+    for latency in [1200, 5000].map(Duration::from_millis) {
+        on_virtual_time(async {
+            let world = world(80);
+            let late = move |_, reply: Reply| sleep(latency).map(|()| reply).flatten_stream().boxed();
+            start(&world, &[Proxy::new(honest(&world), late)]);
+            world.until("certified", 5 * PATIENCE, |state| state.log.watermark_end() == HISTORY + 64).await;
+        });
+    }
+}
+
+/// An endpoint that is known to take 5 s over each reply.
+#[derive(Clone)]
+struct Tardy(Replica);
+
+impl Endpoint for Tardy {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn is_tardy(&self) -> bool {
+        true
+    }
+
+    fn request(&self, request: Request, priority: Priority) -> Reply {
+        let reply = self.0.request(request, priority);
+        sleep(Duration::from_secs(5)).map(|()| reply).flatten_stream().boxed()
+    }
+}
+
+#[test]
+fn many_workers_do_not_pass_the_tip_round_for_ever_if_their_endpoint_is_slow() {
+    on_virtual_time(async {
+        let world = world(80);
+        (0..9).for_each(|nth| _ = Node::start(&world, &format!("n{nth}"), &[Tardy(honest(&world))], nth == 0));
+        world.until("certified", 5 * PATIENCE, |state| state.log.watermark_end() == HISTORY + 64).await;
+    });
+}
+
+#[test]
+fn the_tip_goes_to_the_one_worker_whose_endpoint_serves_its_blocks() {
+    let refusals: [fn() -> Reply; 3] = [
+        || futures::stream::empty().boxed(),
+        || failure(SourceError::Status(500), Duration::from_millis(9)),
+        || failure(SourceError::Silent, Duration::from_secs(2)),
+    ];
+    // Whichever worker the tip falls to, it is the able one in only one of the runs.
+    for (refusal, able) in refusals.into_iter().flat_map(|refusal| NODES.map(|able| (refusal, able))) {
+        on_virtual_time(async {
+            let world = world(80);
+            for name in NODES {
+                let proxy = Proxy::new(honest(&world), move |request, reply| match request {
+                    Request::Blocks { span, .. } if span.start >= HISTORY && name != able => refusal(),
+                    _ => reply,
+                });
+                Node::start(&world, name, &[proxy], true);
+            }
+            certified(&world, HISTORY + 64).await;
+        });
+    }
+}
+
+#[test]
+fn true_blocks_are_stored_while_a_liar_spins_out_those_that_it_has_made_up_above_them() {
+    on_virtual_time(async {
+        let (world, head) = (world(0), HISTORY + 30);
+        // The same chain, but longer.
+        let liar = Replica { name: "liar".into(), canon: Canon::new(&Dice::new(SEED), head + 30, 0), ..honest(&world) };
+        let liar = Proxy::new(liar, move |request, reply| match request {
+            Request::Blocks { span, .. } if span.start >= head => futures::stream::pending().boxed(),
+            _ => reply,
+        });
+        let late = |_, reply: Reply| sleep(Duration::from_millis(300)).map(|()| reply).flatten_stream().boxed();
+        start(&world, &[Proxy::new(honest(&world), late), liar]);
+        world.until("stored them", PATIENCE / 6, |state| state.log.segment_at(head - 1).is_some()).await;
+    });
+}
+
+#[test]
+fn the_middle_of_a_wide_gap_clears_once_it_is_served() {
     on_virtual_time(async {
         let (world, served) = (world(0), Arc::new(Mutex::new(Span::new(0, 0))));
         let again = served.clone();
@@ -222,8 +334,7 @@ impl Endpoint for Distant {
 }
 
 #[test]
-#[should_panic(expected = "the honest endpoint is never used")]
-fn known_issue_a_liar_that_keeps_the_tip_moving_starves_a_slow_honest_endpoint() {
+fn a_slow_honest_endpoint_is_used_although_a_liar_keeps_the_tip_moving() {
     on_virtual_time(async {
         let world = world(128);
         // The same chain, but with no checkpoint after the history.
@@ -247,18 +358,36 @@ fn known_issue_a_liar_that_keeps_the_tip_moving_starves_a_slow_honest_endpoint()
     });
 }
 
+/// An endpoint that needs `time` to send one large block.
+fn slow_over(replica: Replica, height: Height, time: Duration) -> Proxy {
+    let slowly = move |frame| async move {
+        if matches!(&frame, Ok(Frame::Block(block)) if block.header.height == height) {
+            sleep(time).await;
+        }
+        frame
+    };
+    Proxy::new(replica, move |_, reply| reply.then(slowly).boxed())
+}
+
 #[test]
-#[should_panic(expected = "the block is never delivered")]
-fn known_issue_a_block_that_takes_two_endpoints_40_seconds_each_is_never_delivered() {
+fn a_block_that_takes_the_honest_endpoint_minutes_is_delivered_beside_a_quick_one_that_lacks_it() {
+    on_virtual_time(async {
+        let (world, block) = (world(0), 700);
+        let liar = honest(&world);
+        liar.mood.lock().lies.insert(block, Lie::Skip);
+        start(
+            &world,
+            &[slow_over(honest(&world), block, Duration::from_secs(100)), Proxy::new(liar, |_, reply| reply)],
+        );
+        world.until("certified", 30 * PATIENCE, |state| state.log.watermark_end() == HISTORY).await;
+    });
+}
+
+#[test]
+fn a_block_that_takes_two_endpoints_40_seconds_each_is_delivered() {
     on_virtual_time(async {
         let world = world(0);
-        let slowly = |frame| async move {
-            if matches!(&frame, Ok(Frame::Block(block)) if block.header.height == 700) {
-                sleep(Duration::from_secs(40)).await;
-            }
-            frame
-        };
-        let proxy = |replica| Proxy::new(replica, move |_, reply| reply.then(slowly).boxed());
+        let proxy = |replica| slow_over(replica, 700, Duration::from_secs(40));
         start(&world, &Vec::from_iter(world.replicas(2).into_iter().map(proxy)));
         world.until("stored a range", PATIENCE, |state| !state.log.segments.is_empty()).await;
         sleep(5 * PATIENCE).await;
@@ -267,8 +396,7 @@ fn known_issue_a_block_that_takes_two_endpoints_40_seconds_each_is_never_deliver
 }
 
 #[test]
-#[should_panic(expected = "a gap is listed for a block that an endpoint was about to have")]
-fn known_issue_a_liar_makes_brief_gaps_at_the_tip_if_the_honest_endpoint_is_a_block_behind() {
+fn a_liar_makes_no_gap_at_the_tip_although_the_honest_endpoint_is_a_block_behind() {
     on_virtual_time(async {
         let world = world(128);
         let replicas = world.replicas(2);

@@ -4,10 +4,12 @@ use crate::rig::Rig;
 use corvid::wire::{Frame, MAX_CHUNK_BYTES, Request, Tip};
 use corvid::{Block, Header, Span};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
-use ingest::{Endpoint, SourceError};
+use ingest::{Endpoint, HttpEndpoint, SourceError};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use store::Priority;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 type Reply = BoxStream<'static, Result<Frame, SourceError>>;
@@ -31,14 +33,14 @@ fn start_with_liar(rig: &Rig, lie: impl Fn(Request, Reply) -> Reply + Send + Syn
     Rig::run(parts);
 }
 
-/// Each block may have 256 MiB, so those that are kept can fill a node.
-#[tokio::test]
-#[should_panic(expected = "a reply is dropped at its first frame of the wrong kind")]
-async fn known_issue_blocks_that_are_sent_in_place_of_headers_are_all_kept() {
+/// How many frames are read of a reply that repeats a block with a body of `bytes`, to the requests that `is_meant` picks.
+async fn frames_read(is_meant: fn(Request) -> bool, bytes: usize) -> usize {
     let (rig, (replies, mut begun)) = (Rig::live(1).await, mpsc::unbounded_channel());
-    let block = rig.sim.blocks(Span::single(1)).next().unwrap();
+    let block = Block { body: vec![0; bytes].into(), ..rig.sim.blocks(Span::single(1)).next().unwrap() };
     start_with_liar(&rig, move |request, honest| {
-        let Request::Headers { .. } = request else { return honest };
+        if !is_meant(request) {
+            return honest;
+        }
         let (taken, frames) = mpsc::unbounded_channel();
         replies.send(frames).ok();
         stream::repeat(Ok(Frame::Block(block.clone()))).take(100).inspect(move |_| _ = taken.send(())).boxed()
@@ -52,14 +54,53 @@ async fn known_issue_blocks_that_are_sent_in_place_of_headers_are_all_kept() {
             }
         }
     };
-    let taken = tokio::time::timeout(Duration::from_secs(120), first_read).await.unwrap();
-    assert_eq!(taken, 1, "a reply is dropped at its first frame of the wrong kind");
+    tokio::time::timeout(Duration::from_secs(120), first_read).await.unwrap()
+}
+
+/// Each block may have 256 MiB, so those that are kept can fill a node.
+#[tokio::test]
+async fn a_reply_with_blocks_in_place_of_headers_is_dropped_at_the_first() {
+    assert_eq!(frames_read(|request| matches!(request, Request::Headers { .. }), 0).await, 1);
+}
+
+#[tokio::test]
+async fn a_reply_for_one_block_is_not_read_past_a_large_one() {
+    let is_for_one = |request| matches!(request, Request::Blocks { span, .. } if span.len() == 1);
+    assert_eq!(frames_read(is_for_one, 8 << 20).await, 1);
+}
+
+/// Each reply announces a frame of the largest size, and sends more of it than sockets buffer, until it is hung up on.
+#[tokio::test]
+async fn of_many_replies_with_the_largest_frames_one_is_taken_in_at_a_time() {
+    let (listener, address) = net::testing::listener().await;
+    let (begun, ended) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
+    let (taking, mut taken) = mpsc::unbounded_channel();
+    let counts = (begun, ended.clone());
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let (taking, (begun, ended)) = (taking.clone(), counts.clone());
+            tokio::spawn(async move {
+                _ = socket.read(&mut [0; 1024]).await?;
+                let len = (MAX_CHUNK_BYTES as u32).to_le_bytes();
+                socket.write_all(&[&b"HTTP/1.1 200 OK\r\n\r\n\x03"[..], &len, &len].concat()).await?;
+                for _ in 0..96 {
+                    socket.write_all(&vec![0; 1 << 20]).await?;
+                }
+                taking.send((begun.fetch_add(1, SeqCst) + 1).saturating_sub(ended.load(SeqCst))).ok();
+                socket.read(&mut [0]).await
+            });
+        }
+    });
+    let endpoint = HttpEndpoint::new(&format!("http://{address}").parse().unwrap(), None);
+    let replies = (0..3).map(|_| endpoint.request(Request::ChainId, Priority::Bulk));
+    stream::select_all(replies).for_each(async |_| _ = ended.fetch_add(1, SeqCst)).await;
+    let at_once = Vec::from_iter(std::iter::from_fn(|| taken.try_recv().ok()));
+    assert!(at_once.iter().all(|&replies| replies <= 1), "{at_once:?}");
 }
 
 /// Each event that is reported is a row of `gaps`.
 #[tokio::test]
-#[should_panic(expected = "no more events are reported than a block can hold")]
-async fn known_issue_an_unsigned_header_can_claim_billions_of_missing_events() {
+async fn an_unsigned_header_that_claims_billions_of_events_makes_one_row() {
     let rig = Rig::history(1).await;
     let honest = rig.parts(rig.ledger.clone()).endpoints[0].request(Request::Tip { seen: None }, Priority::Tip);
     let [Frame::Tip(tip)] = honest.try_collect::<Vec<_>>().await.unwrap()[..] else { panic!("there is no tip") };
@@ -86,9 +127,7 @@ async fn known_issue_an_unsigned_header_can_claim_billions_of_missing_events() {
         };
         honest.chain(stream::iter([Ok(invented)])).boxed()
     });
-    let is_blamed = || rig.problems().iter().any(|it| it.contains("malformed"));
-    let view = rig.until("met the block", |view| view.log.gaps.contains_key(&height) || is_blamed()).await;
-    let events: u64 =
-        view.log.gaps.values().flatten().filter_map(|gap| gap.events).map(|run| u64::from(run.count)).sum();
-    assert!(events <= MAX_CHUNK_BYTES as u64, "no more events are reported than a block can hold: {events}");
+    let view = rig.until("met the block", |view| view.log.gaps.contains_key(&height)).await;
+    let reports = Vec::from_iter(view.log.gaps.values().flatten().map(|gap| (gap.blocks, gap.events)));
+    assert_eq!(reports, [(Span::single(height), None)]);
 }

@@ -58,6 +58,23 @@ async fn a_segment_with_no_copies_is_a_gap_and_pages_join_up() {
     assert_eq!((rows, after), (vec![(288, 319, None), (520, 520, Some(1)), (520, 520, Some(2))], None));
 }
 
+/// Were the rows before a page made too, this would take hours.
+#[test]
+fn a_page_of_gaps_begins_at_its_cursor_however_many_rows_come_before() {
+    let gap = |tx_index| ledger::Gap {
+        blocks: corvid::Span::single(7),
+        block_hash: None,
+        events: Some(ledger::EventRun { tx_index, event_index: 0, count: 4_000_000_000 }),
+        kind: ledger::GapKind::Missing,
+        reason: None,
+    };
+    let mut view = ledger::State::default();
+    view.log.gaps.insert(7, (0..200).map(gap).collect());
+    let page = query::gaps(&view, Some("7.399999999998".parse().unwrap()), 2);
+    let rows = Vec::from_iter(page.gaps.iter().map(|row| row.tx_index.zip(row.event_index).unwrap()));
+    assert_eq!((rows, page.next.as_deref()), (vec![(99, 3_999_999_999), (100, 0)], Some("7.400000000000")));
+}
+
 #[tokio::test]
 async fn wide_scans_run_on_the_holders_and_give_the_same_rows() {
     let (here, scattered) = (Cluster::new().await, Cluster::wide().await);

@@ -95,10 +95,17 @@ impl<'a> Reader<'a> {
 
     /// What the segment was sealed from.
     pub async fn blocks(self) -> Result<(Vec<VerifiedBlock>, Vec<Checkpoint>), ReadError> {
+        blocking(self.unsealing().await?).await
+    }
+
+    /// Reads the files for [`Reader::blocks`], and gives the rest of it as a job for a thread of the caller's choice.
+    pub async fn unsealing(
+        self,
+    ) -> Result<impl FnOnce() -> Result<(Vec<VerifiedBlock>, Vec<Checkpoint>), ReadError> + use<>, ReadError> {
         let records = self.store.read_all(self.listed(self.segment.records)?).await?;
         let events = self.store.read_all(self.listed(self.segment.events)?).await?;
         let summary = self.segment.summary.clone();
-        Ok(blocking(move || unseal(&summary, &records, &events)).await.map_err(|error| Damage(error.to_string()))?)
+        Ok(move || Ok(unseal(&summary, &records, &events).map_err(|error| Damage(error.to_string()))?))
     }
 
     /// The keys of all its pages, in chain order. It reads the whole events file.

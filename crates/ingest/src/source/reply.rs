@@ -1,0 +1,136 @@
+//! One request to one endpoint: what its reply may hold, and how long it may take.
+
+use super::{Source, SourceError};
+use crate::fetch::weight;
+use corvid::Span;
+use corvid::wire::{Compression, Frame, Request, Tip};
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{Stream, StreamExt, TryStreamExt};
+use std::time::Duration;
+use store::Priority;
+use tokio::time::sleep;
+
+/// The seconds after which a reply is left if another endpoint is ready, however much it is still bringing.
+pub(super) const LONGEST_REPLY_SECONDS: u32 = 30;
+
+/// Smaller frames cannot fill a node, however many replies it is reading.
+pub(super) const LARGE_FRAME_BYTES: usize = 4 << 20;
+
+/// It must not be read past an error.
+pub(crate) type Reply<'a> = BoxStream<'a, Result<Frame, SourceError>>;
+
+impl Source {
+    /// The blocks of `span` and their checkpoints, as they arrive. A failure makes the endpoint rest.
+    ///
+    /// An endpoint may refuse a span for its size or for one of its blocks. So after an HTTP error half as many are
+    /// asked for, down to one, and after a reply twice as many.
+    pub fn blocks(&self, endpoint: usize, span: Span) -> Reply<'_> {
+        let parts = stream::unfold((span, span.len()), move |(rest, mut most): (Span, u64)| async move {
+            while !rest.is_empty() {
+                let span = Span::new(rest.start, rest.start + most.min(rest.len()));
+                let request = Request::Blocks { span, compression: Compression::None };
+                let mut reply = self.checked(endpoint, request, Priority::Bulk).fuse();
+                match reply.next().await {
+                    Some(Err(SourceError::Status(_))) if span.len() > 1 => most = span.len() / 2,
+                    first => {
+                        let next = (Span::new(span.end, rest.end), 2 * span.len());
+                        return Some((stream::iter(first).chain(reply), next));
+                    }
+                }
+            }
+            None
+        });
+        self.watched(endpoint, parts.flatten().boxed(), LONGEST_REPLY_SECONDS)
+    }
+
+    /// A whole reply, cut to as many frames as the request can rightly have. Of blocks, ask only for one.
+    pub async fn ask(&self, endpoint: usize, request: Request, priority: Priority) -> Result<Vec<Frame>, SourceError> {
+        self.ask_within(endpoint, request, priority, LONGEST_REPLY_SECONDS).await
+    }
+
+    pub(super) async fn ask_within(
+        &self,
+        endpoint: usize,
+        request: Request,
+        priority: Priority,
+        seconds: u32,
+    ) -> Result<Vec<Frame>, SourceError> {
+        let most = match request {
+            Request::Blocks { span, .. } | Request::Headers { span } | Request::Checkpoints { span } => 2 * span.len(),
+            _ => 1,
+        } as usize;
+        let mut reply = self.watched(endpoint, self.checked(endpoint, request, priority).boxed(), seconds);
+        // Reading one frame further finds the reply's end, which frees its connection for another request. That is not
+        // worth holding a large frame for as long as the endpoint likes.
+        let mut frames = Vec::new();
+        while frames.len() <= most
+            && !frames.last().is_some_and(is_large)
+            && let Some(frame) = reply.try_next().await?
+        {
+            frames.push(frame);
+        }
+        frames.truncate(most);
+        if matches!(request, Request::Blocks { .. }) {
+            self.credit(endpoint);
+        }
+        Ok(frames)
+    }
+
+    /// Whether any endpoint, resting or not, answers `request` at the first attempt.
+    pub async fn answers(&self, request: Request) -> bool {
+        let replies = self.endpoints().map(|endpoint| self.ask(endpoint, request, Priority::Bulk));
+        replies.collect::<FuturesUnordered<_>>().any(|reply| std::future::ready(reply.is_ok())).await
+    }
+
+    /// Ends a reply that takes over `seconds` while another endpoint is ready. A failure makes the endpoint rest.
+    fn watched<'a>(&'a self, endpoint: usize, reply: Reply<'a>, seconds: u32) -> Reply<'a> {
+        let mut reply = reply.take_until(Box::pin(self.until_overdue(endpoint, seconds)));
+        let reply = stream::poll_fn(move |context| {
+            reply.poll_next_unpin(context).map(|frame| frame.or_else(|| reply.take_result().map(Err)))
+        });
+        reply.inspect_err(move |&error| self.rest(endpoint, error)).boxed()
+    }
+
+    /// It counts second by second, so that a pause of this node is not held against the endpoint.
+    async fn until_overdue(&self, endpoint: usize, mut seconds: u32) -> SourceError {
+        while seconds > 0 || !self.has_other_than(endpoint) {
+            sleep(Duration::from_secs(1)).await;
+            seconds = seconds.saturating_sub(1);
+        }
+        SourceError::Slow
+    }
+
+    /// The frames of a reply, with an error for one of another chain, or of a kind that was not asked for.
+    pub(super) fn checked(
+        &self,
+        endpoint: usize,
+        request: Request,
+        priority: Priority,
+    ) -> impl Stream<Item = Result<Frame, SourceError>> + use<> {
+        let ours = self.chain().id;
+        self.endpoints[endpoint].request(request, priority).map(move |frame| {
+            let theirs = match (request, frame.as_ref().map_err(|&error| error)?) {
+                (Request::ChainId, Frame::ChainId(id)) => *id,
+                (Request::Blocks { .. }, Frame::Block(block)) => block.header.chain_id,
+                (Request::Headers { .. }, Frame::Header(header))
+                | (Request::Tip { .. }, Frame::Tip(Tip { head: header, .. })) => header.chain_id,
+                (
+                    Request::Blocks { .. } | Request::Headers { .. } | Request::Checkpoints { .. },
+                    Frame::Checkpoint(_),
+                )
+                | (Request::Fingerprints { .. }, Frame::Fingerprints(_))
+                | (Request::Density { .. }, Frame::Density(_)) => ours,
+                _ => return Err(SourceError::Malformed),
+            };
+            if theirs == ours { frame } else { Err(SourceError::OtherChain) }
+        })
+    }
+}
+
+fn is_large(frame: &Frame) -> bool {
+    match frame {
+        Frame::Block(block) => weight(block) > LARGE_FRAME_BYTES,
+        Frame::Fingerprints(numbers) | Frame::Density(numbers) => size_of_val(&numbers[..]) > LARGE_FRAME_BYTES,
+        _ => false,
+    }
+}

@@ -1,0 +1,103 @@
+//! Committing the difference between the log and one branch.
+
+use super::Owner;
+use super::branch::Branch;
+use super::faults::Step;
+use crate::Class;
+use crate::fetch::{BLOCKS_AT_ONCE, Fault, obtain, weight};
+use crate::pack::{Run, Unpublished};
+use crate::reports::{self, Named};
+use corvid::{Height, VerifiedBlock, ends_on_checkpoint};
+use futures::future::{OptionFuture, try_join};
+use futures::{FutureExt, Stream, StreamExt, stream};
+use ledger::{IngestLog, Work};
+use std::time::Duration;
+use store::Priority;
+use tokio::time::{Instant, timeout};
+
+/// How long blocks that have arrived wait for the next, and the owner for blocks that are not served.
+const LATE: Duration = Duration::from_secs(2);
+
+/// The blocks of one commit.
+struct Fetched {
+    /// None crosses a checkpoint.
+    runs: Vec<Run>,
+    faults: Vec<Fault>,
+}
+
+impl Owner {
+    /// Brings the log nearer to `branch`, and tells whether that stored any block.
+    ///
+    /// If the blocks take several commits, those of the next are fetched while one is sealed and stored.
+    pub(super) async fn step(&self, log: &IngestLog, branch: &Branch, retries: bool) -> Result<bool, Unpublished> {
+        let rollback_from = branch.rollback_from(log);
+        let step = Step { log, branch, rollback_from, began: Instant::now() };
+        let is_wanted = |it: &Named| !step.is_stored(it.height) && (retries || step.listed(it.height).is_none());
+        let wanted: Vec<Named> = branch.blocks().filter(is_wanted).collect();
+        let obtaining = stream::iter(wanted).map(|block| obtain(&self.ingest.source, block, Priority::Tip));
+        let mut obtaining = obtaining.buffered(BLOCKS_AT_ONCE).fuse();
+        let (mut next, mut rollback_from, mut has_stored) =
+            (Some(self.fetch(&mut obtaining).await), rollback_from, false);
+        while let Some(fetched) = next {
+            let goes_on = fetched.faults.is_empty() && !obtaining.is_done();
+            let fetching = OptionFuture::from(goes_on.then(|| self.fetch(&mut obtaining)));
+            let committing = self.commit(&step, fetched, rollback_from.take());
+            let is_stored;
+            (is_stored, next) = try_join(committing, fetching.map(Ok)).await?;
+            has_stored |= is_stored;
+        }
+        Ok(has_stored)
+    }
+
+    /// Tells whether it stored any block.
+    async fn commit(
+        &self,
+        step: &Step<'_>,
+        Fetched { runs, mut faults }: Fetched,
+        rollback_from: Option<Height>,
+    ) -> Result<bool, Unpublished> {
+        let (packed, unsealed) = self.ingest.pack_runs(Class::Tip, runs, 1).await;
+        faults.extend(unsealed.into_iter().map(|gap| Fault { gaps: vec![gap], is_lacked: false }));
+        let gaps = step.news(faults, packed.last().map_or(0, |it| it.summary.span().end), &self.awaited);
+        if rollback_from.is_some() || !packed.is_empty() || !gaps.is_empty() {
+            let publishing = self.ingest.publish(&self.grant, Priority::Tip, &[], |files| Work::Tip {
+                rollback_from,
+                segments: packed.iter().map(|it| it.name(files)).collect(),
+                gaps: gaps.clone(),
+            });
+            publishing.await?;
+            rollback_from.inspect(|from| tracing::info!(from, "unsettled blocks were rolled back"));
+        }
+        Ok(!packed.is_empty())
+    }
+
+    /// As many blocks as fit in memory. It ends sooner if the next is late, or if many in a row are slow to be refused:
+    /// the rest may be made up, or this node's endpoints may serve no blocks at all.
+    async fn fetch(&self, obtaining: &mut (impl Stream<Item = Result<VerifiedBlock, Fault>> + Unpin)) -> Fetched {
+        let (mut runs, mut faults, mut bytes) = (Vec::<Run>::new(), Vec::new(), 0);
+        let (mut unserved, mut last_served) = (0, Instant::now());
+        while bytes < self.ingest.sizes.segment_bytes / 4 && (unserved < BLOCKS_AT_ONCE || last_served.elapsed() < LATE)
+        {
+            let next = match runs.is_empty() {
+                true => obtaining.next().await,
+                false => timeout(LATE, obtaining.next()).await.ok().flatten(),
+            };
+            let Some(result) = next else { break };
+            if result.as_ref().is_err_and(|fault| reports::is_unserved(&fault.gaps)) {
+                unserved += 1;
+            } else {
+                (unserved, last_served) = (0, Instant::now());
+            }
+            let Ok(block) = result.map_err(|fault| faults.push(fault)) else { continue };
+            bytes += weight(&block);
+            if ends_on_checkpoint(block.header.height) || runs.last().is_none_or(|run| !run.is_parent_of(&block)) {
+                runs.push(Run::default());
+            }
+            let run = runs.last_mut().expect("one was just added");
+            let checkpoint = self.ingest.ledger.view().log.checkpoints.get(&block.header.height).copied();
+            run.checkpoints.extend(checkpoint.filter(|checkpoint| checkpoint.hash == block.hash()));
+            run.blocks.push(block);
+        }
+        Fetched { runs, faults }
+    }
+}
