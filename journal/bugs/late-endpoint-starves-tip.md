@@ -10,6 +10,8 @@ had come or failed, so a liar that spun out made-up blocks held back the true on
 **Fix.** An owner waits 6 s for an endpoint that has neither answered nor failed, and 64 s if it has lately given up or knows its
 endpoints to be slow, in which case it lets the other workers go first. Blocks that have arrived are committed once the next is 2 s late. An endpoint that has overrun 30 s is asked last, and only once.
 
+On three real nodes with a latency of 1.2 s, no tip block was stored in 40 s. After the fix the tip is followed.
+
 **What I first got wrong.** The longer wait ended when the last endpoint was heard, before its branch was looked at. The owner so gave up
 at the very moment at which it could have begun.
 
