@@ -63,3 +63,4 @@ pub use segment::{Decoding, Segment, Summary};
 pub use state::State;
 pub use tokens::{Token, TokenRule, Tokens};
 pub use vitals::{Heartbeat, Vitals};
+pub use workers::falls_to;

@@ -6,6 +6,7 @@
 
 mod clock;
 mod collect;
+mod collector;
 mod compact;
 mod copies;
 mod coverage;
@@ -34,7 +35,7 @@ use ledger::{Incarnation, Ledger, Node, NodeName};
 use net::{Peers, Routes};
 use spool::Spool;
 use std::path::PathBuf;
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::{Arc, atomic::AtomicBool, atomic::Ordering};
 use std::time::{Duration, Instant};
 use store::Store;
 use tokio::runtime::Handle;
@@ -60,6 +61,9 @@ pub struct QueryLog {
     hedges: store::Hedges,
     stragglers: Semaphore,
     was_collected: AtomicBool,
+    uncollected_since: parking_lot::Mutex<Option<Instant>>,
+    /// Whether this node has collected since it last looked for pieces to merge.
+    has_collected: AtomicBool,
     collecting: Mutex<()>,
     compacting: Mutex<()>,
 }
@@ -84,7 +88,7 @@ impl QueryLog {
         peers: Peers,
         routes: &mut Routes,
     ) -> Result<Arc<Self>> {
-        let (was_collected, collecting, compacting) = Default::default();
+        let (was_collected, uncollected_since, has_collected, collecting, compacting) = Default::default();
         let spool = Spool::open(dir)?;
         let log = Arc::new(Self {
             ledger,
@@ -96,6 +100,8 @@ impl QueryLog {
             hedges: store::Hedges::after(replicate::HEDGE_DELAY),
             stragglers: Semaphore::new(replicate::STRAGGLERS),
             was_collected,
+            uncollected_since,
+            has_collected,
             collecting,
             compacting,
         });
@@ -122,7 +128,10 @@ impl QueryLog {
                         if is_urgent { self.collect_or_hold().await.map(drop) } else { self.collect().await.map(drop) };
                     last = Instant::now();
                     match collected {
-                        Ok(()) => collected_from = running,
+                        Ok(()) => {
+                            collected_from = running;
+                            self.has_collected.store(true, Ordering::Relaxed);
+                        }
                         Err(error) => {
                             tracing::warn!(error = format!("{error:#}"), "could not collect the query log yet");
                             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -135,7 +144,7 @@ impl QueryLog {
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(COLLECTION_INTERVAL).await;
-                if log.is_collector()
+                if (log.has_collected.swap(false, Ordering::Relaxed) || log.is_collector())
                     && let Err(error) = log.compact().await
                 {
                     tracing::warn!(error = format!("{error:#}"), "could not merge the query log yet");
@@ -148,14 +157,7 @@ impl QueryLog {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        tokio::join!(collect, compare_clocks);
-    }
-
-    /// Two nodes that both think so only waste work.
-    fn is_collector(&self) -> bool {
-        let view = self.ledger.view();
-        view.chain.is_some()
-            && view.nodes.iter().find(|node| takes_entries(node)).is_some_and(|node| node.info.name == *self.name())
+        tokio::join!(collect, compare_clocks, self.watch_own_spool());
     }
 
     fn running_spools(&self) -> Vec<(NodeName, Incarnation)> {

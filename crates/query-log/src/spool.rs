@@ -103,6 +103,12 @@ impl Spool {
         Ok(files)
     }
 
+    /// Whether it has lines after `position`. This blocks.
+    pub fn goes_past(&self, position: &Position) -> io::Result<bool> {
+        let is_past = |end: &Position| end.offset > 0 && (&end.file, end.offset) > (&position.file, position.offset);
+        Ok(self.ends()?.iter().any(is_past))
+    }
+
     /// This blocks.
     pub fn read(&self, file: &str, range: Range<u64>) -> io::Result<Bytes> {
         let mut bytes = vec![0; (range.end - range.start) as usize];

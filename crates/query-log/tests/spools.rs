@@ -511,6 +511,21 @@ async fn a_restart_is_followed_by_a_collection_at_once() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn another_node_collects_if_the_collector_is_up_and_does_not() -> Result<()> {
+    let cluster = Cluster::of(2).await?;
+    cluster.ask(1, "kept").await?;
+    let standing_in = tokio::spawn(cluster.log(1).clone().maintain());
+    let collected = async {
+        while cluster.ledger.view().query_log.pieces.is_empty() {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(120), collected).await.expect("nobody collects");
+    standing_in.abort();
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restarting_every_node_loses_nothing_and_says_so() -> Result<()> {
     let mut cluster = Cluster::new().await?;
     cluster.ask(0, "kept").await?;

@@ -8,10 +8,10 @@ use crate::{Class, Ingest, turns};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use ledger::{Gap, GapReason, State};
+use ledger::{Gap, GapReason, State, falls_to};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// The pause between rounds of probes. A gap clears about this long after the source is repaired.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
@@ -22,17 +22,17 @@ const PROBES_PER_ROUND: usize = 64;
 /// Windows between the ends of a gap that one round probes.
 const INNER_PROBES: usize = 4;
 
-/// Rounds in which another node probes a range once, if its own node has problems and may be cut off from the source.
-const STAND_IN_ROUNDS: u64 = 8;
+/// How long each other worker probes a range beside its owner, which may lack the endpoint that has the blocks.
+const TURN: Duration = Duration::from_secs(3);
 
 impl Backfill {
     pub(super) async fn retry_faulty(self: Arc<Self>) {
-        let (mut cursor, mut has_changed) = (0, false);
+        let (mut cursor, mut has_changed, began) = (0, false, Instant::now());
         for round in 0.. {
             // After an outage, thousands of ranges may be waiting to be found retryable.
             sleep(if has_changed && cursor > 0 { PROBE_INTERVAL / 8 } else { PROBE_INTERVAL }).await;
             self.ingest.source.until_any_ready().await;
-            let due = self.due(&self.ingest.ledger.view(), round, &mut cursor);
+            let due = self.due(&self.ingest.ledger.view(), began.elapsed(), &mut cursor);
             let probes = stream::iter(due).map(|(span, reports)| {
                 let ingest = self.ingest.clone();
                 let probe = async move { ingest.has_changed(span, reports, round).await.then_some(span) };
@@ -50,16 +50,15 @@ impl Backfill {
     }
 
     /// This round's faulty ranges, each with its reports by block. `cursor` moves on through those that do not fit.
-    fn due(&self, view: &State, round: u64, cursor: &mut Height) -> Vec<(Span, Vec<Vec<Gap>>)> {
+    ///
+    /// No listed gap is making progress, so the turns go round for as long as this node has been `running`.
+    fn due(&self, view: &State, running: Duration, cursor: &mut Height) -> Vec<(Span, Vec<Vec<Gap>>)> {
         let faulty = |from| view.log.pending.range(from..).map(|(_, it)| it).filter(|it| it.faulty).map(|it| it.span);
         let Some(lowest) = faulty(0).next().filter(|_| !view.is_frozen()) else { return Vec::new() };
-        let workers: Vec<_> = view.workers().collect();
-        let worker = |turn: u64| turn.checked_rem(workers.len() as u64).map(|index| workers[index as usize]);
-        let has_problems = |node| view.nodes.get(node).is_some_and(|it| !it.health.problems.is_empty());
+        let (count, ring) = (view.workers().count(), Vec::from_iter(view.workers().chain(view.workers())));
         let is_mine = |span: &Span| {
-            let (first, me) = (turns::scatter(span.start) >> 1, Some(self.ingest.name()));
-            let stands_in = round.is_multiple_of(STAND_IN_ROUNDS) && worker(first + round / STAND_IN_ROUNDS) == me;
-            worker(first) == me || (stands_in && worker(first).is_some_and(has_problems))
+            let first = turns::scatter(span.start).checked_rem(count as u64).unwrap_or(0) as usize;
+            falls_to(self.ingest.name(), &ring[first..first + count], running, TURN)
         };
         let retryable = self.retryable.lock();
         let spans = [lowest].into_iter().chain(faulty(std::mem::take(cursor).max(lowest.end)));

@@ -3,15 +3,17 @@
 //! A chore is prepared before its lease is taken, so one that cannot be done writes nothing to the ledger.
 
 pub(crate) mod audit;
+mod handover;
 mod plan;
 
 use crate::backfill::{can_commit, is_busy};
-use crate::fetch::weight;
+use crate::fetch::{BLOCKS_AT_ONCE, Window, obtain, weight, window_of};
 use crate::pack::{Files, Packed, Run, Unpublished};
 use crate::{Class, Ingest};
 use bytes::Bytes;
 use corvid::{Checkpoint, Span};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use handover::Queues;
 use ledger::{DecoderVersion, FileId, Grant, Loss, Segment, State, View, Work};
 use plan::{Chore, Progress, UpkeepPlanner, most_ranges};
 use segment::{Decode, SealError, Sealed, Sealer};
@@ -91,7 +93,7 @@ impl Failure {
 }
 
 pub(crate) async fn run(ingest: Arc<Ingest>) {
-    let (mut stranded, mut progress) = (BTreeMap::new(), Progress::default());
+    let (mut stranded, mut progress, mut queues) = (BTreeMap::new(), Progress::default(), Queues::default());
     let mut failed = BTreeMap::<Chore, Failure>::new();
     let mut last_busy = Instant::now();
     loop {
@@ -106,13 +108,13 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         let planning = move || {
             let (view, is_quiet) = (&*planned_view, now - last_busy > QUIET);
             let lost = lost_files(view, &mut stranded, now);
-            let chores =
-                UpkeepPlanner { view, sizes: &this.sizes, lost: &lost, is_quiet }.chores_of(this.name(), &mut progress);
-            (chores, stranded, progress)
+            let all = UpkeepPlanner { view, sizes: &this.sizes, lost: &lost, is_quiet }.owned_chores(&mut progress);
+            // A failure is remembered between this node's turns.
+            failed.retain(|chore, _| all.binary_search_by_key(chore, |(chore, _)| *chore).is_ok());
+            (queues.share(view, this.name(), &all, now), stranded, progress, queues, failed)
         };
         let mut chores;
-        (chores, stranded, progress) = ingest.cpu.computed(Class::Upkeep, planning).await;
-        failed.retain(|chore, _| chores.binary_search(chore).is_ok());
+        (chores, stranded, progress, queues, failed) = ingest.cpu.computed(Class::Upkeep, planning).await;
         chores.retain(|chore| failed.get(chore).is_none_or(|failure| failure.retry <= Instant::now()));
         let pause = PAUSE * (1 + progress.examined / SEGMENTS_PER_PAUSE) as u32;
         // Backfill moves the frontier with most commits, and a plan then looks at all that is above W.
@@ -251,7 +253,8 @@ impl Ingest {
         while !rest.is_empty() {
             let batch = self.fetch(rest).await;
             if !batch.gaps.is_empty() {
-                return Err(Undone::Unserved);
+                packed.push(self.pack_again(self.fetch_by_hash(rest).await?, versions).await?);
+                break;
             }
             rest.start = batch.through;
             for run in batch.runs {
@@ -259,6 +262,22 @@ impl Ingest {
             }
         }
         Ok(packed)
+    }
+
+    /// Blocks that settled under a later checkpoint, their own never having come. The ledger's hash of the last stands in
+    /// for it. Other blocks wait for their checkpoints, which their records must keep.
+    async fn fetch_by_hash(&self, span: Span) -> Result<Run, Undone> {
+        let (log, window) = (self.ledger.view().log.clone(), window_of(span.start));
+        if !window.covers(span) || log.checkpoints.contains_key(&window.last()) {
+            return Err(Undone::Unserved);
+        }
+        let hash = log.hash_before(span.end).ok_or(Undone::Overtaken)?;
+        let anchor = Checkpoint { height: span.last(), hash, signature: Default::default() };
+        let mut headers = Window::new(span, Some(anchor));
+        headers.find_headers(&self.source).await;
+        let obtaining = stream::iter(headers.signed()).map(|block| obtain(&self.source, block, Priority::Bulk));
+        let blocks: Vec<_> = obtaining.buffered(BLOCKS_AT_ONCE).try_collect().await.or(Err(Undone::Unserved))?;
+        (blocks.len() as u64 == span.len()).then_some(Run { blocks, checkpoints: Vec::new() }).ok_or(Undone::Unserved)
     }
 
     /// Keeps every decoder version that the blocks had, so that answers which name one need not decode them again.

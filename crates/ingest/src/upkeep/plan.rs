@@ -65,10 +65,10 @@ pub(super) struct UpkeepPlanner<'a> {
 }
 
 impl UpkeepPlanner<'_> {
-    /// The chores that fall to `node`. No two overlap.
-    pub fn chores_of(&self, node: &NodeName, progress: &mut Progress) -> Vec<Chore> {
-        let is_own = |(_, first): &(Chore, &Segment)| owner(self.view, first, None) == Some(node);
-        let mut chores: Vec<Chore> = self.chores(progress).into_iter().filter(is_own).map(|(chore, _)| chore).collect();
+    /// Every chore with its owner, in order of urgency. No two overlap.
+    pub fn owned_chores(&self, progress: &mut Progress) -> Vec<(Chore, NodeName)> {
+        let with_owner = |(chore, first)| Some((chore, owner(self.view, first, None)?.clone()));
+        let mut chores = Vec::from_iter(self.chores(progress).into_iter().filter_map(with_owner));
         chores.sort_unstable();
         chores
     }

@@ -1,4 +1,4 @@
-//! Faults of the source under which W stands, or blocks stay lost, although they should not or with no block named.
+//! Faults of the source under which W must go on or name its block, and lost blocks must come back.
 
 use crate::chain::{Canon, Fork, Lie, Replica};
 use crate::dice::Dice;
@@ -410,8 +410,7 @@ fn a_liar_makes_no_gap_at_the_tip_although_the_honest_endpoint_is_a_block_behind
 }
 
 #[test]
-#[should_panic(expected = "the blocks stay lost")]
-fn known_issue_lost_blocks_wait_for_one_worker_although_it_cannot_reach_the_chain() {
+fn lost_blocks_are_fetched_again_whichever_worker_cannot_reach_the_chain() {
     // Whichever worker the blocks fall to, it is cut off in one of the runs.
     for cut_off in 0..NODES.len() {
         on_virtual_time(async {
@@ -426,8 +425,7 @@ fn known_issue_lost_blocks_wait_for_one_worker_although_it_cannot_reach_the_chai
 }
 
 #[test]
-#[should_panic(expected = "the blocks stay lost")]
-fn known_issue_lost_blocks_that_settled_under_a_later_checkpoint_are_not_fetched_again() {
+fn lost_blocks_that_settled_under_a_later_checkpoint_are_fetched_again() {
     on_virtual_time(async {
         let (world, unsigned) = (world(128), Span::new(HISTORY, HISTORY + 64));
         let spoil = move |mut frame| {
@@ -445,8 +443,7 @@ fn known_issue_lost_blocks_that_settled_under_a_later_checkpoint_are_not_fetched
 }
 
 #[test]
-#[should_panic(expected = "the gap stays")]
-fn known_issue_a_gap_waits_for_one_worker_although_the_others_can_fill_it() {
+fn a_gap_clears_whichever_workers_can_fill_it() {
     // Whichever worker the gap falls to, it lacks the second endpoint in one of the runs.
     for left_out in 0..NODES.len() {
         on_virtual_time(async {
