@@ -26,6 +26,7 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_marks.undecoded,
     judge_marks.unexplained,
     judge_history.watermark_never_falls,
+    judge_history.stalls_explained,
     judge_history.same_answer_again,
     judge_history.registries_survive,
     judge_history.repeats_are_harmless,

@@ -15,6 +15,8 @@ from checker.load import is_whole, logged_at
 
 ERROR_CODES = {401: {"unauthorized"}, 403: {"forbidden"}, 409: {"past_watermark"}, 503: {"unavailable", "not_ready"}}
 BUSY = "this node is busy"
+STALL_S = 10.1
+"""The 10 s that W may lag, and a little for the difference between two machines' clocks."""
 
 
 def _highest_before(marks: Iterable[tuple[float, int]]) -> Callable[[Entry], int]:
@@ -37,6 +39,18 @@ def watermark_never_falls(case: Case) -> Verdicts:
         elif entry.status == 409 and "decoder_version" not in entry.ask:
             at = entry.ask.get("at", entry.ask.get("note", {}).get("block", 0))
             yield entry, fault if isinstance(at, int) and at <= floor(entry) else None
+
+
+def stalls_explained(case: Case) -> Verdicts:
+    """A process that shows W behind a checkpoint, and the same W 10 s later, names the block that W waits for."""
+    first_shown: dict[tuple[int, int], float] = {}
+    for entry in sorted(case.history.answers("status"), key=lambda entry: entry.done):
+        marks, process = entry.reply["watermark"] or {}, entry.reply["incarnation"]
+        block, settled = (marks.get(name) or -1 for name in ("block", "settled_tip"))
+        since = first_shown.setdefault((process, block), entry.done) if process and block < settled else entry.done
+        named = re.search(r"W waits for block (\d+): ", entry.reply["stalled"] or "")
+        is_kept = entry.sent <= since + STALL_S or (named and block < int(named[1]) <= settled)
+        yield entry, None if is_kept else f"W has stood at {block}, and the reason is {entry.reply['stalled']}"
 
 
 def same_answer_again(case: Case) -> Verdicts:

@@ -21,6 +21,7 @@ MOST_WALLETS = 1000
 """Of a sampled fund. The oracle adds each one up anew for every answer."""
 PATIENCE_S = 120.0
 """For a node to answer, at the start and after the last fault."""
+STATUS_INTERVAL_S = 1.0
 REPEATS_PER_NODE = 15
 WHOLE_LOG = 1_000_000
 """The most entries that one listing may have."""
@@ -61,9 +62,14 @@ class Load:
             while time.monotonic() < deadline and not self.stop.is_set():
                 visitor.step()
 
+        def watch(node: str) -> None:
+            while time.monotonic() < deadline and not self.stop.wait(STATUS_INTERVAL_S):
+                self.client.call(node, "status", {})
+
         visitors = [Analyst(self.client, self._shared, f"{self._seed} {n}") for n in range(analysts)]
-        with ThreadPoolExecutor(analysts + 1) as pool:
-            for job in [pool.submit(work, self._admin), *(pool.submit(work, visitor) for visitor in visitors)]:
+        with ThreadPoolExecutor(analysts + 1 + len(self.client.nodes)) as pool:
+            jobs = [pool.submit(work, self._admin), *(pool.submit(work, visitor) for visitor in visitors)]
+            for job in jobs + [pool.submit(watch, node) for node in self.client.nodes]:
                 job.result()
 
     def finish(self) -> None:

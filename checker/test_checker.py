@@ -8,6 +8,7 @@ import os
 import tempfile
 import unittest
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -200,6 +201,21 @@ class DoctoredRecords(unittest.TestCase):
         self.caught_in(
             judge_history.watermark_never_falls, refused, lambda e: vars(e).update(status=409, ask={"at": 0})
         )
+
+    def test_a_watermark_that_stands_with_no_block_named(self) -> None:
+        shown = self.honest.answers("status")[-1]
+
+        def is_broken(later_s: float, **later: Json) -> bool:
+            reply = shown.reply | {"watermark": {"block": 63, "settled_tip": 127}, "stalled": None}
+            again = replace(shown, sent=shown.done + later_s, done=shown.done + later_s + 1, reply=reply | later)
+            record = History(self.honest.setting, [replace(shown, reply=reply), again])
+            return any(fault for _, fault in judge_history.stalls_explained(Case(record, self.chain)))
+
+        self.assertTrue(is_broken(11))
+        self.assertTrue(is_broken(11, stalled="W waits for block 128: it is not stored"))
+        self.assertFalse(is_broken(11, stalled="W waits for block 64: it is not stored"))
+        self.assertFalse(is_broken(11, incarnation=shown.reply["incarnation"] + 1))
+        self.assertFalse(is_broken(9))
 
     def test_an_answer_that_changes_in_a_minor_field(self) -> None:
         self.caught(judge_history.same_answer_again, "holdings", lambda e: add_one(e.reply["undecoded"], "tokens"))

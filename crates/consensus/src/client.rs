@@ -137,7 +137,7 @@ impl Consensus {
                 local.leader.note(lead?);
                 return None;
             }
-            Answer::Position(_) => {}
+            Answer::Position(_) | Answer::Problem(_) => {}
             _ => local.leader.note_answer(),
         }
         Some(answer)
@@ -162,6 +162,7 @@ impl Consensus {
         let mut in_flight: Vec<JoinHandle<()>> = Vec::new();
         loop {
             let lead = self.local.leader.newest();
+            self.local.vitals.standstills.note(&self.view(), std::time::Instant::now());
             let heartbeat = self.local.vitals.heartbeat(self.local.replica.oldest_view());
             let beat = Ask::Beat(heartbeat, self.local.member().map(|member| member.id));
             in_flight.retain(|sent| !sent.is_finished());

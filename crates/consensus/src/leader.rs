@@ -21,6 +21,9 @@ const DEAF_AFTER: Duration = Duration::from_millis(1200);
 /// would sit out does not cost an election.
 const UNANSWERED_AFTER: Duration = Duration::from_secs(2);
 
+/// Under which the member reports its problem.
+pub const PROBLEM_KEY: &str = "ledger";
+
 /// The longest that the leader waits for its own proposals before it looks again.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -34,6 +37,8 @@ pub enum Ask {
     WhoLeads,
     /// Any member answers this one.
     Position,
+    /// What keeps a node's member from its work. It is answered even if that has stopped.
+    Problem,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +48,7 @@ pub enum Answer {
     Heard,
     Position(Box<Position>),
     Elsewhere(Option<Lead>),
+    Problem(Option<String>),
 }
 
 /// A node that kept running remembers what members' disks may have forgotten, so both sides say what they know.
@@ -75,6 +81,9 @@ impl LocalNode {
         Question { ask, from, committed, remembered }: Question,
     ) -> <Question as net::Call>::Reply {
         self.alarm.check()?;
+        if matches!(ask, Ask::Problem) {
+            return Ok((Answer::Problem(self.vitals.problem(PROBLEM_KEY)), None));
+        }
         let elsewhere = || Answer::Elsewhere(self.leader.newest());
         let Some(member) = self.member() else { return Ok((elsewhere(), None)) };
         let told = Testimony::of(&from, committed.max(remembered.filter(|id| !member.has_overruled(id))));
@@ -117,7 +126,7 @@ impl LocalNode {
                 leading.overseer.hear(heartbeat, leading.began.elapsed());
                 member.is_in_touch().then_some(Answer::Heard)
             }
-            Ask::WhoLeads | Ask::Position => None,
+            Ask::WhoLeads | Ask::Position | Ask::Problem => None,
         }
     }
 

@@ -15,6 +15,7 @@ mod finder;
 mod folder;
 mod history;
 mod incoming;
+mod inquiry;
 mod leader;
 mod local;
 mod log;

@@ -23,6 +23,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// lag is measured.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 
+/// How often each node is asked for its status while W is behind.
+const STATUS_INTERVAL: f64 = 1.0;
+
 /// How long the watcher waits for one source before it asks the next.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -210,11 +213,19 @@ impl Asker {
         Ok(())
     }
 
-    /// While W is behind, asks the nodes in turn for the next checkpoint, without waiting for a silent one.
+    /// While W is behind, asks the nodes in turn for the next checkpoint, without waiting for a silent one. Now and
+    /// then it asks them all why.
     async fn probe(&self, tasks: &mut JoinSet<()>) {
+        let mut status_due = now() + STATUS_INTERVAL;
         for turn in 0.. {
             let (answered, settled) = (self.seen.answered.load(Relaxed), self.seen.settled.load(Relaxed));
-            if answered < settled {
+            if answered >= settled {
+                status_due = now() + STATUS_INTERVAL;
+            } else {
+                if now() > status_due {
+                    (0..self.clients.len()).for_each(|node| self.send(tasks, node, Question::Status, now()));
+                    status_due = now() + STATUS_INTERVAL;
+                }
                 let next = (answered + 2).next_multiple_of(corvid::CHECKPOINT_INTERVAL) - 1;
                 let block = next.max(self.seen.first_settled.load(Relaxed));
                 self.send(tasks, turn, Question::at(Subject::EventCount { from: block }, block), now());

@@ -56,6 +56,7 @@ pub enum Subject {
 pub enum Question {
     Watermark,
     Gaps,
+    Status,
     /// How many blocks up to `through` have a record, certified or not.
     Records {
         through: u64,
@@ -74,6 +75,7 @@ pub enum Outcome {
     Watermark(Option<Watermark>),
     /// The gaps that name an event.
     Gaps(Vec<Position>),
+    Progress(Progress),
     Records(u64),
     Answer(Answer),
     Refused {
@@ -93,6 +95,16 @@ pub struct Watermark {
     pub block_hash: String,
     pub events: u64,
     pub root: String,
+}
+
+/// What a status says of W.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Of the process that replied. No two in a cluster have the same, but for 0.
+    pub incarnation: u64,
+    pub watermark: Option<u64>,
+    pub settled_tip: Option<u64>,
+    pub stalled: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +130,7 @@ impl Question {
         match self {
             Self::Watermark => client.get_unread("/v1/watermark", &[]).await,
             Self::Gaps => client.get_unread("/v1/gaps", &[]).await,
+            Self::Status => client.get_unread("/v1/status", &[]).await,
             Self::Records { through } => {
                 let sql = format!("SELECT count(*) FROM blocks WHERE block <= {through}");
                 client.post_unread("/v1/sql", &json!({"sql": sql, "provisional": true})).await
@@ -168,6 +181,12 @@ impl Question {
                 let named = list(body, "gaps")?.iter().filter(|gap| !gap["event_index"].is_null());
                 Outcome::Gaps(named.map(Position::deserialize).collect::<Result<_, _>>()?)
             }
+            Self::Status => Outcome::Progress(Progress {
+                incarnation: body["incarnation"].as_u64().context("no `incarnation`")?,
+                watermark: body["watermark"]["block"].as_u64(),
+                settled_tip: body["watermark"]["settled_tip"].as_u64(),
+                stalled: body["stalled"].as_str().map(str::to_owned),
+            }),
             Self::Records { .. } => Outcome::Records(decimal(&body["rows"][0][0])?.parse()?),
             Self::Query { subject, .. } => Outcome::Answer(Answer {
                 certified: body["certified"].as_bool().context("no `certified`")?,

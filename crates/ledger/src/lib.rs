@@ -36,6 +36,7 @@ pub mod stored;
 mod takeover;
 mod tokens;
 mod vitals;
+mod waiting;
 mod workers;
 
 pub use access::{Access, Role, SigningSecret, User, public_key};
@@ -63,4 +64,5 @@ pub use segment::{Decoding, Segment, Summary};
 pub use state::State;
 pub use tokens::{Token, TokenRule, Tokens};
 pub use vitals::{Heartbeat, Vitals};
+pub use waiting::{Awaited, Standstills};
 pub use workers::falls_to;

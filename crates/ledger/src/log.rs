@@ -130,7 +130,7 @@ impl IngestLog {
         })
     }
 
-    fn chain_above_watermark(&self) -> impl Iterator<Item = &Arc<Segment>> {
+    pub(crate) fn chain_above_watermark(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.chain_from(self.watermark_end(), self.watermark.as_ref().map_or(B256::ZERO, |w| w.checkpoint.hash))
     }
 

@@ -1,6 +1,6 @@
 //! What a node tells the leader about itself, outside the replicated log.
 
-use crate::{Epoch, Incarnation, NodeName, Revision, SourceState};
+use crate::{Epoch, Incarnation, NodeName, Revision, SourceState, Standstills};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,8 @@ pub struct Heartbeat {
 pub struct Vitals {
     node: NodeName,
     current: Mutex<Current>,
+    /// It is given a view at every heartbeat.
+    pub standstills: Standstills,
 }
 
 #[derive(Debug, Default)]
@@ -39,7 +41,7 @@ struct Current {
 
 impl Vitals {
     pub fn new(node: NodeName) -> Self {
-        Self { node, current: Mutex::default() }
+        Self { node, current: Mutex::default(), standstills: Standstills::default() }
     }
 
     pub fn node(&self) -> &NodeName {

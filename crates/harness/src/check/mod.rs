@@ -2,6 +2,7 @@
 
 mod answers;
 mod order;
+mod stalls;
 mod timing;
 
 pub use timing::{Latency, Timing};
@@ -30,6 +31,8 @@ pub enum Promise {
     RefusedPastWatermark,
     /// Withheld events are listed by position, W stays below them, and nothing else is listed.
     ExactGaps,
+    /// Once W has stood for 10 s behind a checkpoint, the status names the block that it waits for.
+    StallsExplained,
     NoLostRecords,
     /// A node that cannot answer says 503, and every reply has the documented form.
     CleanReplies,
@@ -86,6 +89,7 @@ pub fn check(entries: &[Entry], oracle: &Oracle) -> Report {
     report.violations.extend(order::lost_records(&all));
     report.violations.extend(order::differing_roots(&all));
     report.violations.extend(order::inexact_gaps(entries, &all));
+    report.violations.extend(stalls::unexplained(&all));
     let unaided = |detail| Violation { promise: Promise::HealsUnaided, detail };
     for entry in entries {
         match entry {

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::oracle::tests::small_oracle;
-use crate::question::{Answer, Question, Subject, Watermark};
+use crate::question::{Answer, Progress, Question, Subject, Watermark};
 use crate::record::{Fault, Reach, Time};
 use crate::rpc::Position;
 use std::sync::LazyLock;
@@ -40,6 +40,11 @@ fn records(sent: Time, count: u64) -> Entry {
     exchange(sent, Question::Records { through: 255 }, Outcome::Records(count))
 }
 
+fn status(sent: Time, incarnation: u64, stalled: Option<&str>) -> Entry {
+    let (watermark, settled_tip, stalled) = (Some(191), Some(255), stalled.map(str::to_owned));
+    exchange(sent, Question::Status, Outcome::Progress(Progress { incarnation, watermark, settled_tip, stalled }))
+}
+
 fn honest() -> Vec<Entry> {
     vec![
         watermark(1.0, 63, |_| {}),
@@ -54,6 +59,11 @@ fn honest() -> Vec<Entry> {
         exchange(4.0, Question::Gaps, Outcome::Gaps(vec![WITHHELD])),
         Entry::Withheld { events: vec![WITHHELD], absent: Vec::new(), released: 5.0 },
         watermark(6.0, 191, |_| {}),
+        status(7.0, 1, None),
+        status(17.0, 1, None),
+        status(18.0, 1, Some("W waits for block 200: it is not stored, and n1 has the tip")),
+        // The node has restarted, and cannot know how long W has stood.
+        status(30.0, 2, None),
         Entry::End { unhealed: Vec::new() },
     ]
 }
@@ -93,6 +103,9 @@ fn each_doctored_record_breaks_its_promise() {
             ExactGaps,
             Entry::Withheld { events: vec![Position { block: 250, ..WITHHELD }], absent: Vec::new(), released: 9.0 },
         ),
+        (StallsExplained, status(18.0, 1, None)),
+        (StallsExplained, status(18.0, 1, Some("no worker is up"))),
+        (StallsExplained, status(18.0, 1, Some("W waits for block 191: it is not stored"))),
         (NoLostRecords, records(4.0, 199)),
         (CleanReplies, refusal(3.0, 100, 500, "internal")),
         (CleanReplies, exchange(3.0, Question::Gaps, Outcome::Malformed("cut short".into()))),

@@ -15,3 +15,4 @@ mod random;
 mod registries;
 mod removal;
 mod tip;
+mod waiting;

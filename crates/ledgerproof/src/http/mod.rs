@@ -19,6 +19,7 @@ mod parts;
 mod question;
 mod registries;
 mod request;
+mod stall;
 pub mod status;
 
 pub use admitting::Admission;

@@ -3,6 +3,7 @@
 use super::App;
 use super::error::{ApiError, Result};
 use super::request::{self, Caller, NoParams, Params};
+use super::stall::{stall, watchers};
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
@@ -12,15 +13,17 @@ use ledger::{Ledger, Loss, SourceState, Task};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// How long status waits for a quorum before it reports that there is none.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The last part of that time, in which the members are asked whom they wait for.
+const INQUIRY_TIME: Duration = Duration::from_secs(1);
+
 const NO_QUORUM: &str = "this node cannot reach a quorum of the ledger";
-const MEMBER_PROBLEM: &str = "ledger";
 
 const DEFAULT_GAP_ROWS: usize = 10_000;
 const MAX_GAP_ROWS: usize = 100_000;
@@ -52,9 +55,12 @@ pub struct Watermark {
 pub struct Status {
     /// The node that replied.
     pub node: String,
+    /// Another number after each start of that node, and 0 until it has registered.
+    pub incarnation: u64,
     pub leader: Option<String>,
     pub tip_owner: Option<String>,
-    /// Why W cannot advance, or why blocks below it cannot be read.
+    /// Why W cannot advance, or why blocks below it cannot be read. Once the node has seen W stand for 10 s behind
+    /// `settled_tip`, it always has `W waits for block B: ` and what that block waits on.
     pub stalled: Option<String>,
     /// Null while the cluster is being restored.
     pub watermark: Option<Watermark>,
@@ -157,18 +163,28 @@ impl Watermark {
 /// Whoever asks how the node is. A node that cannot confirm the token says why, sooner than to a question.
 pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
     request::bearer(headers)?;
-    if let Ok(Ok(view)) = tokio::time::timeout(CONFIRM_TIMEOUT, node.ledger.confirmed_view()).await {
-        return Caller::identify(view, headers);
-    }
-    Err(ApiError::unavailable(match (node.ledger.conflict(), node.ledger.vitals().problem(MEMBER_PROBLEM)) {
-        (Some(conflict), _) => conflict.to_string(),
-        (None, Some(problem)) => format!("{NO_QUORUM}: {problem}"),
-        (None, None) => NO_QUORUM.into(),
+    let inquiry = async {
+        tokio::time::sleep(CONFIRM_TIMEOUT - INQUIRY_TIME).await;
+        tokio::join!(node.ledger.troubled_members(INQUIRY_TIME), tokio::time::sleep(INQUIRY_TIME)).0
+    };
+    let troubles = tokio::select! {
+        biased;
+        confirmed = node.ledger.confirmed_view() => match confirmed {
+            Ok(view) => return Caller::identify(view, headers),
+            Err(_) => Vec::new(),
+        },
+        troubles = inquiry => troubles,
+    };
+    Err(ApiError::unavailable(match node.ledger.conflict() {
+        Some(conflict) => conflict.to_string(),
+        None if troubles.is_empty() => NO_QUORUM.into(),
+        None => format!("{NO_QUORUM}: {}", troubles.join("; ")),
     }))
 }
 
 impl Status {
     pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Self {
+        let standstill = node.ledger.vitals().standstills.note(&view, Instant::now());
         let index_backlog = node.holdings.backlog().await + locator::backlog(&view);
         let Survey { nodes, under_replicated, losses } = tokio::task::block_in_place(|| survey(node, &view));
         let (log, decoders) = (&view.log, &view.decoders);
@@ -179,9 +195,10 @@ impl Status {
         let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
         Self {
             node: node.ledger.vitals().node().to_string(),
+            incarnation: node.ledger.vitals().incarnation().0,
             leader: node.ledger.leader().map(|name| name.to_string()),
             tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
-            stalled: stall(&view, certified_losses),
+            stalled: stall(&view, certified_losses, standstill),
             watermark: Watermark::of(&view).ok(),
             lag_blocks: lag(&view),
             provisional_tip: log.linked_end().checked_sub(1),
@@ -243,51 +260,9 @@ fn survey(this: &Node, view: &ledger::State) -> Survey {
     Survey { nodes, under_replicated: inventory.under_replicated, losses }
 }
 
-/// The nodes that report new checkpoints.
-fn watchers(view: &ledger::State) -> impl Iterator<Item = &ledger::Node> {
-    view.nodes.iter().filter(|node| node.health.up && node.info.roles.ledger)
-}
-
 fn lag(view: &ledger::State) -> Option<u64> {
     let is_tip_confirmed = watchers(view).any(|node| node.health.source == SourceState::Current);
     Some(view.log.settled_tip().filter(|_| is_tip_confirmed)?.end() - view.log.watermark_end())
-}
-
-/// The first reason why W cannot advance, or does not hold.
-fn stall(view: &ledger::State, certified_losses: &[(Span, Loss)]) -> Option<String> {
-    if let Some(conflict) = view.log.conflict {
-        return Some(format!(
-            "the chain has signed conflicting checkpoints, which differ on block {}",
-            conflict.lower.height
-        ));
-    }
-    if let Some((blocks, loss)) = certified_losses.first() {
-        return Some(format!("certified blocks {} to {} cannot be read: {loss}", blocks.start, blocks.last()));
-    }
-    let unsettled = view.log.settled_tip().map_or(0, |tip| tip.end());
-    if let Some(gap) = view.log.gaps.values().flatten().next().filter(|gap| gap.blocks.start < unsettled) {
-        let (block, kind) = (gap.blocks.start, format!("{:?}", gap.kind).to_lowercase());
-        return Some(match gap.events {
-            Some(run) => format!("block {block}, transaction {}, event {} is {kind}", run.tx_index, run.event_index),
-            None => {
-                let reason = gap.reason.as_ref().map_or("no event can be named".into(), ToString::to_string);
-                format!("block {block} is {kind}: {reason}")
-            }
-        });
-    }
-    if let Some((blocks, loss)) = view.losses_in(Span::new(0, unsettled)).next() {
-        return Some(format!("blocks {} to {} cannot be read: {loss}", blocks.start, blocks.last()));
-    }
-    if view.nodes.iter().filter(|node| node.takes_writes()).count() < 2 {
-        return Some("fewer than two stores take writes".into());
-    }
-    let workers = || view.nodes.iter().filter(|node| node.works());
-    if workers().next().is_none() {
-        return Some("no worker is up".into());
-    }
-    let no_source = |node: &ledger::Node| node.health.source.complaint();
-    let shared = |complaints: Option<Vec<String>>| complaints?.pop();
-    shared(workers().map(no_source).collect()).or_else(|| shared(watchers(view).map(no_source).collect()))
 }
 
 impl LeaseStatus {

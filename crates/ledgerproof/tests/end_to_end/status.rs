@@ -1,6 +1,6 @@
 //! The status claims nothing that it does not know, over HTTP, on the command line and in the metrics.
 
-use crate::world::{SMALL_CHAIN, World};
+use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::Result;
 use harness::process::run;
 use harness::wait::{require, until};
@@ -50,6 +50,36 @@ async fn certified_blocks_with_no_copy_are_missing_until_the_source_has_them_aga
     status_where(&world, "the history to be back", is_whole).await?;
     assert!(printed(&world)?.starts_with("Everything through block"));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_w_that_stands_names_the_block_that_it_waits_for() -> Result<()> {
+    let world = World::new(SMALL_CHAIN, THREE_NODES).await?;
+    world.chain.control("withhold", &json!({"block": 700})).await?;
+    world.cluster.start()?;
+    let words = "; W waits for block 640: it is stored once the gap at block 700 clears";
+    let names_it = |status: &Value| status["stalled"].as_str().is_some_and(|reason| reason.ends_with(words));
+    status_where(&world, "the block to be named", names_it).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_no_member_says_whom_the_members_wait_for() -> Result<()> {
+    let nodes = ["workers=1", "workers=1", "workers=1", "roles=query"];
+    let world = World::new(SMALL_CHAIN, &nodes).await?;
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end()).await?;
+    world.cluster.kill()?;
+    // Two of three are a majority, but either may have an older disk.
+    let [first, _, absent, asked] = &world.cluster.nodes[..] else { unreachable!() };
+    world.cluster.nodes.iter().filter(|node| node.name != absent.name).try_for_each(|node| node.process.start())?;
+    let (first, absent) = (&first.name, &absent.name);
+    let lines = [format!("{first}: its ledger member is waiting for {absent}"), format!("{absent} does not answer")];
+    until("the wait to be explained", || async {
+        let reply = asked.client.as_ref().expect("it has the query role").get("/v1/status", &[]).await?;
+        let text = reply.body.to_string();
+        require(reply.status == 503 && lines.iter().all(|line| text.contains(line)), text)
+    })
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread")]

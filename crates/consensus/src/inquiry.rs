@@ -1,0 +1,33 @@
+//! Whom the ledger waits for, when it confirms nothing. Each member knows only its own part, so all are asked.
+
+use crate::Consensus;
+use crate::leader::{Answer, Ask};
+use futures::future::join_all;
+use std::time::Duration;
+use tokio::time::timeout;
+
+impl Consensus {
+    /// A line on each member that has a problem or is silent for `patience`, in the order of their names.
+    pub async fn troubled_members(&self, patience: Duration) -> Vec<String> {
+        let own = self.local.node.roles.ledger.then(|| self.local.node.address.clone());
+        let inquire = async |address: String| {
+            let name = self.name_at(&address);
+            match timeout(patience, self.ask(&address, &Ask::Problem)).await {
+                Ok(Some(Answer::Problem(problem))) => problem.map(|problem| format!("{name}: {problem}")),
+                _ => Some(format!("{name} does not answer")),
+            }
+        };
+        let lines = join_all(self.member_addresses().into_iter().chain(own).map(inquire)).await;
+        let mut lines = Vec::from_iter(lines.into_iter().flatten());
+        lines.sort();
+        lines
+    }
+
+    fn name_at(&self, address: &str) -> String {
+        let view = self.local.replica.view();
+        let listed = view.nodes.iter().map(|node| &node.info).chain([&self.local.node]);
+        let founders = self.local.founders.iter().map(|(name, address)| (name, address));
+        let mut known = listed.map(|info| (&info.name, &info.address)).chain(founders);
+        known.find(|(_, at)| *at == address).map_or("a member".into(), |(name, _)| name.to_string())
+    }
+}

@@ -1,0 +1,45 @@
+//! What W waits for, in each state that a block can be in.
+
+use crate::fixture::{Fixture, NODES, span};
+use ledger::{Command, Health, Task};
+
+#[track_caller]
+fn assert_awaits(ledger: &Fixture, block: u64, words: &str) {
+    let awaited = ledger.state.awaited().unwrap();
+    assert!(awaited.block == block && awaited.cause.contains(words), "{awaited:?}");
+}
+
+fn list(ledger: &mut Fixture, name: &str, health: Health) {
+    let incarnation = ledger.state.nodes.get(&name.into()).unwrap().incarnation;
+    ledger.run(Command::SetHealth { node: name.into(), incarnation, health }).unwrap();
+}
+
+#[test]
+fn a_block_of_history_waits_for_a_worker_then_for_its_holder_then_for_a_copy() {
+    let mut ledger = Fixture::with_ranges(&[64, 128, 192]);
+    ledger.store_next();
+    assert_awaits(&ledger, 64, "no worker has taken its range");
+    let holder = ledger.next_range();
+    ledger.store_next();
+    assert_awaits(&ledger, 64, "a has its range");
+    list(&mut ledger, "a", Health { up: true, problems: vec!["its writes to b, c fail".into()], ..Health::DOWN });
+    assert_awaits(&ledger, 64, "a has its range (its writes to b, c fail)");
+    NODES.into_iter().for_each(|name| list(&mut ledger, name, Health::DOWN));
+    ledger.commit(&holder, holder.whole_range(&ledger.branch)).unwrap();
+    assert_awaits(&ledger, 64, "on a node that is down");
+    list(&mut ledger, "a", Health { up: true, ..Health::DOWN });
+    assert_eq!(ledger.state.awaited(), None);
+}
+
+#[test]
+fn at_the_tip_it_is_the_first_block_not_stored_or_else_the_first_that_may_be_an_orphan() {
+    let mut ledger = Fixture::with_ranges(&[128]);
+    ledger.store_next();
+    ledger.settle_with_cuts(&[192]);
+    assert_awaits(&ledger, 128, "no worker has taken the tip");
+    let (holder, fork) = (ledger.acquire(Task::Tip), ledger.branch.fork_at(180));
+    ledger.commit(&holder, holder.tip(&fork, None, &[span(128, 150)])).unwrap();
+    assert_awaits(&ledger, 150, "it is not stored, and a has the tip");
+    ledger.commit(&holder, holder.tip(&fork, None, &[span(150, 192)])).unwrap();
+    assert_awaits(&ledger, 128, "a branch that no checkpoint signs");
+}
