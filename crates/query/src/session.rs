@@ -22,7 +22,7 @@ use datafusion::catalog::{
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::{SessionState, TaskContext, context::SQLOptions, runtime_env::RuntimeEnv};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
+use datafusion::physical_plan::{ExecutionPlan, displayable};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
 use futures::{StreamExt, stream::BoxStream};
 use ledger::User;
@@ -236,9 +236,7 @@ impl Session {
         let memory_pool = Arc::new(Pool(self.memory.clone()));
         let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(self.state.runtime_env()) };
         let context = TaskContext::from(&*self.state).with_runtime(Arc::new(runtime));
-        Ok(execute_stream(crate::groups::with_quick_groups(plan)?, Arc::new(context))?
-            .map(move |batch| rename(batch?))
-            .boxed())
+        Ok(crate::fences::execute(plan, Arc::new(context))?.map(move |batch| rename(batch?)).boxed())
     }
 
     /// Joins, series and recursion can make much work of few rows. Such a query ends on the low-priority threads. If it

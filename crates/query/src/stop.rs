@@ -1,4 +1,4 @@
-//! Stops work that does not yield, such as planning or a regular expression, when its query has ended.
+//! Stops work that does not yield, such as planning, a join or a regular expression, when its query has ended.
 //!
 //! Dropping a task stops it only at its next `await`. So each task also has a scope, within that of the task that
 //! started it, and long loops [`check`] it.
@@ -32,6 +32,11 @@ pub(crate) struct Guard(Option<Arc<Scope>>);
 pub(crate) fn scoped<F: Future>(work: F) -> (Guard, impl Future<Output = F::Output>) {
     let scope = Arc::new(Scope { stopped: OnceLock::new(), parent: current() });
     (Guard(Some(scope.clone())), CURRENT.scope(Some(scope), work))
+}
+
+/// Scopes that `start` makes are not within the caller's.
+pub(crate) fn unscoped<T>(start: impl FnOnce() -> T) -> T {
+    CURRENT.sync_scope(None, start)
 }
 
 impl Guard {

@@ -40,24 +40,19 @@ fn sql_threads(pid: &str) -> Result<(bool, f64)> {
 }
 
 /// Hangs up on a statement while it runs, and returns whether it stops within 2 s of CPU time. `sql` takes its size.
-async fn stops_when_abandoned(sql: impl Fn(u64) -> String) -> Result<bool> {
+async fn stops_when_abandoned(world: &World, pid: &str, sql: impl Fn(u64) -> String) -> Result<bool> {
     const QUIET_LOOKS: u32 = 20;
-    let mut world = World::new(TINY_CHAIN, THREE_NODES).await?;
-    let pid_file = before_first_node(&mut world, r#"printf $$ > "$0""#);
-    world.cluster.start()?;
-    world.cluster.certified(world.chain.history_end()).await?;
-    let pid = fs::read_to_string(pid_file)?;
     assert_eq!(until("a small answer", || async { world.client().rows(&sql(9)).await }).await?, json!([[0]]));
 
-    let (endless, before) = (sql(400_000), sql_threads(&pid)?.1);
-    let has_run = || async { require(sql_threads(&pid)?.1 > before + 0.5, "it has hardly run") };
+    let (endless, before) = (sql(400_000), sql_threads(pid)?.1);
+    let has_run = || async { require(sql_threads(pid)?.1 > before + 0.5, "it has hardly run") };
     tokio::select! {
         reply = world.client().rows(&endless) => bail!("the statement ended: {reply:?}"),
         began = until("the statement to run", has_run) => began?,
     }
-    let (at_hang_up, quiet_looks) = (sql_threads(&pid)?.1, Cell::new(0));
+    let (at_hang_up, quiet_looks) = (sql_threads(pid)?.1, Cell::new(0));
     let is_decided = || async {
-        let (is_runnable, seconds) = sql_threads(&pid)?;
+        let (is_runnable, seconds) = sql_threads(pid)?;
         quiet_looks.set(if is_runnable { 0 } else { quiet_looks.get() + 1 });
         require(quiet_looks.get() == QUIET_LOOKS || seconds > at_hang_up + 2.0, "its threads still run")
     };
@@ -66,24 +61,25 @@ async fn stops_when_abandoned(sql: impl Fn(u64) -> String) -> Result<bool> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the join stops when its client hangs up")]
-async fn known_issue_a_join_that_passes_no_pair_goes_on_after_its_client_has_gone() {
-    let join = |rows| {
-        format!(
-            "SELECT count(*) FROM generate_series(1, {rows}) a(n) JOIN generate_series(1, {rows}) b(n)
-            ON a.n % 2 = b.n % 2 AND a.n + b.n < 0"
-        )
-    };
-    assert!(stops_when_abandoned(join).await.unwrap(), "the join stops when its client hangs up");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the filter stops when its client hangs up")]
-async fn known_issue_a_costly_filter_goes_on_after_its_client_has_gone() {
+async fn work_that_gives_no_rows_stops_when_its_client_has_gone() -> Result<()> {
     let powers = Vec::from_iter((1..=9).map(|nth| format!("power(1.000{nth}, (150 + n % 50)::int)"))).join(" + ");
-    let filter =
-        |rows: u64| format!("SELECT count(*) FROM generate_series(1, {}) a(n) WHERE {powers} < 0", rows * rows);
-    assert!(stops_when_abandoned(filter).await.unwrap(), "the filter stops when its client hangs up");
+    let (a, b) = ("generate_series(1, {rows}) a(n)", "generate_series(1, {rows}) b(n)");
+    let mut world = World::new(TINY_CHAIN, THREE_NODES).await?;
+    let pid_file = before_first_node(&mut world, r#"printf $$ > "$0""#);
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end()).await?;
+    let pid = fs::read_to_string(pid_file)?;
+    for rows in [
+        format!("{a} JOIN {b} ON a.n % 2 = b.n % 2 AND a.n + b.n < 0"),
+        format!("{a} JOIN {b} ON a.n + b.n < 0"),
+        format!("{a} WHERE NOT EXISTS (SELECT FROM {b} WHERE a.n % 2 = b.n % 2)"),
+        format!("generate_series(1, {{rows}}::bigint * {{rows}}) a(n) WHERE {powers} < 0"),
+        format!("(SELECT n FROM {a} GROUP BY n) g WHERE {powers} + {} < 0", powers.replace("150", "140")),
+    ] {
+        let sql = |size: u64| format!("SELECT count(*) FROM {}", rows.replace("{rows}", &size.to_string()));
+        assert!(stops_when_abandoned(&world, &pid, sql).await?, "{rows} goes on");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -89,7 +89,11 @@ impl Operation {
             let (a, b) = (Number::read(left.value(a))?, Number::read(right.value(b))?);
             match a.to_small().zip(b.to_small()).and_then(|(a, b)| self.on_small(a, b)) {
                 Some(small) => small.write(out),
-                None => number::write_decimal(&self.on_any(a.to_decimal(), b.to_decimal())?, out)?,
+                None => {
+                    // A batch of powers can take seconds.
+                    crate::stop::check()?;
+                    number::write_decimal(&self.on_any(a.to_decimal(), b.to_decimal())?, out)?
+                }
             }
             Ok(())
         })

@@ -205,6 +205,7 @@ impl ScalarUDFImpl for Exact {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        crate::stop::check()?;
         let is_constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { call.number_rows };
         // The others take one value for a whole column.

@@ -1,22 +1,32 @@
 //! A step that passes rows on unchanged, and stands where DataFusion has to be held back.
 
 mod orders;
+mod pacing;
 mod restraint;
 
 pub(crate) use {orders::ForgetOrders, orders::derive_no_orders, restraint::Restrain};
 
+use crate::groups::with_quick_groups;
 use crate::memory::{Copying, Seen};
-use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, Statistics, resources_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
-    ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
+    ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs, execute_stream,
 };
 use futures::StreamExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, sync::Arc};
 
 type Plan = Arc<dyn ExecutionPlan>;
+
+/// Runs `plan`, with the steps that no rule knows, and that cannot be sent to another node.
+pub(crate) fn execute(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    let fenced = plan.transform_up(|step| pacing::paced(restraint::never_spilled(step)?))?.data;
+    execute_stream(with_quick_groups(fenced)?, context)
+}
 
 #[derive(Clone, Debug)]
 enum Fence {
@@ -24,6 +34,12 @@ enum Fence {
     Copied(Copying),
     /// Nothing is promised about the rows.
     Unknown,
+    /// The thread is given up between batches.
+    Yielding,
+    /// The input is made on a thread that nothing else waits for.
+    Aside,
+    /// The input is not read a second time, as a join would that has no memory for it.
+    Once,
 }
 
 /// Passes its input on unchanged.
@@ -32,6 +48,7 @@ struct FenceExec {
     input: Plan,
     fence: Fence,
     properties: Arc<PlanProperties>,
+    has_run: AtomicBool,
 }
 
 impl FenceExec {
@@ -42,13 +59,18 @@ impl FenceExec {
             properties = properties.with_partitioning(partitions);
             properties = properties.with_eq_properties(EquivalenceProperties::new(input.schema()));
         }
-        Self { input, fence, properties: Arc::new(properties) }
+        Self { input, fence, properties: Arc::new(properties), has_run: false.into() }
     }
 }
 
 impl DisplayAs for FenceExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "FenceExec: {}", if let Fence::Unknown = self.fence { "order" } else { "memory" })
+        let held_back = match self.fence {
+            Fence::Unknown => "order",
+            Fence::Copied(_) | Fence::Once => "memory",
+            Fence::Yielding | Fence::Aside => "time",
+        };
+        write!(f, "FenceExec: {held_back}")
     }
 }
 
@@ -87,13 +109,25 @@ impl ExecutionPlan for FenceExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let Fence::Copied(copying) = self.fence.clone() else { return self.input.execute(partition, context) };
-        let (memory, mut seen) = (MemoryConsumer::new(self.name()).register(context.memory_pool()), Seen::default());
-        let batches = self.input.execute(partition, context)?.map(move |batch| {
-            let batch = batch?;
-            memory.try_resize(copying.reserve(&batch, &mut seen)?)?;
-            Ok(batch)
-        });
+        if matches!(self.fence, Fence::Once) && self.has_run.swap(true, Relaxed) {
+            return resources_err!("one side of a join with no equality must fit in memory");
+        }
+        let batches = self.input.execute(partition, context.clone())?;
+        let batches = match self.fence.clone() {
+            Fence::Unknown | Fence::Once => return Ok(batches),
+            Fence::Yielding => pacing::yielding(batches).boxed(),
+            Fence::Aside => pacing::aside(batches).boxed(),
+            Fence::Copied(copying) => {
+                let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
+                let mut seen = Seen::default();
+                let reserve = move |batch: Result<_>| {
+                    let batch = batch?;
+                    memory.try_resize(copying.reserve(&batch, &mut seen)?)?;
+                    Ok(batch)
+                };
+                batches.map(reserve).boxed()
+            }
+        };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }

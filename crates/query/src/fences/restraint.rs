@@ -1,11 +1,11 @@
-//! Holds back the steps of a plan that would pass the limits on time and memory.
+//! Holds back the steps of a plan that would pass the limits on memory.
 
 use super::{Fence, FenceExec, Plan};
 use crate::{error::invalid, memory::Copying};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, config::ConfigOptions};
 use datafusion::physical_optimizer::{PhysicalOptimizerRule, sanity_checker::SanityCheckPlan};
-use datafusion::physical_plan::{coop::CooperativeExec, unnest::UnnestExec};
+use datafusion::physical_plan::{execution_plan::replace_children_if_necessary, joins::NestedLoopJoinExec};
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -19,13 +19,10 @@ impl PhysicalOptimizerRule for Restrain {
         };
         let restrain = |node: Plan| {
             let mut copyings = Copying::of(&node).into_iter();
-            let node = node.map_children(|input| match copyings.next().flatten() {
+            node.map_children(|input| match copyings.next().flatten() {
                 Some(copying) => Ok(Transformed::yes(Arc::new(FenceExec::new(input, Fence::Copied(copying))) as _)),
                 None => Ok(Transformed::no(input)),
-            })?;
-            // A join can give rows without end from inputs that it holds, and only scans yield the thread.
-            let is_endless = node.data.children().len() > 1 || node.data.is::<UnnestExec>();
-            Ok(if is_endless { Transformed::yes(Arc::new(CooperativeExec::new(node.data)) as _) } else { node })
+            })
         };
         Ok(plan.transform_up(restrain)?.data)
     }
@@ -37,4 +34,12 @@ impl PhysicalOptimizerRule for Restrain {
     fn schema_check(&self) -> bool {
         true
     }
+}
+
+/// A nested loop whose left side does not fit reads that again, to spill it. Each of its partitions then gives the
+/// unmatched rows for itself, and not every step can be run twice.
+pub(super) fn never_spilled(step: Plan) -> Result<Plan> {
+    let Some(join) = step.downcast_ref::<NestedLoopJoinExec>() else { return Ok(step) };
+    let sides = vec![Arc::new(FenceExec::new(join.left().clone(), Fence::Once)), join.right().clone()];
+    replace_children_if_necessary(step, sides)
 }

@@ -5,14 +5,14 @@ use super::shuffle::{ALL_HASHES, Fetch, Hashes, within};
 use super::{Batches, Cluster, Plan, codec, frames::Header, shares::Part, stage::MOST_PATIENCE, task::Location};
 use crate::tables::scan::{Reading, ScanExec, Source};
 use crate::threads::{forward, produce_on};
-use crate::{QueryError, groups::with_quick_groups, plan::rules};
+use crate::{QueryError, fences, plan::rules};
 use bytes::Bytes;
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef, error::ArrowError};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DataFusionError, Result, config::ConfigOptions};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
-use datafusion::physical_plan::{execute_stream, spill::get_record_batch_memory_size};
+use datafusion::physical_plan::spill::get_record_batch_memory_size;
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use ledger::NodeName;
 use serde::{Deserialize, Serialize};
@@ -149,8 +149,7 @@ impl Runnable {
         let _turn = cluster.node.turns.wait(&cluster.user).await;
         let mut left = vec![(part, if self.may_halve { MAX_HALVINGS } else { 0 })];
         while let Some((part, halvings)) = left.pop() {
-            let batches =
-                execute_stream(with_quick_groups(self.for_part(&self.plan, &part)?)?, cluster.context.clone())?;
+            let batches = fences::execute(self.for_part(&self.plan, &part)?, cluster.context.clone())?;
             let mut batches = batches.try_filter(|batch| ready(batch.num_rows() > 0));
             let mut next = batches.next().await;
             if let Some(Err(error)) = &next

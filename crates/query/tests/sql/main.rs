@@ -16,6 +16,7 @@ mod memory;
 mod numbers;
 mod orders;
 mod overload;
+mod pacing;
 mod postgres;
 mod refusals;
 mod scalars;
