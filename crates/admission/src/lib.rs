@@ -22,9 +22,9 @@ const REVOCATION_INTERVAL: Duration = Duration::from_millis(250);
 #[error("this node is busy: {0}. Ask again, or ask another")]
 pub struct Busy(String);
 
-/// Whether `user` has not been removed or given another token.
+/// Whether `user` has not been removed, given another token or deprived of a right.
 pub fn is_current(state: &State, user: &User) -> bool {
-    state.access.users.get(&user.name).is_some_and(|listed| listed.token_hash == user.token_hash)
+    state.access.users.get(&user.name).is_some_and(|listed| listed.covers(user))
 }
 
 /// Returns once this node has learnt that the user's token is revoked.

@@ -30,6 +30,14 @@ impl User {
         B256::new(Sha256::digest(token).into())
     }
 
+    /// Whether it has the token that `earlier` had, and may do all that `earlier` could.
+    pub fn covers(&self, earlier: &Self) -> bool {
+        let sees_all = |funds| earlier.funds.as_ref().is_some_and(|earlier| earlier.is_subset(funds));
+        self.token_hash == earlier.token_hash
+            && (self.role == Role::Admin || earlier.role == Role::Analyst)
+            && self.funds.as_ref().is_none_or(sees_all)
+    }
+
     pub fn may_see(&self, fund: &str) -> bool {
         self.funds.as_ref().is_none_or(|funds| funds.contains(fund))
     }

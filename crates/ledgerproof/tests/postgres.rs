@@ -192,6 +192,27 @@ async fn every_answer_names_its_bound_and_a_transaction_has_one() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_never_certifies_more_than_its_bound_holds() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (old, disputed) = (Session::of_admin(&world).await?, Session::of_admin(&world).await?);
+    let bound: u64 = old.rows("BEGIN; SELECT max(block) FROM blocks").await?[0].parse()?;
+    // By then the transaction has let go of its first view, and the next has a higher W.
+    tokio::time::sleep(Duration::from_secs(61)).await;
+    world.cluster.certified(bound + 1).await?;
+    assert_starts(&old.refusal(&format!("SELECT count(*) FROM blocks WHERE block <= {}", bound + 1)).await, "55000");
+
+    let bound: u64 = disputed.rows("BEGIN; SELECT max(block) FROM blocks").await?[0].parse()?;
+    world.chain.control("conflicting_checkpoint", &json!({"block": bound})).await?;
+    let is_disputed = || async {
+        let watermark = world.client().get("/v1/watermark", &[]).await?.ok()?;
+        harness::wait::require(watermark["disputed_from"].is_u64(), "no dispute is known")
+    };
+    harness::wait::until("the dispute", is_disputed).await?;
+    assert_starts(&disputed.refusal("SELECT count(*) FROM events").await, "40001");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_session_pins_versions_by_number_and_content() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let session = Session::of_admin(&world).await?;
@@ -267,10 +288,21 @@ async fn users_are_checked_limited_and_logged() -> Result<()> {
     }
 
     let session = Session::open(config.user("ana").password(token)).await?;
-    assert_eq!(session.rows(&format!("BEGIN; SET at = {BLOCK}; SELECT DISTINCT fund FROM funds")).await?, [fund]);
+    assert_eq!(session.rows(&format!("BEGIN; SET at = {BLOCK}; SELECT DISTINCT fund FROM funds")).await?, [&*fund]);
     session.client.query("SELECT hash FROM blocks WHERE block = $1", &[&123i64]).await?;
     user(reqwest::Method::DELETE).send().await?.error_for_status()?;
     assert_starts(&session.refusal("SELECT count(*) FROM blocks").await, "28P01");
+
+    let limit_to = async |funds: Value| {
+        let rights = json!({"role": "analyst", "funds": funds, "token": token});
+        user(reqwest::Method::PUT).json(&rights).send().await?.error_for_status()
+    };
+    limit_to(json!([fund])).await?;
+    let session = Session::open(&config).await?;
+    limit_to(Value::Null).await?;
+    session.rows("DECLARE every CURSOR WITH HOLD FOR SELECT fund FROM funds").await?;
+    limit_to(json!([fund])).await?;
+    assert_starts(&session.refusal("FETCH ALL FROM every").await, "28P01");
 
     let log = world.client().get("/v1/log", &[]).await?.ok()?;
     let entry = |words| {
@@ -279,7 +311,7 @@ async fn users_are_checked_limited_and_logged() -> Result<()> {
         };
         log["entries"].as_array().and_then(|entries| entries.iter().find(is_it)).context(words)
     };
-    assert_eq!((&entry("FROM funds")?["block"], &entry("\"123\"")?["block"]), (&json!(BLOCK), &json!(BLOCK)));
+    assert_eq!((&entry("DISTINCT fund")?["block"], &entry("\"123\"")?["block"]), (&json!(BLOCK), &json!(BLOCK)));
     assert_starts(entry("count(*)")?["error"].as_str().context("an error")?, "unauthorized");
     Ok(())
 }

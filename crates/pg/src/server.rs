@@ -95,16 +95,24 @@ pub struct Backend {
     pub cancel: Arc<Notify>,
     pub key: (i32, i32),
     token: String,
+    /// As of the last statement. Open cursors were made with these rights at most.
+    rights: Mutex<Option<User>>,
     /// `None` until the user has signed in.
     _counted: Option<Held>,
 }
 
 impl Backend {
-    /// The user with today's rights, unless the token has been revoked.
+    /// The user with today's rights, unless the token or one of the rights has been revoked.
     pub fn user(&self, state: &State) -> Result<User> {
         let user = state.access.authenticate(&self.token).filter(|user| user.name == self.name);
         let refusal = || Error::new("28P01", "unauthorized", "the user or the token is unknown or revoked").fatal();
-        user.cloned().ok_or_else(refusal)
+        let (user, mut rights) = (user.ok_or_else(refusal)?, self.rights.lock());
+        if rights.as_ref().is_some_and(|earlier| !user.covers(earlier)) {
+            return Err(
+                Error::new("28P01", "unauthorized", "the user's rights have been narrowed: connect again").fatal()
+            );
+        }
+        Ok(rights.insert(user.clone()).clone())
     }
 }
 
@@ -220,7 +228,15 @@ impl Server {
         };
         let name = parameters.iter().find(|(name, _)| name == "user").map(|(_, user)| user.clone()).unwrap_or_default();
         let key = (rand::random_range(1..i32::MAX), rand::random());
-        let mut backend = Backend { server: self.clone(), name, token, key, cancel: Arc::default(), _counted: None };
+        let mut backend = Backend {
+            server: self.clone(),
+            name,
+            token,
+            key,
+            cancel: Arc::default(),
+            rights: Mutex::default(),
+            _counted: None,
+        };
         backend.user(&*self.confirmed_view().await?)?;
         let settings = Settings::at_startup(&parameters)?;
         let counted = self.connections.account(&backend.name).try_hold(1);

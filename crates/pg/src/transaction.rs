@@ -6,7 +6,7 @@ use crate::error::{Error, Result};
 use crate::server::Backend;
 use crate::settings::Settings;
 use pgwire::messages::response::TransactionStatus as Status;
-use query::{Ask, At, Snapshot, Stamp};
+use query::{Ask, At, Horizon, Snapshot, Stamp};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -31,6 +31,8 @@ pub struct Transaction {
     savepoints: Vec<(String, Scoped)>,
     /// Fixed by the first query.
     bound: Option<Stamp>,
+    /// W as of that query. A limit that only a later W covers would be cut at the bound.
+    horizon: Option<Horizon>,
     view: Option<(Snapshot, Instant)>,
 }
 
@@ -43,6 +45,7 @@ impl Transaction {
             initial,
             savepoints: Vec::new(),
             bound: None,
+            horizon: None,
             view: None,
         }
     }
@@ -150,8 +153,15 @@ impl Transaction {
 
     /// The transaction's snapshot. On return, this node's ledger is as new as any when the call began.
     pub async fn snapshot(&mut self, backend: &Backend) -> Result<Snapshot> {
+        let gone = || Error::new("40001", "unavailable", "this transaction's bound is gone: start another");
+        if let Some(bound) = self.bound {
+            let view = backend.server.confirmed_view().await?;
+            backend.user(&view)?;
+            if bound.certified && bound.block >= Some(view.log.undisputed_end()) {
+                return Err(gone());
+            }
+        }
         if let Some((snapshot, _)) = self.view.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
-            backend.server.confirmed_view().await?;
             return Ok(snapshot.clone());
         }
         let ask = self.settings.now.ask;
@@ -162,9 +172,11 @@ impl Transaction {
             decoder_version: Some(bound.decoder_version),
             ..ask
         };
-        let snapshot = pin(backend, self.bound.map_or(ask, again)).await?;
-        if *self.bound.get_or_insert(snapshot.stamp) != snapshot.stamp {
-            return Err(Error::new("40001", "unavailable", "this transaction's bound is gone: start another"));
+        let mut snapshot = pin(backend, self.bound.map_or(ask, again)).await?;
+        match self.bound {
+            None => (self.bound, self.horizon) = (Some(snapshot.stamp), snapshot.horizon),
+            Some(bound) if bound == snapshot.stamp => snapshot.horizon = self.horizon,
+            Some(_) => return Err(gone()),
         }
         self.view = Some((snapshot.clone(), Instant::now() + VIEW_LIFETIME));
         Ok(snapshot)

@@ -33,6 +33,7 @@ pub use exact::interval::{intervals, postgres_interval};
 pub use exact::{ADDRESS, HASH, NUMERIC, float::postgres_float, time::postgres_time, zone::Zone};
 pub use gaps::{GapCursor, GapPage, GapRow, gaps};
 pub use plan::parsing::{hold_tree, parse, tree_bytes};
+pub use plan::limits::Horizon;
 pub use plan::{lists, names::normalized, parameters::Type as ParamType, syntax::Param, walk};
 pub use render::{Answer, Csv, csv_cell, text, type_name};
 pub use session::{Session, Sql};

@@ -20,7 +20,7 @@ pub struct Snapshot {
     pub(crate) holders: Arc<Holders>,
     pub(crate) decoder: Arc<Decoder>,
     /// Limits past this are refused. A provisional query has none.
-    pub(crate) horizon: Option<Horizon>,
+    pub horizon: Option<Horizon>,
     bound: Result<Bound, QueryError>,
 }
 

@@ -31,7 +31,7 @@ const MAX_ORIGINS: usize = 4_000_000;
 
 /// The last block that is certified, and its time.
 #[derive(Clone, Copy)]
-pub(crate) struct Horizon {
+pub struct Horizon {
     pub block: Height,
     pub time: Millis,
 }

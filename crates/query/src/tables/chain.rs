@@ -142,6 +142,7 @@ impl TableProvider for ChainTable {
             any_of: any_of.into_iter().map(|filter| (filter.columns, filter.values)).collect(),
             order: None,
             wanted: limit,
+            signed_end: self.snapshot.view.log.certified_end(),
         };
         let source = Source { store: self.snapshot.store.clone(), view: self.snapshot.view.clone() };
         let pieces = self.pieces(spans)?;

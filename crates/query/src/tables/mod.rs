@@ -12,6 +12,7 @@ pub(crate) mod registries;
 pub(crate) mod scan;
 mod selection;
 pub(crate) mod series;
+mod signatures;
 
 use crate::Snapshot;
 use async_trait::async_trait;

@@ -1,9 +1,9 @@
 //! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
 
-use super::{holders::Holders, legs::leg_column, pieces::Pieces};
+use super::{holders::Holders, legs::leg_column, pieces::Pieces, signatures};
 use crate::exact::{convert::strict_cast, time::instant_type};
 use crate::{QueryError, error::invalid, threads::run_on};
-use corvid::{B256, Millis, Span};
+use corvid::{B256, Height, Millis, Span};
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
@@ -133,6 +133,8 @@ pub(crate) struct Reading {
     pub order: Option<Order>,
     /// The most rows that the plan will take from a partition, if it takes every row that it is given.
     pub wanted: Option<usize>,
+    /// The end of the blocks that the asker holds to be certified.
+    pub signed_end: Height,
 }
 
 #[derive(Clone)]
@@ -276,6 +278,8 @@ impl ScanExec {
         // The block's time is looked up by the block's number, which is column 0.
         let mut projection: Vec<usize> =
             self.reading.columns.iter().map(|&nth| if nth < stored { nth } else { 0 }).collect();
+        // So is a signature that its record lacks.
+        projection.extend(self.reading.columns.iter().any(|&nth| self.is_signature(nth)).then_some(0));
         projection.sort_unstable();
         projection.dedup();
         let filters = self.reading.any_of.iter().cloned().map(|(columns, values)| AnyOf { columns, values }).collect();
@@ -290,7 +294,7 @@ impl ScanExec {
             let read = read.clone();
             async move {
                 let (this, piece, scan, times) = &*read;
-                this.to_sql(&batch, scan, times.get_or_try_init(|| this.times(piece)).await?)
+                this.to_sql(&batch, piece, scan, times.get_or_try_init(|| this.times(piece)).await?)
             }
         });
         if !is_reversed {
@@ -312,8 +316,19 @@ impl ScanExec {
         Ok(Reader::new(&*self.source.store, &self.source.view, &piece.segment).times(piece.span).await?)
     }
 
+    fn is_signature(&self, column: usize) -> bool {
+        self.table.name == "blocks"
+            && self.table.columns.get(column).is_some_and(|it| it.name == "checkpoint_signature")
+    }
+
     /// `times` has one entry for each block of the scan's span.
-    fn to_sql(&self, batch: &RecordBatch, scan: &segment::Scan, times: &[Millis]) -> Result<RecordBatch, QueryError> {
+    fn to_sql(
+        &self,
+        batch: &RecordBatch,
+        piece: &Piece,
+        scan: &segment::Scan,
+        times: &[Millis],
+    ) -> Result<RecordBatch, QueryError> {
         let column = |&nth: &usize| -> Result<ArrayRef, QueryError> {
             let Some(column) = self.table.columns.get(nth) else {
                 let blocks = batch.column(0).as_primitive::<Int64Type>();
@@ -323,6 +338,10 @@ impl ScanExec {
             let values = batch.column(scan.projection.partition_point(|&read| read < nth));
             match column.kind {
                 Kind::Time => strict_cast(values, &instant_type()),
+                _ if self.is_signature(nth) => {
+                    let (log, signed_end) = (&self.source.view.log, self.reading.signed_end);
+                    signatures::completed(values, batch.column(0), &piece.segment, log, signed_end)
+                }
                 _ => Ok(values.clone()),
             }
         };

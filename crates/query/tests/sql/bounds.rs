@@ -313,6 +313,20 @@ async fn a_conflict_takes_disputed_blocks_out_of_certified_answers() {
 }
 
 #[tokio::test]
+async fn a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answered() {
+    let (cluster, sql) =
+        (Cluster::new().await, "select checkpoint_signature from blocks where block in (62, 63) order by block");
+    assert_eq!(cluster.rows(sql).await, json!([[null], [simulator().checkpoint(63).signature]]));
+    assert_eq!(cluster.rows("select count(checkpoint_signature) from blocks").await, json!([[8]]));
+
+    let mut view = cluster.ledger.view();
+    std::sync::Arc::make_mut(&mut view).log.checkpoints.remove(&63);
+    let unserved =
+        async { to_json(cluster.engine().sql(view, sql, Ask::default(), &user(None), Vec::new()).await?).await };
+    assert_eq!(unserved.await.unwrap_err().code(), "unavailable");
+}
+
+#[tokio::test]
 async fn naming_versions_gives_an_earlier_answer_again() {
     let cluster = Cluster::new().await;
     cluster.ledger.apply(Command::ImportFunds([("beta".into(), Vec::new())].into())).unwrap();

@@ -175,8 +175,9 @@ impl Cluster {
 
     /// With segments of so many blocks.
     pub async fn filled_by(self, blocks: u64) -> Self {
-        let checkpoints = vec![simulator().checkpoint(W)];
-        self.ledger.apply(Command::Settle { checkpoints: checkpoints.clone(), cuts: Vec::new() }).unwrap();
+        self.ledger.apply(Command::Settle { checkpoints: vec![simulator().checkpoint(W)], cuts: Vec::new() }).unwrap();
+        let ends = (0..=W).filter(|block| (block + 1).is_multiple_of(blocks.max(corvid::CHECKPOINT_INTERVAL)));
+        let checkpoints = ends.map(|block| simulator().checkpoint(block)).collect();
         let range = self.grant(None).await;
         let (files, segments) =
             self.stored(&range, (0..=W).step_by(blocks as usize).map(|start| Span::new(start, start + blocks))).await;
