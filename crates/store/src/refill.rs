@@ -1,10 +1,10 @@
 //! Whether a store that started without its copies has them back, so that the next disk can be replaced.
 //!
 //! The ledger forgets who had a lost copy, and repair may make it anywhere. So such a store waits until no file is left
-//! that is short of copies and has none here.
+//! that is short of copies on stores that are up, and has none here.
 
 use crate::durable;
-use ledger::{COPIES, NodeName, State};
+use ledger::{COPIES, File, NodeName, State};
 use std::{fs, path::PathBuf};
 
 pub(crate) struct Refill {
@@ -40,12 +40,10 @@ impl Refill {
         }
         let stores = state.nodes.iter().filter(|node| node.info.roles.store && !node.draining);
         let wanted = stores.take(COPIES).count();
-        if state
-            .files
-            .all()
-            .values()
-            .all(|file| !(1..wanted).contains(&file.copies.len()) || file.copy_on(node).is_some())
-        {
+        let is_up = |holder: &NodeName| state.nodes.get(holder).is_some_and(|holder| holder.health.up);
+        let is_short = |file: &File| file.copies.iter().filter(|copy| is_up(&copy.node)).count() < wanted;
+        let is_awaited = |file: &File| !file.copies.is_empty() && file.copy_on(node).is_none() && is_short(file);
+        if !state.files.all().values().any(is_awaited) {
             fs::remove_file(&self.mark).ok();
             self.is_waiting = Some(false);
         }

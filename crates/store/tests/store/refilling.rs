@@ -1,6 +1,6 @@
 //! A store with a new disk says when the copies that it lost are back.
 
-use crate::cluster::{Cluster, noise, until};
+use crate::cluster::{Cluster, nodes_of, noise, until};
 use ledger::{CopyName, Epoch};
 use std::time::Duration;
 
@@ -33,4 +33,30 @@ async fn a_new_disk_is_refilled_only_once_its_files_have_three_copies_even_acros
     cluster.start("n3").await;
     until("n3 is ready", || cluster.store("n3").is_refilled()).await;
     assert!(cluster.is_safe(file.id, &noise(1000)));
+}
+
+#[tokio::test]
+async fn the_copies_of_a_store_that_is_down_do_not_make_up_for_those_of_a_new_disk() {
+    let (mut cluster, bytes) = (Cluster::of(&["n1", "n2", "n3", "n4"]).await, noise(1000));
+    let id = cluster.publish("n1", &bytes).await.id;
+    until("the file has its copies", || cluster.is_safe(id, &bytes)).await;
+    let dead = nodes_of(&cluster.file(id))[0].to_owned();
+    cluster.kill(&dead).await;
+    cluster.list_as_down(&dead);
+    until("the file is repaired", || cluster.file(id).copies.len() == 4).await;
+
+    let live: Vec<_> = ["n1", "n2", "n3", "n4"].into_iter().filter(|node| *node != dead).collect();
+    for node in &live {
+        cluster.kill(node).await;
+    }
+    cluster.unmount(live[0]);
+    cluster.start(live[0]).await;
+    until("its copy is reported lost", || cluster.file(id).copies.len() == 3).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(!cluster.store(live[0]).is_refilled());
+
+    cluster.start(live[1]).await;
+    cluster.start(live[2]).await;
+    until("the new disk is ready", || cluster.store(live[0]).is_refilled()).await;
+    assert!(cluster.is_safe(id, &bytes));
 }
