@@ -12,11 +12,10 @@ that a power cut leaves a true note. A folder of an earlier format is a copy if 
 that keeps times is even written before its birth. To doubt every folder with no note would stop an upgrade with one member dead.
 The first limit was 1 s, which took the folders of a cluster that had run for a second for copies.
 
-**What stays open.** A copy that is written back in place passes if it is of the log alone, from the member's last 5 s, or from 0.3.0.
+**What stays open.** A copy that is written back in place passes if it is from 0.3.0. ([Others no longer do](fresh-copy-in-place-passes.md).)
 So does a copy from 0.3.0 whose log took over 0.25 s to copy without its times, or that is on a file system with no times of birth.
 These are as safe as [images of whole disks](older-copies-go-on-alone.md).
 
 **Cost.** Four small syncs at each start, and every 5 s. Several folders that are copied to new disks for an upgrade need every member at that start.
 
-**Tests.** `consensus/tests/cluster/copies.rs`, where `known_issue_a_log_that_alone_is_overwritten_in_place_is_not_known_for_a_copy` shows
-the first open case.
+**Tests.** `consensus/tests/cluster/copies.rs`.

@@ -8,9 +8,10 @@ If most voters' disks are lost, changes since the last backup are.
 **Where no fix is possible.** A write is acknowledged once some nodes have synced it, and losing just those nodes leaves no trace of its
 bytes. More copies only change the number.
 
-**What stays open.** With most voters gone, a survivor cannot know that it has every entry, so it must not go on by itself. But it
-usually has changes that are newer than the last backup, and an operator could choose to go on from those. No command does that:
-`resolve-conflict --keep` takes only a member that has stopped at a conflict. This is a missing tool, not an impossibility.
+**A surviving member.** With most voters gone, a survivor cannot know that it has every entry, so it must not go on by itself. But it
+usually has changes that are newer than the last backup, and no command could go on from those. Only an operator can make that choice, so the fix
+is an option: `resolve-conflict --keep --accept-loss` takes a member that has met no conflict. Its test is
+`the_one_member_whose_disk_is_left_goes_on_if_the_operator_accepts_the_loss`.
 
 **What holds.** The loss is never silent. Lost blocks are gaps and fail the answers that need them, a lost piece of the query log is
 named, and a ledger without a quorum answers nothing.

@@ -23,15 +23,20 @@ is up, the four disks are bit for bit those of a cluster that lost its fifth vot
 If every node that knew of the entries has gone back, no fix is possible: the cluster's whole state is one that it really had, and
 nothing in it can depend on what came later.
 
-That argument does not cover the two short windows in which a witness survives and has yet to write down what it knew: 0.1 s for a
-member's commit index, and 0.35 s for a mirror's note. They are a chosen cost, and so are open. Syncing the commit index before each
-acknowledgement would close the first, for a second sync in every change. The second would need a mirror to sync its note before it shows
-a change to anyone.
+That argument did not cover two short windows in which a witness survives and has yet to write down what it knew.
+
+- A member saves its commit index within 0.1 s. Syncing it sooner would not do, since a follower hears of a commit only after the client may have. So an
+  admin's change is now followed by an entry which says that it is committed, and is acknowledged only once a quorum has that too. A member saves the
+  index in the same sync as that entry. It costs a second commit for each change. Other entries keep the window: the chain gives their blocks
+  again, though W may fall meanwhile, and a lost collection of the query log leaves spools that lack the ledger's position.
+- A mirror notes a commit within 0.35 s. It is the only witness only if every member of that quorum has gone back. No commit waits for a mirror, so
+  it may not have heard at all, and no sync on its side can close this. Waiting for mirrors would only make them voters.
 
 **Cost.** After the folders of several members are copied, the first cold start needs every member. Each node
 writes a few bytes up to ten times a second, unsynced.
 
-**Tests.** `consensus/tests/cluster/older_disks.rs`, `nothing_is_lost_however_late_the_intact_member_starts`, and
+**Tests.** `consensus/tests/cluster/older_disks.rs`, `nothing_is_lost_however_late_the_intact_member_starts`,
+`the_commit_index_is_saved_with_the_entry_that_attests_it_if_the_log_has_that_commit`, and
 `disks_that_are_known_to_be_copies_lose_nothing_however_late_a_member_is`. What is open is shown by
 `known_issue_two_disk_images_go_on_without_a_late_voter_if_no_node_remembers_more` and
 `known_issue_a_loss_goes_unnoticed_if_every_node_goes_back`.

@@ -4,11 +4,11 @@
 //! rule. Clients may have been told of both logs, so neither is overwritten. A node that finds a conflict, or is told
 //! of one, stops for good and gives it as its reply to every other node. A member also notes it in its folder.
 
-use crate::folder::{Folder, StartError, holds_ledger, trust_copy};
+use crate::folder::{Folder, StartError, trust_copy};
 use crate::local::{LocalMember, LocalNode};
 use crate::types::{Entry, LogId, MemberInfo, Membership, Vote};
-use crate::{log::Log, machine::Machine, recovery, replica::Replica, restart};
-use ledger::{NodeInfo, NodeName, View};
+use crate::{leader, log::Log, machine::Machine, recovery, replica::Replica, restart};
+use ledger::{Command, NodeInfo, NodeName, View};
 use openraft::{EntryPayload, storage::RaftLogStorageExt};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -85,6 +85,15 @@ impl LocalNode {
     }
 }
 
+/// What an operator accepts in going on from one member's ledger.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Keeping {
+    /// It has met no conflict, and the members that might have more are gone.
+    pub accept_loss: bool,
+    /// Answers need not wait for the chain's newest checkpoint.
+    pub allow_lower_watermark: bool,
+}
+
 /// The ledger in the folder of a member that is not running.
 pub struct StoppedMember {
     dir: PathBuf,
@@ -97,10 +106,7 @@ pub struct StoppedMember {
 
 impl StoppedMember {
     pub async fn open(dir: &Path, node: &NodeInfo) -> Result<Self, StartError> {
-        if !holds_ledger(dir) {
-            return Err(StartError::Empty { dir: dir.into() });
-        }
-        let (folder, replica) = (Folder::open(dir)?, Arc::new(Replica::new(false)));
+        let (folder, replica) = (Folder::open_used(dir)?, Arc::new(Replica::new(false)));
         let opened = recovery::open(&folder, &node.name, &[], &replica).await;
         let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
         let member = LocalMember::new(log, &machine, Alarm::default(), folder.is_copy());
@@ -122,18 +128,22 @@ impl StoppedMember {
     /// Makes this member the only voter, so that the others can join it as empty members.
     ///
     /// They stay listed as learners. So one that goes on with another log is called, and the conflict is found again.
-    pub async fn keep(self) -> Result<(), StartError> {
-        let Some(conflict) = self.conflict()? else { return Err(StartError::NoConflict { dir: self.dir }) };
+    pub async fn keep(self, keeping: Keeping) -> Result<(), StartError> {
+        let rival_term = self.conflict()?.map(|conflict| conflict.term).or(keeping.accept_loss.then_some(0));
+        let Some(rival_term) = rival_term else { return Err(StartError::NoConflict { dir: self.dir }) };
         let (own, mut log) = (self.member.state(), self.member.log);
         let others = own.membership.nodes().map(|(id, info)| (*id, info.clone()));
         let nodes: BTreeMap<_, _> = others.chain([(own.id, self.info)]).collect();
         let membership = Membership::new(vec![[own.id].into()], nodes).expect("the voter is listed");
-        let next_era = (own.vote.leader_id.term.max(conflict.term) + 1).next_multiple_of(TERMS_PER_ERA);
+        let next_era = (own.vote.leader_id.term.max(rival_term) + 1).next_multiple_of(TERMS_PER_ERA);
         let vote = Vote::new(restart::unused_term(next_era), own.id);
-        let log_id = LogId::new(vote.leader_id, own.last.map_or(0, |last| last.index + 1));
+        let awaiting = leader::encode(Command::AwaitSettledTip(!keeping.allow_lower_watermark));
+        let payloads = [EntryPayload::Membership(membership), EntryPayload::Normal(awaiting)];
+        let ids = (own.last.map_or(0, |last| last.index + 1)..).map(|index| LogId::new(vote.leader_id, index));
+        let entries = Vec::from_iter(ids.zip(payloads).map(|(log_id, payload)| Entry { log_id, payload }));
         let keep = async {
             log.amend(|header| header.vote = vote).await?;
-            log.blocking_append([Entry { log_id, payload: EntryPayload::Membership(membership) }]).await?;
+            log.blocking_append(entries).await?;
             self.folder.unmark_conflict()
         };
         trust_copy(&self.dir)?;

@@ -2,7 +2,7 @@
 
 use crate::folder::{damage, seal, unseal};
 use crate::types::{Entry, LogId, MemberId, Vote};
-use crate::{history::History, log_file::LogFile, restart::Starts};
+use crate::{history::History, log_file::LogFile, origin, restart::Starts, tally::Tally};
 use ledger::NodeName;
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
@@ -20,6 +20,9 @@ const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 
 /// The IDs of the [`History`], by position. The folders of 0.2.0 lack this table, and begin it at their snapshot.
 const HISTORY: TableDefinition<u64, &[u8]> = TableDefinition::new("history");
+
+/// How many writes have been synced, for the [`Tally`].
+const WRITES: TableDefinition<(), u64> = TableDefinition::new("writes");
 
 /// The log is read once, at start, so redb needs to cache only the pages being written.
 const CACHE_BYTES: usize = 8 << 20;
@@ -72,13 +75,17 @@ impl Disk {
         let file = LogFile::open(&dir.join(LOG_FILE))?;
         let database = builder.create_with_backend(file).map_err(|error| to_io(error.into()))?;
         net::durable::sync_dir(dir)?;
-        commit(&database, &[]).map_err(to_io)?;
+        let writes = commit(&database, &[]).map_err(to_io)?;
         let stored = read(&database).map_err(to_io)?;
+        origin::note_if_behind(dir, writes)?;
+        let tally = Tally::start(dir, writes);
 
         let (queue, queued) = mpsc::channel();
         let status = Arc::<Status>::default();
         let disk = Self { queue, status: status.clone() };
-        std::thread::Builder::new().name("ledger-log".into()).spawn(move || keep_writing(database, queued, &status))?;
+        std::thread::Builder::new()
+            .name("ledger-log".into())
+            .spawn(move || keep_writing(database, tally, queued, &status))?;
         Ok((disk, stored))
     }
 
@@ -105,13 +112,13 @@ impl Disk {
     }
 }
 
-fn keep_writing(database: Database, queued: mpsc::Receiver<(Vec<Write>, Done)>, status: &Status) {
+fn keep_writing(database: Database, mut tally: Tally, queued: mpsc::Receiver<(Vec<Write>, Done)>, status: &Status) {
     let Status { failure, syncing_since } = status;
     while let Ok(first) = queued.recv() {
         let (writes, waiting): (Vec<_>, Vec<_>) = std::iter::once(first).chain(queued.try_iter()).unzip();
         *syncing_since.lock() = Some(Instant::now());
         if failure.get().is_none()
-            && let Err(error) = commit(&database, &writes)
+            && let Err(error) = commit(&database, &writes).map(|count| tally.set(count))
         {
             failure.set(to_io(error)).ok();
         }
@@ -122,8 +129,15 @@ fn keep_writing(database: Database, queued: mpsc::Receiver<(Vec<Write>, Done)>, 
     }
 }
 
-fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<(), redb::Error> {
+/// Returns how many writes the log has had.
+fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<u64, redb::Error> {
     let transaction = database.begin_write()?;
+    let count = {
+        let mut counts = transaction.open_table(WRITES)?;
+        let count = counts.get(())?.map_or(0, |count| count.value()).saturating_add(writes.len() as u64);
+        counts.insert((), count)?;
+        count
+    };
     {
         let (mut headers, mut entries) = (transaction.open_table(HEADER)?, transaction.open_table(ENTRIES)?);
         let mut history = transaction.open_table(HISTORY)?;
@@ -144,7 +158,8 @@ fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<(), redb::Error>
             }
         }
     }
-    Ok(transaction.commit()?)
+    transaction.commit()?;
+    Ok(count)
 }
 
 fn read(database: &Database) -> Result<Stored, redb::Error> {

@@ -1,6 +1,6 @@
 //! A member's folder: its format, the marks that `init` and operators leave in it, and checksums for what it holds.
 
-use crate::{conflict::Conflict, origin};
+use crate::{conflict::Conflict, origin, tally};
 use net::durable;
 use serde::{Serialize, de::DeserializeOwned};
 use std::path::{Path, PathBuf};
@@ -27,7 +27,7 @@ pub enum StartError {
     Format { dir: PathBuf, found: String },
     #[error("{} holds no ledger", dir.display())]
     Empty { dir: PathBuf },
-    #[error("the member in {} has not stopped at a conflict. If the others have, start it so that it hears of that", dir.display())]
+    #[error("the member in {} has not stopped at a conflict. If the others have, start it so that it hears of that. If most members' disks are lost, --accept-loss gives up whatever only they had", dir.display())]
     NoConflict { dir: PathBuf },
     #[error(
         "the ledger in {} is a copy, and may lack acknowledged changes: start the members that it waits for. If they are \
@@ -49,24 +49,28 @@ pub fn holds_ledger(dir: &Path) -> bool {
     dir.join(DATA).exists()
 }
 
+/// A file that the member in `dir` has made itself.
+pub fn log_file(dir: &Path) -> PathBuf {
+    dir.join(DATA).join(crate::disk::LOG_FILE)
+}
+
 /// The operator's word that `dir` is not an older copy. It holds for one start, present or next, if that
 /// finds too few members to confirm the disk.
 pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
-    if holds_ledger(dir) && Folder::open(dir)?.is_copy() {
+    let folder = Folder::open_used(dir)?;
+    if folder.is_copy() {
         return Err(StartError::Copy { dir: dir.into() });
     }
-    trust_copy(dir)
+    folder.mark(TRUSTED)
 }
 
 /// The same for a folder that may be a copy. Whatever only the absent members have is given up.
 pub fn trust_copy(dir: &Path) -> Result<(), StartError> {
-    if !holds_ledger(dir) {
-        return Err(StartError::Empty { dir: dir.into() });
-    }
-    let folder = Folder::open(dir)?;
-    if folder.is_copy() {
-        origin::adopt(&folder.data()).map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
-    }
+    let folder = Folder::open_used(dir)?;
+    let (data, is_copy) = (folder.data(), folder.is_copy());
+    // Only a start can tell whether the log is behind its tally.
+    let adopted = tally::clear(&data).and_then(|()| if is_copy { origin::adopt(&data) } else { Ok(()) });
+    adopted.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
     folder.mark(TRUSTED)
 }
 
@@ -92,6 +96,11 @@ impl Folder {
             }
         }
         folder.mark(&mark).map(|()| folder)
+    }
+
+    /// The same for one on which a member has started.
+    pub fn open_used(dir: &Path) -> Result<Self, StartError> {
+        if holds_ledger(dir) { Self::open(dir) } else { Err(StartError::Empty { dir: dir.into() }) }
     }
 
     /// Where the log and the snapshot are.

@@ -26,18 +26,20 @@ mod membership;
 mod mirror;
 mod origin;
 mod reads;
+mod recency;
 mod recovery;
 mod relays;
 mod replica;
 mod restart;
 mod saved;
+mod tally;
 mod transport;
 mod types;
 mod witness;
 
 pub use client::MAX_COMMAND_BYTES;
-pub use conflict::{Conflict, StoppedMember};
-pub use folder::{StartError, holds_ledger, mark_founder, trust_copy, trust_disk};
+pub use conflict::{Conflict, Keeping, StoppedMember};
+pub use folder::{StartError, holds_ledger, log_file, mark_founder, trust_copy, trust_disk};
 
 use ledger::{NodeInfo, NodeName, Revision, Vitals};
 use local::{LocalNode, Phase};
@@ -98,6 +100,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         local.start_member(folder::Folder::open(&dir)?, routes)?;
     }
     feed::serve(local.clone(), routes);
+    recency::serve(local.clone(), routes);
     let asked = local.clone();
     routes.handle(move |question: leader::Question| {
         let local = asked.clone();

@@ -32,6 +32,18 @@ struct Memory {
 }
 
 impl Memory {
+    fn commit(&mut self, id: LogId) {
+        let first_new = self.history.last().map_or(0, |last| last.index + 1);
+        if id.index < first_new {
+            return;
+        }
+        let changed = self.history.ids().len().saturating_sub(1);
+        self.unsaved_from.get_or_insert(changed);
+        // Entries below a hole were overruled by a snapshot, and are about to be purged.
+        let held = (first_new..id.index).rev().map_while(|index| Some(self.entries.get(&index)?.log_id));
+        held.collect::<Vec<_>>().into_iter().rev().chain([id]).for_each(|id| self.history.push(id));
+    }
+
     fn unsaved_history(&mut self) -> Option<Write> {
         self.unsaved_from.take().map(|from| Write::History(from, self.history.ids()[from..].to_vec()))
     }
@@ -72,16 +84,7 @@ impl Log {
 
     /// Notes that the entries through `id` are committed. The next append saves that, or [`Log::save_history`].
     pub fn commit(&self, id: LogId) {
-        let memory = &mut *self.memory.lock();
-        let first_new = memory.history.last().map_or(0, |last| last.index + 1);
-        if id.index < first_new {
-            return;
-        }
-        let changed = memory.history.ids().len().saturating_sub(1);
-        memory.unsaved_from.get_or_insert(changed);
-        // Entries below a hole were overruled by a snapshot, and are about to be purged.
-        let held = (first_new..id.index).rev().map_while(|index| Some(memory.entries.get(&index)?.log_id));
-        held.collect::<Vec<_>>().into_iter().rev().chain([id]).for_each(|id| memory.history.push(id));
+        self.memory.lock().commit(id);
     }
 
     /// Takes the history of a snapshot that ends at `end` from the leader that sent it.
@@ -195,6 +198,11 @@ impl RaftLogStorage<Types> for Log {
         let entries: Vec<Entry> = entries.into_iter().collect();
         let mut memory = self.memory.lock();
         memory.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+        for id in entries.iter().filter_map(crate::witness::attested_by) {
+            if memory.entries.get(&id.index).is_some_and(|entry| entry.log_id == id) {
+                memory.commit(id);
+            }
+        }
         let writes = memory.unsaved_history().into_iter().chain([Write::Append(entries)]).collect();
         self.disk.write(writes, |result| flushed.io_completed(result));
         Ok(())

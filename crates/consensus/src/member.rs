@@ -145,7 +145,7 @@ impl LocalNode {
             if member.is_copy {
                 // Raft shows entries before they are synced.
                 member.log.amend(|_| {}).await?;
-                adopt(folder).await;
+                adopt(folder).await?;
             }
             self.vitals.set_problem(PROBLEM_KEY, joining);
             let has_joined = |metrics: &_| membership::has_joined(metrics, &self.node.address);
@@ -155,7 +155,7 @@ impl LocalNode {
             }
             loop {
                 tokio::time::sleep(ADOPT_INTERVAL).await;
-                adopt(folder).await;
+                adopt(folder).await?;
             }
         };
         let save_commits = async {
@@ -229,18 +229,21 @@ impl LocalNode {
         if is_copy {
             tracing::warn!("this node's ledger files are a copy, and may lack what it has acknowledged");
         } else {
-            adopt(folder).await;
+            adopt(folder).await?;
         }
         Ok((Arc::new(LocalMember::new(log, &machine, self.alarm.clone(), is_copy)), machine))
     }
 }
 
-/// If this fails, the earlier note stands.
-async fn adopt(folder: &Folder) {
+/// It fails only with a sync, which may have lost more of the folder. After any other error the earlier note stands.
+async fn adopt(folder: &Folder) -> io::Result<()> {
     let dir = folder.data();
-    if let Ok(Err(error)) = spawn_blocking(move || origin::adopt(&dir)).await {
-        tracing::warn!(%error, "cannot note that the ledger's files are the originals");
+    match spawn_blocking(move || origin::adopt(&dir)).await {
+        Ok(Err(error)) if net::durable::is_failed_sync(&error) => return Err(error),
+        Ok(Err(error)) => tracing::warn!(%error, "cannot note that the ledger's files are the originals"),
+        _ => {}
     }
+    Ok(())
 }
 
 fn raft_config() -> Arc<openraft::Config> {

@@ -2,10 +2,10 @@
 //!
 //! No program can set a file's time of birth. A note holds that of the log, and that of an otherwise unused *anchor*,
 //! which the member replaces at each start and every few seconds. So a copy that is put back has a log that was made anew
-//! or, if it is written over the files in place, names an anchor that has gone since. An image of a whole disk keeps the
-//! times, and so passes for the original.
+//! or, if it is written over the files in place, names an anchor that has gone since. One that is newer than the anchor is known by
+//! the [`tally`]. An image of a whole disk keeps the times, and so passes for the original.
 
-use crate::disk::LOG_FILE;
+use crate::{disk::LOG_FILE, tally};
 use net::durable;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
@@ -20,17 +20,21 @@ const SHORTEST_USE: Duration = Duration::from_millis(250);
 
 /// False if `dir` has no note, as before its member's first start in this version.
 pub fn is_copy(dir: &Path) -> bool {
-    dir.join(NOTE).exists() && noted_anchor(dir).is_none()
+    dir.join(NOTE).exists() && (!matches!(noted_anchor(dir), Ok(Some(_))) || tally::shows_copy(dir, None))
 }
 
 /// Makes the files in `dir` the originals, and every copy that has been taken of them a copy.
 pub fn adopt(dir: &Path) -> io::Result<()> {
     let [first, second] = ANCHORS;
-    let (old, new) = if noted_anchor(dir) == Some(first) { (first, second) } else { (second, first) };
+    let (old, new) = if noted_anchor(dir)? == Some(first) { (first, second) } else { (second, first) };
     durable::write(&dir.join(new), &[])?;
     durable::write(&dir.join(NOTE), describe(dir, new)?.as_bytes())?;
-    fs::remove_file(dir.join(old))
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    remove(&dir.join(old))
+}
+
+/// For a log that has just been opened, and has synced so many `writes`. The note outlasts the tally that shows it.
+pub fn note_if_behind(dir: &Path, writes: u64) -> io::Result<()> {
+    if dir.join(NOTE).exists() && tally::shows_copy(dir, Some(writes)) { note_copy(dir) } else { Ok(()) }
 }
 
 /// For the files of a version that kept no note, before the log is opened. Their only sign is the log's own times.
@@ -39,22 +43,39 @@ pub fn note_if_copied(dir: &Path) -> io::Result<()> {
         let log = fs::metadata(dir.join(LOG_FILE))?;
         io::Result::Ok(log.modified()? < log.created()? + SHORTEST_USE)
     };
-    if is_copied().unwrap_or(false) { durable::write(&dir.join(NOTE), b"copy\n") } else { Ok(()) }
+    if is_copied().unwrap_or(false) { note_copy(dir) } else { Ok(()) }
+}
+
+fn note_copy(dir: &Path) -> io::Result<()> {
+    durable::write(&dir.join(NOTE), b"copy\n")
+}
+
+/// Removes a file, if it is there.
+pub fn remove(file: &Path) -> io::Result<()> {
+    if_present(fs::remove_file(file)).map(drop)
+}
+
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
+}
+
+/// In nanoseconds, if the file system keeps it.
+pub fn birth(file: &fs::Metadata) -> Option<u128> {
+    Some(file.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos())
 }
 
 /// The anchor of which the note is true.
-fn noted_anchor(dir: &Path) -> Option<&'static str> {
-    let note = fs::read(dir.join(NOTE)).ok()?;
-    ANCHORS.into_iter().find(|anchor| describe(dir, anchor).is_ok_and(|now| now.as_bytes() == note))
+fn noted_anchor(dir: &Path) -> io::Result<Option<&'static str>> {
+    let Some(note) = if_present(fs::read(dir.join(NOTE)))? else { return Ok(None) };
+    Ok(ANCHORS.into_iter().find(|anchor| describe(dir, anchor).is_ok_and(|now| now.as_bytes() == note)))
 }
 
 fn describe(dir: &Path, name: &str) -> io::Result<String> {
     let (log, anchor) = (fs::metadata(dir.join(LOG_FILE))?, fs::metadata(dir.join(name))?);
-    let born = |file: &fs::Metadata| Some(file.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos());
     // Where the file system keeps no time of birth, that of the last change stands in. A change of mode alters it too.
     let changed = || format!("{}.{:09}", anchor.ctime(), anchor.ctime_nsec());
-    let anchored = born(&anchor).map_or_else(changed, |born| born.to_string());
-    Ok(format!("{} {} {name} {anchored}\n", log.ino(), born(&log).unwrap_or_default()))
+    let anchored = birth(&anchor).map_or_else(changed, |born| born.to_string());
+    Ok(format!("{} {} {name} {anchored}\n", log.ino(), birth(&log).unwrap_or_default()))
 }
 
 #[cfg(test)]
@@ -79,7 +100,7 @@ mod tests {
         adopt(&dir).unwrap();
         assert!(!is_copy(&dir));
 
-        let (anchor, note) = (noted_anchor(&dir).unwrap(), fs::read(dir.join(NOTE)).unwrap());
+        let (anchor, note) = (noted_anchor(&dir).unwrap().unwrap(), fs::read(dir.join(NOTE)).unwrap());
         // A file system's clock may tick only once a second.
         std::thread::sleep(Duration::from_millis(1100));
         for _ in ANCHORS {
@@ -89,18 +110,5 @@ mod tests {
         fs::write(dir.join(anchor), []).unwrap();
         fs::write(dir.join(NOTE), note).unwrap();
         assert!(is_copy(&dir));
-    }
-
-    #[test]
-    #[should_panic(expected = "it passes for the original")]
-    fn known_issue_a_copy_since_the_last_anchor_that_is_written_back_in_place_is_not_known() {
-        let root = tempfile::tempdir().unwrap();
-        let dir = root.path();
-        fs::write(dir.join(LOG_FILE), "one").unwrap();
-        adopt(dir).unwrap();
-        let copy = [LOG_FILE, NOTE, ANCHORS[0]].map(|name| (dir.join(name), fs::read(dir.join(name)).unwrap()));
-        fs::write(dir.join(LOG_FILE), "two").unwrap();
-        copy.into_iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
-        assert!(is_copy(dir), "it passes for the original");
     }
 }

@@ -6,7 +6,7 @@ use ledger::{Outcome, Refusal, Revision, State, View, stored::Versioned};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use std::{io, ops::Range};
+use std::{io, ops::Range, time::Instant};
 use tokio::sync::watch;
 
 /// The most recent requests that are kept for mirrors, in number and in bytes. One further behind gets a snapshot.
@@ -18,6 +18,9 @@ const RELAYED_REQUESTS: usize = 2 * BATCH_REQUESTS;
 
 /// The most requests handed to a mirror at once, so that it publishes as it catches up.
 const BATCH_REQUESTS: usize = 1024;
+
+/// The most recent views whose times are kept.
+const TIMED_VIEWS: usize = 16_384;
 
 pub struct Replica {
     newest: watch::Sender<View>,
@@ -34,6 +37,8 @@ struct History {
     bytes: usize,
     /// The views that may still be held, oldest first.
     views: VecDeque<(Revision, Weak<State>)>,
+    /// When each was published, oldest first.
+    times: VecDeque<(Instant, Revision)>,
 }
 
 impl Replica {
@@ -92,10 +97,20 @@ impl Replica {
         }
         let view = Arc::new(state.clone());
         history.views.push_back((view.revision, Arc::downgrade(&view)));
+        if history.times.len() == TIMED_VIEWS {
+            history.times.pop_front();
+        }
+        history.times.push_back((Instant::now(), view.revision));
         let replaced = self.newest.send_replace(view);
         // Freeing a state that shares nothing with its successor takes long.
         drop(history);
         drop(replaced);
+    }
+
+    /// The revision that it had at `moment`, or 0 if that is too long ago.
+    pub fn revision_at(&self, moment: Instant) -> Revision {
+        let times = &self.history.lock().times;
+        times.partition_point(|&(time, _)| time <= moment).checked_sub(1).map_or(Revision(0), |nth| times[nth].1)
     }
 
     /// The next requests after `seen`, or `None` if they are no longer kept.

@@ -35,6 +35,14 @@ fn refuses_snapshot(file: &Path) -> bool {
         .is_some()
 }
 
+/// No sync of an anchor succeeds in this folder.
+static UNANCHORED: Mutex<Option<PathBuf>> = Mutex::new(None);
+
+fn refuses_anchor(file: &Path) -> bool {
+    let is_anchor = file.file_name().is_some_and(|name| name.to_string_lossy().contains("anchor"));
+    is_anchor && UNANCHORED.lock().as_ref().is_some_and(|folder| file.starts_with(folder))
+}
+
 #[allow(unsafe_code)]
 unsafe extern "C" {
     fn __errno_location() -> *mut c_int;
@@ -59,6 +67,7 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
     let file = file_of(descriptor);
     let failure =
         UNSYNCABLE.lock().extract_if(.., |(folder, _)| file.starts_with(folder)).next().map(|(_, number)| number);
+    let failure = failure.or_else(|| refuses_anchor(&file).then_some(EIO));
     failure.or_else(|| refuses_snapshot(&file).then_some(ENOSPC)).map_or(0, fail)
 }
 
@@ -144,6 +153,16 @@ fn known_issue_a_node_stays_writable_after_a_sync_of_its_ledger_has_failed() {
     });
     cluster.assert_holds(2, &[cluster.write(0)]);
     assert!(!heartbeat().writable, "the node still offers its disk for copies");
+}
+
+#[test]
+fn a_failed_sync_beside_the_log_stops_a_member_too() {
+    let cluster = rig::Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    *UNANCHORED.lock() = Some(cluster.dir(2).canonicalize().unwrap());
+    let problems = || cluster.node(2).ledger.vitals().heartbeat(ledger::Revision(0)).problems;
+    rig::eventually("the member to stop", || problems().iter().any(|it| it.contains("has stopped")).then_some(()));
+    cluster.assert_holds(2, &[cluster.write(0)]);
 }
 
 /// How many starts a stopped member has noted. Each costs the ledger a term.

@@ -105,6 +105,10 @@ pub enum Command {
     },
     /// How an admin's command is submitted: it is applied only if it passes [the fence](crate::AdminChange).
     Admin(Box<AdminChange>),
+    /// An operator has taken the ledger back. If true, nothing is answered until W is at the chain's newest checkpoint.
+    AwaitSettledTip(bool),
+    /// Changes nothing. It tells each member that stores it that the log is committed through this term, leader and index.
+    Attest([u64; 3]),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -123,6 +127,9 @@ pub struct Genesis {
     /// When it was restored from a backup, whose query log some founders have in their spools.
     #[serde(default)]
     pub restored: Option<Timestamp>,
+    /// Whether answers also wait for the chain's newest checkpoint, since the earlier cluster went on after its backup.
+    #[serde(default)]
+    pub awaits_settled_tip: bool,
 }
 
 /// A piece of an encoded [`Genesis`]. Pieces may come in any order, and more than once.

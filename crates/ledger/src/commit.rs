@@ -174,7 +174,7 @@ impl State {
 
     /// Where segments must not be merged, since W only stands between two: at W, and where a restore must bring it.
     pub fn watermark_borders(&self) -> impl Iterator<Item = Height> {
-        let awaited = self.issued.filter(|_| self.rules == Rules::Current && self.is_restoring());
+        let awaited = self.issued.filter(|_| self.rules == Rules::Current && self.is_below_issued());
         awaited.map(|issued| issued.end()).into_iter().chain([self.log.watermark_end()])
     }
 

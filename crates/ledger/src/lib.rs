@@ -29,6 +29,7 @@ mod overseer;
 pub mod patch;
 pub mod query_log;
 mod removal;
+mod restore;
 mod salvage;
 mod segment;
 mod state;

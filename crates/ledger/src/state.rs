@@ -6,6 +6,7 @@ use crate::index::Index;
 use crate::locator::Runs;
 use crate::query_log::{Loss, QueryLog};
 use crate::removal::FormerHolders;
+use crate::restore::Awaited;
 use crate::stored::{self, Rules};
 use crate::{
     Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog,
@@ -62,6 +63,7 @@ pub struct State {
     pub salvage: Salvage,
     /// See [`Genesis::restored`].
     pub restored: Option<Timestamp>,
+    pub(crate) awaited: Awaited,
     /// Those of the request that is being applied, or else of the last one.
     pub(crate) rules: Rules,
 }
@@ -97,11 +99,6 @@ impl State {
         result
     }
 
-    /// Whether a restored cluster has yet to reach the W that its predecessor issued.
-    pub fn is_restoring(&self) -> bool {
-        self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
-    }
-
     /// The end of the blocks that W may cover. A conflict freezes W, but lets a restored cluster get back to the
     /// undisputed blocks that its predecessor certified.
     fn watermark_limit(&self) -> Height {
@@ -128,7 +125,7 @@ impl State {
     pub fn genesis(&self) -> Option<Genesis> {
         let watermark = self.log.watermark.as_ref().map(|watermark| watermark.checkpoint);
         let (issued, undisputed_end) =
-            (if self.is_restoring() { self.issued } else { watermark }, self.log.undisputed_end());
+            (if self.is_below_issued() { self.issued } else { watermark }, self.log.undisputed_end());
         let last_undisputed = || self.log.checkpoints.range(..undisputed_end).next_back().map(|(_, last)| *last);
         Some(Genesis {
             chain: self.chain?,
@@ -140,6 +137,7 @@ impl State {
                 .and_then(|issued| if issued.end() <= undisputed_end { Some(issued) } else { last_undisputed() }),
             conflict: self.log.conflict,
             restored: None,
+            awaits_settled_tip: false,
         })
     }
 
@@ -207,6 +205,8 @@ impl State {
             Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
             Command::RemoveUser(name) => self.access.set_user(name, None)?,
             Command::RotateSigningKey { secret, public } => self.access.rotate_key(secret, public),
+            Command::AwaitSettledTip(awaits) => self.await_settled_tip(awaits),
+            Command::Attest(_) => {}
             Command::Admin(_) => return Err(Refusal::Invalid("an admin's change cannot hold another".into())),
         }
         Ok(Outcome::Done)
@@ -224,6 +224,7 @@ impl State {
             self.decoders.newest_decoded_to = self.log.watermark_end();
         }
         self.collect_outcomes();
+        self.advance_restore();
     }
 
     fn found(&mut self, cluster: u128, genesis: Genesis) -> Result<(), Refusal> {
@@ -236,12 +237,16 @@ impl State {
             );
             return Ok(());
         }
-        let Genesis { chain, access, funds, tokens, mut decoders, issued, conflict, restored } = genesis;
+        let Genesis { chain, access, funds, tokens, mut decoders, issued, conflict, restored, awaits_settled_tip } =
+            genesis;
         decoders.newest_decoded_to = 0;
         self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
         (self.cluster, self.decoders, self.issued) = (cluster, decoders, issued);
         (self.log.conflict, self.restored) = (conflict, restored);
+        if awaits_settled_tip {
+            self.await_settled_tip(true);
+        }
         self.query_log.inherited.extend(restored.map(Loss::uncollected));
         issued.map_or(Ok(()), |checkpoint| self.log.note_checkpoint(&chain, checkpoint))
     }

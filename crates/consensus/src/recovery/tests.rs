@@ -123,3 +123,15 @@ async fn the_storage_passes_openraft_s_own_tests() {
         apply_single apply_multiple snapshot_meta
     );
 }
+
+#[tokio::test]
+async fn the_commit_index_is_saved_with_the_entry_that_attests_it_if_the_log_has_that_commit() {
+    for (term, is_held) in [(1, true), (2, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let attesting = EntryPayload::Normal(crate::leader::encode(ledger::Command::Attest([term, 1, 1])));
+        let (mut log, _) = open(&dir);
+        log.blocking_append([entry(1, 0), entry(1, 1), Entry { payload: attesting, ..entry(1, 2) }]).await.unwrap();
+        drop(log);
+        assert_eq!(open(&dir).0.committed(), is_held.then_some(entry(1, 1).log_id));
+    }
+}

@@ -2,12 +2,17 @@
 
 use crate::replication::outrun_the_log;
 use crate::rig::{Cluster, eventually};
-use consensus::{StartError, StoppedMember};
+use consensus::{Keeping, StartError};
 use ledger::{Command, Ledger, LedgerError, View};
 use std::{path::Path, time::Duration};
 
 /// Of five members, only 0, 1 and 2 acknowledge a mark. Then all are stopped, and 0 and 1 get disks from before it.
 pub fn mark_left_on_member_2_alone(restore: fn(&mut Cluster, usize, &Path)) -> (Cluster, u64) {
+    // The next entry carries the commit index to the disk.
+    mark_left_after(|cluster| _ = cluster.write(2), restore)
+}
+
+fn mark_left_after(last_step: fn(&Cluster), restore: fn(&mut Cluster, usize, &Path)) -> (Cluster, u64) {
     let mut cluster = Cluster::running(5);
     (0..2).for_each(|n| cluster.kill(n));
     let older = [0, 1].map(|n| cluster.back_up(n));
@@ -15,8 +20,7 @@ pub fn mark_left_on_member_2_alone(restore: fn(&mut Cluster, usize, &Path)) -> (
     (0..2).for_each(|n| cluster.await_own_vote(n));
     (3..5).for_each(|n| cluster.kill(n));
     let mark = cluster.write(2);
-    // The next entry carries the commit index to the disk.
-    cluster.write(2);
+    last_step(&cluster);
     (0..3).for_each(|n| cluster.kill(n));
     (0..2).for_each(|n| restore(&mut cluster, n, &older[n]));
     (cluster, mark)
@@ -46,7 +50,7 @@ fn resolve(cluster: &mut Cluster, kept: usize) {
         let moved = cluster.stopped(n, async |member| member.discard()).unwrap();
         assert!(moved.join("log.redb").exists());
     }
-    cluster.stopped(kept, StoppedMember::keep).unwrap();
+    cluster.stopped(kept, async |member| member.keep(Keeping::default()).await).unwrap();
     nodes.iter().for_each(|&n| cluster.start(n));
     (0..5).for_each(|n| cluster.await_voters(n, &[0, 1, 2, 3, 4]));
 }
@@ -83,6 +87,37 @@ fn a_member_that_brings_lost_entries_too_late_stops_every_node_until_its_log_is_
     resolve(&mut cluster, 2);
     let next = cluster.write(mirror);
     (0..6).for_each(|n| cluster.assert_holds(n, &[lost, next]));
+    assert!(cluster.read(mirror).is_restoring(), "the other ledger may have shown a higher W");
+}
+
+#[test]
+fn an_attested_entry_is_missed_however_soon_its_last_member_stopped() {
+    let attest = |cluster: &Cluster| cluster.node(2).block_on(cluster.node(2).ledger.attest()).unwrap();
+    let (mut cluster, _) = mark_left_after(attest, Cluster::roll_back_disk);
+    [0, 1, 3, 4].into_iter().for_each(|n| cluster.start(n));
+    cluster.write(0);
+    cluster.start(2);
+    await_all_stopped(&cluster);
+}
+
+#[test]
+fn the_one_member_whose_disk_is_left_goes_on_if_the_operator_accepts_the_loss() {
+    let mut cluster = Cluster::running(3);
+    let mirror = cluster.add(false);
+    cluster.start(mirror);
+    let kept = cluster.write(2);
+    cluster.kill(2);
+    let lost = cluster.write(mirror);
+    [0, 1, mirror].into_iter().for_each(|n| cluster.kill(n));
+    (0..2).for_each(|n| cluster.wipe(n));
+
+    let keeping = Keeping { accept_loss: true, allow_lower_watermark: true };
+    cluster.stopped(2, async |member| member.keep(keeping).await).unwrap();
+    (0..4).for_each(|n| cluster.start(n));
+    (0..3).for_each(|n| cluster.await_voters(n, &[0, 1, 2]));
+    let next = cluster.write(mirror);
+    (0..4).for_each(|n| cluster.assert_holds(n, &[kept, next]));
+    assert!(!has(&cluster.read(0), lost) && !cluster.read(0).is_restoring());
 }
 
 #[test]
@@ -125,7 +160,10 @@ fn an_uncommitted_tail_is_overwritten_without_an_alarm_and_blocks_no_election() 
     let tail = node.ledger.submit(Command::ImportFunds([("7".into(), Vec::new())].into()));
     node.block_on(async { tokio::time::timeout(Duration::from_millis(500), tail).await }).unwrap_err();
     cluster.kill(leader);
-    assert!(matches!(cluster.stopped(leader, StoppedMember::keep), Err(StartError::NoConflict { .. })));
+    assert!(matches!(
+        cluster.stopped(leader, async |member| member.keep(Keeping::default()).await),
+        Err(StartError::NoConflict { .. })
+    ));
 
     others.iter().for_each(|&n| cluster.start(n));
     let second = cluster.write(others[0]);

@@ -1,7 +1,7 @@
 //! Which folders count as copies.
 
 use crate::rig::Cluster;
-use consensus::StartError;
+use consensus::{Keeping, StartError};
 use std::path::{Path, PathBuf};
 use std::{fs, time::Duration};
 
@@ -49,11 +49,35 @@ fn a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for the original")]
-fn known_issue_a_log_that_alone_is_overwritten_in_place_is_not_known_for_a_copy() {
+fn a_log_that_alone_is_overwritten_in_place_is_known_once_it_is_opened() {
     let (cluster, older) = member_and_older_copy();
     fs::write(cluster.dir(0).join("raft/log.redb"), fs::read(older.join("raft/log.redb")).unwrap()).unwrap();
-    assert!(is_copy(&cluster.dir(0)), "it passes for the original");
+    for _ in 0..2 {
+        cluster.stopped(0, async |_| ());
+        assert!(is_copy(&cluster.dir(0)));
+    }
+    consensus::trust_copy(&cluster.dir(0)).unwrap();
+    cluster.stopped(0, async |_| ());
+    assert!(!is_copy(&cluster.dir(0)));
+}
+
+#[test]
+fn a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_place() {
+    for deletes_the_rest in [false, true] {
+        let mut cluster = Cluster::running(1);
+        cluster.kill(0);
+        let (older, dir) = (cluster.back_up(0), cluster.dir(0));
+        // This writes to the log, and leaves the anchor.
+        let keeping = Keeping { accept_loss: true, ..Keeping::default() };
+        cluster.stopped(0, async |member| member.keep(keeping).await).unwrap();
+        let twin = |file: &Path, from: &Path, to: &Path| to.join(file.strip_prefix(from).unwrap());
+        let extra = files(&dir).filter(|file| deletes_the_rest && !twin(file, &dir, &older).exists());
+        Vec::from_iter(extra).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+        // A file system's clock may tick only once a second.
+        std::thread::sleep(Duration::from_millis(1100));
+        files(&older).for_each(|file| fs::write(twin(&file, &older, &dir), fs::read(&file).unwrap()).unwrap());
+        assert!(is_copy(&dir));
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::conflicts::{await_all_stopped, has, mark_left_on_member_2_alone};
 use crate::rig::{Cluster, eventually};
-use consensus::{StartError, StoppedMember};
+use consensus::{Keeping, StartError};
 use ledger::{Ledger, Revision};
 use std::time::Duration;
 
@@ -114,7 +114,7 @@ fn a_restarted_node_stops_a_ledger_that_has_gone_back_until_an_operator_keeps_th
     eventually("the mark", || cluster.dir(0).join("conflict").exists().then_some(()));
     (0..4).for_each(|n| cluster.kill(n));
     (1..3).for_each(|n| drop(cluster.stopped(n, async |member| member.discard()).unwrap()));
-    cluster.stopped(0, StoppedMember::keep).unwrap();
+    cluster.stopped(0, async |member| member.keep(Keeping::default()).await).unwrap();
     (0..4).for_each(|n| cluster.start(n));
     cluster.assert_holds(mirror, &[later, cluster.write(mirror)]);
     assert!(!has(&cluster.read(mirror), lost));
@@ -194,7 +194,7 @@ fn a_ledger_from_before_an_earlier_choice_can_be_kept_too() {
         await_all_stopped(&cluster);
         eventually("the mark", || cluster.dir(0).join("conflict").exists().then_some(()));
         (0..2).for_each(|n| cluster.kill(n));
-        cluster.stopped(0, StoppedMember::keep).unwrap();
+        cluster.stopped(0, async |member| member.keep(Keeping::default()).await).unwrap();
         (0..2).for_each(|n| cluster.start(n));
         eventually("a read", || {
             assert_eq!(cluster.node(mirror).ledger.conflict(), None);

@@ -36,6 +36,7 @@ pub fn genesis(old: old::Genesis) -> Genesis {
         issued: old.issued,
         conflict: None,
         restored: None,
+        awaits_settled_tip: false,
     }
 }
 

@@ -19,7 +19,7 @@ mod released;
 #[cfg(test)]
 mod tests;
 
-use crate::{Genesis, IndexEdition, Outcome, Refusal, Request, Revision, State};
+use crate::{Command, Genesis, IndexEdition, Outcome, Refusal, Request, Revision, State};
 use corvid::{Height, Span};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -53,14 +53,14 @@ impl Rules {
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.3.0.
 fn added_to_state() -> impl Serialize {
-    let State { fence, former_holders, salvage, restored, .. } = State::default();
-    (fence, former_holders, salvage, restored, Rules::V0_3)
+    let State { fence, former_holders, salvage, restored, awaited, .. } = State::default();
+    (fence, former_holders, salvage, restored, awaited, Rules::V0_3)
 }
 
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
 fn added_to_genesis() -> impl Serialize {
-    let Genesis { conflict, restored, .. } = Genesis::default();
-    (conflict, restored)
+    let Genesis { conflict, restored, awaits_settled_tip, .. } = Genesis::default();
+    (conflict, restored, awaits_settled_tip)
 }
 
 pub(crate) fn genesis(rules: Rules, bytes: &[u8]) -> postcard::Result<Genesis> {
@@ -84,6 +84,17 @@ impl Request {
 /// Whether an encoded request applies to a state of this version's types.
 pub fn is_current(request: &[u8]) -> bool {
     matches!(current_part(request), Ok(Some(_)))
+}
+
+/// What an encoded request attests, if it is a [`Command::Attest`].
+pub fn attested(request: &[u8]) -> Option<[u64; 3]> {
+    /// No such request is longer, and others may take long to decode.
+    const MOST_BYTES: usize = 64;
+    let (Rules::Current, bytes) = current_part(request).ok()?? else { return None };
+    match postcard::from_bytes(Some(bytes).filter(|bytes| bytes.len() <= MOST_BYTES)?).ok()? {
+        Request { command: Command::Attest(id), .. } => Some(id),
+        _ => None,
+    }
 }
 
 /// The format's rules and what follows its number, or `None` if `bytes` are from before there was one.

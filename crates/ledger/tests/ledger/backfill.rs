@@ -2,7 +2,7 @@
 
 use crate::fixture::{Branch, Fixture, assert_invalid, chain, gap, segments_of, span};
 use corvid::{B256, Chain};
-use ledger::{Command, Genesis, Refusal, Summary, Task, Work};
+use ledger::{Command, Genesis, Health, Refusal, SourceState, Summary, Task, Work};
 
 #[test]
 fn w_waits_for_the_lowest_range_and_then_passes_all_that_follow_it() {
@@ -164,4 +164,41 @@ fn a_restored_cluster_is_restoring_until_w_is_back_where_it_was() {
         assert_eq!(ledger.state.genesis().unwrap().issued, Some(ledger.branch.checkpoint(128)));
         ledger.store_next();
     }
+}
+
+#[test]
+fn a_ledger_that_went_back_is_restoring_until_w_is_at_a_checkpoint_that_a_node_found_the_newest() {
+    let mut old = Fixture::with_ranges(&[128]);
+    old.store_next();
+    let mut ledger = Fixture::founded(Genesis { awaits_settled_tip: true, ..old.state.genesis().unwrap() });
+    let find_current = |ledger: &mut Fixture| {
+        let node = ledger.state.nodes.iter().next().unwrap().clone();
+        let health = Health { source: SourceState::Current, ..node.health };
+        ledger.run(Command::SetHealth { node: node.info.name, incarnation: node.incarnation, health }).unwrap();
+    };
+    ledger.settle_with_cuts(&[128, 256]);
+    ledger.store_next();
+    assert!(ledger.state.is_restoring() && ledger.watermark_end() == 128);
+    find_current(&mut ledger);
+    assert_eq!(ledger.state.restoring_to(), Some(255));
+    ledger.settle_with_cuts(&[512]);
+    ledger.store_next();
+    assert!(!ledger.state.is_restoring() && ledger.watermark_end() == 256);
+
+    ledger.run(Command::AwaitSettledTip(true)).unwrap();
+    ledger.store_next();
+    assert!(ledger.state.is_restoring(), "what the node found is from before");
+    find_current(&mut ledger);
+    assert!(!ledger.state.is_restoring());
+}
+
+#[test]
+#[should_panic(expected = "one number names two lists")]
+fn known_issue_a_restored_cluster_gives_a_lost_versions_number_to_other_content() {
+    let mut old = Fixture::new();
+    let mut new = Fixture::founded(old.state.genesis().unwrap());
+    for (ledger, fund) in [(&mut old, "oak"), (&mut new, "ash")] {
+        ledger.run(Command::ImportFunds([(fund.into(), Vec::new())].into())).unwrap();
+    }
+    assert_ne!(old.state.funds.version, new.state.funds.version, "one number names two lists");
 }

@@ -1,6 +1,7 @@
 //! The one way in which an admin changes the ledger: logged first, and fenced against later changes.
 
 use super::LEDGER_REVISION;
+use super::arrival::Arrived;
 use super::error::{ApiError, Result};
 use super::logging::Entry;
 use super::request::{Admin, Caller};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 pub struct Change {
     admin: User,
     pub view: View,
-    /// That of `view`, or an earlier one that the client names, since its request may have been long on its way.
+    /// The revision at the request's arrival, or one that the client names, since it may also have been long on its way.
     checked_at: Revision,
     entry: Entry,
 }
@@ -30,7 +31,13 @@ impl FromRequestParts<Arc<Node>> for Change {
                 ApiError::invalid(format!("the header {LEDGER_REVISION} must be as this cluster's /v1/me gave it"))
             })
         };
-        let checked_at = parts.headers.get(LEDGER_REVISION).map_or(Ok(view.revision), parse)?;
+        let checked_at = match parts.headers.get(LEDGER_REVISION) {
+            Some(named) => parse(named)?,
+            None => {
+                let Arrived(arrived) = *parts.extensions.get().expect("every connection notes it");
+                node.ledger.revision_at(arrived, view.revision).await
+            }
+        };
         let entry = parts.extensions.get::<Entry>().expect("every route is admitted").clone();
         Ok(Self { admin, view, checked_at, entry })
     }
@@ -45,7 +52,9 @@ impl Change {
         drop(view);
         entry.note(node, &admin.name, request).await?;
         let change = AdminChange { admin: admin.name.clone(), checked_at, subjects, command };
-        Ok(node.ledger.submit(Command::Admin(change.into())).await?)
+        let outcome = node.ledger.submit(Command::Admin(change.into())).await?;
+        node.ledger.attest().await?;
+        Ok(outcome)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Accepts HTTP connections, as many as the node has descriptors for, and closes those that serve nobody.
 
 use super::Service;
+use super::arrival::{Arrived, TimedSocket};
 use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -159,21 +160,24 @@ async fn attend(
     connection: Arc<Connection>,
 ) -> Result<(), Failure> {
     socket.set_nodelay(true)?;
+    let (socket, arrived) = TimedSocket::new(socket);
     match tls {
-        Some(tls) => converse(tls.accept(socket, ()).await?.0, service, connection).await,
-        None => converse(socket, service, connection).await,
+        Some(tls) => converse(tls.accept(socket, ()).await?.0, arrived, service, connection).await,
+        None => converse(socket, arrived, service, connection).await,
     }
 }
 
 async fn converse(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    arrived: Arc<Mutex<Arrived>>,
     service: Arc<Service>,
     connection: Arc<Connection>,
 ) -> Result<(), Failure> {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(BUFFER_BYTES);
-    let answer = hyper::service::service_fn(|request| {
+    let answer = hyper::service::service_fn(|mut request: hyper::Request<_>| {
         connection.touch();
+        request.extensions_mut().insert(*arrived.lock());
         service.call(request, &connection)
     });
     builder.serve_connection(TokioIo::new(socket), answer).await

@@ -4,6 +4,7 @@ mod admin;
 mod admitting;
 mod ahead;
 mod answers;
+mod arrival;
 mod books;
 mod change;
 mod connections;

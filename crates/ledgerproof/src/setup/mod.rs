@@ -8,6 +8,7 @@ mod conflict;
 mod credentials;
 mod directory;
 mod init;
+mod owner;
 mod pointer;
 mod restore;
 pub mod wrapping;
@@ -71,7 +72,7 @@ pub enum Setup {
         #[arg(long)]
         accept_loss: bool,
     },
-    /// Chooses the ledger to go on from, when members disagree on what was committed
+    /// Chooses the ledger to go on from, when members disagree on what was committed, or most of their disks are lost
     ///
     /// 1. Stop every node, members or not.
     /// 2. Run this with no choice for each member, and compare what their ledgers hold.
@@ -105,7 +106,9 @@ impl Setup {
             }
             Setup::TrustDisk { config, accept_loss } => {
                 let trust = if accept_loss { consensus::trust_copy } else { consensus::trust_disk };
-                trust(&Config::load(&config)?.ledger_dir())?;
+                let config = Config::load(&config)?;
+                owner::act_as_owner(&config)?;
+                trust(&config.ledger_dir())?;
                 println!("If the member is waiting, it now goes on. If not, this holds for its next start.");
                 Ok(())
             }

@@ -13,12 +13,16 @@ pub struct Restore {
     /// The chain's operator has settled the backup's dispute of checkpoints, and every source serves the branch that stands
     #[arg(long)]
     dispute_resolved: bool,
+    /// Answers once W is back at the backup's, as when a gap keeps it from the chain's newest checkpoint. The old cluster may have shown a higher W
+    #[arg(long)]
+    allow_lower_watermark: bool,
 }
 
 impl Restore {
     pub fn run(self) -> Result<()> {
         let mut backup = Backup::read(&self.backup)?;
         backup.genesis.conflict.take_if(|_| self.dispute_resolved);
+        backup.genesis.awaits_settled_tip = !self.allow_lower_watermark;
         let names = (1..).map(|nth| if nth == 1 { "recovery".into() } else { format!("recovery-{nth}") });
         let admin = { names }.find(|name| !backup.genesis.access.users.contains_key(name)).expect("users are finite");
         super::initialise(&self.layout, backup, &admin)

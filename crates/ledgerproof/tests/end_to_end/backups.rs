@@ -157,6 +157,41 @@ async fn a_second_restore_keeps_the_admin_of_the_first() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (site, source) = (&world.turn.site, world.chain.rpc().url());
+    let backup = back_up(site, &world.cluster.manifest).await?;
+    let saved: Value = serde_json::from_slice(&fs::read(&backup)?)?;
+    let saved = saved["genesis"]["issued"]["height"].as_u64().context("the backup's W")?;
+    let shown = world.cluster.certified(saved + 1).await?;
+    world.cluster.kill()?;
+    let event = world.chain.rpc().logs(saved + 1..=shown).await?[0].position();
+    world.chain.withhold(&[event]).await?;
+
+    let dir = site.dir.join("hasty");
+    run(Command::new(&site.binary).args(restoring(&backup, &dir, source, 3)).arg("--allow-lower-watermark"))?;
+    let (hasty, patient) = (Manifest::read(&dir)?, restore(site, &backup, "patient", source, 3)?);
+    let running = start_nodes(site, &hasty, 0)?;
+    let client = &hasty.clients()?[0];
+    assert_eq!(until("the first W", || client.watermark()).await?, Some(saved));
+    drop(running);
+
+    let (_running, client) = (start_nodes(site, &patient, 0)?, &patient.clients()?[0]);
+    let is_at_gap = || async {
+        let status: Value = client.get("/v1/status", &[]).await?.ok()?;
+        require(
+            status["gaps"].as_u64() > Some(0) && status["provisional_tip"].as_u64() >= Some(saved),
+            status.to_string(),
+        )
+    };
+    until("the backfill to reach the gap", is_at_gap).await?;
+    assert!(client.watermark().await.is_err());
+    world.chain.control("release", &json!({})).await?;
+    assert!(until("the first W", || client.watermark()).await? >= Some(shown));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restored_log_needs_one_of_three_nodes_and_names_what_came_after_the_backup() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (site, old) = (&world.turn.site, &world.cluster.manifest);

@@ -33,6 +33,23 @@ async fn start(world: &World) -> Result<(), String> {
     outcome
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn what_root_writes_in_a_members_folder_belongs_to_the_member() {
+    let world = World::certified(TINY_CHAIN).await.unwrap();
+    world.cluster.kill().unwrap();
+    let (site, data) = (&world.turn.site, &world.cluster.nodes[0].dir);
+    let ledger = data.join("ledger");
+    // Only root can give files away. For anyone else, this checks that they stay their own.
+    let owner = Some(fs::metadata(data).unwrap().uid()).filter(|&own| own != 0).unwrap_or(61_099);
+    fs::write(ledger.join("raft/origin"), "copy").unwrap();
+    run(Command::new("chown").args(["-R", &owner.to_string()]).arg(&site.dir)).unwrap();
+    let config = data.with_extension("toml");
+    for command in [&["trust-disk"][..], &["resolve-conflict", "--keep"]] {
+        run(Command::new(&site.binary).args(command).arg("--accept-loss").arg("--config").arg(&config)).unwrap();
+        assert_eq!(run(Command::new("find").arg(&ledger).args(["!", "-uid", &owner.to_string()])).unwrap(), "");
+    }
+}
+
 /// Whether the node starts while `folder` is changed by `chmod` with the arguments `change`.
 async fn starts_after_chmod(world: &mut World, change: &[&str], folder: &Path) -> bool {
     if fs::metadata(folder).unwrap().uid() == 0 {

@@ -6,7 +6,7 @@
 //! In `0.1.0-miscounted`, an ABI took over during backfill, and a fold has counts that are too high, though its segments
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
-use crate::operations::{cli, cli_as, start_nodes, text};
+use crate::operations::{assert_refused, cli, cli_as, start_nodes, text};
 use crate::world::{NoSource, Turn};
 use anyhow::{Context, Result, bail, ensure};
 use harness::chain::Chain;
@@ -116,10 +116,16 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         until_indexed(&manifest, token).await?;
         assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
         let fresh = site.dir.join("fresh.json");
-        cli_as(&manifest, token, &["certify", "fund-0001", "--at=1151", "--out", text(&fresh)]).await?;
+        let certify = ["certify", "fund-0001", "--at=1151", "--out", text(&fresh)];
+        if is_first_format {
+            assert_refused(cli_as(&manifest, token, &certify).await, "keys rotate");
+            cli_as(&manifest, token, &["keys", "rotate"]).await?;
+        }
+        cli_as(&manifest, token, &certify).await?;
         let keys = cli_as(&manifest, token, &["keys", "list"]).await?;
         for file in [fresh].into_iter().chain((!is_first_format).then(|| site.dir.join("certificate.json"))) {
-            let [chain, cluster] = [&keys["chain_key"], &keys["cluster_keys"][0]].map(|key| key.as_str().unwrap_or(""));
+            let [chain, cluster] = [&keys["chain_key"], &keys["cluster_keys"][usize::from(is_first_format)]]
+                .map(|key| key.as_str().unwrap_or(""));
             run(Command::new(&site.binary).arg("verify").arg(file).args([
                 "--chain-key",
                 chain,

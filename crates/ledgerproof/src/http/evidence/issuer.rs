@@ -70,6 +70,11 @@ impl Issuer {
         if size.max(form.since.unwrap_or(0)) > end {
             return Err(QueryError::PastWatermark(format!("the certified log has only {end} blocks")).into());
         }
+        if matches!(view.access.signing_key, ledger::SigningSecret::Plain(_)) {
+            return Err(ApiError::forbidden(
+                "the signing secret is from 0.2.0 or earlier, so every node has it: an admin must run `ledgerproof keys rotate`",
+            ));
+        }
         let (store, secret) = (&*node.store, node.signing_secret(view).map_err(ApiError::unavailable)?);
         let _turn = self.turns.acquire().await;
         let cut_offs = if let Content::Report(_, cut_offs) = content { cut_offs } else { CutOffs::default() };

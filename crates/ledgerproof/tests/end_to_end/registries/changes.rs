@@ -176,24 +176,45 @@ async fn a_gateways_error_leaves_a_change_in_doubt_and_the_next_url_is_tried() -
 
 /// A node that wakes may refuse the change for another reason, so there are several tries.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the late import undid a later one")]
-async fn known_issue_a_paused_node_makes_a_change_that_names_no_revision_and_whose_client_still_waits() {
-    let world = World::certified(SMALL_CHAIN).await.unwrap();
+async fn a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
     let (paused, other) = (&world.cluster.nodes[0].process, &world.cluster.clients[1]);
     let (node, token) = (world.client().url().trim_start_matches("http://"), &world.cluster.manifest.token);
     let [old, new] = [1, 2].map(|nth| format!("fund,wallet\nOak,{}\n", wallet(nth)));
-    let head =
-        format!("POST /v1/funds HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", old.len());
-    for _ in 0..10 {
-        paused.signal("STOP").unwrap();
-        let mut connection = TcpStream::connect(node).await.unwrap();
-        connection.write_all(format!("{head}\r\n\r\n{old}").as_bytes()).await.unwrap();
-        let import = || async { other.upload("/v1/funds", &[], new.clone().into()).await?.ok() };
-        until("the later import", import).await.unwrap();
-        paused.signal("CONT").unwrap();
-        let reply = BufReader::new(connection).lines().next_line().await.unwrap();
-        assert_ne!(reply.as_deref(), Some("HTTP/1.1 200 OK"), "the late import undid a later one");
+    // The long one does not fit in the socket's buffer.
+    for old in [old.clone(), old + &"\n".repeat(1 << 20)].iter().cycle().take(6) {
+        let head = format!(
+            "POST /v1/funds HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nContent-Length: {}",
+            old.len()
+        );
+        let request = format!("{head}\r\n\r\n{old}").into_bytes();
+        paused.signal("STOP")?;
+        let (reply, mut sender) = TcpStream::connect(node).await?.into_split();
+        let sent = sender.write(&request).await?;
+        let sending = tokio::spawn(async move { sender.write_all(&request[sent..]).await.map(|()| sender) });
+        // The client's patience, and time for the socket's buffer to fill.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        until("the later import", || async { other.upload("/v1/funds", &[], new.clone().into()).await?.ok() }).await?;
+        paused.signal("CONT")?;
+        let reply = BufReader::new(reply).lines().next_line().await?;
+        assert!(reply.as_ref().is_some_and(|reply| reply.contains(" 503 ")), "{reply:?}");
+        sending.abort();
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_in_turn_on_different_nodes_do_not_hinder_each_other() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    for (nth, client) in (1..=30).zip(world.cluster.clients.iter().cycle()) {
+        // One that is refused for want of a leader may be repeated.
+        let import = || async {
+            let reply = client.upload("/v1/funds", &[], format!("fund,wallet\nOak,{}\n", wallet(nth)).into()).await?;
+            reply.ok().inspect_err(|error| assert!(!error.to_string().contains("the fund"), "{error}"))
+        };
+        until("an import", import).await?;
+    }
+    Ok(())
 }
 
 /// How many of the files, which are sent to different nodes at once, are taken.

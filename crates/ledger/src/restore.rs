@@ -1,0 +1,55 @@
+//! A ledger that has gone back, by a restore or an operator's choice, answers nothing until W is as high as it ever was.
+//!
+//! Nobody knows how high that was, but no W is above the chain's newest checkpoint.
+
+use crate::{SourceState, State};
+use corvid::{Checkpoint, Height};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Awaited {
+    #[default]
+    Nothing,
+    /// A node's word that the ledger has the chain's newest checkpoint.
+    SettledTip,
+    /// The end of that checkpoint's blocks.
+    End(Height),
+}
+
+impl State {
+    /// Whether W may still be below one that was issued before the ledger went back.
+    pub fn is_restoring(&self) -> bool {
+        self.is_below_issued() || self.awaited != Awaited::Nothing
+    }
+
+    /// The block that a restore is known to need.
+    pub fn restoring_to(&self) -> Option<Height> {
+        match self.awaited {
+            Awaited::End(end) => end.checked_sub(1),
+            _ => self.issued.filter(|_| self.is_below_issued()).map(|issued| issued.height),
+        }
+    }
+
+    pub(crate) fn is_below_issued(&self) -> bool {
+        self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
+    }
+
+    pub(crate) fn await_settled_tip(&mut self, awaits: bool) {
+        self.awaited = if awaits { Awaited::SettledTip } else { Awaited::Nothing };
+        // What the nodes said of their endpoints is as old as the ledger.
+        for name in Vec::from_iter(self.nodes.by_name.keys().cloned()) {
+            self.nodes.by_name[&name].health.source = SourceState::Unknown;
+        }
+    }
+
+    /// The checkpoint is chosen last, so that endpoints which lag or are slow have had the longest.
+    pub(crate) fn advance_restore(&mut self) {
+        let is_current = || self.nodes.iter().any(|node| node.health.source == SourceState::Current);
+        if self.awaited == Awaited::SettledTip && !self.is_below_issued() && is_current() {
+            self.awaited = Awaited::End(self.log.settled_tip().map_or(0, Checkpoint::end));
+        }
+        if self.is_frozen() || matches!(self.awaited, Awaited::End(end) if end <= self.log.watermark_end()) {
+            self.awaited = Awaited::Nothing;
+        }
+    }
+}
