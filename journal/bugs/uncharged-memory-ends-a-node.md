@@ -20,6 +20,10 @@ have raised the limit. A request now counts until its work has stopped, and rest
 **What it cannot do.** One allocation that is larger than the margin, or work that grows by that much before it next checks for a stop, still passes the limit.
 It does not hold back ingest. The files of control groups were tested as copies, and never under a real group's limit.
 
+**Under load.** `harness overload --cores 4 --memory-gib 5 --seconds 10 --events 1000000 --nodes 3` passed on an unoptimised build and a busy machine, with no
+election and a peak of 2.11 GiB. No limit was enforced in that run. Under `prlimit --data` of 5 GiB a node aborted beside the unread JSON answers. That limit
+counts reserved address space, such as threads' stacks, and not what is resident, so the backstop does not see it.
+
 **Cost.** A few small reads of `/proc` and `/sys`, from 2 to 50 times a second. An innocent request may be ended beside the one that grows. A node
 whose own memory grows to the first mark refuses questions until those under way have ended, and for 2 s more.
 
