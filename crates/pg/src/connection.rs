@@ -133,7 +133,7 @@ impl Connection {
                 never = self.transaction.expire() => match never {},
             };
             // The client waits to hear that we are ready, even if the message is faulty.
-            let awaits_ready = matches!(frame.tag, b'Q' | b'S');
+            let awaits_ready = matches!(frame.tag, b'Q' | b'S' | b'F');
             is_skipping &= frame.tag != b'S';
             let outcome = match frame.decode() {
                 Ok(Request::Terminate) => return Ok(()),
@@ -169,7 +169,10 @@ impl Connection {
         if error.is_fatal {
             return Err(error);
         }
-        self.transaction.fail();
+        match self.transaction.status {
+            Status::Idle => drop(self.end(false)),
+            _ => self.transaction.status = Status::Error,
+        }
         self.writer.error(&error)?;
         self.writer.flush().await
     }
@@ -190,8 +193,9 @@ impl Connection {
     /// Ends the transaction, and returns whether it committed.
     pub fn end(&mut self, commit: bool) -> bool {
         self.portals.clear();
-        self.cursors.retain(|_, cursor| cursor.is_held);
-        self.transaction.end(commit)
+        let commits = self.transaction.end(commit);
+        self.cursors.retain(|_, cursor| cursor.declared_after.take().is_none() || commits && cursor.is_held);
+        commits
     }
 
     async fn answer(&mut self, request: Request) -> Result<()> {
@@ -230,6 +234,7 @@ impl Connection {
 
     async fn query(&mut self, sql: Arc<str>) -> Result<()> {
         self.request = Some(sql.clone());
+        drop((self.prepared.remove(""), self.portals.remove("")));
         let _trees = query::hold_tree(&sql, &self.memory)?;
         let mut statements = statement::parse(&sql)?;
         if statements.is_empty() {

@@ -25,6 +25,8 @@ pub struct Cursor {
     bound: Option<Stamp>,
     /// It outlives its transaction.
     pub is_held: bool,
+    /// How many savepoints were made before it, until its transaction has committed.
+    pub declared_after: Option<u64>,
     /// The portal whose `FETCH` is suspended, and the rows that are left of it.
     owed: Option<(String, usize)>,
 }
@@ -243,7 +245,8 @@ impl Connection {
                 }
                 let Started { rows, bound } = self.run_query(*query, params, request).await?;
                 self.announce(bound)?;
-                self.cursors.insert(cursor, Cursor { rows, bound, is_held, owed: None });
+                let declared_after = Some(self.transaction.saves);
+                self.cursors.insert(cursor, Cursor { rows, bound, is_held, declared_after, owed: None });
                 Ok("DECLARE CURSOR".into())
             }
             other => {
@@ -278,7 +281,11 @@ impl Connection {
             }
             Statement::Savepoint(name) => transaction.save(&name).map(|()| "SAVEPOINT"),
             Statement::Release(name) => transaction.release(&name).map(|()| "RELEASE"),
-            Statement::RollBackTo(name) => transaction.roll_back_to(&name).map(|()| "ROLLBACK"),
+            Statement::RollBackTo(name) => {
+                let saves = transaction.roll_back_to(&name)?;
+                self.cursors.retain(|_, cursor| cursor.declared_after.is_none_or(|after| after < saves));
+                Ok("ROLLBACK")
+            }
             Statement::Close(Some(name)) => {
                 self.cursors.remove(&name).map(|_| "CLOSE CURSOR").ok_or_else(|| no_cursor(&name))
             }

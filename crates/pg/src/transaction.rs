@@ -22,13 +22,22 @@ struct Scoped {
     after_commit: Settings,
 }
 
+struct Savepoint {
+    name: String,
+    settings: Scoped,
+    /// [`Transaction::saves`] once it was made.
+    saves: u64,
+}
+
 pub struct Transaction {
     pub status: Status,
     /// What `RESET` returns to.
     initial: Settings,
     committed: Settings,
     settings: Scoped,
-    savepoints: Vec<(String, Scoped)>,
+    savepoints: Vec<Savepoint>,
+    /// How many savepoints the connection has made. It tells what was declared before one from what came after.
+    pub saves: u64,
     /// Fixed by the first query.
     bound: Option<Stamp>,
     /// W as of that query. A limit that only a later W covers would be cut at the bound.
@@ -44,6 +53,7 @@ impl Transaction {
             settings: Scoped { now: initial.clone(), after_commit: initial.clone() },
             initial,
             savepoints: Vec::new(),
+            saves: 0,
             bound: None,
             horizon: None,
             view: None,
@@ -105,20 +115,14 @@ impl Transaction {
         commits
     }
 
-    pub fn fail(&mut self) {
-        match self.status {
-            Status::Idle => drop(self.end(false)),
-            _ => self.status = Status::Error,
-        }
-    }
-
     pub fn save(&mut self, name: &str) -> Result<()> {
         self.check_explicit("SAVEPOINT")?;
         if self.savepoints.len() >= MAX_SAVEPOINTS || name.len() > MAX_NAME_BYTES {
             let message = format_args!("a transaction may have {MAX_SAVEPOINTS} savepoints of {MAX_NAME_BYTES} bytes");
             return Err(Error::limit(message));
         }
-        self.savepoints.push((name.into(), self.settings.clone()));
+        self.saves += 1;
+        self.savepoints.push(Savepoint { name: name.into(), settings: self.settings.clone(), saves: self.saves });
         Ok(())
     }
 
@@ -128,21 +132,21 @@ impl Transaction {
         Ok(())
     }
 
-    /// A bound that was fixed under a `SET` which is now undone goes with it.
-    pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
+    /// A bound that was fixed under a `SET` which is now undone goes with it. Returns [`Self::saves`] as of the savepoint.
+    pub fn roll_back_to(&mut self, name: &str) -> Result<u64> {
         let nth = self.savepoint(name)?;
         self.savepoints.truncate(nth + 1);
-        let undone = std::mem::replace(&mut self.settings, self.savepoints[nth].1.clone());
+        let undone = std::mem::replace(&mut self.settings, self.savepoints[nth].settings.clone());
         if undone.now.ask != self.settings.now.ask {
             self.unpin();
         }
         self.status = Status::Transaction;
-        Ok(())
+        Ok(self.savepoints[nth].saves)
     }
 
     fn savepoint(&self, name: &str) -> Result<usize> {
         self.check_explicit("a savepoint")?;
-        let nth = self.savepoints.iter().rposition(|(saved, _)| saved == name);
+        let nth = self.savepoints.iter().rposition(|saved| saved.name == name);
         nth.ok_or_else(|| Error::invalid("3B001", format_args!("there is no savepoint {name:?}")))
     }
 

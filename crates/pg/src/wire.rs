@@ -148,6 +148,7 @@ impl Frame {
             },
             b'C' => Request::Close(target(body)?),
             b'd' | b'c' | b'f' => return Ok(Request::Copied),
+            b'F' => return Err(Error::unsupported("a FunctionCall message")),
             b'H' => Request::Flush,
             b'S' => Request::Sync,
             b'X' => Request::Terminate,

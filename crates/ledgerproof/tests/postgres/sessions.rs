@@ -73,17 +73,21 @@ async fn a_statement_costs_its_text_and_a_portal_its_tree_and_both_can_be_closed
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a rollback removes the cursors that its transaction declared")]
-async fn known_issue_a_cursor_with_hold_outlives_the_rollback_of_its_transaction() {
+async fn a_rollback_removes_the_cursors_that_it_undoes() {
     let declare = format!("BEGIN; DECLARE c CURSOR WITH HOLD FOR {ONE_ROW}");
     let fetch_after = async |end| session(&[query(&declare), query(end), query("FETCH 1 FROM c")]).await;
     assert_eq!(fetch_after("COMMIT").await, "row");
-    assert_eq!(fetch_after("ROLLBACK").await, "34000", "a rollback removes the cursors that its transaction declared");
+    assert_eq!(fetch_after("ROLLBACK").await, "34000");
+    let fetch_after = async |sql: &str| session(&[query(&declare), query(sql), query("FETCH 1 FROM c")]).await;
+    assert_eq!(fetch_after("COMMIT; BEGIN; ROLLBACK").await, "row");
+    assert_eq!(fetch_after("SAVEPOINT s; ROLLBACK TO s").await, "row");
+    assert_eq!(fetch_after(&format!("CLOSE c; SAVEPOINT s; {declare}; ROLLBACK TO s")).await, "34000");
+    let failing = format!("ROLLBACK; DECLARE c CURSOR WITH HOLD FOR {ONE_ROW}; CLOSE none");
+    assert_eq!(fetch_after(&failing).await, "34000 34000");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a simple query ends the unnamed statement")]
-async fn known_issue_the_unnamed_statement_outlives_a_simple_query() {
+async fn a_simple_query_ends_the_unnamed_statement() {
     let run_after =
         async |between| session(&[parse("", ONE_ROW), between, bind("", "", &[]), execute("", 0), sync()]).await;
     assert_eq!(run_after(sync()).await, "row");
@@ -95,8 +99,7 @@ async fn known_issue_the_unnamed_statement_outlives_a_simple_query() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the session goes on after a function call")]
-async fn known_issue_a_function_call_message_ends_the_connection() {
+async fn the_session_goes_on_after_a_function_call_message() {
     let (call, show) = (b"F\0\0\0\0\0\0\0\0\0\0".into(), || query("SHOW server_encoding"));
     let words = session(&[show(), call, show()]).await;
     assert!(words.starts_with("UTF8 "), "{words}");
@@ -104,8 +107,7 @@ async fn known_issue_a_function_call_message_ends_the_connection() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a fetch with no count gives one row")]
-async fn known_issue_a_fetch_with_no_count_is_a_syntax_error() {
+async fn a_fetch_with_no_count_gives_one_row() {
     let fetch = async |sql| session(&[query(&format!("BEGIN; DECLARE c CURSOR FOR {ONE_ROW}")), query(sql)]).await;
     assert_eq!(fetch("FETCH 1 FROM c").await, "row");
     assert_eq!(
@@ -116,9 +118,13 @@ async fn known_issue_a_fetch_with_no_count_is_a_syntax_error() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "ABORT is ROLLBACK")]
-async fn known_issue_abort_is_a_syntax_error() {
+async fn abort_is_rollback() {
     let end = async |sql| session(&[query("BEGIN"), query(sql), query(ONE_ROW)]).await;
     assert_eq!(end("ROLLBACK").await, "row");
     assert_eq!(end("ABORT").await, "row", "ABORT is ROLLBACK");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_time_zone_is_reset_in_two_words() {
+    assert_eq!(session(&[query("SET TIME ZONE 'Asia/Tokyo'; RESET TIME ZONE; SHOW timezone")]).await, "UTC");
 }

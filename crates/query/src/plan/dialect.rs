@@ -3,7 +3,9 @@
 //! The parser goes back after a mistake and reads the same tokens another way, at each level of nesting. Its own limit
 //! on depth also misses a run such as `interval interval ...`.
 
-use datafusion::sql::sqlparser::ast::{Expr, TrimWhereField};
+use datafusion::sql::sqlparser::ast::{
+    Expr, FetchDirection, FetchPosition, Ident, Reset, ResetStatement, Statement, TrimWhereField,
+};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -63,6 +65,22 @@ fn trim(parser: &mut Parser) -> Result<Expr, ParserError> {
     Ok(Expr::Trim { expr: text.into(), trim_where: side, trim_what: characters.map(Box::new), trim_characters: None })
 }
 
+/// `ABORT`, `RESET TIME ZONE`, and a `FETCH` with no direction, which the parser knows only in longer forms.
+fn short_statement(parser: &mut Parser) -> Result<Option<Statement>, ParserError> {
+    if parser.parse_keyword(Keyword::ABORT) {
+        return parser.parse_commit_rollback_chain().map(|chain| Some(Statement::Rollback { chain, savepoint: None }));
+    } else if parser.parse_keywords(&[Keyword::RESET, Keyword::TIME, Keyword::ZONE]) {
+        let reset = Reset::ConfigurationParameter(Ident::new("timezone").into());
+        return Ok(Some(Statement::Reset(ResetStatement { reset })));
+    }
+    let has_only_a_name = matches!(parser.peek_nth_token_ref(2).token, Token::EOF | Token::SemiColon);
+    let is_fetch = [Keyword::FROM, Keyword::IN].into_iter().any(|from| parser.parse_keywords(&[Keyword::FETCH, from]))
+        || has_only_a_name && parser.parse_keyword(Keyword::FETCH);
+    let fetch =
+        |name| Statement::Fetch { name, direction: FetchDirection::Next, position: FetchPosition::From, into: None };
+    is_fetch.then(|| parser.parse_identifier().map(fetch)).transpose()
+}
+
 macro_rules! as_in_postgres {
     ($($flag:ident)+) => {
         $(fn $flag(&self) -> bool { PostgreSqlDialect {}.$flag() })+
@@ -70,6 +88,10 @@ macro_rules! as_in_postgres {
 }
 
 impl Dialect for Bounded {
+    fn parse_statement(&self, parser: &mut Parser) -> Option<Result<Statement, ParserError>> {
+        short_statement(parser).transpose()
+    }
+
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         if self.is_counted.take() {
             return None;
