@@ -32,6 +32,7 @@ mod relays;
 mod replica;
 mod restart;
 mod saved;
+mod stall;
 mod tally;
 mod transport;
 mod types;

@@ -39,7 +39,7 @@ pub async fn run(consensus: Arc<Consensus>, dir: PathBuf) {
     let local = consensus.local.clone();
     if !local.node.roles.ledger {
         let saved = saved::resume(&consensus, &dir).await.unwrap_or_default();
-        tokio::spawn(saved::keep_saving(local.clone(), dir, saved));
+        tokio::spawn(net::supervisor::vital("saving the mirror", saved::keep_saving(local.clone(), dir, saved)));
     }
     let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
     loop {

@@ -14,6 +14,7 @@ use holdings_index::holders::Read;
 use holdings_index::scan::{Scan, Scanning};
 use ledger::Ledger;
 use locator::Locator;
+use net::supervisor::restarting;
 use std::{sync::Arc, time::Duration};
 use store::Remote;
 use store::{Errand, Store, blocking};
@@ -70,9 +71,12 @@ impl Holdings {
         let agenda = Arc::new(Agenda::new(ledger.clone()));
         if config.folds {
             let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(20));
-            tokio::spawn(
-                FoldWorker { ledger, store, gatherer: gatherer.clone(), agenda: agenda.clone(), batch_bytes }.run(),
-            );
+            let (gatherer, agenda) = (gatherer.clone(), agenda.clone());
+            tokio::spawn(restarting("holdings index", move || {
+                let (ledger, store, gatherer, agenda) =
+                    (ledger.clone(), store.clone(), gatherer.clone(), agenda.clone());
+                FoldWorker { ledger, store, gatherer, agenda, batch_bytes }.run()
+            }));
         }
         let holdings = Arc::new(Self {
             store,
@@ -93,9 +97,10 @@ impl Holdings {
         });
         holdings.serve(routes, |this, pick: Pick| async move { pick.serve(&this.gatherer.remote, &*this.store).await });
         holdings.serve(routes, |_, Greeting| async { Ok(()) });
-        tokio::spawn(keepers::stay_connected(holdings.gatherer.remote.clone()));
+        let remote = holdings.gatherer.remote.clone();
+        tokio::spawn(restarting("greeting stores", move || keepers::stay_connected(remote.clone())));
         let this = holdings.clone();
-        tokio::spawn(async move { this.emitters.follow(config.emitters_interval).await });
+        tokio::spawn(async move { restarting("emitters", || this.emitters.follow(config.emitters_interval)).await });
         holdings
     }
 

@@ -142,13 +142,15 @@ pub fn start(
     locator: Arc<Locator>,
 ) -> io::Result<Arc<Ingest>> {
     let ingest = Ingest::new(Parts { locator: Some(locator), ..Parts::new(config, ledger, store)? });
-    let (mut tasks, ledger) = (JoinSet::from_iter(ingest.tasks()), ingest.ledger.clone());
-    tokio::spawn(async move {
-        while let Some(ended) = tasks.join_next().await {
-            let problem = ended.err().map(|error| format!("ingest has failed, and the node needs a restart: {error}"));
-            ledger.vitals().set_problem("ingest", problem);
+    let running = ingest.clone();
+    // Its tasks hand work to each other, so all start again if one stops.
+    tokio::spawn(net::supervisor::restarting("ingest", move || {
+        let mut tasks = JoinSet::from_iter(running.tasks());
+        async move {
+            let Some(ended) = tasks.join_next().await else { return std::future::pending().await };
+            ended.err().and_then(|error| error.try_into_panic().ok()).map(std::panic::resume_unwind)
         }
-    });
+    }));
     Ok(ingest)
 }
 

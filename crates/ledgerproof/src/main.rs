@@ -5,6 +5,7 @@ mod cli;
 mod demo;
 mod gauge;
 mod http;
+mod logs;
 mod node;
 mod postgres;
 mod rows;
@@ -70,7 +71,7 @@ fn main() -> ExitCode {
         if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe) {
             return ExitCode::SUCCESS;
         }
-        eprintln!("error: {error:#}");
+        logs::last_words(&format!("error: {error:#}"));
         ExitCode::from(2)
     })
 }
@@ -92,21 +93,25 @@ fn exit_on_signals() -> anyhow::Result<()> {
     use nix::sys::signal::{SigSet, Signal};
     let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     signals.thread_block()?;
-    std::thread::spawn(move || signals.wait().map(|signal| std::process::exit(128 + signal as i32)));
-    Ok(())
+    let wait = move || {
+        if let Ok(signal) = signals.wait() {
+            tracing::info!(%signal, "stopping");
+            logs::flush();
+            std::process::exit(128 + signal as i32);
+        }
+    };
+    Ok(net::supervisor::vital_thread("signals", wait)?)
 }
 
-/// Readies a process that serves: JSON logs on standard error, filtered by `RUST_LOG`, and room for many sockets.
+/// Readies a process that serves: signals, its log, and room for many sockets.
 fn become_server() -> anyhow::Result<()> {
     use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
-    use tracing_subscriber::EnvFilter;
     const OPEN_FILES: u64 = 65_536;
     // Freed memory is kept for the next segment, which would otherwise fault it in again. See journal/copy-cost.md.
     const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
-    tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter).with_writer(std::io::stderr).init();
     exit_on_signals()?;
+    logs::start()?;
     let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;
     Ok(setrlimit(RLIMIT_NOFILE, hard.min(OPEN_FILES).max(soft), hard)?)
 }

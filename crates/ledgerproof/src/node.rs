@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use consensus::Consensus;
 use holdings::Holdings;
 use ledger::{Command, Ledger};
-use net::{Credentials, Peers, Routes};
+use net::{Credentials, Peers, Routes, supervisor};
 use query_log::QueryLog;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -40,6 +40,9 @@ const HTTP_NICENESS: i32 = 4;
 /// The memory that docs/deployment.md allows: this for each worker core, and so many times one user's share.
 const WORKER_BYTES: usize = 1 << 30;
 const SHARES_ALLOWED: usize = 4;
+
+/// A disk hangs if one write or sync takes longer.
+const HUNG_DISK: Duration = Duration::from_secs(10);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -109,8 +112,16 @@ pub fn lock(config: &Config) -> Result<std::fs::File> {
 
 /// The sockets that HTTP's clients may have, and likewise PostgreSQL's. Half of all are left for files and peers.
 fn client_descriptors() -> Result<usize> {
-    let (limit, _) = nix::sys::resource::getrlimit(nix::sys::resource::Resource::RLIMIT_NOFILE)?;
-    Ok((limit / 4).min(MAX_CLIENT_DESCRIPTORS) as usize)
+    Ok((open_files()? / 4).min(MAX_CLIENT_DESCRIPTORS) as usize)
+}
+
+/// The connections that this node may make to others, the ledger's aside. They make about as many to it.
+fn peer_connections() -> Result<u32> {
+    Ok(u32::try_from(open_files()? / 8).unwrap_or(u32::MAX >> 3))
+}
+
+fn open_files() -> Result<u64> {
+    Ok(nix::sys::resource::getrlimit(nix::sys::resource::Resource::RLIMIT_NOFILE)?.0)
 }
 
 pub fn listen(address: SocketAddr) -> Result<TcpListener> {
@@ -137,7 +148,8 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
 
     let mut routes = Routes::of(&config.name);
     let ledger = within(control, || start_ledger(&config, Peers::new(&credentials)?, &mut routes))?;
-    let node = Arc::new(start(&config, workers, ledger, Peers::new(&credentials)?, &mut routes)?);
+    let peers = Peers::new(&credentials)?.limited_to(peer_connections()?);
+    let node = Arc::new(start(&config, workers, ledger, peers, &mut routes)?);
     within(control, || routes.serve(peer_listener, &credentials))?;
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");
 
@@ -148,8 +160,22 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
         found_ledger(&config, &node.ledger).await?;
         repair_decoders(&node.ledger).await
     };
-    tokio::try_join!(async { http.await? }, postgres, prepared)?;
-    Ok(())
+    tokio::select! {
+        served = async { tokio::try_join!(async { http.await? }, postgres, prepared) } => served.map(drop),
+        never = report_hangs(&node) => never,
+        stopped = supervisor::watch(|problem| node.ledger.vitals().set_problem("tasks", problem)) => Err(stopped.into()),
+    }
+}
+
+/// The store watches its own disk. The ledger and the query log may have others, or be on a node that keeps no files.
+async fn report_hangs(node: &Node) -> ! {
+    loop {
+        for (what, stall) in [("ledger", node.ledger.disk_stall()), ("query log", node.query_log.disk_stall())] {
+            let problem = (stall > HUNG_DISK).then(|| format!("the disk of its {what} hangs"));
+            node.ledger.vitals().set_problem(&format!("disk of the {what}"), problem);
+        }
+        tokio::time::sleep(HUNG_DISK / 10).await;
+    }
 }
 
 /// What `start` spawns, listens on or adds to routes belongs to `runtime`.
@@ -197,10 +223,11 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
     let allowed = workers * WORKER_BYTES + engine_config.memory_bytes * SHARES_ALLOWED;
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
     let backstop = admission::Backstop::new(engine.budget(), crate::gauge::Kernel("/".into()), allowed);
-    std::thread::Builder::new().name("backstop".into()).spawn(|| backstop.run())?;
+    supervisor::vital_thread("backstop", || backstop.run())?;
 
     let query_log = QueryLog::open(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
-    tokio::spawn(query_log.clone().maintain());
+    let maintained = query_log.clone();
+    tokio::spawn(supervisor::restarting("query log", move || maintained.clone().maintain()));
     Ok(Node {
         ledger,
         peers,
@@ -255,7 +282,7 @@ async fn found_ledger(config: &Config, ledger: &Consensus) -> Result<()> {
         config.chain.id,
         config.chain.key
     );
-    match std::fs::remove_file(file) {
+    match store::blocking(|| std::fs::remove_file(file)).await {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
         _ => Ok(()),
     }

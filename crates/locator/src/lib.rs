@@ -163,7 +163,8 @@ impl Locator {
             async move { locator.fetch(&locator.ledger.view(), fetch).await }
         });
         if locator.config.builds {
-            tokio::spawn(locator.clone().keep_up());
+            let building = locator.clone();
+            tokio::spawn(net::supervisor::restarting("locator", move || building.clone().keep_up()));
         }
         locator
     }

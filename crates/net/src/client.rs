@@ -6,6 +6,7 @@
 
 use crate::credentials::PEER_NAME;
 use crate::pool::Pool;
+use crate::shares::{Place, Shares};
 use crate::socket::{BATCH_BYTES, Socket};
 use crate::wire::{self, Frame, Kind};
 use crate::{Call, Credentials, CredentialsError};
@@ -51,6 +52,11 @@ impl Pulse {
     pub fn silence(&self) -> Duration {
         self.0.lock().elapsed()
     }
+
+    pub(crate) fn beat(&self, time: Instant) {
+        let mut last = self.0.lock();
+        *last = time.max(*last);
+    }
 }
 
 /// This node's connections to the others. Clones share them.
@@ -58,6 +64,7 @@ impl Pulse {
 pub struct Peers {
     connector: TlsConnector,
     idle: Arc<Pool<Connection>>,
+    shares: Option<Arc<Shares>>,
 }
 
 impl Peers {
@@ -66,7 +73,14 @@ impl Peers {
         config.alpn_protocols = vec![wire::CALLS.to_vec()];
         // All peers go by one name, so a ticket would mostly be shown to a node that did not issue it.
         config.resumption = rustls::client::Resumption::disabled();
-        Ok(Self { connector: TlsConnector::from(Arc::new(config)), idle: Pool::new() })
+        Ok(Self { connector: TlsConnector::from(Arc::new(config)), idle: Pool::new(), shares: None })
+    }
+
+    /// Keeps about so many connections in all, for which further calls wait.
+    ///
+    /// Streams and calls with a body never wait. They last long and may need each other, so their callers must bound them.
+    pub fn limited_to(self, connections: u32) -> Self {
+        Self { shares: Some(Arc::new(Shares::new(connections))), ..self }
     }
 
     /// Calls a route made with [`crate::Routes::handle`].
@@ -84,10 +98,18 @@ impl Peers {
         timeout: Duration,
     ) -> Result<C::Reply, CallError> {
         let request = request(address, call, body)?;
-        let (connection, frame) = self.within(address, timeout, self.begin(address, &request, body, pulse)).await?;
+        let answered = async {
+            let place = match self.shares.as_ref().filter(|_| body.is_empty()) {
+                Some(shares) => Some(shares.take(address, C::NAME, pulse).await),
+                None => None,
+            };
+            Ok((self.begin(address, &request, body, pulse).await?, place))
+        };
+        let ((connection, frame), place) = self.within(address, timeout, answered).await?;
         match frame {
             (Kind::Reply, reply) => {
                 self.idle.keep(address, connection);
+                place.into_iter().for_each(Place::answered);
                 decode(&reply)
             }
             other => Err(refusal(other)),
@@ -141,6 +163,9 @@ impl Peers {
                 Err(_) => self.idle.forget(address),
             }
         }
+        if let Some(shares) = &self.shares {
+            self.idle.trim(address, shares.free(address));
+        }
         let mut connection = Box::pin(connect(&self.connector, address)).await?;
         let frame = exchange(&mut connection, request, body, pulse).await?;
         Ok((connection, frame))
@@ -181,7 +206,7 @@ async fn exchange(
     let listen = async {
         loop {
             match wire::receive(&mut reader).await? {
-                (Kind::Pulse, _) => *pulse.0.lock() = Instant::now(),
+                (Kind::Pulse, _) => pulse.beat(Instant::now()),
                 (Kind::Misdirected, other) => {
                     let other: String = decode(&other).map_err(io::Error::other)?;
                     return Err(io::Error::other(format!("that address leads to {other}")));

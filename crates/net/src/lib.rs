@@ -6,9 +6,12 @@
 mod client;
 mod credentials;
 pub mod durable;
+pub mod on_disk;
 mod pool;
 mod server;
+mod shares;
 mod socket;
+pub mod supervisor;
 pub mod testing;
 mod threads;
 mod upload;

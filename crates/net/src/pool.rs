@@ -43,6 +43,18 @@ impl<C: Send + 'static> Pool<C> {
         }
     }
 
+    /// Closes the longest idle, of any runtime, until `most` are left or each runtime has one.
+    pub fn trim(&self, address: &str, most: usize) {
+        let (mut closed, mut runtimes) = (Vec::new(), self.0.lock());
+        let mut stacks = Vec::from_iter(runtimes.values_mut().filter_map(|peers| peers.get_mut(address)));
+        for _ in most..stacks.iter().map(|idle| idle.len()).sum() {
+            let Some(idle) = stacks.iter_mut().filter(|idle| idle.len() > 1).min_by_key(|idle| idle[0].0) else {
+                break;
+            };
+            closed.push(idle.remove(0));
+        }
+    }
+
     pub fn forget(&self, address: &str) {
         let closed: Vec<_> = self.0.lock().values_mut().filter_map(|peers| peers.remove(address)).collect();
         drop(closed);

@@ -6,7 +6,7 @@
 use crate::socket::Socket;
 use crate::upload::{Upload, upload};
 use crate::wire::{self, Frame, Kind, PULSE_INTERVAL};
-use crate::{Call, Credentials, CredentialsError, Threads};
+use crate::{Call, Credentials, CredentialsError, Threads, supervisor};
 use futures::FutureExt;
 use futures::stream::{self, BoxStream, Stream, StreamExt};
 use parking_lot::Mutex;
@@ -112,7 +112,8 @@ impl Routes {
         wire::prepare(&listener).map_err(CredentialsError::Listener)?;
         let tasks = Server(Arc::new(Mutex::new(Some(JoinSet::new()))));
         let serving = Arc::new(Serving { node: self.node, routes: self.routes, tasks: Server(tasks.0.clone()) });
-        tasks.spawn(&Handle::current(), serving.accept(listener, TlsAcceptor::from(Arc::new(config))).boxed());
+        let accepting = serving.accept(listener, TlsAcceptor::from(Arc::new(config)));
+        tasks.spawn(&Handle::current(), supervisor::vital("accepting peers", accepting).map(Ok).boxed());
         Ok(tasks)
     }
 
@@ -131,7 +132,7 @@ struct Serving {
 }
 
 impl Serving {
-    async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) -> io::Result<()> {
+    async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) {
         loop {
             match listener.accept().await {
                 Ok((stream, _)) => {

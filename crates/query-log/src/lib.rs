@@ -10,6 +10,7 @@ mod collector;
 mod compact;
 mod copies;
 mod coverage;
+mod disk_thread;
 mod entry;
 pub mod json;
 mod line;
@@ -140,8 +141,9 @@ impl QueryLog {
                 }
             }
         };
-        let log = self.clone();
-        tokio::spawn(async move {
+        // In a task, since a merge computes for long.
+        let (log, mut merging) = (self.clone(), tokio::task::JoinSet::new());
+        merging.spawn(async move {
             loop {
                 tokio::time::sleep(COLLECTION_INTERVAL).await;
                 if (log.has_collected.swap(false, Ordering::Relaxed) || log.is_collector())
@@ -157,7 +159,7 @@ impl QueryLog {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        tokio::join!(collect, compare_clocks, self.watch_own_spool());
+        tokio::join!(collect, compare_clocks, self.watch_own_spool(), merging.join_all());
     }
 
     fn running_spools(&self) -> Vec<(NodeName, Incarnation)> {

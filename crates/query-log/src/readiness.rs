@@ -4,9 +4,15 @@ use crate::replicate::{COPIES, is_collected, neighbours};
 use crate::{QueryLog, has_spool};
 use ledger::State;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 use store::blocking;
 
 impl QueryLog {
+    /// How long the write or sync of its spool that is in progress has taken so far.
+    pub fn disk_stall(&self) -> Duration {
+        self.spool.stall()
+    }
+
     /// A spool that is new, was silent, or has lost something, waits for its first collection. That takes long after a restore, and
     /// after a change of disk it saves the entries that are left with a copy less.
     pub async fn is_ready(&self, view: &State) -> bool {

@@ -47,10 +47,10 @@ impl Call for Append {
 impl QueryLog {
     pub(crate) fn serve_appends(self: &Arc<Self>, routes: &mut Routes) {
         let spool = self.spool.clone();
-        routes.handle(move |Append(line)| spool.append(&line));
+        routes.handle(move |Append(line)| spool.append(line));
     }
 
-    /// This node's spool has the entry on return, if it takes any. The rest goes on even if nobody waits for it.
+    /// Any later collection finds the entry in this node's spool, if that takes it. It goes on even if nobody waits for it.
     pub(crate) fn write(self: &Arc<Self>, entry: &Entry) -> oneshot::Receiver<Result<()>> {
         let (log, line, (answer, written)) = (self.clone(), Bytes::from(line::encode(entry)), oneshot::channel());
         let here = self.append_here(&line);
@@ -75,9 +75,10 @@ impl QueryLog {
     }
 
     /// `None` if nobody would collect this node's spool or miss it: the node is new, was silent, or has been removed.
-    fn append_here(&self, line: &[u8]) -> Option<Appended> {
+    fn append_here(&self, line: &Bytes) -> Option<Appended> {
         let view = self.ledger.view();
-        (is_collected(&view, self.name()) && !view.nodes.is_removed(self.name())).then(|| self.spool.append(line))
+        (is_collected(&view, self.name()) && !view.nodes.is_removed(self.name()))
+            .then(|| self.spool.append(line.clone()))
     }
 
     /// Adds a permit to `copies` for each spool that has synced the line. It fails if too few do.

@@ -72,7 +72,7 @@ impl Request {
         written
     }
 
-    /// Records how it ended. This node's spool has that on return, and the others follow.
+    /// Records how it ended. A later reading of the log shows that.
     pub fn end(mut self, result: Result<(), String>) {
         self.write_end(result);
     }

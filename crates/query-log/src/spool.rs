@@ -4,10 +4,11 @@
 //! ledger holds the position up to which the spool was collected. One that does not have that position has lost
 //! something: its disk is empty or older.
 
-use crate::sync::{SpoolFile, Syncer};
+use crate::disk_thread::{DiskThread, HANGS};
+use crate::sync::{SpoolFile, Syncer, start_syncer};
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, future};
 use ledger::query_log::Position;
 use net::durable;
 use parking_lot::Mutex;
@@ -16,7 +17,9 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use tokio::sync::oneshot;
 
 const FILE_PREFIX: &str = "entries-";
 pub const FILE_SUFFIX: &str = ".jsonl";
@@ -24,6 +27,11 @@ pub const FILE_SUFFIX: &str = ".jsonl";
 /// 0.3.0 counted lines before it synced them, and meanwhile kept an empty file of this name and the boot's ID.
 const MARKER_PREFIX: &str = "unsynced-";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// How long a listing waits for an earlier one, and for earlier lines. Each that waits takes a thread.
+const LISTING_PATIENCE: Duration = Duration::from_secs(10);
+
+type Job = Box<dyn FnOnce() + Send>;
 
 /// Ends when a line counts, or with why it does not.
 pub type Appended = BoxFuture<'static, Result<(), String>>;
@@ -33,6 +41,8 @@ pub struct Spool {
     state: Mutex<State>,
     /// Held to list, rename or remove files.
     listing: Mutex<()>,
+    /// Apart from the syncer, so that a line survives the process without waiting for the last sync.
+    writer: DiskThread<Job>,
     syncer: Syncer,
 }
 
@@ -47,18 +57,32 @@ impl Spool {
     pub fn open(dir: PathBuf) -> io::Result<Arc<Self>> {
         durable::create_dir(&dir)?;
         let state = Mutex::new(State { open: None, next_number: 0 });
-        let spool = Self { syncer: Syncer::start(&dir)?, dir, state, listing: Mutex::default() };
+        let writer = DiskThread::<Job>::start("query-log-write", |jobs| jobs.into_iter().for_each(|job| job()))?;
+        let spool = Self { writer, syncer: start_syncer(&dir)?, dir, state, listing: Mutex::default() };
         let last = spool.names()?.iter().filter_map(|name| number(name)).max();
         spool.state.lock().next_number = last.map_or(0, |last| last + 1);
         Ok(Arc::new(spool))
     }
 
-    /// On return, the line survives the process.
-    pub fn append(&self, line: &[u8]) -> Appended {
-        match self.write(line) {
-            Ok(file) => self.syncer.sync(file).boxed(),
-            Err(error) => future::err(error.to_string()).boxed(),
-        }
+    /// It returns at once, and the line is written even if nobody waits for it.
+    pub fn append(self: &Arc<Self>, line: Bytes) -> Appended {
+        let (spool, (waiter, appended)) = (self.clone(), oneshot::channel());
+        self.writer.send(Box::new(move || match spool.write(&line) {
+            Ok(file) => spool.syncer.send((file, waiter)),
+            Err(error) => drop(waiter.send(Err(error.to_string()))),
+        }));
+        appended.map(|outcome| outcome.unwrap_or_else(|_| Err(HANGS.into()))).boxed()
+    }
+
+    pub fn stall(&self) -> Duration {
+        self.writer.stall().max(self.syncer.stall())
+    }
+
+    /// Waits until the lines that were appended so far have been written.
+    fn catch_up(&self) -> io::Result<()> {
+        let (reached, written) = mpsc::channel();
+        self.writer.send(Box::new(move || _ = reached.send(())));
+        written.recv_timeout(LISTING_PATIENCE).map_err(|_| io::Error::other(HANGS))
     }
 
     fn write(&self, line: &[u8]) -> io::Result<Arc<SpoolFile>> {
@@ -78,7 +102,8 @@ impl Spool {
 
     /// The end of each file, oldest first, after removing those before `collected`. There is at least one. This blocks.
     pub fn list(&self, collected: Option<&Position>) -> io::Result<Vec<Position>> {
-        let _listing = self.listing.lock();
+        self.catch_up()?;
+        let _listing = self.listing.try_lock_for(LISTING_PATIENCE).ok_or_else(|| io::Error::other(HANGS))?;
         self.rename_strays()?;
         let mut files = self.ends()?;
         let spent = collected.and_then(|collected| files.iter().position(|end| end.file == collected.file));
@@ -170,4 +195,35 @@ fn new_name(state: &mut State) -> String {
 
 fn number(name: &str) -> Option<u64> {
     name.strip_prefix(FILE_PREFIX)?.split_once('-')?.0.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replicate::WRITE_TIMEOUT;
+    use futures::executor::block_on;
+
+    /// Holding the state stands for a write that the disk never finishes.
+    #[test]
+    fn a_disk_that_hangs_holds_up_no_caller_and_is_soon_given_no_more() {
+        let dir = tempfile::tempdir().unwrap();
+        let (spool, (returned, appended)) = (Spool::open(dir.path().into()).unwrap(), mpsc::channel());
+        let (hung, caller) = (spool.state.lock(), spool.clone());
+        std::thread::spawn(move || returned.send(caller.append("first\n".into())).ok());
+        let first = appended.recv_timeout(Duration::from_secs(60)).expect("the caller waits for the disk");
+        while spool.stall() < WRITE_TIMEOUT {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert_eq!(spool.append("refused\n".into()).now_or_never(), Some(Err(HANGS.into())));
+        assert_eq!(spool.list(None).unwrap_err().to_string(), HANGS);
+
+        drop(hung);
+        assert_eq!(block_on(first), Ok(()));
+        while spool.stall() >= WRITE_TIMEOUT {
+            std::thread::yield_now();
+        }
+        drop(spool.append("last\n".into()));
+        let end = spool.list(None).unwrap().remove(0);
+        assert_eq!(spool.read(&end.file, 0..end.offset).unwrap(), "first\nlast\n");
+    }
 }

@@ -1,11 +1,12 @@
 //! Group commit: one thread syncs a spool, and each sync serves all the lines that were written during the last.
 
+use crate::disk_thread::DiskThread;
 use net::durable;
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
 use tokio::sync::oneshot;
 
 pub struct SpoolFile {
@@ -38,33 +39,21 @@ impl SpoolFile {
     }
 }
 
-type Waiter = (Arc<SpoolFile>, oneshot::Sender<Result<(), String>>);
+/// Told whether a line counts.
+pub type Waiter = oneshot::Sender<Result<(), String>>;
 
-/// Its thread ends when it is dropped.
-pub struct Syncer(mpsc::Sender<Waiter>);
+/// Syncs what each file has when it is sent, even if nobody waits for it.
+pub type Syncer = DiskThread<(Arc<SpoolFile>, Waiter)>;
 
-impl Syncer {
-    /// It keeps the folder open, so that a sync needs no free file.
-    pub fn start(dir: &Path) -> io::Result<Self> {
-        let (folder, (sender, queue)) = (File::open(dir)?, mpsc::channel::<Waiter>());
-        std::thread::Builder::new().name("query-log-sync".into()).spawn(move || {
-            while let Ok(first) = queue.recv() {
-                let mut group = Vec::from_iter([first].into_iter().chain(queue.try_iter()));
-                while let Some(file) = group.first().map(|(file, _)| file.clone()) {
-                    let synced = file.sync(&folder);
-                    for (_, waiter) in group.extract_if(.., |(other, _)| Arc::ptr_eq(other, &file)) {
-                        waiter.send(synced.clone()).ok();
-                    }
-                }
+/// It keeps the folder open, so that a sync needs no free file.
+pub fn start_syncer(dir: &Path) -> io::Result<Syncer> {
+    let folder = File::open(dir)?;
+    Syncer::start("query-log-sync", move |mut group| {
+        while let Some(file) = group.first().map(|(file, _)| file.clone()) {
+            let synced = file.sync(&folder);
+            for (_, waiter) in group.extract_if(.., |(other, _)| Arc::ptr_eq(other, &file)) {
+                waiter.send(synced.clone()).ok();
             }
-        })?;
-        Ok(Self(sender))
-    }
-
-    /// Syncs what `file` has now, even if nobody waits for it.
-    pub fn sync(&self, file: Arc<SpoolFile>) -> impl Future<Output = Result<(), String>> + use<> {
-        let (waiter, synced) = oneshot::channel();
-        self.0.send((file, waiter)).ok();
-        async { synced.await.unwrap_or_else(|_| Err("the spool is closed".into())) }
-    }
+        }
+    })
 }

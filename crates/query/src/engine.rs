@@ -142,7 +142,11 @@ impl Engine {
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
         let disk = Disk::new(&config.dir, config.spill_bytes)?;
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.clone().manager()).build()?;
-        quick.threads.handle.spawn(Disk::follow_room(Arc::downgrade(&disk)));
+        let measured = Arc::downgrade(&disk);
+        quick
+            .threads
+            .handle
+            .spawn(net::supervisor::restarting("room to spill", move || Disk::follow_room(measured.clone())));
         let holders =
             Holders::start(ledger.clone(), store.clone(), peers.clone(), quick.threads.handle.clone(), routes);
         let scattering = scatter::Node::new(&config, ledger.clone(), store.clone(), disk, peers, &wide.threads, routes);

@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use imbl::OrdMap;
 use ledger::{CopyName, File, Ledger, NodeName, Vitals};
+use net::supervisor::{restarting, vital};
 use net::{Peers, Routes, Threads};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -64,10 +65,13 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
     let tip_thread = Threads::new("tip-copies", 1, || {})?;
     let mut background = JoinSet::new();
     let repairing = node.clone();
-    background.spawn(bulk_threads.run(async move { repair::run(&repairing, repairing.disk.wait().await).await }));
-    background.spawn(node.clone().run());
+    background.spawn(bulk_threads.run(async move {
+        let disk = repairing.disk.wait().await;
+        restarting("repair", || repair::run(&repairing, disk)).await;
+    }));
+    background.spawn(vital("store", node.clone().run()));
     let complaining = node.clone();
-    background.spawn(tip_thread.run(async move { complaining.review_complaints().await }));
+    background.spawn(tip_thread.run(async move { restarting("complaints", || complaining.review_complaints()).await }));
     let store = Arc::new(ClusterStore { node, tip_thread, bulk_threads, _background: background });
     calls::add_routes(&store, routes);
     Ok(store)

@@ -9,6 +9,7 @@ use ledger::index::{IndexTask, IndexWork};
 use ledger::patch::{Patch, Tile};
 use ledger::{Command, Ledger, Ownership, Task, Work};
 use segment::{Decoder, Reader, Transfers, Undecoded};
+use std::{sync::atomic::Ordering, time::Duration};
 use store::{Priority, Store};
 
 fn import_one(trial: &Trial, name: &str, wallets: &[Address]) {
@@ -25,6 +26,26 @@ async fn folded(seed: u64, ranges: u64) -> Trial {
     trial.world.backfill(ranges).await;
     trial.world.until_folded().await;
     trial
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_is_indexed_although_its_worker_panics() {
+    let mut trial = Trial::of_layout(120, true, Layout::Patient).await;
+    trial.world.backfill(70).await;
+    trial.world.until_folded().await;
+    trial.world.store.panics.store(true, Ordering::Relaxed);
+    import_one(&trial, "oak", &trial.wallets);
+    let panicked = async {
+        while trial.world.store.panics.load(Ordering::Relaxed) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), panicked).await.expect("the import is written");
+    // As a leader does with leases that no heartbeat names.
+    for lease in trial.world.view().leases.iter().filter(|lease| matches!(lease.task, Task::Index(_))) {
+        trial.world.ledger.apply(Command::Revoke(lease.epoch)).ok();
+    }
+    trial.world.until_folded().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -35,6 +35,8 @@ pub struct CountingStore {
     /// Reads wait while a test holds this for writing.
     pub gate: tokio::sync::RwLock<()>,
     pub waiting: AtomicUsize,
+    /// Whether the next write panics.
+    pub panics: std::sync::atomic::AtomicBool,
     /// With it, each file is listed on three of its nodes at random.
     scatters_over: Option<Arc<LocalLedger>>,
 }
@@ -42,6 +44,7 @@ pub struct CountingStore {
 #[async_trait]
 impl Store for CountingStore {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        assert!(!self.panics.swap(false, Ordering::Relaxed), "the test has this write panic");
         let mut files = self.store.put(files, priority).await?;
         if let Some(ledger) = &self.scatters_over {
             let view = ledger.view();
@@ -171,6 +174,7 @@ impl World {
             files_read: Default::default(),
             gate: Default::default(),
             waiting: Default::default(),
+            panics: Default::default(),
             scatters_over: (layout == Layout::Uneven).then(|| ledger.clone()),
         });
         let credentials = net::testing::credentials();

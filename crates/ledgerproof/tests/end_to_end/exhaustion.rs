@@ -1,7 +1,7 @@
 //! What one request, one funds file or a closed log may cost a node.
 
 use crate::world::{THREE_NODES, Turn, World};
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use harness::chain::Chain;
 use harness::cluster::{Cluster, NodeSpec};
 use harness::wait::{require, until};
@@ -82,19 +82,27 @@ async fn work_that_gives_no_rows_stops_when_its_client_has_gone() -> Result<()> 
     Ok(())
 }
 
+/// The first node's standard error is a pipe, which is open as descriptor 3 too when `script` runs.
+async fn answers_while_logging_to_a_pipe(script: &str) -> Result<()> {
+    let mut world = World::new(TINY_CHAIN, THREE_NODES).await?;
+    let script = format!(r#"export RUST_LOG=info && mkfifo "$0" && exec 3<>"$0" 2>"$0" && {script}"#);
+    before_first_node(&mut world, &script);
+    world.cluster.start()?;
+    world.cluster.watching(world.client().certified(world.chain.history_end())).await?;
+    world.cluster.nodes[0].process.signal("TERM")?;
+    let exit = || async { world.cluster.nodes[0].process.take_exit().context("it still runs") };
+    assert_eq!(until("the node to stop", exit).await?.code(), Some(143));
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a line that cannot be logged stops nothing")]
-async fn known_issue_a_log_line_that_nobody_reads_ends_the_task_that_wrote_it() {
-    let mut world = World::new(TINY_CHAIN, THREE_NODES).await.unwrap();
-    // Standard error becomes a pipe whose only reader has closed it.
-    let pipe = before_first_node(&mut world, r#"export RUST_LOG=info && mkfifo "$0" && exec 3<>"$0" 2>"$0" 3<&-"#);
-    world.cluster.start().unwrap();
-    let exit = tokio::select! {
-        certified = world.client().certified(world.chain.history_end()) => certified.map(|_| None).unwrap(),
-        (node, status) = world.cluster.next_exit() => Some((node.name.as_str(), status.code())),
-    };
-    assert!(fs::exists(pipe).unwrap() && matches!(exit, None | Some(("n1", Some(101)))), "no panic: {exit:?}");
-    assert_eq!(exit, None, "a line that cannot be logged stops nothing");
+async fn a_node_answers_and_stops_although_the_reader_of_its_log_has_gone() -> Result<()> {
+    answers_while_logging_to_a_pipe("exec 3<&-").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_answers_and_stops_although_its_log_is_a_full_pipe() -> Result<()> {
+    answers_while_logging_to_a_pipe(r#"! dd if=/dev/zero of="$0" bs=4096 oflag=nonblock 2>/dev/null"#).await
 }
 
 /// Half of what a worker core is given for segments that are many times the size of [`TINY_CHAIN`].

@@ -6,6 +6,7 @@ use datafusion::common::Result;
 use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, stream};
+use net::on_disk::{OnDisk, waiting};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::{fs::File, io, pin::Pin, time::Duration};
@@ -38,7 +39,7 @@ impl Disk {
     }
 
     pub fn create(&self, purpose: &str) -> Result<Spill> {
-        Ok(Spill { file: self.files.create_tmp_file(purpose)?, sums: Arc::default() })
+        Ok(Spill { file: OnDisk::new(waiting(|| self.files.create_tmp_file(purpose))?), sums: Arc::default() })
     }
 
     /// Limits what is spilled to what the folder has room for now. A disk that cannot tell has none.
@@ -65,13 +66,14 @@ impl TempFileFactory for Disk {
 
 /// A file that is written once. It does not tell its path, so that nothing reads it unchecked.
 pub(crate) struct Spill {
-    file: Arc<dyn SpillFile>,
+    file: OnDisk<Arc<dyn SpillFile>>,
     sums: Arc<Checksums>,
 }
 
 impl Spill {
     pub fn open_reader(&self) -> io::Result<Reader> {
-        Ok(Reader { file: File::open(self.file.path().ok_or(io::ErrorKind::NotFound)?)?, sums: self.sums.clone() })
+        let path = self.file.path().ok_or(io::ErrorKind::NotFound)?;
+        Ok(Reader { file: OnDisk::new(waiting(|| File::open(path))?), sums: self.sums.clone() })
     }
 }
 
@@ -90,12 +92,12 @@ impl SpillFile for Spill {
     }
 
     fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        Ok(Box::new(Writer { file: self.file.open_writer()?, sums: self.sums.clone() }))
+        Ok(Box::new(Writer { file: OnDisk::new(waiting(|| self.file.open_writer())?), sums: self.sums.clone() }))
     }
 }
 
 pub(crate) struct Reader {
-    file: File,
+    file: OnDisk<File>,
     sums: Arc<Checksums>,
 }
 
@@ -107,22 +109,22 @@ impl Reader {
 }
 
 struct Writer {
-    file: Box<dyn SpillWriter>,
+    file: OnDisk<Box<dyn SpillWriter>>,
     sums: Arc<Checksums>,
 }
 
 impl io::Write for Writer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write(bytes).inspect(|&written| self.sums.add(&bytes[..written]))
+        waiting(|| self.file.write(bytes)).inspect(|&written| self.sums.add(&bytes[..written]))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
+        waiting(|| self.file.flush())
     }
 }
 
 impl SpillWriter for Writer {
     fn finish(&mut self) -> Result<()> {
-        self.file.finish()
+        waiting(|| self.file.finish())
     }
 }

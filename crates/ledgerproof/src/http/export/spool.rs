@@ -28,7 +28,7 @@ pub struct Spool {
 
 /// A file that keeps its room until it is dropped.
 pub struct Spooled {
-    file: File,
+    file: net::on_disk::OnDisk<File>,
     sums: Checksums,
     room: Mutex<Vec<OwnedSemaphorePermit>>,
 }
@@ -60,7 +60,11 @@ impl Spool {
     /// An empty file.
     pub fn create(&self) -> Result<Arc<Spooled>> {
         let file = block_in_place(|| tempfile::tempfile_in(&self.dir)).map_err(disk_failure)?;
-        Ok(Arc::new(Spooled { file, sums: Checksums::default(), room: Mutex::default() }))
+        Ok(Arc::new(Spooled {
+            file: net::on_disk::OnDisk::new(file),
+            sums: Checksums::default(),
+            room: Mutex::default(),
+        }))
     }
 
     /// The part can be read on return.
