@@ -1,18 +1,19 @@
 //! The cluster's certificate authority, and what it issues to nodes.
 //!
-//! Certificates are valid from 1975 to 4096, so no clock jump cuts a node off. They end when their authority is
-//! no longer trusted.
+//! Certificates are valid from 1975 to 4096, and nodes take an earlier clock to say 1976, so no clock jump cuts a node
+//! off. They end when their authority is no longer trusted.
 
 use crate::durable;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{CipherSuite, ClientConfig, NamedGroup, RootCertStore, ServerConfig, crypto::CryptoProvider};
 use std::path::{Path, PathBuf};
-use std::{fs, io, sync::Arc};
+use std::{fs, io, sync::Arc, time::Duration};
 
 /// The name in every node's certificate that its peers check, whatever address they dialled.
 pub(crate) const PEER_NAME: &str = "node.ledgerproof.invalid";
@@ -142,14 +143,14 @@ impl Credentials {
 
     pub(crate) fn accepting_config(&self) -> Result<ServerConfig, CredentialsError> {
         let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?;
-        Ok(ServerConfig::builder_with_provider(provider())
+        Ok(ServerConfig::builder_with_details(provider(), Arc::new(PeerClock))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(certificates(&self.certificate)?, self.private_key()?)?)
     }
 
     pub(crate) fn dialling_config(&self) -> Result<ClientConfig, CredentialsError> {
-        Ok(ClientConfig::builder_with_provider(provider())
+        Ok(ClientConfig::builder_with_details(provider(), Arc::new(PeerClock))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.roots()?)
             .with_client_auth_cert(certificates(&self.certificate)?, self.private_key()?)?)
@@ -163,6 +164,17 @@ impl Credentials {
 
     fn private_key(&self) -> Result<PrivateKeyDer<'static>, pem::Error> {
         PrivateKeyDer::from_pem_slice(self.key.as_bytes())
+    }
+}
+
+/// The time at which peers' certificates are checked. A machine whose battery is dead starts in 1970.
+#[derive(Debug)]
+struct PeerClock;
+
+impl TimeProvider for PeerClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        let earliest = UnixTime::since_unix_epoch(Duration::from_hours(6 * 366 * 24));
+        Some(UnixTime::now().max(earliest))
     }
 }
 

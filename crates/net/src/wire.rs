@@ -3,15 +3,16 @@
 //! The caller sends one `Call` frame, and then the raw bytes of its upload, if any. The callee sends any number of
 //! `Pulse` and `Item` frames, and ends with `Reply` or `Refusal`. The connection is then free for the next call.
 
-use crate::socket::BATCH_BYTES;
+use crate::{names, socket::BATCH_BYTES};
+use futures::stream::{FuturesUnordered, StreamExt};
 use serde::Serialize;
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::{runtime::Handle, task::yield_now};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::{runtime::Handle, task::yield_now, time::sleep};
 
 /// The most that one encoded call, reply or streamed item may take. It leaves room for a snapshot of the ledger.
 pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
@@ -28,23 +29,26 @@ const SEND_BUFFER_BYTES: usize = 400_000;
 /// Idle time after which the kernel probes a connection, so that those of a machine that lost power are freed.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
+/// How long one of a host's addresses may be silent before the next is tried beside it, as in RFC 8305.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(100);
+
 const HEADER_BYTES: usize = 5;
 
 /// Connects to the first of `address`'s IP addresses that accepts.
 pub(crate) async fn dial(address: &str) -> io::Result<TcpStream> {
-    let mut failure = io::Error::new(ErrorKind::NotFound, "its name has no address");
-    for address in lookup_host(address).await? {
-        let attempt = async {
+    let (mut untried, mut attempts) = (names::look_up(address).await?.into_iter(), FuturesUnordered::new());
+    loop {
+        attempts.extend(untried.next().map(async |address| {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             prepare(&socket)?;
             socket.connect(address).await
-        };
-        match attempt.await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => failure = error,
+        }));
+        tokio::select! {
+            biased;
+            Some(ended) = attempts.next() => if ended.is_ok() || attempts.len() + untried.len() == 0 { return ended },
+            () = sleep(ATTEMPT_DELAY), if untried.len() > 0 => {}
         }
     }
-    Err(failure)
 }
 
 /// Sets the options of a socket that is yet to connect, or of a listener, whose connections inherit them.

@@ -1,13 +1,13 @@
-//! Nodes that are well, and that their peers cannot reach for a name server's or a clock's sake.
+//! Nodes that are well, and that their peers must reach in spite of a name server or a clock.
 
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
 use net::{Call, CallError, Peers, Routes, testing};
-use rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
-use rustls::{RootCertStore, crypto::aws_lc_rs, server::WebPkiClientVerifier};
 use serde::{Deserialize, Serialize};
-use std::ffi::{CStr, c_char, c_int};
-use std::time::Duration;
+use std::cell::Cell;
+use std::ffi::{CStr, c_char, c_int, c_long};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::net::{TcpSocket, TcpStream};
 
 /// The C library's `addrinfo`.
@@ -22,12 +22,37 @@ type LookUp = unsafe extern "C" fn(*const c_char, *const c_char, *const Found, *
 
 #[allow(unsafe_code)]
 unsafe extern "C" {
-    fn dlsym(library: isize, name: *const c_char) -> Option<LookUp>;
+    fn dlsym(library: isize, name: *const c_char) -> *const ();
 }
 
 const RTLD_NEXT: isize = -1;
+const CLOCK_REALTIME: c_int = 0;
+const EAI_AGAIN: c_int = -3;
 
-/// Takes the place of the C library's, in this test's program only. Every name leads to loopback addresses.
+/// The last byte of the address of `moving.test`. While it is 0, the look-up fails.
+static MOVING: AtomicU8 = AtomicU8::new(0);
+
+thread_local! {
+    static IS_1970: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Takes the place of the C library's, in this test's program only.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut [c_long; 2]) -> c_int {
+    // SAFETY: the C library's has this signature, and the caller vouches for the arguments.
+    unsafe {
+        if clock == CLOCK_REALTIME && IS_1970.get() {
+            *time = [60, 0];
+            return 0;
+        }
+        let read: unsafe extern "C" fn(c_int, *mut [c_long; 2]) -> c_int =
+            std::mem::transmute(dlsym(RTLD_NEXT, c"clock_gettime".as_ptr()));
+        read(clock, time)
+    }
+}
+
+/// So does this. Every name leads to loopback addresses.
 #[allow(unsafe_code)]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn getaddrinfo(
@@ -42,8 +67,14 @@ unsafe extern "C" fn getaddrinfo(
         if name == c"slow.test" {
             std::thread::sleep(Duration::from_secs(4));
         }
-        let look_up = dlsym(RTLD_NEXT, c"getaddrinfo".as_ptr()).unwrap();
-        for address in (name == c"twofold.test").then_some(c"127.0.0.2").into_iter().chain([c"127.0.0.1"]) {
+        let addresses: &[&CStr] = match (name.to_bytes(), MOVING.load(Relaxed)) {
+            (b"twofold.test", _) => &[c"127.0.0.2", c"127.0.0.1"],
+            (b"moving.test", 0) => return EAI_AGAIN,
+            (b"moving.test", 3) => &[c"127.0.0.3"],
+            _ => &[c"127.0.0.1"],
+        };
+        let look_up: LookUp = std::mem::transmute(dlsym(RTLD_NEXT, c"getaddrinfo".as_ptr()));
+        for address in addresses {
             assert_eq!(look_up(address.as_ptr(), port, hints, list), 0);
             list = &raw mut (**list).next;
         }
@@ -61,7 +92,7 @@ impl Call for Ping {
 
 /// A caller, and the port of a node that it has reached under a plain name.
 async fn reachable() -> (Peers, u16) {
-    let mut routes = Routes::default();
+    let mut routes = Routes::of("test");
     routes.handle(|Ping| async {});
     let (peers, address) = testing::pair(routes).await;
     let port = address.rsplit_once(':').unwrap().1.parse().unwrap();
@@ -69,47 +100,51 @@ async fn reachable() -> (Peers, u16) {
     (peers, port)
 }
 
-async fn answers(peers: &Peers, address: &str, seconds: u64) -> bool {
-    let reply = peers.call(address, &Ping, Duration::from_secs(seconds)).await;
-    assert!(!matches!(reply, Err(CallError::Invalid(_))), "{reply:?}");
-    reply.is_ok()
-}
-
-#[tokio::test]
-#[should_panic(expected = "no call gets through")]
-async fn known_issue_a_node_is_never_reached_if_its_name_takes_longer_to_look_up_than_a_call_may() {
-    let (peers, port) = reachable().await;
-    let mut is_reached = false;
-    for _ in 0..4 {
-        is_reached = is_reached || answers(&peers, &format!("slow.test:{port}"), 2).await;
+/// Calls again and again, each time for as long as Raft waits.
+async fn reach(peers: &Peers, address: &str) {
+    let started = Instant::now();
+    while let Err(error) = peers.call(address, &Ping, Duration::from_secs(1)).await {
+        assert!(started.elapsed() < Duration::from_secs(60), "no call gets through: {error}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    assert!(is_reached, "no call gets through");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the second address is not tried")]
-async fn known_issue_a_node_is_never_reached_if_the_first_of_its_addresses_is_silent() {
+async fn a_node_is_reached_although_its_name_takes_longer_to_look_up_than_a_call_may() {
+    let (peers, port) = reachable().await;
+    reach(&peers, &format!("slow.test:{port}")).await;
+}
+
+#[tokio::test]
+async fn a_name_is_followed_when_it_moves_and_kept_when_its_server_fails() {
+    let (peers, port) = reachable().await;
+    let address = format!("moving.test:{port}");
+    for wrong in [0, 3] {
+        MOVING.store(wrong, Relaxed);
+        let reply = peers.call(&address, &Ping, Duration::from_secs(60)).await;
+        assert!(matches!(reply, Err(CallError::Unreachable { .. })), "{reply:?}");
+    }
+    MOVING.store(1, Relaxed);
+    reach(&peers, &address).await;
+    MOVING.store(0, Relaxed);
+    // No connection is kept under this spelling.
+    reach(&peers, &format!("test@{address}")).await;
+}
+
+#[tokio::test]
+async fn a_node_is_reached_although_the_first_of_its_addresses_is_silent() {
     let (peers, port) = reachable().await;
     // A listener whose queue is full drops what is sent to it.
     let (socket, first) = (TcpSocket::new_v4().unwrap(), ([127, 0, 0, 2], port).into());
     socket.bind(first).unwrap();
     let _silent = socket.listen(0).unwrap();
     let _queued = TcpStream::connect(first).await.unwrap();
-    assert!(answers(&peers, &format!("twofold.test:{port}"), 8).await, "the second address is not tried");
+    reach(&peers, &format!("twofold.test:{port}")).await;
 }
 
-#[test]
-#[should_panic(expected = "a clock that says 1970 refuses the certificate")]
-fn known_issue_a_node_whose_clock_says_1970_trusts_no_peer() {
-    let credentials = testing::credentials();
-    let read = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
-    let mut roots = RootCertStore::empty();
-    roots.add(read(&credentials.authorities)).unwrap();
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), aws_lc_rs::default_provider().into());
-    let (verifier, certificate) = (verifier.build().unwrap(), read(&credentials.certificate));
-    let verify_on = |day: u64| {
-        verifier.verify_client_cert(&certificate, &[], UnixTime::since_unix_epoch(Duration::from_secs(day * 86_400)))
-    };
-    verify_on(20 * 365).unwrap();
-    assert!(verify_on(0).is_ok(), "a clock that says 1970 refuses the certificate");
+#[tokio::test]
+async fn nodes_whose_clocks_say_1970_trust_each_other() {
+    IS_1970.set(true);
+    assert_eq!(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs(), 60);
+    reachable().await;
 }
