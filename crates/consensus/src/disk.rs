@@ -186,7 +186,10 @@ fn copy(error: &io::Error) -> io::Error {
 
 fn to_io(error: redb::Error) -> io::Error {
     match error {
+        redb::Error::Io(error) if error.kind() == io::ErrorKind::UnexpectedEof => damage("the log is cut short"),
         redb::Error::Io(error) => error,
+        // Every release has written the present version of redb's format.
+        redb::Error::UpgradeRequired(version) => damage(format!("the log claims to be of version {version}")),
         redb::Error::Corrupted(what) => damage(what),
         redb::Error::DatabaseAlreadyOpen => io::Error::other("a running node has it open"),
         other => io::Error::other(other.to_string()),

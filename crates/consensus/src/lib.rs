@@ -13,6 +13,7 @@ mod disk;
 mod feed;
 mod finder;
 mod folder;
+mod hail;
 mod history;
 mod incoming;
 mod inquiry;
@@ -101,6 +102,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         local.start_member(folder::Folder::open(&dir)?, routes)?;
     }
     feed::serve(local.clone(), routes);
+    hail::start(local.clone(), routes);
     recency::serve(local.clone(), routes);
     let asked = local.clone();
     routes.handle(move |question: leader::Question| {
@@ -181,9 +183,11 @@ impl Consensus {
         let listed = view.nodes.iter().filter(|node| node.info.roles.ledger).map(|node| &node.info.address);
         let unlisted = |name| view.nodes.get(name).is_none() && !view.nodes.is_removed(name);
         let founders = self.local.founders.iter().filter(|(name, _)| unlisted(name)).map(|(_, address)| address);
-        let leader = self.local.leader.newest();
+        let leader = self.local.leader.newest().map(|lead| lead.info.address);
+        // After a start, its own log may know of moves that the view does not show yet.
+        let logged = if self.local.leader.is_answering() { Vec::new() } else { self.members() };
         let all: BTreeSet<&String> =
-            listed.chain(founders).chain(leader.iter().map(|lead| &lead.info.address)).collect();
+            listed.chain(founders).chain(&leader).chain(logged.iter().map(|member| &member.address)).collect();
         all.into_iter().filter(|&address| *address != self.local.node.address).cloned().collect()
     }
 }

@@ -116,8 +116,10 @@ impl LocalNode {
         *witnessed = committed.max(*witnessed);
     }
 
-    pub fn founder_addresses(&self) -> Vec<String> {
-        self.founders.iter().map(|(_, address)| address.clone()).collect()
+    /// Where a member that knows of no other may ask.
+    pub fn contacts(&self) -> Vec<String> {
+        let leader = self.leader.newest().map(|lead| lead.info.address);
+        self.founders.iter().map(|(_, address)| address.clone()).chain(leader).collect()
     }
 
     /// Whether Raft is keeping this node's view fresh.

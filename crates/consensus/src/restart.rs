@@ -196,11 +196,8 @@ impl LocalMember {
                 return;
             }
             let members = answers.membership().nodes().map(|(_, info)| &info.address);
-            let unasked = members
-                .chain(&local.founder_addresses())
-                .filter(|at| asked.insert(at.to_string()))
-                .cloned()
-                .collect::<Vec<_>>();
+            let unasked =
+                members.chain(&local.contacts()).filter(|at| asked.insert(at.to_string())).cloned().collect::<Vec<_>>();
             asking.extend(unasked.into_iter().map(|address| ask(address, Duration::ZERO)));
             tokio::select! {
                 Some((answer, address)) = asking.next() => {

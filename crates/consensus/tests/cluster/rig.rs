@@ -32,7 +32,8 @@ struct Node {
 
 pub struct Cluster {
     nodes: Vec<Node>,
-    founders: Vec<(NodeName, String)>,
+    /// What the next node to start is configured with.
+    pub founders: Vec<(NodeName, String)>,
     credentials: net::Credentials,
     next_mark: AtomicU64,
     root: tempfile::TempDir,
