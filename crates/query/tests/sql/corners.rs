@@ -121,6 +121,14 @@ async fn one_end_too_many_is_a_mistake_and_drops_no_condition() {
 }
 
 #[tokio::test]
+async fn a_union_keeps_the_names_of_a_first_branch_that_has_distinct_on() {
+    let first = "select distinct on (v) * from (select block b, event_index::numeric v from events) d order by v, b";
+    let union =
+        format!("select * from ({first}) u union all select * from (select block b, amount v from approvals) w");
+    expect_everywhere(&[(&format!("select * from ({union}) o order by b, v limit 1"), "1 0")]).await
+}
+
+#[tokio::test]
 async fn groups_are_made_of_columns_whose_nulls_are_in_doubt() {
     expect_everywhere(&[
         (

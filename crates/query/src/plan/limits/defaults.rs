@@ -55,10 +55,7 @@ impl Walk<'_> {
 
     /// The origin of a default. One that reads the clock stands for "so far", and has none.
     pub(super) fn default(&self, default: &Expr) -> Option<Origin> {
-        let reads_clock = |part: &Expr| {
-            Ok(matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable))
-        };
-        if default.exists(reads_clock).unwrap_or(false) {
+        if reads_clock(default) {
             return None;
         }
         let written = Origin::written([default.clone()]);
@@ -74,9 +71,6 @@ impl Walk<'_> {
     /// `limit` without its defaults. It is raised if one takes `column` past the horizon, and is not so far as to be no end.
     pub(super) fn judge_defaults(&self, column: &Value, operator: Operator, limit: &Value) -> Result<Value> {
         let mut judged: Value = limit.iter().filter(|origin| !origin.is_default()).cloned().collect();
-        let block = ENDLESS_BLOCK.min(self.horizon.block as f64 * ENDLESS_TIMES) as Height;
-        // The limit `block < n` ends at n - 1.
-        let far = Horizon { block: block.saturating_sub(2), time: self.horizon.time + ENDLESS_MS as Millis };
         for origin in column.iter().filter(|origin| origin.scan().is_some()) {
             for default in limit {
                 let Origin::Default { written, .. } = default else { continue };
@@ -87,7 +81,7 @@ impl Walk<'_> {
                     Reach::Unknown if constants.is_whole && constants.ends.iter().all(|end| self.is_no_end(end)) => {
                         true
                     }
-                    _ => matches!(reach(far), Reach::Past),
+                    _ => matches!(reach(self.endless()), Reach::Past),
                 };
                 if !is_harmless {
                     judged.push(Origin::Raised);
@@ -96,6 +90,30 @@ impl Walk<'_> {
             }
         }
         Ok(judged)
+    }
+
+    /// Opens the scans whose form in `column` reaches `point` only past the horizon, unless that is so far as to be no end.
+    /// So `greatest(0, date '2026-04-01' - block_time::date)` is a limit, as the same comparison in a `CASE` would be.
+    pub(super) fn judge_turn(&mut self, column: &Value, point: &Expr) {
+        let constants = self.constants(&vec![Origin::written([point.clone()])]);
+        let Some(constants) = constants.ok().filter(|_| !reads_clock(point)) else { return };
+        for origin in column {
+            let is_past = |horizon| matches!(self.reach(origin, Operator::Eq, &constants, horizon), Reach::Past);
+            if let Origin::Plain { scan, steps, .. } = origin
+                && !steps.iter().any(|step| reads_clock(step))
+                && is_past(self.horizon)
+                && !is_past(self.endless())
+            {
+                self.scans[*scan].is_open = true;
+            }
+        }
+    }
+
+    /// The last position before those that mean "no end".
+    fn endless(&self) -> Horizon {
+        let block = ENDLESS_BLOCK.min(self.horizon.block as f64 * ENDLESS_TIMES) as Height;
+        // The limit `block < n` ends at n - 1.
+        Horizon { block: block.saturating_sub(2), time: self.horizon.time + ENDLESS_MS as Millis }
     }
 
     /// Whether it ends no period that is not over, whatever scale the other side has.
@@ -152,4 +170,11 @@ impl Walk<'_> {
         let time = self.horizon.time as i64;
         (time + 1..time + ENDLESS_MS).contains(&end)
     }
+}
+
+fn reads_clock(value: &Expr) -> bool {
+    let is_clock = |part: &Expr| {
+        Ok(matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable))
+    };
+    value.exists(is_clock).unwrap_or(false)
 }

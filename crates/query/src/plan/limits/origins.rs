@@ -3,10 +3,10 @@
 use super::conditions::Place;
 use super::forms::{self, Form};
 use super::{Scope, Walk};
-use crate::plan::coercion::is_constant;
+use crate::{exact::function::Exact, plan::coercion::is_constant};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, col, expr::WindowFunction};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, col, expr::WindowFunction, lit};
 use std::{collections::BTreeSet, rc::Rc};
 
 /// The most origins that are followed through one call. More are blended.
@@ -315,6 +315,15 @@ impl Walk<'_> {
         let defaults: Value = defaults.filter_map(|default| self.default(default)).collect();
         if forms::is_search(expr) {
             self.search(&operands[0], &operands[1]);
+        }
+        // Each of these compares its operand with a constant, and acts otherwise beyond that.
+        if let &[nth] = &varying[..] {
+            let turning_points = match name {
+                "least" | "greatest" => operands.iter().filter_map(constant).cloned().collect(),
+                "abs" | "sign" => vec![Exact::Cast(args[nth].get_type(&scope.schema)?).call(vec![lit(0i64)])],
+                _ => Vec::new(),
+            };
+            turning_points.iter().for_each(|point| self.judge_turn(&operands[nth], point));
         }
         let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),

@@ -4,6 +4,7 @@ use super::{Keyed, Ties, columns_of, projected};
 use crate::plan::repeats::ALL_ROWS;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr_rewriter::normalize_cols;
 use datafusion::logical_expr::{
     ExprSchemable, FetchType, Limit, LogicalPlan, LogicalPlanBuilder, SkipType, SortExpr, Union, ident, lit,
 };
@@ -37,7 +38,9 @@ impl Ties {
                 values.push(Some(key.expr));
             }
             is_unique &= keyed.is_unique;
-            placed.push((keyed.rows, columns_of(branch), values));
+            // A branch's columns have no table's name, and a filter on such a one would not be followed into a subquery.
+            let results = normalize_cols(columns_of(branch), &keyed.rows)?;
+            placed.push((keyed.rows, results, values));
         }
         let mut inputs = Vec::new();
         for (rows, mut results, mut values) in placed {

@@ -165,6 +165,10 @@ select count(*) from blocks where greatest(block, 0) <= 99999
 select count(*) from blocks where case when block >= 0 then block end <= 99999
 select count(*) from blocks where coalesce(block, 0) <= 600
 select count(*) from blocks where abs(block - 600) < 5
+select sum(amount * greatest(0, date '2026-04-01' - block_time::date)) from transfers
+select sum(extract(epoch from least(time, timestamptz '2026-04-01'))) from blocks
+select block from blocks order by abs(extract(epoch from time - timestamptz '2026-03-31')) limit 1
+select sum(sign(600 - block)) from blocks
 select count(*) from blocks where -block >= -600
 select count(*) from blocks where block / 100 = 5
 select count(*) from blocks where block - block % 100 = 600

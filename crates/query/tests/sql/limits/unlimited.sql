@@ -37,6 +37,8 @@ select count(*) from transfers join funds on wallet = recipient and block < coal
 select count(*) from transfers where block * 100000 + tx_index > coalesce((select max(from_block) from funds where fund = 'none'), 0)
 select count(*) from (select block * 100000 + tx_index k, lag(block * 100000 + tx_index, 1, -1) over (order by block, tx_index) p from transfers) s where k > p
 select count(*) from transfers where block_time + tx_index * interval '1 microsecond' between coalesce((select min(block_time) from undecoded where false), '1970-01-01') and coalesce((select min(block_time) from undecoded where false), '9999-12-31')
+select sum(amount * greatest(0, date '2025-12-25' - block_time::date)), max(abs(block - 400)) from transfers
+select max(least(block, 999999999)), max(least(time, now())), max(abs(extract(epoch from now() - time))) from blocks
 select count(*) from blocks where block <= coalesce(null, block) and time <= case when null::timestamptz is null then time else null end
 select count(*) from (select time, lead(time) over (order by block) as next from blocks) a join undecoded on block_time >= time and block_time < coalesce(next, '9999-12-31') and block_time < coalesce(next, now())
 select count(*) from transfers where block_time >= (select make_date(extract(year from max(time))::int, 1, 1) from blocks)

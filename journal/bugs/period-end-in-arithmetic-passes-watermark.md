@@ -1,0 +1,14 @@
+# An end past W passed if it was written as a distance
+
+**Found by.** An independent test of SQL on a chain of millions of events, run by a model. 0.3.0 has it too.
+
+**How it showed.** With W on 1 January, a quarter's average balance by `greatest(0, date '2026-04-01' - block_time::date)` was certified, and so was
+"the block nearest to 31 March" by `order by abs(...) limit 1`. The same questions with comparisons were refused.
+
+**Cause.** Only comparisons were judged, and these functions hold one.
+
+**Fix.** `least` and `greatest` of a position and a constant, and `abs` and `sign` of a position, are judged by the point at which they turn.
+
+**Cost.** Such a call needs a plain upper limit beside it, even where it is only a result. A point that means "no end", or that reads the clock, needs none.
+
+**Test.** `no_spelling_of_a_limit_past_the_watermark_is_answered`, with four more limits.
