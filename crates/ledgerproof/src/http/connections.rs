@@ -175,6 +175,7 @@ async fn converse(
 ) -> Result<(), Failure> {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(BUFFER_BYTES);
+    builder.http2().max_header_list_size(BUFFER_BYTES as u32);
     let answer = hyper::service::service_fn(|mut request: hyper::Request<_>| {
         connection.touch();
         request.extensions_mut().insert(*arrived.lock());

@@ -16,6 +16,7 @@ mod files;
 mod log;
 mod logging;
 mod metrics;
+mod openapi;
 mod parts;
 mod question;
 mod registries;
@@ -39,8 +40,6 @@ use std::{sync::Arc, time::Duration};
 use tokio::runtime::Handle;
 use tokio::task::{JoinError, JoinSet};
 use tower_http::catch_panic::CatchPanicLayer;
-use utoipa::OpenApi;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -57,10 +56,6 @@ pub const LEDGER_REVISION: &str = "ledger-revision";
 pub const MAX_BOOKS_BYTES: usize = 1 << 30;
 
 type App = State<Arc<Node>>;
-
-#[derive(OpenApi)]
-#[openapi(info(title = "LedgerProof"), security(("token" = [])))]
-struct Description;
 
 /// Answers a node's requests.
 pub struct Service {
@@ -103,7 +98,7 @@ impl Service {
 }
 
 fn router(node: Arc<Node>, requests: Arc<metrics::Requests>, answers_queries: bool) -> Router {
-    let mut routes = OpenApiRouter::with_openapi(Description::openapi());
+    let mut routes = OpenApiRouter::with_openapi(openapi::outline());
     routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
     if answers_queries {
         let analysts = [status::routes(), answers::routes(), evidence::routes(), console::routes()];
@@ -111,8 +106,7 @@ fn router(node: Arc<Node>, requests: Arc<metrics::Requests>, answers_queries: bo
         routes = analysts.into_iter().chain(admins).fold(routes, OpenApiRouter::merge);
     }
     let (router, mut description) = routes.split_for_parts();
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    openapi::describe_responses(&mut description);
     router
         .route("/openapi.json", get(move || async move { Json(description) }))
         .route_layer(middleware::from_fn_with_state(node.clone(), admitting::admit))

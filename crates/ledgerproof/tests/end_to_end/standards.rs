@@ -28,16 +28,14 @@ fn operations(document: &Value) -> Vec<&Value> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "each operation has an ID of its own")]
-async fn known_issue_the_openapi_document_uses_an_operation_id_twice() {
+async fn the_openapi_document_uses_each_operation_id_once() {
     let (document, mut seen) = (described().await.unwrap().1, BTreeSet::new());
     let ids = operations(&document).into_iter().map(|operation| operation["operationId"].as_str().unwrap());
     assert_eq!(Vec::from_iter(ids.filter(|&id| !seen.insert(id))), [""; 0], "each operation has an ID of its own");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "OpenAPI requires a description of each response")]
-async fn known_issue_the_openapi_document_leaves_responses_undescribed() {
+async fn the_openapi_document_describes_every_response() {
     let document = described().await.unwrap().1;
     let responses = operations(&document).into_iter().flat_map(|operation| members(&operation["responses"]));
     let bare = responses.filter(|(_, response)| response.get("description").or(response.get("$ref")).is_none());
@@ -81,8 +79,7 @@ async fn is_ok_over_http_2(world: &World, path: &str) -> Result<bool> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a URL may have 64 KiB")]
-async fn known_issue_http_2_refuses_a_url_that_http_1_takes() {
+async fn http_2_takes_a_url_that_http_1_takes() {
     let (world, padded) = (described().await.unwrap().0, |bytes| format!("/healthz?{}", "&".repeat(bytes)));
     assert_eq!(world.client().get(&padded(20_000), &[]).await.unwrap().status, 200);
     assert!(is_ok_over_http_2(&world, &padded(10_000)).await.unwrap());

@@ -26,12 +26,12 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 const ROW_BYTES: usize = 4 << 10;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
-    OpenApiRouter::new().routes(routes!(movements)).routes(routes!(wallets))
+    OpenApiRouter::new().routes(routes!(export_movements)).routes(routes!(wallets))
 }
 
 /// Every movement from `after` through `at`.
 #[utoipa::path(get, path = "/v1/console/movements.csv", params(Question), responses((status = OK, body = String), ApiError))]
-async fn movements(
+async fn export_movements(
     State(node): App,
     Extension(pass): Extension<Pass>,
     caller: Caller,
