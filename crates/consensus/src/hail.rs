@@ -21,7 +21,7 @@ impl net::Call for Hail {
 }
 
 pub fn start(local: Arc<LocalNode>, routes: &mut net::Routes) {
-    tokio::spawn(keep_hailing(local.clone()));
+    tokio::spawn(net::supervisor::vital("hailing", keep_hailing(local.clone())));
     routes.handle(move |Hail(lead)| {
         local.leader.note(lead);
         async {}

@@ -80,7 +80,14 @@ fn plain_file(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// Makes a folder, and those above it that are absent.
+///
+/// One that is there already is synced too, since its maker may have crashed first, unless that cannot be done: on a
+/// read-only disk, or below a folder that this user may not list.
 pub fn create_dir(dir: &Path) -> io::Result<()> {
+    if dir.is_dir() {
+        let is_barred = |kind| matches!(kind, io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem);
+        return sync_dir(parent(dir)).or_else(|error| if is_barred(error.kind()) { Ok(()) } else { Err(error) });
+    }
     if !parent(dir).try_exists()? {
         create_dir(parent(dir))?;
     }

@@ -18,7 +18,7 @@ use datafusion::prelude::SessionConfig;
 use ledger::{Ledger, User, View};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::{fs, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use store::Store;
 use tokio::runtime::Handle;
 
@@ -36,7 +36,7 @@ const WIDE_IDLE_BYTES: usize = 8 << 20;
 
 #[derive(Clone)]
 pub struct Config {
-    /// Where sorts and aggregates spill. It is emptied at the start.
+    /// Where sorts and aggregates spill. What earlier processes left there is removed at the start.
     pub dir: PathBuf,
     /// For one user's plans, joins, sorts, aggregates, uploads and unread answers. All users have a quarter more.
     pub memory_bytes: usize,
@@ -126,10 +126,6 @@ impl Engine {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> io::Result<Arc<Self>> {
-        if config.dir.exists() {
-            fs::remove_dir_all(&config.dir)?;
-        }
-        fs::create_dir_all(&config.dir)?;
         crate::stop::pass_to_datafusion();
         let threads = config.threads.max(2);
         let class = |name, niceness, what, (least, most), idle_bytes| {
@@ -140,7 +136,7 @@ impl Engine {
         let quick = class("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_IDLE_BYTES)?;
         let wide = class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), WIDE_IDLE_BYTES * threads)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
-        let disk = Disk::new(&config.dir, config.spill_bytes)?;
+        let disk = Disk::new(&config.dir, config.spill_bytes);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.clone().manager()).build()?;
         let measured = Arc::downgrade(&disk);
         quick

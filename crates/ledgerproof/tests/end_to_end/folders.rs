@@ -1,4 +1,4 @@
-//! Data folders that an operator may well have, and that a node's start refuses or spoils.
+//! Data folders that an operator may well have, and that a node's start must neither refuse nor spoil.
 
 use crate::world::{THREE_NODES, World};
 use harness::process::run;
@@ -65,36 +65,33 @@ async fn starts_after_chmod(world: &mut World, change: &[&str], folder: &Path) -
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node exits")]
-async fn known_issue_a_node_whose_disk_takes_no_writes_cannot_start_to_serve_its_copies() {
+async fn a_node_whose_disk_takes_no_writes_starts() {
     let (mut world, data) = stopped().await;
     assert!(starts_after_chmod(&mut world, &["-R", "a-w"], &data).await, "the node exits");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the node exits")]
-async fn known_issue_a_node_that_may_not_list_the_folder_above_its_own_cannot_start() {
+async fn a_node_that_may_not_list_the_folder_above_its_own_starts() {
     let (mut world, data) = stopped().await;
     assert!(starts_after_chmod(&mut world, &["a-r"], data.parent().unwrap()).await, "the node exits");
 }
 
 /// A mount point cannot be removed, so a start that tries it fails.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the folder itself was removed")]
-async fn known_issue_a_start_removes_the_spill_folder_which_therefore_cannot_be_a_mount_point() {
+async fn a_start_clears_the_spill_folder_without_removing_it() {
     let (world, data) = stopped().await;
     let spill = data.join("spill");
     // While it is open, no other folder gets its number.
     let before = fs::File::open(&spill).unwrap();
-    fs::write(spill.join("left-over"), "").unwrap();
+    let left_over = fs::read_dir(&spill).unwrap().next().unwrap().unwrap().path().join("left-over");
+    fs::write(&left_over, "").unwrap();
     start(&world).await.unwrap();
-    assert!(!spill.join("left-over").exists());
+    assert!(!left_over.exists());
     assert!(before.metadata().unwrap().ino() == fs::metadata(spill).unwrap().ino(), "the folder itself was removed");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the link was replaced")]
-async fn known_issue_a_start_replaces_a_spill_folder_that_is_a_link_to_another_disk() {
+async fn a_start_keeps_a_spill_folder_that_is_a_link_to_another_disk() {
     let (world, data) = stopped().await;
     let (spill, elsewhere) = (data.join("spill"), world.turn.site.dir.join("other-disk"));
     fs::rename(&spill, &elsewhere).unwrap();

@@ -1,6 +1,7 @@
 //! The memory that all queries on a node share.
 
 mod copying;
+mod spill_folder;
 pub(crate) mod spilling;
 pub(crate) mod values;
 

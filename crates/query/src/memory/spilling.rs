@@ -1,14 +1,15 @@
 //! The disk that queries spill to. It never includes the reserve that the ledger needs, and all that is read back from it
 //! is checked.
 
+use super::spill_folder::SpillFolder;
 use bytes::Bytes;
 use datafusion::common::Result;
-use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, stream};
 use net::on_disk::{OnDisk, waiting};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::{fs::File, io, pin::Pin, time::Duration};
 use store::Checksums;
 
@@ -20,17 +21,19 @@ const MEASURING_INTERVAL: Duration = Duration::from_millis(500);
 const READ_BYTES: usize = 128 << 10;
 
 pub(crate) struct Disk {
-    /// It counts the bytes, and deletes the files.
-    files: Arc<DiskManager>,
+    /// Empty until `dir` takes writes. The node serves all that needs no spilling meanwhile.
+    folder: OnceLock<SpillFolder>,
     dir: PathBuf,
     most_bytes: u64,
 }
 
 impl Disk {
-    pub fn new(dir: &Path, most_bytes: u64) -> Result<Arc<Self>> {
-        let files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![dir.into()])).build()?;
-        let disk = Self { files: Arc::new(files), dir: dir.into(), most_bytes };
-        disk.limit().map(|()| Arc::new(disk))
+    pub fn new(dir: &Path, most_bytes: u64) -> Arc<Self> {
+        let disk = Self { folder: OnceLock::new(), dir: dir.into(), most_bytes };
+        if let Err(error) = disk.limit() {
+            tracing::warn!(%error, folder = %dir.display(), "queries cannot spill until this folder takes writes");
+        }
+        Arc::new(disk)
     }
 
     /// Has DataFusion's own steps spill here.
@@ -39,22 +42,26 @@ impl Disk {
     }
 
     pub fn create(&self, purpose: &str) -> Result<Spill> {
-        Ok(Spill { file: OnDisk::new(waiting(|| self.files.create_tmp_file(purpose))?), sums: Arc::default() })
+        let folder = self.folder.get().ok_or_else(|| io::Error::other("the folder to spill to takes no writes"))?;
+        Ok(Spill { file: OnDisk::new(waiting(|| folder.files.create_tmp_file(purpose))?), sums: Arc::default() })
     }
 
     /// Limits what is spilled to what the folder has room for now. A disk that cannot tell has none.
     fn limit(&self) -> Result<()> {
-        let room = self.files.used_disk_space() + store::room_on_disk(&self.dir).unwrap_or(0);
-        self.files.set_max_temp_directory_size(self.most_bytes.min(room))
+        let SpillFolder { files, .. } = match self.folder.get() {
+            Some(folder) => folder,
+            None => SpillFolder::open(&self.dir).map(|opened| self.folder.get_or_init(|| opened))?,
+        };
+        let room = files.used_disk_space() + store::room_on_disk(&self.dir).unwrap_or(0);
+        files.set_max_temp_directory_size(self.most_bytes.min(room))
     }
 
     /// Keeps that limit up to date for as long as the disk is used.
-    pub async fn follow_room(disk: Weak<Self>) -> Result<()> {
+    pub async fn follow_room(disk: Weak<Self>) {
         while let Some(disk) = disk.upgrade() {
-            store::blocking(move || disk.limit()).await?;
+            store::blocking(move || disk.limit()).await.ok();
             tokio::time::sleep(MEASURING_INTERVAL).await;
         }
-        Ok(())
     }
 }
 

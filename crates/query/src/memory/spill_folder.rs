@@ -1,0 +1,61 @@
+//! This process's part of the folder that queries spill to.
+//!
+//! An operator may have mounted another disk there, or made it a link to one. So the folder itself stays, and so does
+//! whatever else is in it.
+
+use datafusion::common::Result;
+use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
+use std::fs::{self, File, TryLockError};
+use std::{io, path::Path, sync::Arc};
+
+/// How DataFusion names the part that it makes.
+const PREFIX: &str = "datafusion-";
+
+pub(super) struct SpillFolder {
+    /// It counts the bytes, and deletes the files.
+    pub files: Arc<DiskManager>,
+    /// They keep the starts of other nodes that spill there from removing this part.
+    _locks: Vec<File>,
+}
+
+impl SpillFolder {
+    /// Removes the parts of processes that have ended.
+    pub fn open(dir: &Path) -> Result<Self> {
+        fs::create_dir_all(dir)?;
+        // Another node's part is not locked the moment that it is made.
+        let one_at_a_time = File::open(dir)?;
+        if let Err(busy @ TryLockError::WouldBlock) = one_at_a_time.try_lock() {
+            return Err(io::Error::from(busy).into());
+        }
+        for entry in fs::read_dir(dir)? {
+            let entry = entry?;
+            let is_part = entry.file_name().to_string_lossy().starts_with(PREFIX) && entry.file_type()?.is_dir();
+            if is_part && File::open(entry.path()).is_ok_and(|part| part.try_lock().is_ok()) {
+                // One that cannot be removed, such as another user's, is not in the way.
+                fs::remove_dir_all(entry.path()).ok();
+            }
+        }
+        let files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![dir.into()])).build()?;
+        let lock = |part| File::open(part).inspect(|part| drop(part.try_lock()));
+        let _locks = files.temp_dir_paths().into_iter().map(lock).collect::<io::Result<_>>()?;
+        Ok(Self { files: Arc::new(files), _locks })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_parts_that_nobody_uses_are_removed() {
+        let dir = tempfile::tempdir().unwrap();
+        let [abandoned, foreign] = ["datafusion-abcdef", "lost+found"].map(|name| dir.path().join(name));
+        let running = SpillFolder::open(dir.path()).unwrap();
+        for folder in [&abandoned, &foreign] {
+            fs::create_dir_all(folder.join("inside")).unwrap();
+        }
+        SpillFolder::open(dir.path()).unwrap();
+        assert!(!abandoned.exists() && foreign.join("inside").exists());
+        running.files.create_tmp_file("a sort").unwrap();
+    }
+}
