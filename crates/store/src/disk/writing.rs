@@ -9,6 +9,7 @@ use crate::load::Intake;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use net::{BATCH_BYTES, Upload};
+use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::{fs, sync::Arc, time::Duration};
@@ -20,6 +21,9 @@ const TIP_SYNCS: usize = 8;
 
 /// The silence after which an upload gives its place to another.
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Held until a folder that is made again is synced, so that no copy in it is acknowledged before.
+static REMAKING: Mutex<()> = Mutex::new(());
 
 /// Copies that are being written, one after another.
 pub(crate) struct Batch {
@@ -43,6 +47,22 @@ impl Disk {
     pub fn batch(self: &Arc<Self>, copies: Vec<Stored>, priority: Priority) -> Batch {
         let (bytes, sums) = (copies.iter().map(|copy| copy.bytes).sum(), Summers::default());
         Batch { disk: self.clone(), priority, bytes, waiting: copies.into(), sums, current: None, written: Vec::new() }
+    }
+
+    /// Makes `files` and `sums` again if they have gone. Not so the folder above, which goes with an unmounted disk.
+    fn remake_folders(&self) -> io::Result<()> {
+        let _remaking = REMAKING.lock();
+        for folder in [&self.files, &self.sums] {
+            if fs::symlink_metadata(folder).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                let home = self.health.writing(0, || {
+                    let home = fs::File::open(folder.with_file_name(""))?;
+                    fs::create_dir(folder).map(|()| home)
+                })?;
+                tracing::warn!(folder = %folder.display(), "a folder of the store had gone, and is made again");
+                self.health.sync(0, &home)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -92,6 +112,7 @@ impl Batch {
         admitted(limit.as_ref(), move || {
             if self.current.is_none() && self.written.is_empty() {
                 self.disk.health.admit(self.bytes)?;
+                self.disk.remake_folders()?;
             }
             work(&mut self).map(|value| (self, value))
         })

@@ -57,13 +57,12 @@ async fn writes_go_on_without_a_store_that_exits_at_every_start() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the store takes no copy")]
-async fn known_issue_a_store_that_loses_its_folder_of_files_takes_no_copy_until_it_restarts() {
+async fn a_store_that_loses_its_folders_makes_them_again() {
     let cluster = three_stores().await;
-    assert_eq!(cluster.publish("n1", &noise(1000)).await.copies.len(), 3);
-    fs::remove_dir_all(cluster.home("n3").join("files")).unwrap();
-    // Both a write and a check show it the loss.
-    write(&cluster).await;
-    store::check(&*cluster.ledger, &cluster.peers()).await.unwrap();
-    assert!(write(&cluster).await == Some(3), "the store takes no copy");
+    for folder in ["files", "sums"].map(|name| cluster.home("n3").join(name)) {
+        assert_eq!(cluster.publish("n1", &noise(1000)).await.copies.len(), 3);
+        fs::remove_dir_all(&folder).unwrap();
+        assert_eq!(write(&cluster).await, Some(3), "the store takes no copy");
+        assert!(folder.is_dir());
+    }
 }
