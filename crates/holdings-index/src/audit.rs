@@ -93,8 +93,9 @@ impl<'a> Sum<'a> {
 
 impl Auditor<'_> {
     async fn define(&self, cohort: Cohort) -> Vec<Arc<Definition>> {
-        let funds = self.view.funds.clone();
-        let define = move || Name::members(&cohort, &funds).filter_map(|it| Definition::new(it, &funds)).collect_vec();
+        let view = self.view.clone();
+        let define =
+            move || Name::members(&cohort, &view).filter_map(|it| Definition::new(it, &view.funds)).collect_vec();
         blocking(define).await.into_iter().map(Arc::new).collect()
     }
 

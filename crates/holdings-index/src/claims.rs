@@ -18,6 +18,8 @@ pub struct Claim {
 /// Few of the addresses looked up are claimed, and a filter that fits the processor's cache turns the others away.
 pub struct Claims {
     pub watch: Arc<Watch>,
+    /// The most claims that any wallet has.
+    pub most_on_one: usize,
     /// By the hash of the wallet.
     claims: Vec<Claim>,
     /// For each equal part of the hashes' range, the first claim at or above it.
@@ -38,7 +40,8 @@ impl Claims {
         let mut buckets = vec![0; count + 1];
         all.iter().for_each(|&(hash, _)| buckets[part(hash, count) + 1] += 1);
         (0..count).for_each(|nth| buckets[nth + 1] += buckets[nth]);
-        Self { watch, claims: all.into_iter().map(|(_, claim)| claim).collect(), buckets }
+        let most_on_one = all.chunk_by(|a, b| a.1.wallet == b.1.wallet).map(<[_]>::len).max().unwrap_or(0);
+        Self { watch, most_on_one, claims: all.into_iter().map(|(_, claim)| claim).collect(), buckets }
     }
 
     /// Gives `each` the claims on each of `wallets` that has any, in order, under its place among them.

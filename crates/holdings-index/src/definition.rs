@@ -3,7 +3,7 @@
 use crate::HoldingsError;
 use crate::posting::Share;
 use corvid::{Address, Height};
-use ledger::{Funds, FundsVersion, Ownership, index::Cohort};
+use ledger::{Funds, FundsVersion, Ownership, State, index::Cohort};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -59,10 +59,10 @@ impl Name {
     }
 
     /// The members of a cohort. The lists of emitters count as dating from version 0.
-    pub fn members<'a>(cohort: &'a Cohort, funds: &'a Funds) -> impl Iterator<Item = Name> + 'a {
-        let current = funds.names(cohort.at).map(|(name, since)| Name::Fund { name: name.to_owned(), since });
+    pub fn members<'a>(cohort: &'a Cohort, view: &'a State) -> impl Iterator<Item = Name> + 'a {
+        let current = view.funds.names(cohort.at).map(|(name, since)| Name::Fund { name: name.to_owned(), since });
         let lists = (0..EMITTER_SHARDS).flat_map(|shard| [Name::Emitters(shard), Name::UndecodedEmitters(shard)]);
-        current.chain(lists).filter(|name| name.is_in(cohort, funds))
+        current.chain(lists).filter(|name| name.is_in(cohort, view))
     }
 
     pub fn lists_emitters(&self) -> bool {
@@ -93,13 +93,17 @@ impl Name {
     }
 
     /// Whether the index keeps it up to date.
-    pub fn is_current(&self, funds: &Funds) -> bool {
-        self.is_in(&whole_registry(funds.version), funds)
+    pub fn is_current(&self, view: &State) -> bool {
+        self.is_in(&whole_registry(view.funds.version), view)
     }
 
-    pub fn is_in(&self, cohort: &Cohort, funds: &Funds) -> bool {
+    pub fn is_in(&self, cohort: &Cohort, view: &State) -> bool {
         match self {
-            Name::Fund { name, since } => cohort.since.contains(since) && funds.since(name, cohort.at) == Some(*since),
+            Name::Fund { name, since } => {
+                cohort.since.contains(since)
+                    && view.funds.since(name, cohort.at) == Some(*since)
+                    && !view.left_out.has(name, *since)
+            }
             Name::Wallet(_) => false,
             Name::Emitters(_) | Name::UndecodedEmitters(_) => cohort.since.contains(&FundsVersion(0)),
         }

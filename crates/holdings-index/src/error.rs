@@ -23,6 +23,9 @@ pub enum HoldingsError {
     /// Nothing is wrong but the load. Ask again in a moment.
     #[error("{0}")]
     Busy(String),
+    /// Order fewer blocks or definitions at once. It never leaves the index's own work.
+    #[error("too many funds share a busy wallet")]
+    Crowded,
 }
 
 impl HoldingsError {
@@ -31,7 +34,7 @@ impl HoldingsError {
         match self {
             HoldingsError::UnknownFund { .. } => "unknown_fund",
             HoldingsError::Invalid(_) => "invalid",
-            HoldingsError::Limit(_) => "limit",
+            HoldingsError::Limit(_) | HoldingsError::Crowded => "limit",
             HoldingsError::NotReady(_) => "not_ready",
             HoldingsError::Unavailable(_) | HoldingsError::Busy(_) => "unavailable",
         }
@@ -58,6 +61,6 @@ impl From<store::Behind> for HoldingsError {
 
 impl store::RemoteError for HoldingsError {
     fn is_final(&self) -> bool {
-        matches!(self, HoldingsError::NotReady(_))
+        matches!(self, HoldingsError::NotReady(_) | HoldingsError::Crowded)
     }
 }

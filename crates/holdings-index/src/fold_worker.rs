@@ -8,7 +8,7 @@ use crate::posting::Share;
 use crate::schedule::{self, FAN_IN, Job};
 use crate::section::{self, Piece};
 use crate::shard::Shard;
-use crate::{HoldingsError, Indexer, file, marks, patching, scan};
+use crate::{HoldingsError, Indexer, NotIndexed, file, marks, patching, scan};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -52,7 +52,7 @@ pub(crate) enum JobError {
     #[error(transparent)]
     Malformed(#[from] section::Malformed),
     #[error(transparent)]
-    Mismatch(#[from] crate::IndexMismatch),
+    NotIndexed(#[from] NotIndexed),
 }
 
 pub struct FoldWorker {
@@ -152,15 +152,26 @@ impl FoldWorker {
             Job::Retire { .. } => Some(job),
             _ => schedule::job_of(&scheduled, job.task()),
         });
-        let (files, work) = match job.await {
+        let done = match job.await {
             None => return Ok(()),
-            Some(Job::Segment(span)) => self.index_again(grant, &view, span).await?,
+            Some(Job::Segment(span)) => self.index_again(grant, &view, span).await,
             Some(Job::Fold { level, span, cohort, decoder }) => {
-                self.fold(grant, &view, (level, span), Part { cohort, decoder, files: Vec::new() }).await?
+                self.fold(grant, &view, (level, span), Part { cohort, decoder, files: Vec::new() }).await
             }
-            Some(Job::Patch { series, span, .. }) => in_background(self.patch(grant, &view, series, span)).await?,
-            Some(Job::Join { series, span, .. }) => in_background(self.join(grant, &view, series, span)).await?,
-            Some(Job::Retire { .. }) => (Vec::new(), IndexWork::Retire),
+            Some(Job::Patch { series, span, .. }) => in_background(self.patch(grant, &view, series, span)).await,
+            Some(Job::Join { series, span, .. }) => in_background(self.join(grant, &view, series, span)).await,
+            Some(Job::Retire { .. }) => Ok((Vec::new(), IndexWork::Retire)),
+        };
+        let (files, work) = match done {
+            Err(JobError::NotIndexed(NotIndexed::Crowded(funds))) if !funds.is_empty() => {
+                tracing::warn!(
+                    funds = funds.len(),
+                    first = funds[0].0,
+                    "funds that share a busy wallet are left out of the holdings index"
+                );
+                (Vec::new(), IndexWork::LeaveOut(funds))
+            }
+            done => done?,
         };
         Ok(grant.commit(files, Work::Index(work)).await?)
     }
@@ -177,7 +188,7 @@ impl FoldWorker {
 
     /// In the order of their keys.
     pub(crate) async fn members(&self, view: &View, cohort: &Cohort) -> Result<Vec<Arc<Definition>>, HoldingsError> {
-        let mut definitions = self.gatherer.define(view, Name::members(cohort, &view.funds).collect()).await?;
+        let mut definitions = self.gatherer.define(view, Name::members(cohort, view).collect()).await?;
         definitions.sort_unstable_by_key(|definition| definition.key);
         Ok(definitions)
     }

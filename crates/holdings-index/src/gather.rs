@@ -204,8 +204,7 @@ impl Gatherer {
             files.filter_map(|file| order.view.files.get(file).cloned()).collect_vec()
         };
         let mut first = files(&order, 1);
-        if (first.is_empty() || is_in_strips(&order.view, &definition)) && definition.name.is_current(&order.view.funds)
-        {
+        if (first.is_empty() || is_in_strips(&order.view, &definition)) && definition.name.is_current(&order.view) {
             self.steps_in_time(&mut order).await?;
             // The first strip may be a single segment.
             first = files(&order, 2);

@@ -1,5 +1,6 @@
 //! The file of the index that is written with each segment.
 
+use crate::crowding::{Crowds, MOST_EXCESS};
 use crate::definition::{Definition, Name, whole_registry};
 use crate::file::{self, Head};
 use crate::first_blocks::FirstBlocks;
@@ -8,7 +9,8 @@ use crate::roster::Roster;
 use crate::section::{Malformed, Piece};
 use bytes::Bytes;
 use corvid::Span;
-use ledger::{DecoderVersion, FileId, Funds, FundsVersion, Segment, State, index::SegmentIndex};
+use ledger::index::{LeftOut, SegmentIndex};
+use ledger::{DecoderVersion, FileId, Funds, FundsVersion, Segment, State};
 use parking_lot::Mutex;
 use segment::{Transfers, Watch};
 use std::sync::Arc;
@@ -33,6 +35,15 @@ impl Indexed {
 #[error("the holdings index of blocks {0} does not agree with their transfers")]
 pub struct IndexMismatch(pub Span);
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotIndexed {
+    #[error(transparent)]
+    Mismatch(#[from] IndexMismatch),
+    /// It can be indexed once these funds are [left out](LeftOut).
+    #[error("{} funds share wallets that are too busy to index for each", .0.len())]
+    Crowded(Vec<(String, FundsVersion)>),
+}
+
 /// Indexes segments for the funds of one version of the registry.
 pub struct Indexer {
     roster: Arc<Roster>,
@@ -40,9 +51,9 @@ pub struct Indexer {
 }
 
 impl Indexer {
-    /// For every fund that `view` has. Pure CPU.
+    /// For every fund that `view` has, and has not left out. Pure CPU.
     pub fn new(view: &State) -> Self {
-        Self { roster: roster_of(&view.funds, view.funds.version), funds: view.funds.version }
+        Self { roster: roster_of(view, view.funds.version), funds: view.funds.version }
     }
 
     /// It passes all the events that [`Indexer::index`] needs whole.
@@ -59,8 +70,12 @@ impl Indexer {
         decoder: DecoderVersion,
         transfers: &Transfers,
         earlier: Option<&FirstBlocks>,
-    ) -> Result<Indexed, IndexMismatch> {
+    ) -> Result<Indexed, NotIndexed> {
         let Self { roster, funds } = self;
+        let crowds = Crowds::of(&roster.claims, span.start, transfers);
+        if crowds.excess() > MOST_EXCESS {
+            return Err(NotIndexed::Crowded(crowds.funds_to_leave_out(roster)));
+        }
         let touches = roster.touches(transfers);
         let keys = roster.definitions.iter().map(|definition| definition.key);
         let earlier = earlier.map(|earlier| (earlier, decoder));
@@ -81,7 +96,7 @@ pub fn audit_segment(
     transfers: &Transfers,
 ) -> Result<(), IndexMismatch> {
     let Some(index) = &segment.index else { return Ok(()) };
-    let roster = roster_of(&view.funds, index.funds);
+    let roster = roster_of(view, index.funds);
     check(&roster, segment.span(), bytes, |sections| {
         let is_checked = |kind| kind != Kind::Undecoded || decoder == index.decoder;
         let touches = roster.touches(transfers);
@@ -104,12 +119,13 @@ fn check(
 }
 
 /// Every fund of a version, in the order of their keys.
-fn roster_of(funds: &Funds, version: FundsVersion) -> Arc<Roster> {
+fn roster_of(view: &State, version: FundsVersion) -> Arc<Roster> {
     /// Making a roster costs as much as indexing a segment, and nearly every call wants the newest.
-    static NEWEST: Mutex<Option<(Funds, Arc<Roster>)>> = Mutex::new(None);
+    static NEWEST: Mutex<Option<(Funds, LeftOut, Arc<Roster>)>> = Mutex::new(None);
+    let State { funds, left_out, .. } = view;
     let make = || {
         let cohort = whole_registry(version);
-        let members = Name::members(&cohort, funds).filter_map(|name| Definition::new(name, funds));
+        let members = Name::members(&cohort, view).filter_map(|name| Definition::new(name, funds));
         let mut definitions: Vec<Arc<Definition>> = members.map(Arc::new).collect();
         definitions.sort_unstable_by_key(|definition| definition.key);
         Arc::new(Roster::new(definitions))
@@ -118,6 +134,6 @@ fn roster_of(funds: &Funds, version: FundsVersion) -> Arc<Roster> {
         return make();
     }
     let mut newest = NEWEST.lock();
-    newest.take_if(|(known, _)| known != funds);
-    newest.get_or_insert_with(|| (funds.clone(), make())).1.clone()
+    newest.take_if(|known| (&known.0, &known.1) != (funds, left_out));
+    newest.get_or_insert_with(|| (funds.clone(), left_out.clone(), make())).2.clone()
 }

@@ -1,13 +1,15 @@
 //! Makes a patch. Its postings come from the files that have them, or else from the pages that the locator names.
 
+use crate::crowding::Crowds;
 use crate::definition::Definition;
 use crate::fold_worker::{FoldWorker, JobError};
 use crate::gather::Order;
 use crate::plan::Detail;
 use crate::posting::Share;
+use crate::roster::Roster;
 use crate::shard::Shard;
 use crate::tiles::{Tiler, Written};
-use crate::{file, scan, section};
+use crate::{HoldingsError, NotIndexed, file, scan, section};
 use corvid::Span;
 use ledger::index::{Cohort, IndexWork};
 use ledger::patch::{Patch, Series, Sum, Tile};
@@ -49,12 +51,23 @@ impl FoldWorker {
         let mut tiler = Tiler::new(definitions.clone(), span.start, self.batch_bytes as usize);
         let whole =
             Order { view: view.clone(), definitions, decoder, span, detail: Detail::Legs, shard: Shard::ALL, share };
-        let (mut files, mut rest, mut width) = (Vec::new(), span, FIRST_WINDOW);
+        let (mut files, mut rest, mut width, mut widest) = (Vec::new(), span, FIRST_WINDOW, WIDEST_WINDOW);
         loop {
             let end = view.log.segments_in(rest).nth(width).map_or(rest.end, |beyond| beyond.span().start);
-            let pieces = self.gatherer.for_fold(Order { span: Span::new(rest.start, end), ..whole.clone() }).await?;
+            let window = Order { span: Span::new(rest.start, end), ..whole.clone() };
+            let pieces = match self.gatherer.for_fold(window.clone()).await {
+                Err(HoldingsError::Crowded) => {
+                    width = view.log.segments_in(window.span).count() / 2;
+                    if width == 0 {
+                        return Err(self.crowded(window).await?.into());
+                    }
+                    widest = width;
+                    continue;
+                }
+                pieces => pieces?,
+            };
             let size: usize = pieces.iter().flatten().map(|piece| piece.section.len()).sum();
-            width = (width * self.batch_bytes as usize / size.max(1)).clamp(1, WIDEST_WINDOW.min(width * 16));
+            width = (width * self.batch_bytes as usize / size.max(1)).clamp(1, widest.min(width * 16));
             let is_last = end == span.end || (!replaces && patch.legs.len() >= MOST_TILES);
             let written;
             (written, tiler) = blocking(move || (tiler.push(pieces, end, is_last), tiler)).await;
@@ -75,6 +88,20 @@ impl FoldWorker {
             }
             rest.start = end;
         }
+    }
+
+    /// Names the funds for which the legs of one segment are too many.
+    async fn crowded(
+        &self,
+        Order { view, definitions, decoder, span, .. }: Order,
+    ) -> Result<NotIndexed, HoldingsError> {
+        let segment = view.log.segment_at(span.start).expect("it was scanned");
+        let transfers = scan::transfers(&*self.store, &view, segment, decoder, span, None).await?;
+        let funds = blocking(move || {
+            let roster = Roster::new(definitions);
+            Crowds::of(&roster.claims, span.start, &transfers).funds_to_leave_out(&roster)
+        });
+        Ok(NotIndexed::Crowded(funds.await))
     }
 
     /// `None` unless it takes a long scan, and there are folds to cut that by.

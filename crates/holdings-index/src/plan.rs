@@ -147,7 +147,7 @@ impl<'a> StepPlanner<'a> {
     /// A file whose holders are all down is passed over, since what it was made from may still be within reach.
     fn usable(&self, cohort: &Cohort, decoder: Option<DecoderVersion>, tile: Tile) -> Option<Step<'a>> {
         let share = self.share.within(if decoder == Some(self.decoder) { Share::All } else { Share::Balances })?;
-        let has_it = self.definition.name.is_in(cohort, &self.view.funds) && self.view.file_loss(tile.file).is_none();
+        let has_it = self.definition.name.is_in(cohort, self.view) && self.view.file_loss(tile.file).is_none();
         has_it.then_some(Step { span: tile.span, share, source: Source::File(tile.file) })
     }
 }

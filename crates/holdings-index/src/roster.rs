@@ -42,9 +42,10 @@ struct Touch<'a> {
 }
 
 impl Touches<'_> {
-    fn keep(&mut self, claims: &[Claim]) -> Side {
+    /// Keeps those that have not ended by `block`.
+    fn keep(&mut self, claims: &[Claim], block: Height) -> Side {
         let start = self.claims.len() as u32;
-        self.claims.extend(claims.iter().copied());
+        self.claims.extend(claims.iter().filter(|claim| block < claim.blocks.end));
         (start, self.claims.len() as u32)
     }
 
@@ -75,7 +76,7 @@ impl Roster {
 
     pub fn touches<'a>(&self, transfers: &'a Transfers) -> Touches<'a> {
         let (mut touches, mut sides) = (Touches::default(), vec![Side::default(); transfers.accounts.len()]);
-        self.claims.on_each(transfers.accounts.iter(), |account, claims| sides[account] = touches.keep(claims));
+        self.claims.on_each(transfers.accounts.iter(), |account, claims| sides[account] = touches.keep(claims, 0));
         touches.all.reserve(touches.claims.len() * 2);
         for row in &transfers.rows {
             let [sender, recipient] = [row.sender, row.recipient].map(|id| sides[id as usize]);
@@ -88,7 +89,9 @@ impl Roster {
         let movements = transfers.irregular.iter().filter_map(|it| Some((it, it.movement.as_ref()?))).collect_vec();
         let parties = movements.iter().flat_map(|(_, (sender, recipient, _))| [sender, recipient]).collect_vec();
         let mut sides = vec![[Side::default(); 2]; movements.len()];
-        self.claims.on_each(parties.into_iter(), |nth, claims| sides[nth / 2][nth % 2] = touches.keep(claims));
+        self.claims.on_each(parties.into_iter(), |nth, claims| {
+            sides[nth / 2][nth % 2] = touches.keep(claims, movements[nth / 2].0.position.block);
+        });
         for ((event, (.., amount)), [sender, recipient]) in movements.into_iter().zip(sides) {
             let (token, form, block) = (&event.contract, event.form, event.position.block);
             touches.all.extend((sender.1 | recipient.1 != 0).then_some(Touch {

@@ -3,6 +3,7 @@
 //! A segment always goes to the same holder, which remembers what it found. So however many ask, it is read once.
 
 use crate::HoldingsError;
+use crate::crowding::{Crowds, MOST_EXCESS};
 use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Filled, Found, Slot};
 use crate::plan::Detail;
@@ -16,6 +17,7 @@ use ledger::{DecoderVersion, File, FileId, Revision, Segment, State, View};
 use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{convert::Infallible, num::NonZero, sync::Arc, time::Duration};
 use store::{Cache, Errand, Patience, Remote, Store, blocking, cache, in_background};
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -143,6 +145,32 @@ impl Wanted {
     }
 }
 
+/// What the targets of one call share.
+#[derive(Clone)]
+struct Reading {
+    wanted: Arc<Wanted>,
+    /// The [`Crowds::excess`] of the targets so far. It is not counted for a question about one definition, which has no parts.
+    excess: Option<Arc<AtomicUsize>>,
+}
+
+impl Reading {
+    fn sections(&self, target: Target, transfers: &Transfers) -> Result<Vec<Bytes>, HoldingsError> {
+        let roster = &self.wanted.roster;
+        if let Some(so_far) = &self.excess {
+            let own = Crowds::of(&roster.claims, target.span.start, transfers).excess();
+            if so_far.fetch_add(own, Relaxed) + own > MOST_EXCESS {
+                return Err(HoldingsError::Crowded);
+            }
+        }
+        let touches = if target.share == Share::Counts { Touches::default() } else { roster.touches(transfers) };
+        let finish = |section| {
+            let piece = Piece { section: section::select(section, target.share)?, sources: target.span };
+            Ok(if target.summed { section::sum(&[piece], target.span)? } else { piece.section })
+        };
+        roster.sections(target.span, transfers, &touches, None).into_iter().map(finish).collect()
+    }
+}
+
 fn stakes(definitions: &[Arc<Definition>]) -> usize {
     definitions.iter().map(|definition| definition.stakes.len()).sum()
 }
@@ -200,16 +228,17 @@ impl Scanning<'_> {
     }
 
     /// A section for each definition.
-    async fn read(&self, wanted: &Arc<Wanted>, target: Target) -> Result<Vec<Bytes>, HoldingsError> {
+    async fn read(&self, reading: &Reading, target: Target) -> Result<Vec<Bytes>, HoldingsError> {
         // A thread cannot be stopped, so the slot goes with the work, and outlasts a caller that gives up.
         let slot = self.slots(target.pages).1.clone().acquire_owned().await;
-        let (store, view, wanted) = (self.scanner.store.clone(), self.view.clone(), wanted.clone());
+        let (store, view, reading) = (self.scanner.store.clone(), self.view.clone(), reading.clone());
         let (is_alone, is_look_up) = (self.definitions.len() == 1, self.class == ScanClass::LookUp);
         let read = async move {
-            let (segment, wallets) = (listed(&view, target.span.start, target.events)?, wanted.wallets.as_ref());
+            let (segment, wallets) =
+                (listed(&view, target.span.start, target.events)?, reading.wanted.wallets.as_ref());
             let transfers = transfers(&*store, &view, segment, target.decoder, target.span, wallets).await?;
             let is_small = transfers.rows.len() < 64 && is_alone && target.pages == 1;
-            let make = move || (sections(&wanted.roster, target, &transfers), slot).0;
+            let make = move || (reading.sections(target, &transfers), slot).0;
             if is_small || !is_look_up { make() } else { blocking(make).await }
         };
         if is_look_up {
@@ -220,18 +249,46 @@ impl Scanning<'_> {
         in_background(blocking(move || home.block_on(in_background(read)))).await
     }
 
-    async fn recall_or_read(&self, wanted: &Arc<Wanted>, (target, needers): Job) -> Result<Filled, HoldingsError> {
+    async fn recall_or_read(&self, reading: &Reading, (target, needers): Job) -> Result<Filled, HoldingsError> {
         let sections = match &self.definitions[..] {
             [only] if self.class != ScanClass::Background || target.pages <= FEW_PAGES => {
                 // A copy has no spare capacity, so the cache's weights are true.
                 let read =
-                    async { Ok::<_, HoldingsError>(Bytes::copy_from_slice(&self.read(wanted, target).await?[0])) };
+                    async { Ok::<_, HoldingsError>(Bytes::copy_from_slice(&self.read(reading, target).await?[0])) };
                 vec![self.scanner.found.get_or_insert_async(&(only.key, target), read.boxed()).await?]
             }
-            _ => self.read(wanted, target).await?,
+            _ => self.read(reading, target).await?,
         };
         let fill = |nth: usize| Ok(((nth, target.span), section::cut(sections[nth].clone(), self.extent.shard)?));
         needers.into_iter().map(fill).collect()
+    }
+
+    /// A patch narrows its own order if that is crowded. Any other is summed for half of its definitions at a time.
+    async fn scan(&self, jobs: Vec<Job>) -> Result<Filled, HoldingsError> {
+        let is_patch = self.class == ScanClass::Background && self.extent.detail == Detail::Legs;
+        let width = self.slots(jobs.iter().map(|(target, _)| target.pages).min().unwrap_or(0)).0;
+        let excess = (is_patch || self.definitions.len() > 1).then(Arc::default);
+        let reading = Reading { wanted: self.wanted().await, excess };
+        let reads = stream::iter(jobs.clone()).map(|job| self.recall_or_read(&reading, job)).buffer_unordered(width);
+        match reads.try_concat().boxed().await {
+            Err(HoldingsError::Crowded) if !is_patch => self.scan_in_halves(&jobs).await,
+            filled => self.extent.combine(filled?).await,
+        }
+    }
+
+    async fn scan_in_halves(&self, jobs: &[Job]) -> Result<Filled, HoldingsError> {
+        let (mut filled, count) = (Vec::new(), self.definitions.len());
+        for half in [0..count / 2, count / 2..count] {
+            let of_half = |(target, needers): &Job| {
+                let needers =
+                    Vec::from_iter(needers.iter().filter(|nth| half.contains(nth)).map(|nth| nth - half.start));
+                (!needers.is_empty()).then_some((*target, needers))
+            };
+            let scanning = Scanning { definitions: self.definitions[half.clone()].to_vec(), ..*self };
+            let found = scanning.here(jobs.iter().filter_map(of_half).collect()).await?;
+            filled.extend(found.into_iter().map(|((nth, span), section)| ((half.start + nth, span), section)));
+        }
+        Ok(filled)
     }
 }
 
@@ -259,12 +316,7 @@ impl Errand for Scanning<'_> {
     }
 
     fn here(&self, jobs: Vec<Job>) -> BoxFuture<'_, Found<Self::Result>> {
-        let scan = async move {
-            let width = self.slots(jobs.iter().map(|(target, _)| target.pages).min().unwrap_or(0)).0;
-            let wanted = self.wanted().await;
-            let reads = stream::iter(jobs).map(|job| self.recall_or_read(&wanted, job)).buffer_unordered(width);
-            self.extent.combine(reads.try_concat().boxed().await?).await
-        };
+        let scan = self.scan(jobs);
         if self.class == ScanClass::LookUp { scan.boxed() } else { in_background(scan).boxed() }
     }
 }
@@ -283,13 +335,4 @@ pub async fn transfers(
 
 pub fn decoder(view: &State, version: DecoderVersion) -> Result<Arc<Decoder>, HoldingsError> {
     Decoder::of(&view.decoders, version).map_err(|error| HoldingsError::Unavailable(error.to_string()))
-}
-
-fn sections(roster: &Roster, target: Target, transfers: &Transfers) -> Result<Vec<Bytes>, HoldingsError> {
-    let touches = if target.share == Share::Counts { Touches::default() } else { roster.touches(transfers) };
-    let finish = |section| {
-        let piece = Piece { section: section::select(section, target.share)?, sources: target.span };
-        Ok(if target.summed { section::sum(&[piece], target.span)? } else { piece.section })
-    };
-    roster.sections(target.span, transfers, &touches, None).into_iter().map(finish).collect()
 }

@@ -82,7 +82,7 @@ fn main() -> Result<()> {
     let state = registries(&chain)?;
     let decoder = Decoder::of(&state.decoders, state.decoders.newest())?;
     let cohort = whole_registry(state.funds.version);
-    let names = Name::members(&cohort, &state.funds);
+    let names = Name::members(&cohort, &state);
     let definitions: Vec<Definition> = names.filter_map(|name| Definition::new(name, &state.funds)).collect();
     let indexer = Indexer::new(&state);
 

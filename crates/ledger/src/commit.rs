@@ -54,7 +54,9 @@ impl State {
             (Task::Decode(version, span), Work::Decode(decodings)) => {
                 self.commit_decodings(version, span, decodings)?
             }
-            (Task::Index(task), Work::Index(work)) => self.index.commit(&task, work, &mut self.log)?,
+            (Task::Index(task), Work::Index(work)) => {
+                self.index.commit(&task, work, &mut self.log, &mut self.left_out)?
+            }
             (Task::Locate(task), Work::Locate(work)) => self.locator.commit(task, work, &self.log)?,
             (Task::Copy, Work::Copy { added, dropped }) => {
                 self.commit_copies(&lease, added, dropped)?;

@@ -9,7 +9,7 @@ use crate::command::require;
 use crate::patch::{Patch, Patches, Series, Sum};
 use crate::{DecoderVersion, FileId, FundsVersion, IngestLog, Refusal};
 use corvid::{Height, Span};
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
@@ -37,6 +37,25 @@ impl SegmentIndex {
 pub struct Cohort {
     pub at: FundsVersion,
     pub since: Range<FundsVersion>,
+}
+
+/// The funds that no cohort has, each under the version that its definition dates from. They share a busy wallet with so many
+/// others that the index would be many times the size of the events.
+///
+/// None is ever taken out, since the files written meanwhile lack it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftOut(OrdMap<FundsVersion, OrdSet<String>>);
+
+impl LeftOut {
+    pub fn has(&self, fund: &str, since: FundsVersion) -> bool {
+        self.0.get(&since).is_some_and(|funds| funds.contains(fund))
+    }
+
+    fn add(&mut self, funds: Vec<(String, FundsVersion)>) {
+        for (fund, since) in funds {
+            self.0.entry(since).or_default().insert(fund);
+        }
+    }
 }
 
 /// A fold's sums. They are of only what all of its inputs have.
@@ -108,6 +127,8 @@ pub enum IndexWork {
     Join(Sum),
     /// Drops a series' patches, since the other files now have all that they do.
     Retire,
+    /// Adds to [`LeftOut`], so that the task can be done at the next try.
+    LeaveOut(Vec<(String, FundsVersion)>),
 }
 
 impl IndexWork {
@@ -118,7 +139,7 @@ impl IndexWork {
             IndexWork::Fold(part) => part.file_ids().collect(),
             IndexWork::Patch(patch) => patch.file_ids().collect(),
             IndexWork::Join(sum) => vec![sum.file],
-            IndexWork::Retire => Vec::new(),
+            IndexWork::Retire | IndexWork::LeaveOut(_) => Vec::new(),
         }
     }
 }
@@ -141,6 +162,7 @@ impl Index {
         task: &IndexTask,
         work: IndexWork,
         log: &mut IngestLog,
+        left_out: &mut LeftOut,
     ) -> Result<Vec<FileId>, Refusal> {
         let span = task.span();
         // Unsettled blocks may have been replaced since they were read.
@@ -170,6 +192,10 @@ impl Index {
                 self.patches.join(series, span, sum).map(|()| Vec::new())
             }
             (IndexTask::Patch { series, .. }, IndexWork::Retire) => Ok(self.patches.remove(|it| it.series == series)),
+            (_, IndexWork::LeaveOut(funds)) => {
+                left_out.add(funds);
+                Ok(Vec::new())
+            }
             _ => Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
         }
     }

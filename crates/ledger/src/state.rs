@@ -2,7 +2,7 @@
 
 use crate::command::{GenesisPart, require};
 use crate::fence::Fence;
-use crate::index::Index;
+use crate::index::{Index, LeftOut};
 use crate::locator::Runs;
 use crate::query_log::{Loss, QueryLog};
 use crate::removal::FormerHolders;
@@ -64,6 +64,7 @@ pub struct State {
     /// See [`Genesis::restored`].
     pub restored: Option<Timestamp>,
     pub(crate) awaited: Awaited,
+    pub left_out: LeftOut,
     /// Those of the request that is being applied, or else of the last one.
     pub(crate) rules: Rules,
 }

@@ -20,11 +20,11 @@ fn event(block: Height, token: Address, sender: Address, recipient: Address, dat
     format!("{}\n", json!({"block": block, "address": token, "topics": topics, "data": data}))
 }
 
-fn transfer(block: Height, token: Address, sender: Address, recipient: Address, amount: U256) -> String {
+pub fn transfer(block: Height, token: Address, sender: Address, recipient: Address, amount: U256) -> String {
     event(block, token, sender, recipient, format!("{amount:#066x}"))
 }
 
-fn owns(wallet: Address, from_block: Height, to_block: Option<Height>) -> Ownership {
+pub fn owns(wallet: Address, from_block: Height, to_block: Option<Height>) -> Ownership {
     Ownership { wallet, from_block, to_block }
 }
 

@@ -2,6 +2,7 @@
 
 mod cases;
 mod cluster;
+mod crowding;
 mod lagging;
 mod naive;
 mod rules;

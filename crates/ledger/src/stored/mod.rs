@@ -53,8 +53,8 @@ impl Rules {
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.3.0.
 fn added_to_state() -> impl Serialize {
-    let State { fence, former_holders, salvage, restored, awaited, .. } = State::default();
-    (fence, former_holders, salvage, restored, awaited, Rules::V0_3)
+    let State { fence, former_holders, salvage, restored, awaited, left_out, .. } = State::default();
+    (fence, former_holders, salvage, restored, awaited, left_out, Rules::V0_3)
 }
 
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.

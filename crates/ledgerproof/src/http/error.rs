@@ -128,7 +128,7 @@ impl From<HoldingsError> for ApiError {
             HoldingsError::UnknownFund { .. } => StatusCode::NOT_FOUND,
             HoldingsError::Invalid(_) => StatusCode::BAD_REQUEST,
             HoldingsError::Busy(message) => return query::QueryError::Busy(message).into(),
-            HoldingsError::Limit(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            HoldingsError::Limit(_) | HoldingsError::Crowded => StatusCode::UNPROCESSABLE_ENTITY,
             HoldingsError::NotReady(_) | HoldingsError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, error.code(), error)

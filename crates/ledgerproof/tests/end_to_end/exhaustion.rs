@@ -134,7 +134,10 @@ async fn peak_with_shared_wallet(is_imported_later: bool) -> Result<u64> {
             let import = || async { cluster.clients[0].upload("/v1/funds", &[], funds.clone().into()).await?.ok() };
             until("the import", import).await?;
         }
-        until("the index", || async { require(cluster.status().await?.index_backlog == 0, "it has a backlog") }).await
+        until("the index", || async { require(cluster.status().await?.index_backlog == 0, "it has a backlog") })
+            .await?;
+        let held = || async { cluster.clients[0].rows("SELECT count(*) FROM holdings('shared-7')").await };
+        require(until("a fund's holdings", held).await? == json!([[3200]]), "the fund has every token")
     };
     let peak = || anyhow::Ok(cluster.nodes[0].process.usage()?.peak_memory_bytes);
     tokio::select! {
@@ -145,15 +148,13 @@ async fn peak_with_shared_wallet(is_imported_later: bool) -> Result<u64> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a small segment is indexed within the worker's memory")]
-async fn known_issue_a_busy_wallet_in_many_funds_fills_the_workers_memory() {
+async fn a_busy_wallet_in_many_funds_is_indexed_within_the_workers_memory() {
     let peak = peak_with_shared_wallet(false).await.unwrap();
     assert!(peak <= WORKER_BYTES, "a small segment is indexed within the worker's memory: {} MiB", peak >> 20);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an import is indexed within the worker's memory")]
-async fn known_issue_importing_a_busy_wallet_into_many_funds_fills_the_workers_memory() {
+async fn a_busy_wallet_that_is_imported_into_many_funds_fits_the_workers_memory() {
     let peak = peak_with_shared_wallet(true).await.unwrap();
     assert!(peak <= WORKER_BYTES, "an import is indexed within the worker's memory: {} MiB", peak >> 20);
 }
