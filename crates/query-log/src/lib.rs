@@ -19,6 +19,7 @@ mod read;
 mod readiness;
 mod replicate;
 mod request;
+mod room;
 mod scan;
 mod spool;
 mod sync;

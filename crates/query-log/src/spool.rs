@@ -86,6 +86,8 @@ impl Spool {
     }
 
     fn write(&self, line: &[u8]) -> io::Result<Arc<SpoolFile>> {
+        // A disk that cannot say how full it is may still take the line.
+        store::Space::of(&self.dir).map_or(Ok(()), |space| crate::room::check(space, line.len() as u64))?;
         let mut state = self.state.lock();
         let (open, length) = match state.open.take().filter(|(open, _)| !open.has_failed()) {
             Some(open) => open,

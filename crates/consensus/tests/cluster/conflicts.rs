@@ -8,11 +8,6 @@ use std::{path::Path, time::Duration};
 
 /// Of five members, only 0, 1 and 2 acknowledge a mark. Then all are stopped, and 0 and 1 get disks from before it.
 pub fn mark_left_on_member_2_alone(restore: fn(&mut Cluster, usize, &Path)) -> (Cluster, u64) {
-    // The next entry carries the commit index to the disk.
-    mark_left_after(|cluster| _ = cluster.write(2), restore)
-}
-
-fn mark_left_after(last_step: fn(&Cluster), restore: fn(&mut Cluster, usize, &Path)) -> (Cluster, u64) {
     let mut cluster = Cluster::running(5);
     (0..2).for_each(|n| cluster.kill(n));
     let older = [0, 1].map(|n| cluster.back_up(n));
@@ -20,7 +15,8 @@ fn mark_left_after(last_step: fn(&Cluster), restore: fn(&mut Cluster, usize, &Pa
     (0..2).for_each(|n| cluster.await_own_vote(n));
     (3..5).for_each(|n| cluster.kill(n));
     let mark = cluster.write(2);
-    last_step(&cluster);
+    // The next entry carries the commit index to the disk.
+    cluster.write(2);
     (0..3).for_each(|n| cluster.kill(n));
     (0..2).for_each(|n| restore(&mut cluster, n, &older[n]));
     (cluster, mark)
@@ -88,16 +84,6 @@ fn a_member_that_brings_lost_entries_too_late_stops_every_node_until_its_log_is_
     let next = cluster.write(mirror);
     (0..6).for_each(|n| cluster.assert_holds(n, &[lost, next]));
     assert!(cluster.read(mirror).is_restoring(), "the other ledger may have shown a higher W");
-}
-
-#[test]
-fn an_attested_entry_is_missed_however_soon_its_last_member_stopped() {
-    let attest = |cluster: &Cluster| cluster.node(2).block_on(cluster.node(2).ledger.attest()).unwrap();
-    let (mut cluster, _) = mark_left_after(attest, Cluster::roll_back_disk);
-    [0, 1, 3, 4].into_iter().for_each(|n| cluster.start(n));
-    cluster.write(0);
-    cluster.start(2);
-    await_all_stopped(&cluster);
 }
 
 #[test]

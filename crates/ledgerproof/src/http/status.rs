@@ -133,10 +133,14 @@ pub struct LeaseStatus {
 
 /// A restored cluster must not show a lower W than its predecessor did.
 pub fn check_restored(view: &ledger::State) -> Result<()> {
-    match view.issued.filter(|_| view.is_restoring()) {
-        Some(issued) => Err(ApiError::unavailable(format!("the cluster is being restored to block {}", issued.height))),
-        None => Ok(()),
+    if !view.is_restoring() {
+        return Ok(());
     }
+    let goal = match view.restoring_to() {
+        Some(block) => format!("block {block}"),
+        None => "the chain's newest checkpoint, which no endpoint has confirmed yet".into(),
+    };
+    Err(ApiError::unavailable(format!("the cluster is being restored to {goal}")))
 }
 
 impl Watermark {

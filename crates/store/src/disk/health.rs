@@ -162,9 +162,22 @@ impl Health {
 
 /// The bytes that may be written to the disk of `folder` before the ledger's reserve is reached.
 pub fn room_on_disk(folder: &Path) -> io::Result<u64> {
-    let disk = rustix::fs::statvfs(folder)?;
-    let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
-    Ok((disk.f_bavail * disk.f_frsize).saturating_sub(reserve))
+    Space::of(folder).map(|space| space.free.saturating_sub(space.reserve))
+}
+
+/// A disk's bytes.
+pub struct Space {
+    pub free: u64,
+    /// Those that no copy may take.
+    pub reserve: u64,
+}
+
+impl Space {
+    pub fn of(folder: &Path) -> io::Result<Self> {
+        let disk = rustix::fs::statvfs(folder)?;
+        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
+        Ok(Self { free: disk.f_bavail * disk.f_frsize, reserve })
+    }
 }
 
 impl Disk {
