@@ -15,6 +15,9 @@ const SUSPECT_TIMEOUT: Duration = Duration::from_millis(600);
 const BRIEF_RUNS: u32 = 3;
 const STEADY: Duration = Duration::from_secs(3);
 
+/// A node that was cut off complains of everyone. Once it is heard again, it has this long to find them well.
+const RETURN_TIME: Duration = Duration::from_secs(5);
+
 /// What a leader has heard from the nodes since `started`.
 #[derive(Debug, Default)]
 pub(crate) struct Hearing {
@@ -23,6 +26,8 @@ pub(crate) struct Hearing {
     /// The leader before this one, until it is heard.
     pub suspect: Option<NodeName>,
     runs: BTreeMap<NodeName, Run>,
+    /// When each node last ended a silence.
+    returns: BTreeMap<NodeName, Duration>,
 }
 
 /// A node's listed process.
@@ -40,7 +45,13 @@ impl Hearing {
         Self { started, ..Self::default() }
     }
 
-    pub fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
+    pub fn hear(&mut self, mut heartbeat: Heartbeat, now: Duration) {
+        if now - self.last_heard(&heartbeat.node) > NODE_TIMEOUT {
+            self.returns.insert(heartbeat.node.clone(), now);
+        }
+        if self.returns.get(&heartbeat.node).is_some_and(|&at| now - at < RETURN_TIME) {
+            heartbeat.complaints.clear();
+        }
         if let Some(run) = self.runs.get_mut(&heartbeat.node) {
             run.is_steady |= run.incarnation == heartbeat.incarnation && now - run.since >= STEADY;
         }
@@ -73,6 +84,10 @@ impl Hearing {
         beat.into_iter().flat_map(|beat| &beat.complaints).filter(takes_writes)
     }
 
+    fn last_heard(&self, node: &NodeName) -> Duration {
+        self.last.get(node).map_or(self.started, |(at, _)| *at)
+    }
+
     fn heartbeat_of(&self, node: &Node) -> Option<&Heartbeat> {
         self.last.get(&node.info.name).map(|(_, beat)| beat).filter(|beat| beat.incarnation == node.incarnation)
     }
@@ -87,9 +102,8 @@ impl Hearing {
         if !listed.is_steady && (listed.brief_before >= BRIEF_RUNS || node.health.is_held_down()) {
             return Health { problems: vec![format!("{name} exits soon after each start")], ..Health::DOWN };
         }
-        let heard = self.last.get(name).map_or(self.started, |(at, _)| *at);
         match self.heartbeat_of(node) {
-            _ if now - heard > self.timeout_for(name) => Health::DOWN,
+            _ if now - self.last_heard(name) > self.timeout_for(name) => Health::DOWN,
             Some(beat) => Health {
                 up: true,
                 writable: beat.writable,

@@ -148,6 +148,16 @@ fn a_writer_that_alone_fails_at_several_stores_loses_the_tip_and_costs_no_copy()
 }
 
 #[test]
+fn a_writer_that_was_cut_off_has_time_to_withdraw_its_complaints() {
+    let mut leader = Leader { edit: |heartbeat| complain(heartbeat, "a", &["c"]), ..busy() };
+    leader.pass(10.0, &["b", "c"]);
+    leader.pass(4.0, &NODES);
+    assert_eq!(leader.writable(), NODES);
+    leader.pass(2.0, &NODES);
+    assert_eq!(leader.writable(), ["a", "b"]);
+}
+
+#[test]
 fn a_node_that_exits_at_every_start_stays_down_under_any_leader_until_a_process_lasts() {
     let mut leader = busy();
     leader.pass(5.0, &NODES);
