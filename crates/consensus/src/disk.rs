@@ -83,9 +83,7 @@ impl Disk {
         let (queue, queued) = mpsc::channel();
         let status = Arc::<Status>::default();
         let disk = Self { queue, status: status.clone() };
-        std::thread::Builder::new()
-            .name("ledger-log".into())
-            .spawn(move || keep_writing(database, tally, queued, &status))?;
+        net::supervisor::vital_thread("ledger-log", move || keep_writing(database, tally, queued, &status))?;
         Ok((disk, stored))
     }
 

@@ -43,8 +43,10 @@ pub use client::MAX_COMMAND_BYTES;
 pub use conflict::{Conflict, Keeping, StoppedMember};
 pub use folder::{StartError, holds_ledger, log_file, mark_founder, trust_copy, trust_disk};
 
+use futures::FutureExt;
 use ledger::{NodeInfo, NodeName, Revision, Vitals};
 use local::{LocalNode, Phase};
+use net::supervisor::vital;
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -111,12 +113,13 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     });
     let (readers, queue) = tokio::sync::mpsc::unbounded_channel();
     let consensus = Arc::new(Consensus { local, readers });
-    tokio::spawn(consensus.clone().confirm_reads(queue));
-    tokio::spawn(consensus.clone().find_leader());
-    tokio::spawn(consensus.clone().send_heartbeats());
-    tokio::spawn(consensus.clone().stay_registered());
-    tokio::spawn(witness::keep_saving(consensus.local.clone(), witness));
-    tokio::spawn(mirror::run(consensus.clone(), dir));
+    tokio::spawn(vital("confirming reads", consensus.clone().confirm_reads(queue)));
+    tokio::spawn(vital("finding the leader", consensus.clone().find_leader()));
+    tokio::spawn(vital("heartbeats", consensus.clone().send_heartbeats()));
+    // A node that the ledger refuses stays up, and takes no part.
+    tokio::spawn(vital("registration", consensus.clone().stay_registered().then(|()| std::future::pending::<()>())));
+    tokio::spawn(vital("witness", witness::keep_saving(consensus.local.clone(), witness)));
+    tokio::spawn(vital("mirror", mirror::run(consensus.clone(), dir)));
     Ok(consensus)
 }
 

@@ -8,6 +8,7 @@ use crate::restart::{Announce, unused_term};
 use crate::types::{Raft, Vote};
 use crate::witness::Testimony;
 use crate::{membership, origin, recovery, transport};
+use net::on_disk::waiting;
 use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
@@ -51,7 +52,7 @@ impl LocalNode {
             let addressee = local.addressee();
             async move { addressee?.answer(announce).await }
         });
-        tokio::spawn(self.clone().supervise(folder));
+        tokio::spawn(net::supervisor::vital("ledger member", self.clone().supervise(folder)));
         Ok(())
     }
 
@@ -207,10 +208,10 @@ impl LocalNode {
                 self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member is waiting for {silent}")));
                 next_warning += QUIET_WAIT * 5;
             }
-            answers.is_complete() || (Instant::now() > quiet_until && folder.is_trusted())
+            answers.is_complete() || (Instant::now() > quiet_until && waiting(|| folder.is_trusted()))
         };
         tokio::select! {
-            () = member.announce_until(self, answers, is_enough) => folder.unmark_trusted(),
+            () = member.announce_until(self, answers, is_enough) => waiting(|| folder.unmark_trusted()),
             error = member.log.disk().failed() => Err(error),
         }
     }
@@ -219,13 +220,12 @@ impl LocalNode {
         let (log, machine) = match recovery::open(folder, &self.node.name, &self.founders, &self.replica).await {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 tracing::error!(%error, "this node's ledger files are damaged; it will rejoin as an empty member");
-                return folder.set_aside("damaged").and(Err(error));
+                return waiting(|| folder.set_aside("damaged")).and(Err(error));
             }
             opened => opened?,
         };
         log.amend(|header| header.starts.insert(rand::random())).await?;
-        folder.unmark_founder()?;
-        let is_copy = folder.is_copy();
+        let is_copy = waiting(|| folder.unmark_founder().map(|()| folder.is_copy()))?;
         if is_copy {
             tracing::warn!("this node's ledger files are a copy, and may lack what it has acknowledged");
         } else {

@@ -60,5 +60,6 @@ async fn connections_that_one_runtime_leaves_idle_give_way_to_those_of_another()
     threads.run(burst(peers.clone(), address)).await;
     let mut counts = counts.subscribe();
     let few_are_open = counts.wait_for(|(made, ended)| made - ended <= LIMIT + 2);
-    tokio::time::timeout(PATIENCE, few_are_open).await.expect("idle connections stay open").unwrap();
+    // Sooner than they would be closed for being idle.
+    tokio::time::timeout(Duration::from_secs(45), few_are_open).await.expect("idle connections stay open").unwrap();
 }
