@@ -63,6 +63,7 @@ pub struct Disk {
 #[derive(Default)]
 struct Status {
     failure: SetOnce<io::Error>,
+    unwritten_bytes: Mutex<usize>,
     syncing_since: Mutex<Option<Instant>>,
 }
 
@@ -99,6 +100,11 @@ impl Disk {
         self.status.failure.get()
     }
 
+    /// The size of the entries in the write that failed.
+    pub fn unwritten_bytes(&self) -> usize {
+        *self.status.unwritten_bytes.lock()
+    }
+
     /// Waits for [`Disk::failure`]. Raft learns only of those of its own writes.
     pub async fn failed(&self) -> io::Error {
         copy(self.status.failure.wait().await)
@@ -111,13 +117,16 @@ impl Disk {
 }
 
 fn keep_writing(database: Database, mut tally: Tally, queued: mpsc::Receiver<(Vec<Write>, Done)>, status: &Status) {
-    let Status { failure, syncing_since } = status;
+    let Status { failure, unwritten_bytes, syncing_since } = status;
     while let Ok(first) = queued.recv() {
         let (writes, waiting): (Vec<_>, Vec<_>) = std::iter::once(first).chain(queued.try_iter()).unzip();
         *syncing_since.lock() = Some(Instant::now());
         if failure.get().is_none()
             && let Err(error) = commit(&database, &writes).map(|count| tally.set(count))
         {
+            let entries =
+                writes.iter().flatten().flat_map(|write| if let Write::Append(it) = write { &it[..] } else { &[] });
+            *unwritten_bytes.lock() = entries.map(|entry| seal(entry).len()).sum();
             failure.set(to_io(error)).ok();
         }
         *syncing_since.lock() = None;

@@ -3,6 +3,7 @@
 use crate::{conflict::Conflict, origin, tally};
 use net::durable;
 use serde::{Serialize, de::DeserializeOwned};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -18,6 +19,7 @@ const FOUNDER: &str = "founder";
 const TRUSTED: &str = "trusted";
 const DATA: &str = "raft";
 const CONFLICT: &str = "conflict";
+const PROBE: &str = "probe";
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -145,6 +147,13 @@ impl Folder {
 
     pub fn unmark_conflict(&self) -> io::Result<()> {
         self.unmark(CONFLICT)
+    }
+
+    /// It tries, since a quota does not show in the free space.
+    pub fn has_room(&self, bytes: usize) -> bool {
+        let path = self.0.join(PROBE);
+        let written = fs::File::create(&path).and_then(|file| file.write_all_at(&vec![0; bytes], 0));
+        fs::remove_file(path).and(written).is_ok()
     }
 
     /// Leaves the folder as good as empty, and keeps its files under the name that is returned.

@@ -33,6 +33,12 @@ const QUIET_WAIT: Duration = Duration::from_secs(3);
 /// The pause before a member that stopped is started again.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How often a member looks for room before it starts without. Its log may have room within, after all.
+const LOOKS_FOR_ROOM: usize = 60;
+
+/// What the log's database writes beside new entries, which it may also pad to twice their size.
+const LOG_OVERHEAD_BYTES: usize = 64 << 10;
+
 /// How long the commit index waits for an append to carry it to the disk. A sync of its own would delay that append.
 const COMMIT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -92,12 +98,22 @@ impl LocalNode {
             // After a failed sync, whatever it says, pages that were never written can read back as if they had been.
             let is_lack_of_room =
                 matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge);
-            if net::durable::is_failed_sync(cause) || (write_failure.is_some() && !is_lack_of_room) {
+            if net::durable::is_failed_sync(cause) {
+                return self.vitals.note_failed_sync();
+            }
+            if write_failure.is_some() && !is_lack_of_room {
                 return;
             }
+            let unwritten = member.as_ref().map_or(0, |member| member.log.disk().unwritten_bytes());
             let snapshot = member.map(|member| member.snapshot.clone());
             tokio::time::sleep(REOPEN_INTERVAL).await;
-            // Every start costs the others a term, and Raft would stop again at the same snapshot.
+            // Every start costs the others a term, and Raft would stop again at the same entries or snapshot.
+            for _ in 0..LOOKS_FOR_ROOM {
+                if unwritten == 0 || waiting(|| folder.has_room(2 * unwritten + LOG_OVERHEAD_BYTES)) {
+                    break;
+                }
+                tokio::time::sleep(REOPEN_INTERVAL).await;
+            }
             while let Some(snapshot) = &snapshot
                 && snapshot.clone().retry_save().await.is_err()
             {

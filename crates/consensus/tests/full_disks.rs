@@ -25,6 +25,10 @@ static UNSYNCABLE: Mutex<Vec<(PathBuf, c_int)>> = Mutex::new(Vec::new());
 /// No snapshot finds room in this folder. With it, how many have tried.
 static CRAMPED: Mutex<Option<(PathBuf, usize)>> = Mutex::new(None);
 
+/// Only small writes find room in this folder. With it, how many others have tried.
+static NEARLY_FULL: Mutex<Option<(PathBuf, usize)>> = Mutex::new(None);
+const LARGE_BYTES: usize = 200_000;
+
 fn refuses_snapshot(file: &Path) -> bool {
     let is_snapshot = file.file_name().is_some_and(|name| name.to_string_lossy().contains("snapshot"));
     let mut cramped = CRAMPED.lock();
@@ -76,6 +80,13 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     if FULL.lock().take_if(|folder| file_of(descriptor).starts_with(folder)).is_some() {
+        return fail(ENOSPC) as isize;
+    }
+    if let Some((folder, tries)) = &mut *NEARLY_FULL.lock()
+        && length >= LARGE_BYTES
+        && file_of(descriptor).starts_with(folder)
+    {
+        *tries += 1;
         return fail(ENOSPC) as isize;
     }
     // SAFETY: an `iovec` is an address and a length, and the caller vouches for these.
@@ -140,8 +151,7 @@ fn a_failed_sync_stops_a_member_until_it_is_restarted_even_if_it_says_that_there
 }
 
 #[test]
-#[should_panic(expected = "the node still offers its disk for copies")]
-fn known_issue_a_node_stays_writable_after_a_sync_of_its_ledger_has_failed() {
+fn a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed() {
     let cluster = rig::Cluster::running(3);
     (0..3).for_each(|n| cluster.await_own_vote(n));
     let heartbeat = || cluster.node(2).ledger.vitals().heartbeat(ledger::Revision(0));
@@ -152,7 +162,7 @@ fn known_issue_a_node_stays_writable_after_a_sync_of_its_ledger_has_failed() {
         heartbeat().problems.iter().any(|problem| problem.contains("has stopped")).then_some(())
     });
     cluster.assert_holds(2, &[cluster.write(0)]);
-    assert!(!heartbeat().writable, "the node still offers its disk for copies");
+    rig::eventually("the node to withdraw its disk", || (!heartbeat().writable).then_some(()));
 }
 
 #[test]
@@ -197,4 +207,22 @@ fn a_member_with_no_room_for_a_snapshot_starts_again_only_once_it_is_saved() {
     cluster.kill(healthy);
     assert_eq!(starts_noted(&cluster, healthy), 3 + 1);
     cluster.assert_holds(cramped, &[mark, cluster.write(cramped)]);
+}
+
+#[test]
+fn a_member_with_no_room_for_an_entry_starts_again_only_once_it_would_fit() {
+    let mut cluster = rig::Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    let healthy = cluster.leader();
+    let cramped = (healthy + 1) % 3;
+    *NEARLY_FULL.lock() = Some((cluster.dir(cramped).canonicalize().unwrap(), 0));
+    let node = cluster.node(healthy);
+    node.block_on(node.ledger.submit(Command::ImportFunds([("x".repeat(LARGE_BYTES), Vec::new())].into()))).ok();
+    rig::eventually("more tries", || (NEARLY_FULL.lock().as_ref().unwrap().1 > 5).then_some(()));
+    cluster.assert_holds(cramped, &[cluster.write(healthy)]);
+
+    *NEARLY_FULL.lock() = None;
+    cluster.await_own_vote(cramped);
+    cluster.kill(healthy);
+    assert_eq!(starts_noted(&cluster, healthy), 3 + 1);
 }

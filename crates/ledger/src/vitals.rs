@@ -34,6 +34,7 @@ struct Current {
     incarnation: Incarnation,
     leases: BTreeSet<Epoch>,
     unwritable: bool,
+    has_failed_sync: bool,
     problems: BTreeMap<String, String>,
     source: SourceState,
     complaints: BTreeSet<NodeName>,
@@ -59,6 +60,15 @@ impl Vitals {
 
     pub fn set_writable(&self, writable: bool) {
         self.current.lock().unwritable = !writable;
+    }
+
+    /// Notes that a sync of the ledger's files has failed. The node then takes no copies for as long as it runs.
+    pub fn note_failed_sync(&self) {
+        self.current.lock().has_failed_sync = true;
+    }
+
+    pub fn has_failed_sync(&self) -> bool {
+        self.current.lock().has_failed_sync
     }
 
     /// Raises or clears the problem under `key`, for the cluster's status. Each new wording costs a ledger entry.
@@ -103,7 +113,7 @@ impl Vitals {
             node: self.node.clone(),
             incarnation: current.incarnation,
             leases: current.leases.iter().copied().collect(),
-            writable: !current.unwritable,
+            writable: !current.unwritable && !current.has_failed_sync,
             problems: current.problems.values().cloned().collect(),
             source: current.source.clone(),
             complaints: current.complaints.iter().cloned().collect(),

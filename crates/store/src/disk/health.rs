@@ -193,6 +193,9 @@ impl Disk {
         let report = async {
             let mut reported = None;
             loop {
+                if vitals.has_failed_sync() {
+                    self.health.raise(Fault::Broken("the ledger's files".into()));
+                }
                 let fault = self.health.current_fault();
                 if fault != reported {
                     tracing::warn!(?fault, "the disk's state has changed");

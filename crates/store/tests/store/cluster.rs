@@ -94,8 +94,12 @@ impl Cluster {
         &self.running[name].store
     }
 
+    pub fn vitals(&self, name: &str) -> &ledger::Vitals {
+        self.running[name].ledger.vitals()
+    }
+
     pub fn heartbeat(&self, name: &str) -> ledger::Heartbeat {
-        self.running[name].ledger.vitals().heartbeat(self.view().revision)
+        self.vitals(name).heartbeat(self.view().revision)
     }
 
     pub async fn grant(&self, name: &str) -> Grant {

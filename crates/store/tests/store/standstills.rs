@@ -66,3 +66,15 @@ async fn a_store_that_loses_its_folders_makes_them_again() {
         assert!(folder.is_dir());
     }
 }
+
+#[tokio::test]
+async fn a_store_takes_no_copy_after_a_sync_of_its_nodes_ledger_has_failed() {
+    let cluster = three_stores().await;
+    let file = cluster.publish("n1", &noise(1000)).await;
+    cluster.vitals("n3").note_failed_sync();
+    until("the store hears of it", || cluster.heartbeat("n3").problems.concat().contains("failed to sync")).await;
+    let copies = || fs::read_dir(cluster.home("n3").join("files")).unwrap().count();
+    let before = copies();
+    assert!(write(&cluster).await != Some(3) && copies() == before);
+    cluster.store("n3").read(&file, 0..1000).await.unwrap();
+}

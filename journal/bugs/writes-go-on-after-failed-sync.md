@@ -1,0 +1,18 @@
+# A node went on taking copies after its ledger's sync had failed
+
+**Found by** an independent test of the core, run by a model.
+
+**How it showed.** The log's `fdatasync` gave an I/O error, and the member stopped. The node stayed writable, and took 137 copies
+on that disk in 5 s. No loss was seen.
+
+**Cause.** The member and the store each kept their own record of a failed sync.
+
+**Fix.** The member notes it for the whole node. The next heartbeat says that the node is not writable, and within half a second
+its store refuses writes until a restart. The other way round is unchanged: a store's failed sync does not stop the member, whose
+log is synced by itself, since two such stores of three would stop all reads. The query log still gives up only the file whose
+sync failed.
+
+**Cost.** A store on another disk than the ledger's takes no copies either until the restart.
+
+**Test.** `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed` and
+`a_store_takes_no_copy_after_a_sync_of_its_nodes_ledger_has_failed`.
