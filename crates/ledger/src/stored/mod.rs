@@ -75,6 +75,13 @@ pub enum FormatError {
     Malformed(#[from] postcard::Error),
 }
 
+impl State {
+    /// Whether this version has made it. Until then it lists what the upgrade drops, and nothing may be answered from it.
+    pub fn is_upgraded(&self) -> bool {
+        self.rules == Rules::Current
+    }
+}
+
 impl Request {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&(MARK, FORMAT, self)).expect("the ledger's types always encode")
