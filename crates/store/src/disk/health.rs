@@ -4,6 +4,7 @@ use super::Disk;
 use crate::blocking;
 use ledger::Vitals;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -90,6 +91,7 @@ impl Health {
     pub(super) fn writing<T>(&self, bytes: u64, step: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         self.timed(bytes, step).inspect_err(|error| match error.kind() {
             io::ErrorKind::AlreadyExists => {}
+            _ if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) => {}
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => self.raise(Fault::Full),
             _ => self.raise(Fault::Failing(error.to_string())),
         })
@@ -227,6 +229,15 @@ mod tests {
         assert!(matches!(health.current_fault(), Some(Fault::Broken(_))));
         assert!(health.admit(1).is_err());
         assert!(health.sync(0, &fs::File::open(dir.path()).unwrap()).is_err(), "a write under way got its receipt");
+    }
+
+    #[test]
+    fn a_lack_of_open_files_is_not_the_disks_fault() {
+        let (health, _dir) = health();
+        for (errno, is_blamed) in [(Errno::MFILE, false), (Errno::NFILE, false), (Errno::IO, true)] {
+            assert!(health.writing(0, || Err::<(), _>(errno.into())).is_err());
+            assert_eq!(health.current_fault().is_some(), is_blamed);
+        }
     }
 
     #[test]
