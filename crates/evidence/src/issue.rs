@@ -19,7 +19,7 @@ pub struct Draft {
 
 #[derive(Debug, thiserror::Error)]
 pub enum IssueError {
-    #[error("the file would be larger than {} MiB: certify fewer funds at a time", MAX_FILE_BYTES >> 20)]
+    #[error("the file would be larger than {} MiB: if it is of several funds, certify fewer funds at a time", MAX_FILE_BYTES >> 20)]
     TooLarge,
     /// This node's data is wrong. Another's may not be.
     #[error("the file would fail verification: {0}")]

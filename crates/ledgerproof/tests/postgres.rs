@@ -177,6 +177,10 @@ async fn every_answer_names_its_bound_and_a_transaction_has_one() -> Result<()> 
     let mut session = Session::of_admin(&world).await?;
     session.rows(&format!("SET provisional = on; {LAST}; RESET ALL")).await?;
     assert_starts(&session.notices.try_recv()?, "provisional, NOT certified,");
+    session
+        .rows(&format!("SET client_min_messages = warning; {LAST}; SET provisional = on; {LAST}; RESET ALL"))
+        .await?;
+    assert_starts(&session.notices.try_recv().context("no mark")?, "provisional, NOT certified,");
 
     let first = session.rows(&format!("BEGIN; {LAST}; SAVEPOINT s")).await?;
     world.cluster.certified(first[0].parse::<u64>()? + 1).await?;

@@ -142,8 +142,14 @@ impl Connection {
     }
 
     fn announce(&mut self, bound: Option<Stamp>) -> Result<()> {
-        let bound = bound.filter(|_| self.transaction.settings().wants_notices());
-        bound.map_or(Ok(()), |bound| self.writer.notice("NOTICE", "00000", &describe(&bound)))
+        match bound {
+            Some(bound) if self.transaction.settings().wants_notices() => {
+                self.writer.notice("NOTICE", "00000", &describe(&bound))
+            }
+            // Nothing else would mark the answer.
+            Some(bound) if !bound.certified => self.writer.notice("WARNING", "01000", &describe(&bound)),
+            _ => Ok(()),
+        }
     }
 
     /// This node's own view may be older than a revocation, so it will do only for a statement that confirms a view as it
