@@ -14,6 +14,7 @@ There it is also read as W + 1, as seconds or milliseconds since 1970, and as `Y
 
 **What I first got wrong.** Any default beside a form that cannot be evaluated was refused, so `block * 100000 + tx_index > coalesce(x, 0)` was.
 A second independent test found that (`default-of-zero-is-refused`). A number up to 0, and a time that ends no open period, now pass.
+A third found 2147483647 read as the year 2038 (`int-max-default-is-refused`), so that number means "no end" there.
 
 **Cost.** A positive default that is compared with such a form needs a plain upper limit beside it, however far it lies.
 

@@ -6,7 +6,8 @@
 
 **Cause.** Names are compared without their closing numbers. The slip ended the number early, so `fund-000l` was compared with `fund`.
 
-**Fix.** A name that is one slip from the fund's, and has a longer stem, is refused. `Class 1A` beside `Class 1` is still another fund.
+**Fix.** A name that is one slip from the fund's, and has a longer stem, is refused. A name that begins with the whole of the fund's is left to the
+older rule. At first only `Class 1A` was, and an independent test found `Class A2` refused beside `Class A` (`sibling-fund-is-taken-for-a-slip`).
 
 **Limit.** A slip that gives another number, as `fund-0011` does, is the name of another fund, and only the note shows it.
 

@@ -10,6 +10,9 @@ turned into a position was not followed if its result had no alias.
 
 **Fix.** The check runs the planner's own rewrites, so a new one cannot be forgotten. Positions are followed to any result.
 
+**What I first got wrong.** Keys that differed by any known respelling still counted as one to PostgreSQL. An independent test of the fix showed that `substr`
+and `substring` are two (`respelt-keys-merge-in-grouping-sets`). Now only brackets and the writing of names and casts count, and any other pair is refused.
+
 **Not changed.** `ceil` beside `ceiling` as keys of grouping sets is refused for the same reason. `select 1 end` needs `AS`.
 
-**Test.** `a_key_of_grouping_sets_is_known_in_each_spelling`, with four more cases.
+**Test.** `a_key_of_grouping_sets_is_known_in_each_spelling`, with more cases.

@@ -41,8 +41,10 @@ impl Refill {
         let stores = state.nodes.iter().filter(|node| node.info.roles.store && !node.draining);
         let wanted = stores.take(COPIES).count();
         let is_up = |holder: &NodeName| state.nodes.get(holder).is_some_and(|holder| holder.health.up);
-        let is_short = |file: &File| file.copies.iter().filter(|copy| is_up(&copy.node)).count() < wanted;
-        let is_awaited = |file: &File| !file.copies.is_empty() && file.copy_on(node).is_none() && is_short(file);
+        let is_awaited = |file: &File| {
+            let counts = [file.copies.len(), file.copies.iter().filter(|copy| is_up(&copy.node)).count()];
+            file.copy_on(node).is_none() && counts.iter().any(|count| (1..wanted).contains(count))
+        };
         if !state.files.all().values().any(is_awaited) {
             fs::remove_file(&self.mark).ok();
             self.is_waiting = Some(false);

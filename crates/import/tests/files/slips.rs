@@ -281,12 +281,18 @@ fn a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund() {
     let skips = |asked: &str, other: &str| {
         books(format!("fund,token,amount\nYew,GOLD,7\n{other},GOLD,1")).unwrap().skip_unlisted_beside(asked)
     };
-    for slip in ["fund-000l", "fund-00o1", "fund-O001", "fund-00x01", "fund-0001q"] {
+    for slip in ["fund-000l", "fund-00o1", "fund-O001", "fund-00x01"] {
         assert_refused(skips("fund-0001", slip), 3, "may be meant for");
     }
-    for (asked, other) in
-        [("fund-0001", "fund-0011"), ("Class 1", "Class 1A"), ("Class 1", "Class A"), ("Oak 1", "Oak 10")]
-    {
+    for (asked, other) in [
+        ("fund-0001", "fund-0011"),
+        ("Class 1", "Class 1A"),
+        ("Class 1", "Class A"),
+        ("Oak 1", "Oak 10"),
+        ("Oak II", "Oak II A"),
+        ("Elm 1", "Elm 1 B"),
+        ("Class A", "Class A2"),
+    ] {
         assert_eq!(skips(asked, other), Ok(()), "{other}");
     }
 }
@@ -305,7 +311,9 @@ fn a_scale_is_noticed_beside_a_currency() {
     ] {
         assert_refused(read(title), 1, "in full");
     }
-    for title in ["USDM positions", "TUSD and USDT", "USD M&G custody", "EUR March 2026", "Class M USD"] {
+    for title in
+        ["USDM positions", "TUSD and USDT", "USD M&G custody", "EUR March 2026", "Class M USD", "Schedule USD K-1"]
+    {
         assert_eq!(amounts(read(title)), ["7"], "{title}");
     }
 }

@@ -56,7 +56,8 @@ async fn pausing(start: &'static str, asked: Event) -> String {
 async fn an_export_whose_node_is_paused_halfway_ends_as_incomplete() {
     let output = ask("csv", &pausing(ROWS, Event::default()).await).await;
     assert_eq!(output.status.code(), Some(2));
-    assert!(String::from_utf8_lossy(&output.stdout).contains("INCOMPLETE_EXPORT"));
+    let file = String::from_utf8_lossy(&output.stdout);
+    assert!(file.starts_with(ROWS) && file.contains("INCOMPLETE_EXPORT"), "{file}");
 }
 
 #[tokio::test]

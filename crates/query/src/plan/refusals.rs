@@ -52,8 +52,8 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
 
 const EQUAL_KEYS: &str = "two keys of these grouping sets have the same value: write it once, in one way";
 
-/// In grouping sets, PostgreSQL has two keys where they differ in a parameter, a `+` or a type of text, even if their
-/// values are equal.
+/// In grouping sets, PostgreSQL has two keys where they differ in a parameter, a `+` or the name of a function, even
+/// if their values are equal.
 pub(super) fn check_filled_keys(select: &Select, params: Option<&[Param]>) -> Result<(), QueryError> {
     let is_set = |key: &Expr| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
     if !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.iter().any(is_set)) {

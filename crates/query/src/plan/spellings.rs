@@ -10,13 +10,15 @@ use datafusion::sql::sqlparser::ast::{
     TrimWhereField, Value,
 };
 
-/// The same for bound expressions that PostgreSQL takes for one.
+/// The same for bound expressions that PostgreSQL surely takes for one: they differ in brackets, or in how a name or a cast is
+/// written.
 pub(super) fn spelling(expr: &Expr) -> Expr {
     after_each(expr, |part| match part {
         Expr::Cast { data_type: DataType::Varchar(size) | DataType::CharacterVarying(size), expr, .. } => {
             *part = cast((**expr).clone(), DataType::Varchar(*size))
         }
-        _ => respell(part),
+        Expr::Nested(_) | Expr::TypedString(_) | Expr::Cast { .. } | Expr::Function(_) => respell(part),
+        _ => {}
     })
 }
 

@@ -171,10 +171,7 @@ async fn a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row() {
     let kept = "(select n, lpad(n::text, 400, 'x') t from generate_series(1, 150000) s(n)) k";
     let few = "select m from generate_series(1, 3000000) g(m) where m % 3000000 = 0";
     let sql = format!("select count(*), count(t) from {kept} left join ({few} union all {few}) o on o.m + k.n < 0");
-    match cluster.ask(&sql, Default::default()).await {
-        Ok(answer) => assert_eq!(answer["rows"], serde_json::json!([[150_000, 150_000]])),
-        Err(error) => assert_eq!(error.code(), "limit"),
-    }
+    assert_eq!(cluster.outcome(&sql, Default::default()).await, "limit");
 }
 
 #[tokio::test]

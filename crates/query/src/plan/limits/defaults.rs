@@ -155,8 +155,9 @@ impl Walk<'_> {
 
     /// The same as the next block, seconds or milliseconds since 1970, `YYYYMM` or `YYYYMMDD`.
     fn is_later_key(&self, end: f64) -> bool {
+        let is_no_end = end == f64::from(i32::MAX);
         end == self.horizon.block as f64 + 1.0
-            || [1000.0, 1.0].into_iter().any(|millis| self.is_later_time((end * millis) as i64))
+            || !is_no_end && [1000.0, 1.0].into_iter().any(|millis| self.is_later_time((end * millis) as i64))
             || [100.0, 10_000.0].into_iter().any(|per_year| self.is_later_year(end / per_year))
     }
 
