@@ -1,10 +1,11 @@
 //! This node as a client of the leader: requests, confirmed reads, registration and heartbeats.
 
+use crate::detour::ForwardedBeats;
 use crate::leader::{Answer, Ask, Question, encode};
 use crate::{Consensus, transport::timeout_for};
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Revision, View, Vitals};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 pub const MAX_COMMAND_BYTES: usize = 64 << 20;
 
 /// How long a request is retried, besides the time that its size calls for. It outlasts several elections.
-const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
+pub const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How long a client waits to hear that the state cannot be confirmed. It outlasts one election.
 pub const READ_PATIENCE: Duration = Duration::from_secs(4);
@@ -92,26 +93,37 @@ impl Consensus {
         })
     }
 
-    /// Asks until a leader answers. An attempt is dropped the moment that another leader is heard of.
-    pub(crate) async fn ask_leader(&self, ask: Ask, mut patience: Duration) -> Answer {
+    /// Asks until a leader answers. The attempts are dropped the moment that another leader is heard of.
+    pub(crate) async fn ask_leader(&self, ask: Ask, patience: Duration) -> Answer {
+        let (leader, mut patiences) = (&self.local.leader, [patience; 2]);
         loop {
-            let lead = self.local.leader.newest();
-            let attempt = async {
-                if let Some(lead) = &lead {
-                    match timeout(patience, self.ask(&lead.info.address, &ask)).await {
-                        Ok(Some(answer)) => return Some(answer),
-                        Ok(None) => {}
-                        // The leader may be only slow, and every repeat adds to its load.
-                        Err(_) => patience *= 2,
-                    }
-                }
-                sleep(RETRY_INTERVAL).await;
-                None
+            let Some(lead) = leader.newest() else {
+                leader.changed_from(&None).await;
+                continue;
             };
+            let (forward, known) = (Ask::Forward(lead.ballot, ask.clone().into()), Some(lead.clone()));
+            let [direct, by_detour] = &mut patiences;
             tokio::select! {
-                answered = attempt => if let Some(answer) = answered { return answer },
-                () = self.local.leader.changed_from(&lead) => {}
+                answer = self.keep_asking(|| ready(lead.info.address.clone()), &ask, direct) => return answer,
+                answer = self.keep_asking(|| leader.next_detour(), &forward, by_detour) => return answer,
+                () = leader.changed_from(&known) => {}
             }
+        }
+    }
+
+    async fn keep_asking<F>(&self, address: impl Fn() -> F, ask: &Ask, patience: &mut Duration) -> Answer
+    where
+        F: Future<Output = String>,
+    {
+        loop {
+            let address = address().await;
+            match timeout(*patience, self.ask(&address, ask)).await {
+                Ok(Some(answer)) => return answer,
+                Ok(None) => {}
+                // The leader may be only slow, and every repeat adds to its load.
+                Err(_) => *patience *= 2,
+            }
+            sleep(RETRY_INTERVAL).await;
         }
     }
 
@@ -138,7 +150,7 @@ impl Consensus {
                 return None;
             }
             Answer::Position(_) | Answer::Problem(_) => {}
-            _ => local.leader.note_answer(),
+            _ => local.leader.note_answer(matches!(ask, Ask::Forward(..)).then_some(address)),
         }
         Some(answer)
     }
@@ -159,11 +171,14 @@ impl Consensus {
     }
 
     pub(crate) async fn send_heartbeats(self: Arc<Self>) {
-        let mut in_flight: Vec<JoinHandle<()>> = Vec::new();
+        let (mut in_flight, mut forwarded) = (Vec::<JoinHandle<()>>::new(), ForwardedBeats::new());
         loop {
             let lead = self.local.leader.newest();
             self.local.vitals.standstills.note(&self.view(), std::time::Instant::now());
             let heartbeat = self.local.vitals.heartbeat(self.local.replica.oldest_view());
+            if let Some(lead) = lead.as_ref().filter(|_| self.local.leader.needs_detour()) {
+                forwarded.send(&self, lead, heartbeat.clone());
+            }
             let beat = Ask::Beat(heartbeat, self.local.member().map(|member| member.id));
             in_flight.retain(|sent| !sent.is_finished());
             if let Some(lead) = lead.as_ref().filter(|_| in_flight.len() < HEARTBEATS_IN_FLIGHT) {
@@ -175,7 +190,7 @@ impl Consensus {
         }
     }
 
-    fn ask_in_background(self: &Arc<Self>, address: &str, ask: Ask) -> JoinHandle<()> {
+    pub(crate) fn ask_in_background(self: &Arc<Self>, address: &str, ask: Ask) -> JoinHandle<()> {
         let (this, address) = (self.clone(), address.to_owned());
         tokio::spawn(async move { _ = timeout(BACKGROUND_TIMEOUT, this.ask(&address, &ask)).await })
     }

@@ -39,6 +39,10 @@ pub enum Ask {
     Position,
     /// What keeps a node's member from its work. It is answered even if that has stopped.
     Problem,
+    /// For a member to pass to the leader of this ballot, which does not answer the sender: see `detour`.
+    Forward(Ballot, Box<Ask>),
+    /// It shows that its node is up, and not that its member can work with this leader.
+    ForwardedBeat(Heartbeat),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +88,9 @@ impl LocalNode {
         if matches!(ask, Ask::Problem) {
             return Ok((Answer::Problem(self.vitals.problem(PROBLEM_KEY)), None));
         }
+        if let Ask::Forward(ballot, ask) = ask {
+            return self.forward(ballot, Question { ask: *ask, from, committed, remembered }).await;
+        }
         let elsewhere = || Answer::Elsewhere(self.leader.newest());
         let Some(member) = self.member() else { return Ok((elsewhere(), None)) };
         let told = Testimony::of(&from, committed.max(remembered.filter(|id| !member.has_overruled(id))));
@@ -126,7 +133,13 @@ impl LocalNode {
                 leading.overseer.hear(heartbeat, leading.began.elapsed());
                 member.is_in_touch().then_some(Answer::Heard)
             }
-            Ask::WhoLeads | Ask::Position | Ask::Problem => None,
+            Ask::ForwardedBeat(heartbeat) => {
+                let mut leading = member.leader_state.lock();
+                let leading = leading.as_mut()?;
+                leading.overseer.hear(heartbeat, leading.began.elapsed());
+                member.is_in_touch().then_some(Answer::Heard)
+            }
+            Ask::WhoLeads | Ask::Position | Ask::Problem | Ask::Forward(..) => None,
         }
     }
 

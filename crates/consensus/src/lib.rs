@@ -9,6 +9,7 @@
 mod answers;
 mod client;
 mod conflict;
+mod detour;
 mod disk;
 mod feed;
 mod finder;

@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod copies;
+mod links;
 mod membership;
 mod mirrors;
 mod older_disks;

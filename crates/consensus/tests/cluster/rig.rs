@@ -34,7 +34,7 @@ pub struct Cluster {
     nodes: Vec<Node>,
     /// What the next node to start is configured with.
     pub founders: Vec<(NodeName, String)>,
-    credentials: net::Credentials,
+    pub credentials: net::Credentials,
     next_mark: AtomicU64,
     root: tempfile::TempDir,
 }

@@ -1,0 +1,63 @@
+//! Single links that are cut. Each node has an authority of its own, and reaches only the nodes whose authorities it trusts.
+
+use crate::rig::{Cluster, eventually};
+use ledger::Ledger;
+use net::Authority;
+
+const MEMBERS: usize = 5;
+
+/// Five members, and a mirror that has not started.
+struct Mesh {
+    cluster: Cluster,
+    authorities: Vec<Authority>,
+}
+
+impl Mesh {
+    fn new() -> Self {
+        let authorities = (0..=MEMBERS).map(|_| Authority::generate().unwrap()).collect();
+        let mut mesh = Self { cluster: Cluster::init(MEMBERS), authorities };
+        mesh.cluster.add(false);
+        (0..MEMBERS).for_each(|n| mesh.start(n, None));
+        mesh.cluster.await_registered();
+        mesh
+    }
+
+    fn start(&mut self, n: usize, cut_from: Option<usize>) {
+        let trusted = self.authorities.iter().enumerate().filter(|(other, _)| Some(*other) != cut_from);
+        self.cluster.credentials = self.authorities[n].issue("test", &[]).unwrap();
+        self.cluster.credentials.authorities = trusted.map(|(_, authority)| authority.certificate()).collect();
+        self.cluster.start(n);
+    }
+
+    /// Node `n` commits, reads what others commit, and has its heartbeats heard.
+    fn assert_takes_part(&self, n: usize, leader: usize) {
+        let (cluster, name) = (&self.cluster, self.cluster.name(n));
+        cluster.assert_holds(n, &[cluster.write(n), cluster.write(leader)]);
+        cluster.node(n).ledger.vitals().set_problem("test", Some("a sign of life".into()));
+        eventually("its heartbeat is heard", || {
+            let health = cluster.read(leader).nodes.get(&name)?.health.clone();
+            (health.up && health.problems.iter().any(|problem| problem.contains("a sign of life"))).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_mirror_that_is_cut_from_the_leader_alone_takes_part_through_any_other_member() {
+    let mut mesh = Mesh::new();
+    let leader = mesh.cluster.leader();
+    mesh.start(MEMBERS, Some(leader));
+    mesh.assert_takes_part(MEMBERS, leader);
+    for member in (0..MEMBERS).filter(|&member| member != leader) {
+        mesh.cluster.while_paused(member, || mesh.cluster.write(MEMBERS));
+    }
+}
+
+#[test]
+fn a_member_that_is_cut_from_the_leader_alone_takes_part() {
+    let mut mesh = Mesh::new();
+    let leader = mesh.cluster.leader();
+    let member = (leader + 1) % MEMBERS;
+    mesh.cluster.kill(member);
+    mesh.start(member, Some(leader));
+    mesh.assert_takes_part(member, leader);
+}
