@@ -3,6 +3,7 @@
 //! A holder pushes its own checked copy, under a new name from a lease of its own, and commits a round at a time.
 
 mod balance;
+mod handover;
 mod plan;
 #[cfg(test)]
 mod tests;

@@ -1,12 +1,14 @@
 //! Deciding which copies to add and drop. It is pure: the time comes in as an argument.
 //!
 //! No node coordinates. Among a file's holders that are up, the one with the lowest lot looks after it, and all agree
-//! on the lots. Where two nodes' views differ, the worst outcome is a surplus copy, which is dropped later.
+//! on the lots. If it gets no further, as when its link to the target is cut, the others take turns beside it. Where two
+//! nodes act on one file, the worst outcome is a surplus copy, which is dropped later.
 
 use super::balance::share_of;
+use super::handover::{Awaited, PATIENCE};
 use crate::changes::Seen;
 use crate::placement::{copy_sets, holders, lot, names, zone_mates};
-use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task};
+use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task, falls_to};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -55,6 +57,8 @@ pub(super) struct RepairPlanner {
     unsettled: BTreeSet<FileId>,
     /// Those that are not in order, and for which this node can do nothing now.
     blocked: BTreeSet<FileId>,
+    /// Of those, the ones for which another holder has a step to take.
+    awaited: Awaited,
     /// Those whose holders are no copy set, and since when.
     pub strays: BTreeMap<FileId, Instant>,
     busy_at: Option<Instant>,
@@ -66,7 +70,7 @@ impl RepairPlanner {
     pub fn new(node: NodeName) -> Self {
         let (seen, nodes, down_since, gone, shunned_since, bytes_on, own_files, unsettled, balance_rested) =
             Default::default();
-        let (sets, shared_with, blocked, strays) = Default::default();
+        let (sets, shared_with, blocked, awaited, strays) = Default::default();
         Self {
             node,
             seen,
@@ -74,6 +78,7 @@ impl RepairPlanner {
             sets,
             shared_with,
             blocked,
+            awaited,
             strays,
             down_since,
             gone,
@@ -98,22 +103,29 @@ impl RepairPlanner {
         let (mut steps, mut settled) = (Vec::new(), Vec::new());
         let mut round = Round::of(ROUND_BYTES);
         for &id in &self.unsettled {
+            self.awaited.remove(id);
             match state.files.get(id).and_then(|file| self.mend(file)) {
+                Some(step) if !self.looks_after(&step.file) => settled.push((id, true)),
                 Some(step) if round.takes(&step) => steps.push(step),
                 Some(_) => break,
-                None => settled.push(id),
+                None => settled.push((id, false)),
             }
         }
-        for id in settled {
+        for (id, is_awaited) in settled {
             self.unsettled.remove(&id);
             let Some(file) = state.files.get(id).filter(|_| self.own_files.contains(&id)) else { continue };
             _ = if self.is_in_order(file) { self.blocked.remove(&id) } else { self.blocked.insert(id) };
+            if let Some(holder) = self.line(file).first().filter(|_| is_awaited) {
+                self.awaited.insert((*holder).clone(), id);
+            }
             if self.is_set(names(&holders(&self.nodes, file))) {
                 self.strays.remove(&id);
             } else {
                 self.strays.entry(id).or_insert(now);
             }
         }
+        self.awaited.note_progress(now);
+        steps.extend(self.stand_in(state, now));
         let is_backfilling = state.log.pending.values().any(|pending| !pending.faulty)
             || state.leases.iter().any(|lease| matches!(lease.task, Task::Range(_)));
         if is_backfilling || steps.iter().any(|step| !step.add.is_empty()) {
@@ -123,6 +135,18 @@ impl RepairPlanner {
         if is_quiet { self.balance(state, now) } else { steps }
     }
 
+    /// The overdue steps of other holders for which it is this node's turn. They have a round of their own, since
+    /// this node's may all be failing too.
+    fn stand_in(&self, state: &State, now: Instant) -> Vec<Step> {
+        let mut round = Round::of(ROUND_BYTES);
+        let overdue = self.awaited.overdue(now).filter(|(id, _)| !self.unsettled.contains(id));
+        let steps = overdue.filter_map(|(id, standstill)| {
+            let file = state.files.get(id).filter(|file| falls_to(&self.node, &self.line(file), standstill, PATIENCE));
+            self.mend(file?)
+        });
+        steps.take_while(|step| round.takes(step)).collect()
+    }
+
     fn follow_files(&mut self, state: &State) {
         self.seen.advance(&state.files, |old, new| {
             if let Some(file) = old {
@@ -130,6 +154,7 @@ impl RepairPlanner {
                 if self.own_files.remove(&file.id) {
                     file.copies.iter().for_each(|copy| *self.shared_with.entry(copy.node.clone()).or_default() -= 1);
                     self.blocked.remove(&file.id);
+                    self.awaited.remove(file.id);
                     self.strays.remove(&file.id);
                 }
             }
@@ -184,7 +209,7 @@ impl RepairPlanner {
 
     /// The next step towards three copies, in as many zones as can be had, on stores that are staying.
     fn mend(&self, file: &File) -> Option<Step> {
-        if self.is_in_order(file) || !self.looks_after(file) {
+        if self.is_in_order(file) {
             return None;
         }
         let all: Vec<&Node> = file.copies.iter().filter_map(|copy| self.nodes.get(&copy.node)).collect();
@@ -212,10 +237,15 @@ impl RepairPlanner {
         Some(Step { file: file.clone(), add: Vec::from_iter(add.map(name)), drop: Vec::from_iter(drop.map(name)) })
     }
 
-    /// The files of one lease draw the same lots, and so stay together.
     pub fn looks_after(&self, file: &File) -> bool {
-        let rank = |node: &&Node| (!node.health.writable, lot(file.id.epoch.0, &node.info.name));
-        holders(&self.nodes, file).into_iter().min_by_key(rank).is_some_and(|node| node.info.name == self.node)
+        self.line(file).first() == Some(&&self.node)
+    }
+
+    /// The holders that are up, in the order of their turns. The files of one lease draw the same lots, and so stay together.
+    fn line(&self, file: &File) -> Vec<&NodeName> {
+        let mut line = holders(&self.nodes, file);
+        line.sort_by_key(|node| (!node.health.writable, lot(file.id.epoch.0, &node.info.name)));
+        line.into_iter().map(|node| &node.info.name).collect()
     }
 
     /// Of the stores in the best zones, one that completes a set, or else a draw in which a full one has less chance.

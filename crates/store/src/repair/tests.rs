@@ -16,13 +16,15 @@ struct Model {
     planners: BTreeMap<NodeName, RepairPlanner>,
     now: Instant,
     sent_by: BTreeMap<NodeName, usize>,
+    /// Pairs of nodes that cannot call each other.
+    cut: Vec<[NodeName; 2]>,
 }
 
 impl Model {
     /// Nodes in three zones, each of which has written `files_each` files.
     fn new(nodes: usize, files_each: usize) -> Self {
-        let (state, planners, sent_by) = Default::default();
-        let mut model = Self { state, planners, now: Instant::now(), sent_by };
+        let (state, planners, sent_by, cut) = Default::default();
+        let mut model = Self { state, planners, now: Instant::now(), sent_by, cut };
         model.apply(Command::Found(Box::default()));
         (0..nodes).for_each(|nth| model.add_node(nth));
         for nth in 0..nodes * files_each {
@@ -88,12 +90,24 @@ impl Model {
             let plan =
                 |(node, planner): (&NodeName, &mut RepairPlanner)| (node.clone(), planner.plan(&self.state, self.now));
             let rounds: Vec<_> = self.planners.iter_mut().map(plan).filter(|(_, steps)| !steps.is_empty()).collect();
-            for (node, steps) in rounds {
+            for (node, mut steps) in rounds {
+                steps.retain(|step| self.can_carry_out(&node, step));
                 taken += steps.iter().map(|step| step.add.len().max(1)).sum::<usize>();
                 self.carry_out(node, &steps);
             }
         }
         taken
+    }
+
+    /// A step calls its targets and, before a drop, the holders that stay.
+    fn can_carry_out(&mut self, node: &NodeName, step: &Step) -> bool {
+        let is_cut =
+            |other: &&NodeName| *other != node && self.cut.iter().any(|it| it.contains(node) && it.contains(other));
+        let failed = step.add.iter().filter(is_cut);
+        failed.for_each(|store| self.planners.get_mut(node).unwrap().shun(store.clone(), self.now));
+        let holders = step.file.copies.iter().map(|copy| &copy.node);
+        let staying = holders.filter(|holder| !step.drop.is_empty() && !step.drop.contains(holder));
+        !step.add.iter().chain(staying).any(|other| is_cut(&other))
     }
 
     fn carry_out(&mut self, node: NodeName, steps: &[Step]) {
@@ -272,4 +286,26 @@ fn a_new_store_takes_the_place_of_one_that_was_removed() {
     model.run(120);
     assert_eq!(model.sets_of_holders(), 4);
     assert!((48..=72).contains(&model.files_on(13)), "it has {} of about 60", model.files_on(13));
+}
+
+#[test]
+fn a_holder_that_is_cut_from_the_only_target_is_relieved_by_another() {
+    let mut model = Model::new(4, 0);
+    (0..20).for_each(|_| model.write_to(&[name(0), name(1), name(3)]));
+    model.cut.push([name(0), name(2)]);
+    model.kill(3);
+    model.run(30);
+    assert!((1..20).contains(&model.files_on(2)), "each holder looks after some");
+    model.run(60);
+    assert_eq!((model.files_on(2), model.sent_by[&name(1)]), (20, 20));
+}
+
+#[test]
+fn a_drain_ends_although_a_link_between_two_stores_is_cut() {
+    let mut model = Model::new(4, 0);
+    (0..20).for_each(|_| model.write_to(&[name(0), name(1), name(3)]));
+    model.cut.push([name(0), name(2)]);
+    model.apply(Command::SetDraining { node: name(3), draining: true });
+    model.run(300);
+    assert_eq!([0, 1, 2, 3].map(|nth| model.files_on(nth)), [20, 20, 20, 0]);
 }
