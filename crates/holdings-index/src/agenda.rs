@@ -4,13 +4,17 @@ use crate::patching;
 use crate::schedule::{self, Job};
 use corvid::{Height, Span};
 use imbl::{OrdMap, ordmap::DiffItem};
-use ledger::{File, FundsVersion, Ledger, Loss, State, View};
+use ledger::{File, FundsVersion, Ledger, Loss, LostSince, State, View};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 pub struct Agenda {
     ledger: Arc<dyn Ledger>,
     last: Mutex<Option<Look>>,
+    lost: Mutex<LostSince>,
+    /// How long a file may have copies only on nodes that are down.
+    patience: Duration,
 }
 
 /// What the last look at the ledger found.
@@ -23,14 +27,20 @@ struct Look {
 }
 
 impl Agenda {
-    pub fn new(ledger: Arc<dyn Ledger>) -> Self {
-        Self { ledger, last: Mutex::new(None) }
+    pub fn new(ledger: Arc<dyn Ledger>, patience: Duration) -> Self {
+        Self { ledger, last: Mutex::new(None), lost: Mutex::default(), patience }
+    }
+
+    /// `view` as jobs are chosen from it: a file whose holders stay down counts as destroyed. Pure CPU.
+    pub(crate) fn outlook(&self, view: &State) -> State {
+        view.without_copies_of(self.lost.lock().given_up(view, Instant::now(), self.patience))
     }
 
     /// The newest view, and every job that is ready in it. Pure CPU.
     pub fn look(&self) -> (View, Vec<Job>) {
         let mut last = self.last.lock();
-        let view = self.ledger.view();
+        let newest = self.ledger.view();
+        let view = self.outlook(&newest);
         let before = last.take();
         let known = before.as_ref().filter(|before| before.state.funds.version == view.funds.version);
         let oldest_to_patch = known.map_or_else(|| schedule::oldest_to_patch(&view.funds), |it| it.oldest_to_patch);
@@ -43,10 +53,10 @@ impl Agenda {
         });
         let owed = schedule::owed(&view, Span::new(start, Height::MAX), oldest_to_patch);
         let done_below = owed.iter().map(|job| job.task().span().start).fold(view.log.watermark_end(), Height::min);
-        *last = Some(Look { state: State::clone(&view), oldest_to_patch, done_below });
         // Patches go first, since a question may be waiting for one.
         let jobs = [patching::owed(&view, oldest_to_patch), schedule::ready(owed)].concat();
-        (view, jobs)
+        *last = Some(Look { state: view, oldest_to_patch, done_below });
+        (newest, jobs)
     }
 }
 

@@ -144,7 +144,8 @@ impl FoldWorker {
     /// Decides again what is needed, since the view that chose the job may have been behind.
     async fn perform(&self, grant: &Grant, job: Job) -> Result<(), JobError> {
         let view = self.ledger.view();
-        let scheduled = view.clone();
+        let (agenda, newest) = (self.agenda.clone(), view.clone());
+        let scheduled = blocking(move || agenda.outlook(&newest)).await;
         let job = blocking(move || match job {
             // More imports may have come since. They are left to the next patch, or none would ever start.
             Job::Patch { series, span, .. } => patching::is_needed(&scheduled, series, span).then_some(job),

@@ -32,6 +32,8 @@ pub struct Config {
     pub scan_silence: Duration,
     /// How often a node that takes questions reads the new emitters unasked.
     pub emitters_interval: Duration,
+    /// How long a file of the index may have copies only on nodes that are down before it is made again.
+    pub stranded: Duration,
     pub limits: Limits,
 }
 
@@ -43,6 +45,7 @@ impl Default for Config {
             look_up_silence: Duration::from_millis(120),
             scan_silence: Duration::from_millis(1500),
             emitters_interval: Duration::from_secs(1),
+            stranded: ledger::STRANDED,
             limits: Limits::default(),
         }
     }
@@ -68,7 +71,7 @@ impl Holdings {
     ) -> Arc<Self> {
         let remote = Remote::new(ledger.clone(), peers, [config.look_up_silence, config.scan_silence]);
         let gatherer = Arc::new(Gatherer::new(remote, store.clone(), locator, config.cache_bytes / 2, config.limits));
-        let agenda = Arc::new(Agenda::new(ledger.clone()));
+        let agenda = Arc::new(Agenda::new(ledger.clone(), config.stranded));
         if config.folds {
             let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(20));
             let (gatherer, agenda) = (gatherer.clone(), agenda.clone());

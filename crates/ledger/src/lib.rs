@@ -57,7 +57,7 @@ pub use inventory::{Inventory, Usage};
 pub use lease::{Lease, Leases, Task};
 pub use local::LocalLedger;
 pub use log::{Conflict, IngestLog, Pending, Watermark};
-pub use loss::Loss;
+pub use loss::{Loss, LostSince, STRANDED};
 pub use nodes::{Health, Node, NodeInfo, Nodes, Roles, SourceState};
 pub use overseer::{HEARTBEAT_INTERVAL, Overseer};
 pub use salvage::Salvage;

@@ -2,6 +2,12 @@
 
 use crate::{File, FileId, Nodes, Segment, State};
 use corvid::Span;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// How long a file may have copies only on nodes that are down before it is made again.
+pub const STRANDED: Duration = Duration::from_secs(60);
 
 /// Why a file cannot be read. The later is the worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -10,6 +16,20 @@ pub enum Loss {
     Unreachable,
     /// No copy is listed.
     Destroyed,
+}
+
+/// Since when one node has seen each lost file so.
+#[derive(Default)]
+pub struct LostSince(BTreeMap<FileId, Instant>);
+
+impl LostSince {
+    /// The lost files that are not expected back: the destroyed, and those that have been unreachable for `patience`.
+    pub fn given_up(&mut self, view: &State, now: Instant, patience: Duration) -> BTreeSet<FileId> {
+        let lost = view.inventory().lost;
+        self.0 = lost.keys().map(|id| (*id, self.0.get(id).copied().unwrap_or(now))).collect();
+        let is_given_up = |id: &FileId| lost[id] == Loss::Destroyed || now - self.0[id] >= patience;
+        lost.keys().copied().filter(is_given_up).collect()
+    }
 }
 
 impl File {
@@ -26,6 +46,13 @@ impl File {
 impl State {
     pub fn file_loss(&self, id: FileId) -> Option<Loss> {
         self.files.get(id).map_or(Some(Loss::Destroyed), |file| file.loss(&self.nodes))
+    }
+
+    /// A copy to plan from, in which `files` are destroyed.
+    pub fn without_copies_of(&self, files: impl IntoIterator<Item = FileId>) -> State {
+        let mut state = self.clone();
+        files.into_iter().for_each(|id| state.files.drop_copies(id, |_| true, self.revision));
+        state
     }
 
     /// The worst loss among the files that answers need: the records, the events and the active decoder's outcomes.

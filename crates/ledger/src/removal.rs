@@ -20,7 +20,8 @@ const NEEDED: [(&str, HasRole, usize); 4] = [
     ("query", |roles| roles.query, 1),
 ];
 
-/// For each piece of the query log, the nodes that have reported their copies lost. Their disks may still have the bytes.
+/// For each piece of the query log, the nodes that have reported their copies lost, or were removed with the last one.
+/// Their disks may still have the bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FormerHolders(OrdMap<FileId, OrdSet<NodeName>>);
 
@@ -52,7 +53,10 @@ impl State {
             objections.extend(self.needs_of(node));
         }
         require!(force || objections.is_empty(), "{}", objections.join("; "));
-        for file in self.files.all().clone().values() {
+        let files = self.files.all().clone();
+        let is_last = |file: &&File| matches!(&file.copies[..], [only] if only.node == *name);
+        self.note_former_holder(name, files.values().filter(is_last).map(|file| file.id));
+        for file in files.values() {
             self.files.drop_copies(file.id, |copy| copy.node == *name, self.revision);
         }
         self.revoke_all_of(name);
@@ -64,7 +68,9 @@ impl State {
         let mut held = self.files.all().values().filter(|file| file.copy_on(node).is_some());
         let file =
             held.find(|file| file.copies.iter().all(|copy| copy.node == *node || !self.nodes.is_up(&copy.node)))?;
-        Some(format!("{node} holds the only copy of file {} that may be read: drain it", file.id))
+        let is_down = !self.nodes.is_up(node) && self.rules != Rules::V0_3;
+        let advice = if is_down { "start it, or wait if the file can be made again" } else { "drain it" };
+        Some(format!("{node} holds the only copy of file {} that may be read: {advice}", file.id))
     }
 
     /// A node that is down is no help to such a file, and may go.

@@ -6,6 +6,7 @@ mod crowding;
 mod lagging;
 mod naive;
 mod rules;
+mod stranded;
 mod upkeep;
 mod world;
 

@@ -92,7 +92,9 @@ impl Layout {
             _ if node == "b" || self == Layout::Patient => Limits::default(),
             _ => Limits { long_scan_pages: 4, shard_bytes: if node == "a" { 512 } else { 4096 } },
         };
-        let usual = Config { folds, limits, ..Config::default() };
+        // Stores stay down for a number of steps, and what the index owes must not depend on how long those take.
+        let stranded = if self == Layout::Uneven { Duration::MAX } else { ledger::STRANDED };
+        let usual = Config { folds, limits, stranded, ..Config::default() };
         // One node has next to no memory, so it forgets everything, sums its scans as they come and cuts its folds small.
         let usual = if node == "c" && self != Layout::Patient { Config { cache_bytes: 4096, ..usual } } else { usual };
         let silence = match (self, node) {

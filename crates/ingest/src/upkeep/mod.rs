@@ -14,7 +14,7 @@ use bytes::Bytes;
 use corvid::{Checkpoint, Span};
 use futures::{StreamExt, TryStreamExt, stream};
 use handover::Queues;
-use ledger::{DecoderVersion, FileId, Grant, Loss, Segment, State, View, Work};
+use ledger::{DecoderVersion, FileId, Grant, LostSince, Segment, State, View, Work};
 use plan::{Chore, Progress, UpkeepPlanner, most_ranges};
 use segment::{Decode, SealError, Sealed, Sealer};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,9 +29,6 @@ const SEGMENTS_PER_PAUSE: usize = 4096;
 
 /// A plan is left after this many pauses' time, so that urgent chores do not wait for the end of a long one.
 const PAUSES_PER_PLAN: u32 = 5;
-
-/// How long a file may have copies only on nodes that are down before it is made again.
-const STRANDED: Duration = Duration::from_secs(60);
 
 /// How long backfill must have been over before its smallest segments are merged, so that the first answers go first.
 const QUIET: Duration = Duration::from_secs(30);
@@ -93,7 +90,7 @@ impl Failure {
 }
 
 pub(crate) async fn run(ingest: Arc<Ingest>) {
-    let (mut stranded, mut progress, mut queues) = (BTreeMap::new(), Progress::default(), Queues::default());
+    let (mut stranded, mut progress, mut queues) = (LostSince::default(), Progress::default(), Queues::default());
     let mut failed = BTreeMap::<Chore, Failure>::new();
     let mut last_busy = Instant::now();
     loop {
@@ -107,7 +104,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         let (this, planned_view, now) = (ingest.clone(), view.clone(), Instant::now());
         let planning = move || {
             let (view, is_quiet) = (&*planned_view, now - last_busy > QUIET);
-            let lost = lost_files(view, &mut stranded, now);
+            let lost = stranded.given_up(view, now, ledger::STRANDED);
             let all = UpkeepPlanner { view, sizes: &this.sizes, lost: &lost, is_quiet }.owned_chores(&mut progress);
             // A failure is remembered between this node's turns.
             failed.retain(|chore, _| all.binary_search_by_key(chore, |(chore, _)| *chore).is_ok());
@@ -140,18 +137,6 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         ingest.ledger.vitals().set_problem("upkeep", failed.values().find_map(|failure| failure.problem.clone()));
         timeout(pause.saturating_sub(planned.elapsed()), ingest.view_where(|view| news(view) != seen)).await.ok();
     }
-}
-
-/// The lost files that are not expected back. `stranded` has the time since which each lost file has been so.
-fn lost_files(view: &State, stranded: &mut BTreeMap<FileId, Instant>, now: Instant) -> BTreeSet<FileId> {
-    let mut lost = BTreeSet::new();
-    let since = view.inventory().lost.into_iter().map(|(id, loss)| {
-        let since = stranded.get(&id).copied().unwrap_or(now);
-        lost.extend((loss == Loss::Destroyed || now - since >= STRANDED).then_some(id));
-        (id, since)
-    });
-    *stranded = since.collect();
-    lost
 }
 
 /// Seals the first `parts`, until they have `most_bytes` of raw blocks. Only one of them is unsealed at a time.

@@ -25,6 +25,15 @@ fn lose_everywhere(ledger: &mut Fixture, file: FileId) {
     }
 }
 
+fn archive_a_piece(ledger: &mut Fixture) -> FileId {
+    let archiver = ledger.acquire(Task::Archive);
+    let id = archiver.name();
+    let file = File { id, hash: Default::default(), bytes: 1, copies: NODES.map(|on| ledger.receipt(on, id)).into() };
+    let work = Work::QueryLog(Change { piece: Some((id, Default::default())), ..Default::default() }.into());
+    ledger.run(Command::Commit { epoch: archiver.epoch, files: vec![file], work }).unwrap();
+    id
+}
+
 fn regain(ledger: &mut Fixture, name: &str, file: FileId) {
     let copy = ledger.receipt(name, file);
     ledger.run(Command::Regain { node: copy.node, incarnation: copy.incarnation, copies: vec![(file, file)] }).unwrap();
@@ -64,16 +73,23 @@ fn the_last_nodes_of_the_other_roles_stay() {
 fn a_node_that_may_have_the_last_bytes_of_the_query_log_stays_and_others_may_go() {
     let mut ledger = Fixture::new();
     add(&mut ledger, &["d", "e"], Roles::ALL);
-    let archiver = ledger.acquire(Task::Archive);
-    let id = archiver.name();
-    let file = File { id, hash: Default::default(), bytes: 1, copies: NODES.map(|on| ledger.receipt(on, id)).into() };
-    let work = Work::QueryLog(Change { piece: Some((id, Default::default())), ..Default::default() }.into());
-    ledger.run(Command::Commit { epoch: archiver.epoch, files: vec![file], work }).unwrap();
+    let id = archive_a_piece(&mut ledger);
     lose_everywhere(&mut ledger, id);
     assert_invalid(remove(&mut ledger, "a", false), "last bytes");
     remove(&mut ledger, "d", false).unwrap();
     regain(&mut ledger, "b", id);
     remove(&mut ledger, "a", false).unwrap();
+}
+
+#[test]
+fn a_piece_that_was_given_up_by_force_holds_up_no_later_removal() {
+    let mut ledger = Fixture::new();
+    add(&mut ledger, &["d", "e", "f", "g"], Roles::ALL);
+    archive_a_piece(&mut ledger);
+    NODES.into_iter().for_each(|name| set_up(&mut ledger, name, false));
+    assert_invalid(remove(&mut ledger, "a", false), "start it");
+    NODES.into_iter().for_each(|name| drop(remove(&mut ledger, name, true).unwrap()));
+    remove(&mut ledger, "d", false).unwrap();
 }
 
 #[test]
