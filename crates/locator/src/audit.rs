@@ -34,12 +34,11 @@ impl Locator {
     pub async fn audit_sample(&self, view: &State, pages: Vec<PageKeys>) -> Result<(), AuditError> {
         let Some((first, last)) = pages.first().zip(pages.last()) else { return Ok(()) };
         let (span, pages) = (Span::new(first.span.start, last.span.end), std::sync::Arc::new(pages));
-        for run in view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty()) {
+        for run in view.locator.by_id.values().filter(|run| !run.cover_in(span).is_empty() && !is_lost(view, run)) {
             let (pages, entries) = (pages.clone(), run.checksum.entries.count);
             let sample = self.compute(move || sample(&pages, entries)).await;
             match self.audit_run(view, run, &sample).await {
                 Err(AuditError::Unchecked(Error::Malformed)) => return Err(AuditError::Missed(span)),
-                Err(AuditError::Unchecked(_)) if is_lost(view, run) => {}
                 result => result?,
             }
         }

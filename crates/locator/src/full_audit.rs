@@ -34,7 +34,8 @@ impl Locator {
     /// Checks that the runs which cover a segment lead from each key to each of its blocks. `keys` are its pages'.
     pub async fn audit_fully(&self, view: &State, segment: &Segment, keys: Vec<PageKeys>) -> Result<(), AuditError> {
         let (span, blocks) = (segment.span(), OnceCell::new());
-        for (&id, run) in view.locator.by_id.iter().filter(|(_, run)| !run.cover_in(span).is_empty()) {
+        let runs = view.locator.by_id.iter().filter(|(_, run)| !run.cover_in(span).is_empty());
+        for (&id, run) in runs.filter(|(_, run)| !is_lost(view, run)) {
             let is_whole = async {
                 let pages = self.survey(view, id, run, span).await?;
                 let paged = Spans::union(pages.iter().map(|&(page, ..)| overlap(page, span)).collect());
@@ -61,7 +62,6 @@ impl Locator {
             match is_whole.await {
                 Ok(true) => {}
                 Ok(false) | Err(Error::Malformed) => return Err(AuditError::Missed(span)),
-                Err(_) if is_lost(view, run) => {}
                 Err(error) => return Err(AuditError::Unchecked(error)),
             }
         }

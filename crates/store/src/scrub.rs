@@ -9,7 +9,7 @@ use net::{Call, Peers};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// The scrubber's pace. It covers a terabyte in three days, for about 0.2% of a core.
 const SCRUB_BYTES_PER_MICROSECOND: u64 = 4;
@@ -28,6 +28,9 @@ const CONCURRENT_CHECKS: usize = 4;
 
 /// How long a node may take over one copy.
 const CHECK_PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long a check waits for the ledger to hear of the damage that it found.
+const REPORT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What reading every copy in the cluster has shown.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,26 +90,43 @@ pub async fn check(ledger: &dyn Ledger, peers: &Peers) -> Result<CheckReport, Le
     let holds_copies = |node: &Node| files().any(|file| file.copy_on(&node.info.name).is_some());
     let stores: Vec<&Node> = nodes.iter().filter(|node| node.info.roles.store || holds_copies(node)).collect();
     drop(view);
-    Ok(CheckReport { nodes: join_all(stores.into_iter().map(|store| check_node(peers, store))).await, ..report })
+    Ok(CheckReport {
+        nodes: join_all(stores.into_iter().map(|store| check_node(ledger, peers, store))).await,
+        ..report
+    })
 }
 
-async fn check_node(peers: &Peers, store: &Node) -> NodeCheck {
+async fn check_node(ledger: &dyn Ledger, peers: &Peers, store: &Node) -> NodeCheck {
     let mut report = NodeCheck { node: store.info.name.clone(), copies: 0, bytes: 0, damaged: Vec::new(), error: None };
     if !store.health.up {
         return NodeCheck { error: Some("it is down".into()), ..report };
     }
-    let mut copies = peers.stream(&store.info.callee(), &Check, CHECK_PATIENCE);
+    let (mut copies, mut damaged) = (peers.stream(&store.info.callee(), &Check, CHECK_PATIENCE), Vec::new());
     while let Some(checked) = copies.next().await {
         match checked.map_err(|error| error.to_string()).flatten() {
             Ok((copy, is_whole)) => {
                 report.copies += 1;
                 report.bytes += copy.bytes;
-                report.damaged.extend((!is_whole).then_some(copy.file));
+                damaged.extend((!is_whole).then_some(copy));
             }
             Err(error) => report.error = Some(error),
         }
     }
+    report.damaged = damaged.iter().map(|copy| copy.file).collect();
+    timeout(REPORT_PATIENCE, until_unlisted(ledger, &store.info.name, damaged)).await.ok();
     report
+}
+
+/// So that an audit which follows knows which files can be read.
+async fn until_unlisted(ledger: &dyn Ledger, store: &NodeName, mut copies: Vec<Stored>) {
+    let mut view = ledger.view();
+    loop {
+        copies.retain(|&copy| view.files.get(copy.file).and_then(|file| Stored::on(store, file)) == Some(copy));
+        if copies.is_empty() {
+            return;
+        }
+        view = ledger.view_after(view.revision).await;
+    }
 }
 
 pub(crate) fn check_here(node: Arc<Local>, _: Check) -> impl Stream<Item = <Check as Call>::Reply> {

@@ -10,14 +10,15 @@ use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryFutureExt, stream};
 use holdings_index::{Depth, Listed};
 use ledger::locator::LocatorChange;
-use ledger::{Command, Ledger, LedgerError, Loss, NodeName, Segment, State, View};
+use ledger::{Command, FileId, Ledger, LedgerError, Loss, NodeName, Segment, State, View};
 use locator::AuditError;
-use net::{Call, Peers, Routes};
+use net::{Call, CallError, Peers, Pulse, Routes};
 use segment::{Decoder, Verified};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use store::StoreError;
 use tokio::time::{Instant, sleep};
 
 /// The background audit rests this many times as long as it worked, and so takes about 1% of one core.
@@ -28,6 +29,9 @@ const LEAST_REST: Duration = Duration::from_secs(10);
 /// Segments in one call, and the time that they may take on a busy node with one core.
 const SEGMENTS_PER_CALL: usize = 64;
 const CALL_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The seconds for which an auditor may give no sign that it is working. It outlasts a 20 s pause.
+const SILENT_SECONDS: u32 = 25;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AuditReport {
@@ -88,12 +92,18 @@ pub async fn audit(ledger: &dyn Ledger, peers: &Peers) -> Result<AuditReport, Le
 
 async fn audit_on(peers: &Peers, address: Option<String>, spans: Vec<Span>) -> AuditReport {
     let mut report = AuditReport::default();
+    let mut address = address.ok_or_else(|| "no worker is up".to_owned());
     for batch in spans.chunks(SEGMENTS_PER_CALL) {
-        let reply = match &address {
-            Some(address) => {
-                peers.call(address, &Audit(batch.to_vec()), CALL_TIMEOUT).await.map_err(|it| it.to_string())
-            }
-            None => Err("no worker is up".to_owned()),
+        let reply = match address.clone() {
+            Ok(auditor) => match call_while_heard(peers, &auditor, batch).await {
+                Some(reply) => reply.map_err(|it| it.to_string()),
+                None => {
+                    let cause = format!("{auditor} fell silent");
+                    address = Err(cause.clone());
+                    Err(cause)
+                }
+            },
+            Err(cause) => Err(cause),
         };
         report = match reply {
             Ok(part) => report.add(part),
@@ -101,6 +111,23 @@ async fn audit_on(peers: &Peers, address: Option<String>, spans: Vec<Span>) -> A
         };
     }
     report
+}
+
+/// `None` if the auditor falls silent. That is counted in steps, so that a pause of this node is not taken for it.
+async fn call_while_heard(peers: &Peers, address: &str, batch: &[Span]) -> Option<Result<AuditReport, CallError>> {
+    let (call, pulse, step) = (Audit(batch.to_vec()), Pulse::default(), Duration::from_secs(1));
+    let silence = async {
+        let mut silent = 0;
+        while silent < SILENT_SECONDS {
+            sleep(step).await;
+            silent = if pulse.silence() < step { 0 } else { silent + 1 };
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = peers.upload(address, &call, &[], &pulse, CALL_TIMEOUT) => Some(reply),
+        () = silence => None,
+    }
 }
 
 fn unchecked(spans: &[Span], cause: &str) -> impl Iterator<Item = AuditReport> {
@@ -137,7 +164,7 @@ impl Ingest {
     /// Answers the calls of [`audit`].
     pub fn serve_audits(self: &Arc<Self>, routes: &mut Routes) {
         let ingest = self.clone();
-        routes.handle(move |Audit(spans)| ingest.clone().audit_spans(spans));
+        routes.handle_upload(move |Audit(spans), _| ingest.clone().audit_spans(spans));
     }
 
     async fn audit_spans(self: Arc<Self>, spans: Vec<Span>) -> AuditReport {
@@ -199,6 +226,12 @@ impl Ingest {
     }
 
     async fn check(&self, view: View, segment: Arc<Segment>, listed: &Listed, depth: Depth) -> Result<(), Undone> {
+        // By the newest view, since a read from a node that has frozen meanwhile would wait for its whole limit.
+        let newest = State::clone(&self.ledger.view());
+        let is_stranded = |id: &FileId| newest.file_loss(*id) == Some(Loss::Unreachable);
+        if let Some(file) = segment.files().find(is_stranded) {
+            return Err(StoreError::Unreadable { file, cause: Loss::Unreachable.to_string() }.into());
+        }
         let (records, events) = (self.read(&view, segment.records).await?, self.read(&view, segment.events).await?);
         let mut outcomes = Vec::new();
         for (&version, decoding) in &segment.decodings {

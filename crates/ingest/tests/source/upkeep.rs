@@ -3,9 +3,9 @@
 use crate::rig::{HISTORY, Rig, is_whole, node};
 use ingest::{Ingest, Parts};
 use ledger::index::{Cohort, IndexTask, IndexWork, Part, SegmentIndex};
-use ledger::{Abi, Command, DecoderVersion, Grant, IndexEdition, Ledger, Task, Work};
+use ledger::{Abi, Command, DecoderVersion, Grant, Health, IndexEdition, Ledger, Task, Work};
 use serde_json::json;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use store::{Priority, Store};
 
 #[tokio::test]
@@ -105,4 +105,42 @@ async fn another_node_audits_every_segment_and_rewrites_one_that_fails() {
     assert_eq!((after.index.fold_at(0, 0), after.index_edition), (None, IndexEdition(2)));
     assert!(after.log.segments[&0].index.as_ref().is_some_and(|new| new.file != index.file));
     assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
+}
+
+#[tokio::test]
+async fn an_audit_gives_up_on_a_frozen_auditor_long_before_the_limit_of_its_call() {
+    let rig = Rig::history(1).await;
+    rig.start();
+    rig.certifies(HISTORY).await;
+    let (_never_accepting, address) = net::testing::listener().await;
+    rig.ledger.join(node("auditor", &address, true));
+    let peers = net::Peers::new(&net::testing::credentials()).unwrap();
+    let ledger = rig.ledger.clone();
+    let audit = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+        runtime.block_on(async {
+            let began = tokio::time::Instant::now();
+            (ingest::audit(&*ledger, &peers).await.unwrap(), began.elapsed())
+        })
+    };
+    let (report, took) = tokio::task::spawn_blocking(audit).await.unwrap();
+    assert!(!report.is_clean() && took < Duration::from_secs(30), "{took:?}: {report:?}");
+}
+
+#[tokio::test]
+async fn an_audit_does_not_read_from_nodes_that_are_down() {
+    let rig = Rig::history(1).await;
+    rig.start();
+    let view = rig.certifies(HISTORY).await;
+    let (victim, mut routes) = (&view.log.segments[&0], net::Routes::default());
+    let (credentials, (listener, address)) = (net::testing::credentials(), net::testing::listener().await);
+    Ingest::new(rig.parts(rig.ledger.join(node("auditor", &address, true)))).serve_audits(&mut routes);
+    routes.serve(listener, &credentials).unwrap();
+    for copy in &view.files.get(victim.events).unwrap().copies {
+        let (node, incarnation) = (copy.node.clone(), copy.incarnation);
+        rig.ledger.apply(Command::SetHealth { node, incarnation, health: Health::DOWN }).unwrap();
+    }
+    let report = ingest::audit(&*rig.ledger, &net::Peers::new(&credentials).unwrap()).await.unwrap();
+    let finding = report.findings.first().expect("the segment was not read");
+    assert!(finding.blocks == victim.span() && finding.cause.contains("on a node that is down"), "{report:?}");
 }

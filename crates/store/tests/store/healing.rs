@@ -67,6 +67,8 @@ async fn a_full_check_names_the_damage_and_repair_follows() {
     let (_, file) = (cluster.publish("n1", &noise(3)).await, cluster.publish("n1", &bytes).await);
     cluster.flip_bit(&file, "n3", bytes.len() - 1);
     let report = store::check(&*cluster.ledger, &cluster.peers()).await.unwrap();
+    let damaged = file.copy_on(&"n3".into()).unwrap();
+    assert!(!cluster.file(file.id).copies.contains(damaged), "the ledger knows by the end of the check");
     let found: Vec<_> = report.nodes.iter().map(|node| (node.node.as_str(), node.copies, &node.damaged[..])).collect();
     assert_eq!(found, [("n1", 2, &[][..]), ("n2", 2, &[]), ("n3", 2, &[file.id])]);
     assert!(!report.is_clean());
