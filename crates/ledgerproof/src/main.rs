@@ -8,6 +8,7 @@ mod http;
 mod logs;
 mod node;
 mod postgres;
+mod rotation;
 mod rows;
 mod setup;
 mod sql_holdings;

@@ -225,6 +225,7 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
     let backstop = admission::Backstop::new(engine.budget(), crate::gauge::Kernel("/".into()), allowed);
     supervisor::vital_thread("backstop", || backstop.run())?;
 
+    crate::rotation::serve(config.keys.clone(), routes);
     let query_log = QueryLog::open(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
     let maintained = query_log.clone();
     tokio::spawn(supervisor::restarting("query log", move || maintained.clone().maintain()));

@@ -207,6 +207,24 @@ async fn only_a_node_with_the_wrapping_key_can_sign_and_no_data_folder_has_the_s
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one() -> Result<()> {
+    let world = World::start().await?;
+    let replace_key = |nth: usize| {
+        let keys = world.site.dir.join(format!("cluster/{}.keys", world.cluster.nodes[nth].name));
+        std::fs::write(keys.join("wrapping.key"), "11".repeat(32))
+    };
+    let before = world.run(0, "keys list")?;
+    for nth in 0..2 {
+        replace_key(nth)?;
+        world.says(2, "keys rotate", "copy it from there")?;
+    }
+    assert_eq!(world.run(0, "keys list")?, before);
+    replace_key(2)?;
+    world.run(0, "keys rotate")?;
+    world.run(0, "certify fund-0003 --out signed.json").map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_certified_blocks_and_permitted_funds_are_signed_and_every_request_is_logged() -> Result<()> {
     let world = World::start().await?;
     let user: Value = serde_json::from_str(&world.run(0, "users add ann --fund fund-0002 --format json")?)?;

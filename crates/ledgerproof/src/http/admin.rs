@@ -182,6 +182,7 @@ async fn list_keys(caller: Caller, _: Params<NoParams>) -> Json<Keys> {
 async fn rotate_key(State(node): App, change: Change, _: Params<NoParams>) -> Result<Json<Keys>> {
     let (secret, public) =
         WrappingKey::load(&node.keys).map_err(ApiError::unavailable)?.wrap(&B256::new(rand::random()));
+    crate::rotation::check(&node, &change.view).await.map_err(ApiError::unavailable)?;
     let command = Command::RotateSigningKey { secret, public };
     change.make(&node, "rotate the signing key".into(), vec![Subject::SigningKey], command).await?;
     Ok(Keys::of(&node.ledger.view()))
