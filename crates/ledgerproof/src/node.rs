@@ -284,7 +284,8 @@ async fn found_ledger(config: &Config, ledger: &Consensus) -> Result<()> {
         config.chain.key
     );
     match store::blocking(|| std::fs::remove_file(file)).await {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        // A read-only disk says so even if the file is absent.
+        Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ReadOnlyFilesystem) => Err(error.into()),
         _ => Ok(()),
     }
 }
