@@ -10,7 +10,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | late-import-undoes-newer, failed-change-lands-late, paused-node-applies-old-import | Fixed | [late-import-undoes-newer](bugs/late-import-undoes-newer.md) | `an_attempt_of_a_command_that_arrives_after_a_later_change_undoes_nothing` |
 | changes-at-once-skip-checks, removed-admin-comes-back | Fixed | [changes-at-once-skip-checks](bugs/changes-at-once-skip-checks.md) | `changes_at_once_have_the_effect_of_one_order`, `a_change_does_not_outlive_its_admin` |
 | command-applies-its-change-twice, commands-at-once-fail | Fixed | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `a_command_keeps_trying_while_other_changes_come_first` |
-| paused-node-applies-unread-change | Open | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `known_issue_a_paused_node_makes_a_change_that_names_no_revision_and_whose_client_still_waits` |
+| paused-node-applies-unread-change | Fixed; no fix is possible for a delay before the node's machine, but the header | [paused-node-applies-unread-change](bugs/paused-node-applies-unread-change.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
 | repeat-fails-though-made | Open for a user's removal and a key's rotation, whose repeats fail and say that the change may have been made | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | None |
 | redirect-turns-change-into-listing | Fixed | [redirect-turns-change-into-listing](bugs/redirect-turns-change-into-listing.md) | `a_redirect_that_would_turn_a_change_into_a_listing_is_an_error` |
 | lost-reply-locks-out-the-admin, gateway-error-locks-out-only-admin, cli-gives-up-on-proxy-502 | Fixed | [lost-reply-locks-out-the-admin](bugs/lost-reply-locks-out-the-admin.md) | `the_only_admin_keeps_a_token_when_the_reply_with_the_new_one_is_lost`, `a_gateways_error_leaves_a_change_in_doubt_and_the_next_url_is_tried` |
@@ -24,7 +24,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | out-replaces-a-link | Fixed | [out-replaces-a-link](bugs/out-replaces-a-link.md) | `a_backup_goes_where_a_link_leads_and_replaces_only_a_plain_file` |
 | restore-certifies-disputed-blocks, restore-never-ends-after-dispute, dispute-has-no-way-out | Fixed | [restore-certifies-disputed-blocks](bugs/restore-certifies-disputed-blocks.md) | `a_dispute_of_checkpoints_outlives_a_restore` |
 | restore-merges-over-issued | Fixed | [restore-merges-over-issued](bugs/restore-merges-over-issued.md) | `no_merge_takes_the_border_that_a_restore_must_bring_w_to` |
-| K50, K60 | Open | [limits-of-a-restore](bugs/limits-of-a-restore.md) | None |
+| K50 | Fixed | [limits-of-a-restore](bugs/limits-of-a-restore.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
+| narrowed-rights-keep-open-cursors | Fixed | [narrowed-rights-keep-open-cursors](bugs/narrowed-rights-keep-open-cursors.md) | `users_are_checked_limited_and_logged` |
+| K60 | Fixed for W; Open for versions' numbers (two designs weighed, none built) | [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed`; `known_issue_a_restored_cluster_gives_a_lost_versions_number_to_other_content` |
 | new-node-stops-old-cluster | Fixed | [new-node-stops-old-cluster](bugs/new-node-stops-old-cluster.md) | None in the project, since it needs 0.3.0's program. Its script passes |
 | cursor-joins-other-version-after-restore, unexplained-takes-cursor-of-movements, cursor-overrides-earlier-after | Fixed | [cursor-names-too-little](bugs/cursor-names-too-little.md) | `a_cursor_is_refused_by_another_list_and_where_its_version_has_other_content`, `later_pages_are_certified_and_no_parameter_is_ignored` |
 | backward-time-hides-true-events, huge-time-breaks-provisional-sql, backward-time-at-the-frontier | Fixed | [backward-time-hides-true-events](bugs/backward-time-hides-true-events.md) | `a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch` |
@@ -37,7 +39,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K76 | Fixed | [source-tests-fail-on-busy-cores](bugs/source-tests-fail-on-busy-cores.md) | The two tests, in twelve copies on one core |
 | The test of released folders met another chain | Fixed | [stored-test-meets-another-chain](bugs/stored-test-meets-another-chain.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | The simulation did not replay | Fixed | [simulation-does-not-replay](bugs/simulation-does-not-replay.md) | `one_seed_gives_the_same_trace_twice` |
-| restore-gap-ends-too-early | Open. If old nodes still answer after `restore` has run, those entries are missing from the new log and in no named period. The manual now stops them first | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | None |
+| restore-gap-ends-too-early | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | `a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays_one` |
 
 ## Members, disks and W
 
@@ -55,21 +57,23 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | restored-cluster-is-ready-and-refuses-all | Fixed | [restored-cluster-is-ready-and-refuses-all](bugs/restored-cluster-is-ready-and-refuses-all.md) | `a_node_with_a_new_spool_is_ready_only_once_that_has_been_collected` |
 | moved-member-is-refused-by-clients | Fixed | [moved-member-is-refused-by-clients](bugs/moved-member-is-refused-by-clients.md) | `a_member_starts_under_another_host_only_with_keys_that_clients_accept_there` |
 | K1 | Open for whole-disk images, and the copies that pass for them, with no witness up; fixed for other copied folders and where a node that remembers starts within 5 s | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | `copied_folders_wait_for_the_last_voter_however_late_it_comes`; `known_issue_two_disk_images_go_on_without_a_late_voter_if_no_node_remembers_more` |
-| K2 | Open for the windows of 0.1 s and 0.35 s, which are a chosen cost (no test shows them). No fix is possible with no witness left, or for 0.2.0's disks. A restarted mirror is now a witness | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | `known_issue_a_loss_goes_unnoticed_if_every_node_goes_back` |
+| K2 | Fixed for admins' changes. Open for the last 0.1 s of other entries. No fix is possible with no witness left, for a mirror's window, or for 0.2.0's disks | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | `the_commit_index_is_saved_with_the_entry_that_attests_it_if_the_log_has_that_commit`, `known_issue_a_loss_goes_unnoticed_if_every_node_goes_back` |
 | K3 | Fixed, but for `trust-disk` on a whole-disk image or a copy that passes for one, and a sole voter's image that knows no other member while those are all down | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | `a_disk_from_when_there_was_one_voter_heeds_the_running_voters`; `a_copy_is_trusted_only_if_the_operator_accepts_the_loss` |
 | K9 | Fixed | [last-member-can-be-removed](bugs/last-member-can-be-removed.md) | `a_node_that_may_have_the_last_bytes_of_the_query_log_stays_and_others_may_go` |
 | K10 | Fixed | [late-regain-lists-a-deleted-copy](bugs/late-regain-lists-a-deleted-copy.md) | `a_spare_stays_while_a_late_request_may_list_it` |
 | K11 | Fixed: the events are kept. The blocks still leave provisional answers until they settle | [handover-drops-saved-blocks](bugs/handover-drops-saved-blocks.md) | `blocks_saved_beside_a_hole_need_no_endpoint_after_the_tip_has_fallen_behind` |
-| K12 | Open for a survivor's newer changes: a tool is missing (no known_issue_ test). No fix is possible for what was only on the lost disks | [every-copy-is-lost](bugs/every-copy-is-lost.md) | `a_total_restart_tolerates_one_empty_disk_of_three_and_not_two` |
+| K12 | Fixed for a surviving member. No fix is possible for what was only on the lost disks | [every-copy-is-lost](bugs/every-copy-is-lost.md) | `the_one_member_whose_disk_is_left_goes_on_if_the_operator_accepts_the_loss` |
+| dead-copies-count-as-refilled | Fixed | [dead-copies-count-as-refilled](bugs/dead-copies-count-as-refilled.md) | `the_copies_of_a_store_that_is_down_do_not_make_up_for_those_of_a_new_disk` |
+| upgrade-answers-from-old-index | Fixed | [upgrade-answers-from-old-index](bugs/upgrade-answers-from-old-index.md) | `a_read_after_an_upgrade_gets_no_view_that_still_has_the_index_of_0_3` |
 | known-loss-is-answered-first | Fixed | [known-loss-is-answered-first](bugs/known-loss-is-answered-first.md) | `a_loss_that_starting_members_were_told_of_stops_them_before_any_read_though_the_witness_is_gone` |
 | moved-member-is-ready-too-soon | Fixed | [moved-member-is-ready-too-soon](bugs/moved-member-is-ready-too-soon.md) | `members_may_move_in_turn_each_as_soon_as_the_last_has_joined` |
 | copies-pass-for-originals | Fixed for both cases found; Open for the copies in the known issues | [copies-pass-for-originals](bugs/copies-pass-for-originals.md) | `the_folder_of_an_earlier_version_is_told_from_its_copy`; `a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place`; `known_issue_a_log_that_alone_is_overwritten_in_place_is_not_known_for_a_copy` |
 | chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `setting_the_permissions_of_files_makes_them_no_copies` |
 | host-with-final-dot-does-not-start | Fixed; keys of 0.3.0 need one `reissue` | [host-with-final-dot-does-not-start](bugs/host-with-final-dot-does-not-start.md) | `a_certificate_is_for_its_host_with_or_without_a_final_dot` |
 | second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | `a_ledger_from_before_an_earlier_choice_can_be_kept_too` |
-| fresh-copy-in-place-passes | Open | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `known_issue_a_copy_since_the_last_anchor_that_is_written_back_in_place_is_not_known` |
-| trust-disk-as-root-does-nothing | Open: the note that root writes cannot be read by the node's user |  | None: it needs two users |
-| anchor-sync-failure-is-ignored | Open: a failed sync of the anchor is only logged. No loss was shown |  | None |
+| fresh-copy-in-place-passes, and the lone log of copies-pass-for-originals | Fixed | [fresh-copy-in-place-passes](bugs/fresh-copy-in-place-passes.md) | `a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_place`; `a_log_that_alone_is_overwritten_in_place_is_known_once_it_is_opened` |
+| trust-disk-as-root-does-nothing | Fixed | [trust-disk-as-root-does-nothing](bugs/trust-disk-as-root-does-nothing.md) | `what_root_writes_in_a_members_folder_belongs_to_the_member` (shows it only as root) |
+| anchor-sync-failure-is-ignored | Fixed | [anchor-sync-failure-is-ignored](bugs/anchor-sync-failure-is-ignored.md) | `a_failed_sync_beside_the_log_stops_a_member_too` |
 
 ## The query log
 
@@ -89,13 +93,13 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | refused-requests-not-logged | Fixed | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `a_refusal_by_any_check_leaves_one_entry_with_its_reason` |
 | K62 | Fixed (full queue); Open (node stops first; not tried) | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `no_analyst_can_take_a_node_with_few_descriptors_from_the_others`, `known_issue_a_request_whose_node_stops_before_answering_has_no_entry` |
 | lack-of-files-is-a-lost-log | Fixed | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss` |
-| K63 | Open | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss` |
-| K32 | Open (not tried) | [clock-ahead-clouds-the-log](bugs/clock-ahead-clouds-the-log.md) | `known_issue_an_entry_by_a_clock_that_was_ahead_stays_the_newest` |
+| K63 | No fix is possible (total restart); Open (down, then removed: reasoned, not built; no test of its own) | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss` |
+| K32 | Fixed (new entries; needs two other clocks) | [clock-ahead-clouds-the-log](bugs/clock-ahead-clouds-the-log.md) | `a_node_whose_clock_is_wrong_or_is_set_logs_by_the_others` |
 | quiet-cluster-names-false-loss | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_restart_after_a_node_went_down_is_no_loss_though_nothing_was_asked_in_between` |
 | a real loss unnamed after a silent node answers again in a quiet cluster | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_loss_is_named_after_a_node_was_out_of_reach_for_a_while` |
-| a returning node loses its disk before a collection, beside a recent image | Open | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `known_issue_a_node_that_returns_and_loses_its_disk_before_a_collection_hides_a_recent_image` |
+| A returning node beside a recent image; ready-before-restart-is-collected | Fixed, but for an entry written during the round that misses the node | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_node_that_returns_is_given_no_entry_until_its_loss_would_be_named` |
 | left-change-logged-as-made, also when the node stops | Fixed | [left-change-logged-as-made](bugs/left-change-logged-as-made.md) | `a_change_whose_client_leaves_is_not_logged_as_made`, `a_change_whose_node_stops_is_not_logged_as_made` |
-| full-stores-name-a-false-loss | Open: while the stores are full no collection is committed, so a restart and a later new disk count as simultaneous |  | None |
+| full-stores-name-a-false-loss | Fixed | [full-stores-name-a-false-loss](bugs/full-stores-name-a-false-loss.md) | `beside_full_stores_a_restart_and_later_lost_disks_lose_nothing_and_name_nothing` |
 
 ## SQL
 
@@ -159,7 +163,14 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | constant-key-nulls-equal-constants | Fixed | [constant-key-nulls-equal-constants](bugs/constant-key-nulls-equal-constants.md) | `a_constant_key_of_grouping_sets_leaves_equal_constants_alone` |
 | results-spelt-twice-become-one-key | Fixed (two keys that are planned as one are refused) | [results-spelt-twice-become-one-key](bugs/results-spelt-twice-become-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
 | default-past-watermark-is-certified | Fixed | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
-| default-past-watermark-is-certified, where the default first meets other data | Open | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `known_issue_a_default_that_meets_other_data_is_judged_only_as_a_block_a_year_or_a_time` |
+| A default that first meets other data; default-of-zero-is-refused; int-max-default-is-refused | Fixed, but for a default on a scale of the query's own | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `grouping_cyclic_parts_and_limits_from_data_are_answered` |
+| period-end-in-arithmetic-passes-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
+| computed-constant-key-keeps-value-in-totals | Fixed | [computed-constant-key-keeps-value-in-totals](bugs/computed-constant-key-keeps-value-in-totals.md) | `a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key` |
+| zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
+| spilled-range-join-repeats-rows, spilled-range-join-loses-unmatched-rows | Fixed, by a refusal | [spilled-range-join-repeats-rows](bugs/spilled-range-join-repeats-rows.md) | `a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row` |
+| wide-union-loses-a-name | Fixed | [wide-union-loses-a-name](bugs/wide-union-loses-a-name.md) | `a_union_keeps_the_names_of_a_first_branch_that_has_distinct_on` |
+| old-transaction-cuts-period-short, transaction-certifies-disputed-blocks | Fixed | [old-transaction-cuts-period-short](bugs/old-transaction-cuts-period-short.md) | `a_transaction_never_certifies_more_than_its_bound_holds` |
+| signature-of-w-comes-later | Fixed | [signature-of-w-comes-later](bugs/signature-of-w-comes-later.md) | `a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answered` |
 
 ## Files, evidence and the console
 
@@ -180,6 +191,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K15 | Fixed | [shared-string-without-a-number](bugs/shared-string-without-a-number.md) | `a_shared_string_needs_a_number` |
 | K16 | Fixed for titles and hidden rows; no fix is possible for digits saved as zeros | [scaled-titles-and-hidden-rows](bugs/scaled-titles-and-hidden-rows.md) | `a_title_that_scales_the_amounts_is_refused`, `a_hidden_row_of_the_table_is_refused` |
 | K40 | Fixed | [sheets-share-a-part](bugs/sheets-share-a-part.md) | `sheets_that_share_a_part_are_refused` |
+| slip-in-a-funds-number-is-skipped, sibling-fund-is-taken-for-a-slip | Fixed | [slip-in-a-funds-number-is-skipped](bugs/slip-in-a-funds-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
+| scaled-title-with-currency-code-is-taken | Fixed | [scaled-title-with-currency-code-is-taken](bugs/scaled-title-with-currency-code-is-taken.md) | `a_scale_is_noticed_beside_a_currency` |
 | K22 | No fix is possible | [balances-that-move-with-no-event](bugs/balances-that-move-with-no-event.md) | `known_issue_a_balance_that_moves_with_no_event_is_reported_by_its_events` |
 | K52 | No fix is possible | [certificates-outlive-a-dispute](bugs/certificates-outlive-a-dispute.md) | `known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies` |
 | replay-proves-a-wallet-empty | Fixed | [replay-proves-a-wallet-empty](bugs/replay-proves-a-wallet-empty.md) | `a_wallet_that_is_named_by_its_address_counts_at_every_block` |
@@ -219,98 +232,112 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K20 | Open (designs weighed, none built; no fix is possible without an ABI) | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `known_issue_a_bound_abi_does_not_read_a_transfer_that_indexes_its_amount_and_not_its_recipient` |
 | K21 | No fix is possible | [abi-dropped-by-0-2-0](bugs/abi-dropped-by-0-2-0.md) | none can show it |
 
-## Open: overload, hangs and the interfaces
+## Overload, crashes and hangs
 
-| Bug | What a user sees | Test, or why there is none |
-|---|---|---|
-| shared-wallet-exhausts-ingest | With one busy wallet in hundreds of funds, the worker runs out of memory at every start, and W stands | `known_issue_a_busy_wallet_in_many_funds_fills_the_workers_memory` |
-| shared-wallet-import-ends-the-worker | The same after an import, which exits 0 | `known_issue_importing_a_busy_wallet_into_many_funds_fills_the_workers_memory` |
-| join-never-yields | A join that passes few pairs goes on after its client has gone, and can hang others' SQL | `known_issue_a_join_that_passes_no_pair_goes_on_after_its_client_has_gone` |
-| Costly expressions | A costly filter goes on for many seconds after a hang-up | `known_issue_a_costly_filter_goes_on_after_its_client_has_gone` |
-| idle-cursor-hangs-wallets | One idle cursor over `wallet_balances` leaves others' wallet questions with no reply | `known_issue_an_idle_cursor_over_many_wallets_keeps_the_slots_of_the_index` |
-| unwritable-log-line | If nobody reads a node's standard error, the node ends, or tasks die while `/readyz` says 200 | `known_issue_a_log_line_that_nobody_reads_ends_the_task_that_wrote_it` |
-| endpoint-fills-memory | One lying endpoint can make a node hold gigabytes | `known_issue_blocks_that_are_sent_in_place_of_headers_are_all_kept` |
-| invented-header-floods-gaps | One invented header lists 4 billion gaps; SQL's `gaps` is refused and `ledgerproof gaps` never ends | `known_issue_an_unsigned_header_can_claim_billions_of_missing_events` |
-| idle-cursors-exhaust-memory | Hundreds of idle cursors end a node | `known_issue_an_idle_cursor_is_charged_a_mebibyte_whatever_it_holds` |
-| prepared-statements-exhaust-memory | One user's prepared statements end a node | `known_issue_prepared_statements_may_take_more_than_their_users_memory` |
-| slow-stores-are-asked-for-whole-pages, K33, K34 | On slow stores, questions about new funds make wallet questions time out | `known_issue_a_scan_whose_holders_are_all_slow_fetches_their_pages` |
-| cli-hangs-on-paused-node | The command waits for ever, silently, if its node is paused during a reply | `known_issue_the_command_waits_for_ever_for_a_node_that_is_paused_during_its_reply` |
-| commands-skip-healthy-nodes | With the first nodes cut off, a command may say that the healthy ones timed out | `known_issue_a_slow_refusal_by_one_node_makes_the_command_pass_over_a_healthy_one` |
-| rollback-keeps-held-cursor | A cursor `WITH HOLD` outlives a rollback, so a retry gets 42P03 | `known_issue_a_cursor_with_hold_outlives_the_rollback_of_its_transaction` |
-| openapi-rejects-real-replies | `/openapi.json` is not valid OpenAPI. (The users' schemas now fit: the script no longer names them.) | `known_issue_the_openapi_document_uses_an_operation_id_twice`, `known_issue_the_openapi_document_leaves_responses_undescribed` |
-| http2-refuses-urls-over-16-kib | Over HTTP/2 a URL of over 16 KiB gets 431 | `known_issue_http_2_refuses_a_url_that_http_1_takes` |
-| K67 (two of its parts) | The unnamed statement outlives a simple query; a FunctionCall ends the connection | `known_issue_the_unnamed_statement_outlives_a_simple_query`, `known_issue_a_function_call_message_ends_the_connection` |
-| clients' smaller things (two) | `ABORT`, `FETCH c` and `FETCH FROM c` get 42601 | `known_issue_abort_is_a_syntax_error`, `known_issue_a_fetch_with_no_count_is_a_syntax_error` |
-| movements-exhaust-memory | Two statements over `movements(null, ...)` end a node | Needs millions of events and over 1 GB; a node shows no charges to compare with |
-| breaks-exhaust-memory | A few reconciliations with millions of breaks end a node | A user's share is at least 1 GiB and cannot be set, so it takes over 1 GB |
-| silent-upload-locks-user | Uploads that go silent keep their user's memory for good | The limit is a fixed 11 minutes |
-| frozen-disk-freezes-node | A node whose disk hangs answers nothing, yet is shown as up | Needs root |
-| query-log-takes-the-reserve | Beside full stores the query log fills the disks, and all answers stop | Needs a small file system, so root |
-| calls-use-up-open-files | Under a limit of 1,024 open files, a busy node's healthy disk is said to fail | Depends on how many calls overlap, so it could pass by chance |
-| going-back-never-finishes | Going back to 0.2.0 never ends unless the endpoints go back too | Needs 0.2.0's program and root |
-| K35 | Scans go on in the stores after their question has ended | Reasoned only; not attempted |
-| K36 | A process once ended with no known cause | No way to repeat it |
-| K38, K73 | Some query may still end a node: there is no backstop on measured memory | Needs over 1 GB; the known ways are above |
-| K39 | One planner pass or one regular-expression search cannot be stopped | Its length depends on the machine; not attempted |
-| K41, K47, K54 to K57 | Floods, hundreds of mirrors or billions of events leave some questions unanswered | Need that scale or load |
-| K45 | A member with a nearly full disk may force a new term every second | Reasoned only; needs a small file system |
-| K46 | Damaged input that passed its hash would abort a node | Cannot be reached past the hashes |
-| K51, K70 | A hostile certificate, a long replay or a huge backup takes gigabytes | Over 1 GB |
-| K61, K64 | After an upgrade some SQL is answered otherwise, and the first `log` is slow | Need an older release, or gigabytes of log |
-| K65 | A failed `\copy` keeps its rows; `client_min_messages` hides the provisional notice | Documented, and partly psql's doing; not attempted |
-| K66 | A stalled client on TLS or HTTP/2 may miss why its export failed | Rests on timing |
-| K67, the rest, and the other smaller things | Portals outlive their statement, four settings are not reported, `MOVE` and some SQL are refused | Not attempted, nor checked on today's code |
-| K68 | A query on a node that is silent for 30 s can lose its files | Needs over 30 s |
-| K69 | A misspelt `--fund` in `users add` is accepted | Documented, and no right behaviour is agreed |
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| shared-wallet-exhausts-ingest | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_busy_wallet_in_many_funds_is_indexed_within_the_workers_memory` |
+| shared-wallet-import-ends-the-worker | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_busy_wallet_that_is_imported_into_many_funds_fits_the_workers_memory`, `only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answered` |
+| idle-cursor-hangs-wallets | Fixed | [idle-cursor-hangs-wallets](bugs/idle-cursor-hangs-wallets.md) | `an_idle_cursor_over_many_wallets_keeps_no_slot_of_the_index` |
+| slow-stores-are-asked-for-whole-pages | Fixed: the fetching of pages. Open: the time-outs, until the script says `kept` on a release build | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `a_scan_whose_holders_are_all_slow_stays_with_them` |
+| K33, K34 | Open: the traced cause is fixed, and they were not run again at 11 billion events | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | None, needs that scale |
+| K35 | Fixed, but for long scans, which go on by design (`not_ready`; two a node) | [calls-outlive-their-questions](bugs/calls-outlive-their-questions.md) | `a_call_that_lost_its_race_is_stopped_once_its_node_is_heard` |
+| K54 | No fix is possible for a paused whole copy set (README's Limits; a refusal, never a wrong answer). The 1.1% was not measured again |  | None |
+| K55 | Open: needs that scale. Time-outs only |  | None |
+| K56 | Open: its fix is unconfirmed at 3 billion events. An error only |  | None |
+| K57 | No promise is broken: a clear `limit`, or a wait; one key's rows are documented. Judged by reading |  | None |
+| K68 | No fix is possible: a node silent for 30 s cannot be told from a dead one, which would keep every replaced file for ever. Names are never reused and reads are hash-checked, so the query gets an error, never other rows. A transaction reads the same block, or gets `40001`. Judged by reading |  | None |
+| join-never-yields, and costly filters | Fixed | [join-never-yields](bugs/join-never-yields.md) | `work_that_gives_no_rows_stops_when_its_client_has_gone`, `joins_that_pass_no_pair_keep_no_thread_from_another_user` |
+| K39 | Open: library calls that cannot be interrupted, bounded by the limits on size | [join-never-yields](bugs/join-never-yields.md) | None: their length depends on the machine |
+| movements-exhaust-memory | Fixed | [movements-exhaust-memory](bugs/movements-exhaust-memory.md) | `every_page_of_movements_that_is_under_way_is_charged`, `many_pages_of_movements_read_only_so_many_segments_at_once` |
+| idle-cursors-exhaust-memory | Fixed | [idle-cursors-exhaust-memory](bugs/idle-cursors-exhaust-memory.md) | `idle_cursors_are_charged_for_their_rows_until_their_user_can_open_no_more` |
+| breaks-exhaust-memory | Fixed | [breaks-exhaust-memory](bugs/breaks-exhaust-memory.md) | `breaks_are_charged_as_they_are_found` |
+| prepared-statements-exhaust-memory | Fixed | [prepared-statements-exhaust-memory](bugs/prepared-statements-exhaust-memory.md) | `prepared_statements_are_charged_to_their_user` |
+| silent-upload-locks-user | Fixed | [silent-upload-locks-user](bugs/silent-upload-locks-user.md) | `an_upload_may_be_slow_but_one_that_falls_silent_gives_its_memory_back` |
+| K38 | Fixed | [uncharged-memory-ends-a-node](bugs/uncharged-memory-ends-a-node.md) | `a_node_that_is_short_of_memory_refuses_statements_and_then_ends_the_largest` |
+| K73 | Open | [uncharged-memory-ends-a-node](bugs/uncharged-memory-ends-a-node.md) | None: it is a run. Passed with no enforced limit (peak 2.11 GiB); aborted under `prlimit --data`; not run in a cgroup |
+| K46 | No promise is broken, by an independent review: hashes are checked before anything is decoded, and other input comes only from nodes | [damaged-input](damaged-input.md) | None |
+| K51 | No promise is broken, by an independent review: it is the reader's own process, the cost is documented, and running out accepts no file |  | None |
+| K70 | No promise is broken, by an independent review: the query log is streamed, and the rest is what every node holds |  | None |
+| endpoint-fills-memory | Fixed | [endpoint-fills-memory](bugs/endpoint-fills-memory.md) | `a_reply_with_blocks_in_place_of_headers_is_dropped_at_the_first`, and two more |
+| invented-header-floods-gaps | Fixed | [invented-header-floods-gaps](bugs/invented-header-floods-gaps.md) | `an_unsigned_header_that_claims_billions_of_events_makes_one_row` |
+| unwritable-log-line | Fixed | [unwritable-log-line](bugs/unwritable-log-line.md) | `a_node_answers_and_stops_although_the_reader_of_its_log_has_gone`, `a_node_answers_and_stops_although_its_log_is_a_full_pipe`, `an_import_is_indexed_although_its_worker_panics` |
+| frozen-disk-freezes-node | Fixed | [frozen-disk-freezes-node](bugs/frozen-disk-freezes-node.md) | `a_disk_that_hangs_holds_up_no_caller_and_is_soon_given_no_more` |
+| calls-use-up-open-files | Fixed | [calls-use-up-open-files](bugs/calls-use-up-open-files.md) | `calls_beyond_the_limit_wait_for_a_connection`, `a_lack_of_open_files_is_not_the_disks_fault` |
+| K36 | Open: its cause is unknown and it cannot be repeated. A node now logs why it ends, unless SIGKILL or a crash signal ends it | [unwritable-log-line](bugs/unwritable-log-line.md) | None |
+| K41 | Open, not attempted | [admission](admission.md) | None: needs 41,000 requests a second |
+| K47 | Open, not attempted | [consensus](consensus.md) | None: needs 400 nodes |
+| query-log-takes-the-reserve | Fixed | [query-log-takes-the-reserve](bugs/query-log-takes-the-reserve.md) | `long_lines_are_refused_first_and_none_takes_the_last_quarter_of_the_reserve` (limits only; the script covers the wiring) |
+| cli-hangs-on-paused-node | Fixed | [cli-hangs-on-paused-node](bugs/cli-hangs-on-paused-node.md) | `an_export_whose_node_is_paused_halfway_ends_as_incomplete` |
+| commands-skip-healthy-nodes | Fixed | [commands-skip-healthy-nodes](bugs/commands-skip-healthy-nodes.md) | `a_slow_refusal_by_one_node_does_not_make_the_command_pass_over_a_healthy_one` |
 
-## Open: W stands, or a node stays away
+## W stands, or a node stays away
 
-| Bug | What a user sees | Test, or why there is none |
-|---|---|---|
-| A silent standstill | W can stand behind a known checkpoint while `status` has `stalled: null`. | None of its own: `stalled` is made in the HTTP layer, and "still null after 10 s" rests on real time. The tests below cover its causes. |
-| source-errors-name-no-gap (error) | If the endpoint gives an error for one old block, W crawls far below it, and no gap is listed for a long time. | `known_issue_a_block_for_which_the_endpoint_gives_an_error_is_long_unlisted_and_holds_w_far_below_it` |
-| source-errors-name-no-gap (size) | If the endpoint refuses long replies, W crawls and no reason is given. | `known_issue_an_endpoint_that_refuses_long_replies_holds_w_back_with_no_reason` |
-| signed-block-unserved-no-gap | A block near the tip that no endpoint serves stops W, and is not listed until two more checkpoints. | `known_issue_an_unserved_block_below_the_newest_checkpoint_is_not_listed` |
-| wide-gap-stays-listed | Blocks in the middle of a wide gap stay listed and unfetched once they are served. | `known_issue_the_middle_of_a_wide_gap_stays_listed_once_it_is_served` |
-| slow-honest-endpoint-starved | W stands while a quick liar invents blocks and the honest endpoint takes over 2 s to reply. | `known_issue_a_liar_that_keeps_the_tip_moving_starves_a_slow_honest_endpoint` |
-| K28 | Beside a lying endpoint, brief false gaps are listed at the tip. | `known_issue_a_liar_makes_brief_gaps_at_the_tip_if_the_honest_endpoint_is_a_block_behind` (models K28's suspected cause, which is still unconfirmed on real nodes) |
-| K30 | If all endpoints are equally late, the lag in `status` does not show it. | None: it needs real nodes and clocks, and what `status` should say is not decided. |
-| K37 | With slow sources, the first W once took 45 s. | None: seen once, cause unknown. |
-| K42 | A block that takes each of two endpoints over 30 s is never delivered. | `known_issue_a_block_that_takes_two_endpoints_40_seconds_each_is_never_delivered` (so far only reasoned; now shown in simulation) |
-| K53 | Some gaps name only the block, and long lists are abridged. | None: with no signed header there is no position to assert, and the limits are deliberate. |
-| deaf-store-stops-w | A store that sends heartbeats and cannot be called stays "up and writable", and stops W among three stores. | `known_issue_a_store_that_sends_heartbeats_and_cannot_be_called_stops_all_writes` |
-| crash-loop-stops-w | So does a store that exits at every start. | `known_issue_a_store_that_exits_at_every_start_stops_all_writes` |
-| two-slow-ranges-hold-w | A slow worker with two neighbouring ranges holds W back until backfill ends. | `known_issue_a_straggler_that_has_the_next_range_too_holds_w_back_while_ranges_wait` |
-| One slow disk | One slow disk may hold W back. | None: a lead about real latency, which a busy machine cannot measure. |
-| refetch-waits-for-one-worker | Lost blocks stay lost if the one worker that they fall to cannot reach the chain. | `known_issue_lost_blocks_wait_for_one_worker_although_it_cannot_reach_the_chain` |
-| gap-probed-by-one-worker | A gap stays until one particular worker has the endpoint that can fill it. | `known_issue_a_gap_waits_for_one_worker_although_the_others_can_fill_it` |
-| refetch-needs-own-checkpoint | Lost blocks that settled under a later checkpoint are never fetched again. | `known_issue_lost_blocks_that_settled_under_a_later_checkpoint_are_not_fetched_again` |
-| Decoding, and the log's collection | They too have one fixed owner. | None: no case is known that shows it. |
-| cut-ledger-log-never-heals | A killed member whose log is cut short never rejoins. | `known_issue_a_member_whose_log_is_cut_short_never_rejoins` (a log that was closed cleanly and then cut does heal) |
-| moved-member-never-rejoins | When members change address one by one, the last never comes back. | None: one that was written did not always fail. The script still shows the bug. |
-| read-only-disk-stops-start | A node whose disk takes no writes exits at its start, so its copies cannot be read. | `known_issue_a_node_whose_disk_takes_no_writes_cannot_start_to_serve_its_copies` (by file modes, not a mount; asserts the start only) |
-| lost-folder-never-remade | A store whose `files` folder is lost takes no copy until it is restarted. | `known_issue_a_store_that_loses_its_folder_of_files_takes_no_copy_until_it_restarts` |
-| writes-go-on-after-failed-sync | After its ledger's sync has failed, a node still takes copies on that disk. | `known_issue_a_node_stays_writable_after_a_sync_of_its_ledger_has_failed` |
-| slow-name-lookup-cuts-node-off | While name look-ups take over 2.5 s, a restarted node never rejoins. | `known_issue_a_node_is_never_reached_if_its_name_takes_longer_to_look_up_than_a_call_may` |
-| second-address-is-never-tried | A node whose first address drops packets cannot be reached at its second. | `known_issue_a_node_is_never_reached_if_the_first_of_its_addresses_is_silent` |
-| early-clock-cuts-node-off | A node whose clock says 1970 trusts no peer. | `known_issue_a_node_whose_clock_says_1970_trusts_no_peer` (checks the certificates' dates; a fix in the verifier needs another test) |
-| mounted-spill-folder-stops-start | A node whose `spill` is a mount point cannot start. | `known_issue_a_start_removes_the_spill_folder_which_therefore_cannot_be_a_mount_point` (asserts the cause, as a mount needs root) |
-| linked-spill-folder-is-replaced | A `spill` that is a link is silently replaced by a plain folder. | `known_issue_a_start_replaces_a_spill_folder_that_is_a_link_to_another_disk` |
-| unlistable-parent-stops-start | A node cannot start if it may not list its data folder's parent. | `known_issue_a_node_that_may_not_list_the_folder_above_its_own_cannot_start` |
-| K43 | A restart needs more than a majority of voters, or an operator. | None: the wait protects acknowledged data. |
-| K44 | If the only voter with some entries answers a start and dies, the others wait for it. | None: the same. |
-| K59 | Nodes warn of absent copies after a total restart. | None: cause unknown, and no way to bring it about. |
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| source-errors-name-no-gap | Fixed | [source-errors-name-no-gap](bugs/source-errors-name-no-gap.md) | `a_block_for_which_the_endpoint_gives_an_error_is_listed_and_w_comes_up_to_it`, `an_endpoint_that_refuses_long_replies_is_asked_for_short_ones` |
+| signed-block-unserved-no-gap | Fixed | [signed-block-unserved-no-gap](bugs/signed-block-unserved-no-gap.md) | `a_signed_block_at_the_tip_with_no_header_is_listed_and_those_above_it_are_stored` |
+| wide-gap-stays-listed | Fixed | [wide-gap-stays-listed](bugs/wide-gap-stays-listed.md) | `the_middle_of_a_wide_gap_clears_once_it_is_served` |
+| slow-honest-endpoint-starved | Fixed | [slow-honest-endpoint-starved](bugs/slow-honest-endpoint-starved.md) | `a_slow_honest_endpoint_is_used_although_a_liar_keeps_the_tip_moving` |
+| K28 | Fixed | [brief-false-gaps-at-the-tip](bugs/brief-false-gaps-at-the-tip.md) | `a_liar_makes_no_gap_at_the_tip_although_the_honest_endpoint_is_a_block_behind` |
+| K42 | Fixed | [slow-block-never-delivered](bugs/slow-block-never-delivered.md) | `a_block_that_takes_two_endpoints_40_seconds_each_is_delivered` |
+| late-endpoint-starves-tip | Fixed (two faults that fit the name; the script is lost) | [late-endpoint-starves-tip](bugs/late-endpoint-starves-tip.md) | `the_tip_is_followed_although_the_only_endpoint_takes_seconds_over_each_reply` |
+| blockless-owner-keeps-tip | Fixed | [blockless-owner-keeps-tip](bugs/blockless-owner-keeps-tip.md) | `the_tip_goes_to_the_one_worker_whose_endpoint_serves_its_blocks` |
+| K30 | No fix is possible: endpoints that are all late send what a younger chain would, and no clock is trusted | [status](status.md) | None |
+| K37 | Open: seen once, and not tried again. It cost time only | [independent-check](independent-check.md) | None |
+| K53 | No fix is possible for positions with no signed evidence. Open, by choice, for the caps on the list | [gaps](gaps.md) | None |
+| deaf-store-stops-w | Fixed | [deaf-store-stops-w](bugs/deaf-store-stops-w.md) | `writes_go_on_without_a_store_that_sends_heartbeats_and_cannot_be_called_until_it_can` |
+| One slow disk | Fixed | [deaf-store-stops-w](bugs/deaf-store-stops-w.md) | `a_slow_disk_is_blamed_only_if_two_others_were_much_quicker` |
+| crash-loop-stops-w | Fixed | [crash-loop-stops-w](bugs/crash-loop-stops-w.md) | `writes_go_on_without_a_store_that_exits_at_every_start` |
+| two-slow-ranges-hold-w | Fixed | [two-slow-ranges-hold-w](bugs/two-slow-ranges-hold-w.md) | `a_straggler_that_has_the_next_range_too_is_relieved_of_the_one_that_w_waits_for` |
+| A silent standstill | Fixed | [w-stands-in-silence](bugs/w-stands-in-silence.md) | `a_w_that_stands_names_the_block_that_it_waits_for`, `StallsExplained`, `stalls_explained` |
+| K43 | Open: the wait is kept on purpose, and status now says who is waited for | [w-stands-in-silence](bugs/w-stands-in-silence.md) | `a_node_that_is_no_member_says_whom_the_members_wait_for` |
+| K44 | Open: the same | [w-stands-in-silence](bugs/w-stands-in-silence.md) | None of its own: its message takes the same way as K43's |
+| refetch-waits-for-one-worker | Fixed | [refetch-waits-for-one-worker](bugs/refetch-waits-for-one-worker.md) | `lost_blocks_are_fetched_again_whichever_worker_cannot_reach_the_chain` |
+| Decoding and the log's collection | Fixed | [refetch-waits-for-one-worker](bugs/refetch-waits-for-one-worker.md) | `decoding_is_handed_on_only_while_its_owner_gets_no_further`, `another_node_collects_if_the_collector_is_up_and_does_not` |
+| gap-probed-by-one-worker | Fixed | [gap-probed-by-one-worker](bugs/gap-probed-by-one-worker.md) | `a_gap_clears_whichever_workers_can_fill_it` |
+| refetch-needs-own-checkpoint | Fixed | [refetch-needs-own-checkpoint](bugs/refetch-needs-own-checkpoint.md) | `lost_blocks_that_settled_under_a_later_checkpoint_are_fetched_again` |
+| slow-name-lookup-cuts-node-off | Fixed | [slow-name-lookup-cuts-node-off](bugs/slow-name-lookup-cuts-node-off.md) | `a_node_is_reached_although_its_name_takes_longer_to_look_up_than_a_call_may` |
+| second-address-is-never-tried | Fixed | [second-address-is-never-tried](bugs/second-address-is-never-tried.md) | `a_node_is_reached_although_the_first_of_its_addresses_is_silent` |
+| early-clock-cuts-node-off | Fixed | [early-clock-cuts-node-off](bugs/early-clock-cuts-node-off.md) | `nodes_whose_clocks_say_1970_trust_each_other` |
+| cut-ledger-log-never-heals | Fixed | [cut-ledger-log-never-heals](bugs/cut-ledger-log-never-heals.md) | `a_member_whose_log_is_cut_short_or_of_no_known_version_rejoins` |
+| moved-member-never-rejoins | Fixed | [moved-member-never-rejoins](bugs/moved-member-never-rejoins.md) | `the_last_member_to_move_finds_the_others_where_its_own_log_has_them` |
+| outdated-configuration-strands-node | Fixed | [outdated-configuration-strands-node](bugs/outdated-configuration-strands-node.md) | `a_node_with_a_new_disk_is_found_although_it_is_configured_with_no_present_member` |
+| mounted-spill-folder-stops-start | Fixed | [mounted-spill-folder-stops-start](bugs/mounted-spill-folder-stops-start.md) | `a_start_clears_the_spill_folder_without_removing_it` |
+| linked-spill-folder-is-replaced | Fixed | [linked-spill-folder-is-replaced](bugs/linked-spill-folder-is-replaced.md) | `a_start_keeps_a_spill_folder_that_is_a_link_to_another_disk` |
+| unlistable-parent-stops-start | Fixed | [unlistable-parent-stops-start](bugs/unlistable-parent-stops-start.md) | `a_node_that_may_not_list_the_folder_above_its_own_starts` |
+| lost-folder-never-remade | Fixed | [lost-folder-never-remade](bugs/lost-folder-never-remade.md) | `a_store_that_loses_its_folders_makes_them_again` |
+| writes-go-on-after-failed-sync | Fixed for the ledger's sync. Open: after one of the store or the query log, the ledger is still written | [writes-go-on-after-failed-sync](bugs/writes-go-on-after-failed-sync.md) | `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed` |
+| K45 | Fixed for the forced terms; the other two parts are Open | [nearly-full-member-forces-terms](bugs/nearly-full-member-forces-terms.md) | `a_member_with_no_room_for_an_entry_starts_again_only_once_it_would_fit` |
+| K59 | Open: three total restarts of five nodes, with no new ABI, gave no warning |  | None |
+| read-only-disk-stops-start | Fixed | [read-only-disk-stops-start](bugs/read-only-disk-stops-start.md) | `a_node_whose_disk_takes_no_writes_starts` (file modes; the read-only mount is shown only by the script) |
+| cut-from-leader-stops-w | Fixed | [cut-from-leader-stops-w](bugs/cut-from-leader-stops-w.md) | `a_mirror_that_is_cut_from_the_leader_alone_takes_part_through_any_other_member`, `a_member_that_is_cut_from_the_leader_alone_takes_part` |
+| cut-link-stops-repair | Fixed | [cut-link-stops-repair](bugs/cut-link-stops-repair.md) | `a_holder_that_is_cut_from_the_only_target_is_relieved_by_another`, `a_drain_ends_although_a_link_between_two_stores_is_cut` |
+| check-waits-for-frozen-nodes | Fixed | [check-waits-for-frozen-nodes](bugs/check-waits-for-frozen-nodes.md) | `an_audit_gives_up_on_a_frozen_auditor_long_before_the_limit_of_its_call`, `an_audit_does_not_read_from_nodes_that_are_down` |
+| stranded-index-file-never-remade | Fixed | [stranded-index-file-never-remade](bugs/stranded-index-file-never-remade.md) | `a_file_of_the_index_is_made_again_once_its_only_holder_has_been_down_for_a_minute` |
+| forced-loss-blocks-every-removal | Fixed | [forced-loss-blocks-every-removal](bugs/forced-loss-blocks-every-removal.md) | `a_piece_that_was_given_up_by_force_holds_up_no_later_removal` |
+| rotation-under-wrong-wrapping-key | Fixed | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | `another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one` |
+
+## The interfaces and upgrades
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| rollback-keeps-held-cursor; K67's unnamed statement and FunctionCall; `ABORT` and `FETCH c` | Fixed | [rollback-keeps-held-cursor](bugs/rollback-keeps-held-cursor.md) | `a_rollback_removes_the_cursors_that_it_undoes` |
+| openapi-rejects-real-replies | Fixed | [openapi-rejects-real-replies](bugs/openapi-rejects-real-replies.md) | `the_openapi_document_describes_every_response` |
+| http2-refuses-urls-over-16-kib | Fixed | [http2-refuses-urls-over-16-kib](bugs/http2-refuses-urls-over-16-kib.md) | `http_2_takes_a_url_that_http_1_takes` |
+| K65 | Fixed for the provisional mark. No fix is possible for the rows that psql has written | [quiet-client-loses-provisional-mark](bugs/quiet-client-loses-provisional-mark.md) | `every_answer_names_its_bound_and_a_transaction_has_one` |
+| K67, the rest | Open: four settings are not reported. `MOVE`, `FETCH 2 c` and some SQL are refused. `COMMIT AND CHAIN` outside a transaction opens one |  | None |
+| going-back-never-finishes | Open: going back to 0.2.0 never ends unless the endpoints go back too |  | None: it needs 0.2.0's program and root |
+| K61, K64 | Open: after an upgrade some SQL is answered otherwise, and the first `log` is slow |  | None: they need an older release, or gigabytes of log |
+| K66 | Open: a stalled client on TLS or HTTP/2 may miss why its export failed |  | None: it rests on timing |
+| K69 | Open: a misspelt `--fund` in `users add` is accepted. It grants nothing until a fund has that name |  | None |
 
 ## Others
 
 | Bug | Outcome |
 |---|---|
 | K25 | No promise is broken, by an independent review: the manual lists these differences of numbers. |
-| late-endpoint-starves-tip, cut-from-leader-stops-w, blockless-owner-keeps-tip, cut-link-stops-repair | Open. An independent test of a record under faults saw these stalls on 0.3.0. Its scripts were lost, and they have no test. |
-| A key of grouping sets that reads no column keeps its value in totals | Open, and brought by the fix for constant keys. `known_issue_a_key_of_a_rollup_that_reads_no_column_keeps_its_value_in_the_total` |
-| `AT TIME ZONE` beside `timezone`, and `+x` beside a plain `x`, become one key | Open. `known_issue_two_spellings_of_a_zone_become_one_key_of_grouping_sets` |
-| A default of 0 is refused beside a computed position, and so are `ceil` beside `ceiling` as keys, and `end` as an alias | Open, and brought by fixes. No test |
-| A slip in a fund's number is skipped for a limited analyst; "Amounts in USD thousands (unaudited)" is not noticed | Open. No test |
-| Bare IPv6 addresses under `[ledger]` were refused | Fixed, in [appended-config-key-becomes-a-voter](bugs/appended-config-key-becomes-a-voter.md) |
-| K29, K49, K58 | Not judged yet. |
+| K29 | No promise is broken, by an independent review: such answers are marked, and the first checkpoint against the branch ends it. |
+| K49 | No promise is broken, by an independent review: theft is outside the fault model. A removed node's key stays valid until a rotation, as the manual says. |
+| K58 | No promise is broken, by an independent review: the refusal is documented. The README's limits name it. |
 | K71, K72, K75, K77 to K82, and the rest of K74 | Open: tests that are weak or were not run. |
