@@ -9,7 +9,7 @@ connection, and the node passed its 5 GiB. Sixteen statements with lists of 690,
 
 **Fix.** A prepared statement keeps only its text, which is charged, and is parsed again at each use. A portal is charged for its tree and its values,
 and long SQL for its tree before it is parsed, over HTTP too. The tree's size is estimated from the words of the text. Small unnamed statements
-stay free, so that a user with no memory left can still send `DEALLOCATE` or `ROLLBACK`. All 14,000 statements are now prepared, at a peak of 0.8 GiB.
+stay free, so that a user with no memory left can still send `DEALLOCATE` or `ROLLBACK`, which [was not enough](rollback-refused-for-memory.md). All 14,000 statements are now prepared, at a peak of 0.8 GiB.
 
 **Options.** Charging for the trees would have refused that pool at about its fifth connection.
 

@@ -25,6 +25,6 @@ election and a peak of 2.11 GiB. No limit was enforced in that run. Under `prlim
 counts reserved address space, such as threads' stacks, and not what is resident, so the backstop does not see it.
 
 **Cost.** A few small reads of `/proc` and `/sys`, from 2 to 50 times a second. An innocent request may be ended beside the one that grows. A node
-whose own memory grows to the first mark refuses questions until those under way have ended, and for 2 s more.
+whose own memory grows to the first mark refuses questions until those under way have ended, and for 2 s more, or [for about 20 s](a-node-short-of-memory-never-rested.md).
 
 **Tests.** `a_node_that_is_short_of_memory_refuses_statements_and_then_ends_the_largest`, and those in `backstop.rs` and `gauge.rs`.

@@ -18,6 +18,8 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(20), Duration::from_
 const GRACE_LOOKS: u32 = 25;
 /// A node is at rest once no request has been under way for this many looks. Those that just ended free their memory first.
 const RESTING_LOOKS: u32 = 100;
+/// Open cursors and clients that retry may never let it rest. So after refusing for this many looks, it sets aside what stayed.
+const REFUSING_LOOKS: u32 = 1000;
 
 /// A process's memory, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,8 +43,19 @@ pub struct Backstop<G> {
     allowed: usize,
     /// The least that was resident since the node was last at rest.
     at_rest: usize,
+    /// What stayed through a long refusal beside requests that went on. It may be theirs, so it never raises the allowance.
+    lasting: usize,
     quiet_looks: u32,
+    refusal: Option<Refusal>,
     last_ending: Option<Ending>,
+}
+
+/// An unbroken run of looks at which new work was refused.
+struct Refusal {
+    looks: u32,
+    least_uncharged: usize,
+    /// Whether each of them found a request that could be ended.
+    has_requests: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -55,7 +68,16 @@ struct Ending {
 impl<G: Gauge> Backstop<G> {
     /// However much is free, the process is kept to `allowed` bytes, or to half of that more than it has at rest.
     pub fn new(budget: Budget, gauge: G, allowed: usize) -> Self {
-        Self { budget, gauge, allowed, at_rest: usize::MAX, quiet_looks: 0, last_ending: None }
+        Self {
+            budget,
+            gauge,
+            allowed,
+            at_rest: usize::MAX,
+            lasting: 0,
+            quiet_looks: 0,
+            refusal: None,
+            last_ending: None,
+        }
     }
 
     /// It needs a thread of its own, since those of a node that is short of memory are busy.
@@ -72,8 +94,10 @@ impl<G: Gauge> Backstop<G> {
             return PAUSES.1;
         };
         let free = free.min(self.allowed.max(self.at_rest + self.allowed / 2).saturating_sub(resident));
-        let span = (free + resident - self.at_rest).min(MOST_SPAN);
-        self.budget.set_short(free < span / REFUSING_PART);
+        let span = (free + resident - self.at_rest.max(self.lasting)).min(MOST_SPAN);
+        let is_short = free < span / REFUSING_PART;
+        self.budget.set_short(is_short);
+        self.refusal = if is_short { self.go_on_refusing(resident) } else { None };
         self.last_ending = (free < span / ENDING_PART).then(|| self.end_requests(free, span));
         let ahead = free.saturating_sub(span / REFUSING_PART);
         Duration::from_secs_f64(ahead as f64 / BYTES_A_SECOND).clamp(PAUSES.0, PAUSES.1)
@@ -91,7 +115,24 @@ impl<G: Gauge> Backstop<G> {
         self.quiet_looks = if self.budget.has_requests() { 0 } else { RESTING_LOOKS.min(self.quiet_looks + 1) };
         let is_at_rest = is_near && self.quiet_looks == RESTING_LOOKS;
         self.at_rest = if is_at_rest { usage.resident } else { self.at_rest.min(usage.resident) };
+        self.lasting = self.lasting.min(usage.resident);
         Some(usage)
+    }
+
+    /// `None` once the refusal has lasted so long that what it did not free is set aside.
+    fn go_on_refusing(&mut self, resident: usize) -> Option<Refusal> {
+        let last = self.refusal.take().unwrap_or(Refusal { looks: 0, least_uncharged: usize::MAX, has_requests: true });
+        let refusal = Refusal {
+            looks: last.looks + 1,
+            least_uncharged: last.least_uncharged.min(resident.saturating_sub(self.budget.used())),
+            has_requests: last.has_requests && self.budget.can_end_requests(),
+        };
+        if refusal.looks < REFUSING_LOOKS {
+            return Some(refusal);
+        }
+        let aside = if refusal.has_requests { &mut self.lasting } else { &mut self.at_rest };
+        *aside = refusal.least_uncharged.max(*aside);
+        None
     }
 
     /// The largest by its charges need not be the one that grows, so each ending that does not help takes twice as many.
@@ -195,6 +236,33 @@ mod tests {
         let mut node = Node::new(usize::MAX / 4);
         let _stopping = node.0.budget.account("ann").for_request();
         assert!((0..2 * RESTING_LOOKS).all(|_| !node.at(900).0));
+    }
+
+    #[test]
+    fn an_open_cursor_does_not_keep_a_node_refusing_and_does_not_raise_its_allowance() {
+        let mut node = Node::new(400);
+        node.begin("ann", 10);
+        assert_eq!(node.at(330), (false, 1));
+        assert!((0..REFUSING_LOOKS).any(|_| node.at(330) == (true, 1)));
+        assert_eq!(node.at(395), (false, 0));
+    }
+
+    #[test]
+    fn clients_that_retry_do_not_keep_a_node_refusing() {
+        let mut node = Node::new(400);
+        let mut retry = || {
+            let _refused = node.0.budget.account("ann").for_request();
+            node.at(500).0
+        };
+        assert!(!retry());
+        assert!((0..REFUSING_LOOKS).any(|_| retry()));
+    }
+
+    #[test]
+    fn what_users_are_charged_for_is_never_set_aside_by_a_long_refusal() {
+        let mut node = Node::new(usize::MAX / 4);
+        node.begin("ann", 800);
+        assert!((0..3 * REFUSING_LOOKS).all(|_| node.at(850) == (false, 1)));
     }
 
     #[test]

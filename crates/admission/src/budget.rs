@@ -86,6 +86,14 @@ impl Budget {
         self.shared.requests.load(Relaxed) > 0
     }
 
+    pub(crate) fn can_end_requests(&self) -> bool {
+        !self.shared.running.lock().is_empty()
+    }
+
+    pub(crate) fn used(&self) -> usize {
+        self.shared.used.load(Relaxed)
+    }
+
     /// Ends up to `count` requests, and names their users. What a user holds for no request counts for all of theirs alike.
     pub(crate) fn end_largest(&self, count: usize) -> Vec<Arc<str>> {
         let (mut running, mut users) = (self.shared.running.lock(), HashMap::<&str, (usize, usize)>::new());
@@ -206,7 +214,8 @@ impl Held {
     }
 
     /// For what is in use already. If there is no room, it takes just enough to put its user over the limit, so that
-    /// they can begin nothing more and the others keep their quarter.
+    /// they can begin nothing more and never take the others' quarter alone. Several users may so pass the limit for all,
+    /// and then nobody begins more: a smaller charge would free nothing.
     pub fn grow_to(&mut self, amount: usize) {
         let room = (self.account.limit() + 1).saturating_sub(self.account.used());
         let more = amount.saturating_sub(self.amount).min(room);
@@ -249,5 +258,16 @@ mod tests {
         assert!(ann.try_hold(0).is_err() && bob.try_hold(24).is_ok());
         drop((request, held));
         assert_eq!(ann.used_by_all(), 0);
+    }
+
+    #[test]
+    fn what_is_in_use_past_the_limit_for_all_still_counts_when_others_leave() {
+        let budget = Budget::new("memory", 100);
+        let [ann, bob, eve] = ["ann", "bob", "eve"].map(|user| budget.account(user));
+        let (first, mut second) = (ann.hold(100), bob.hold(0));
+        second.grow_to(60);
+        assert!(eve.try_hold(1).is_err());
+        drop(first);
+        assert!(eve.try_hold(66).is_err() && eve.try_hold(65).is_ok());
     }
 }

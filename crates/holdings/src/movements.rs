@@ -7,6 +7,7 @@ use crate::pick::Picking;
 use crate::times::{self, Times};
 use crate::tokens::Tokens;
 use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements};
+use admission::Held;
 use corvid::{Address, Height, Position, Span, U256};
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
@@ -59,6 +60,10 @@ impl Outline {
         Ok(self)
     }
 
+    fn transfer_count(&self) -> usize {
+        self.transfers.values().map(Vec::len).sum()
+    }
+
     /// Ends the outline once it has more than `limit` transfers beyond its first block's, or as many segments as a page
     /// may read. Until then, it says how many transfers are lacking.
     fn cut_or_count_lacking(&mut self, view: &State, limit: usize) -> Option<usize> {
@@ -94,6 +99,17 @@ impl Holdings {
         cursor: &Cursor,
         limit: usize,
     ) -> Result<Movements, HoldingsError> {
+        self.movements_charged(as_of, cursor, limit, None).await
+    }
+
+    /// The same, for a caller who has not paid for `limit` rows. `memory` grows for those that there are, before they are read.
+    pub async fn movements_charged(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        cursor: &Cursor,
+        limit: usize,
+        memory: Option<&mut Held>,
+    ) -> Result<Movements, HoldingsError> {
         let (ref cursor, wanted) = cursor.rows_wanted(List::Movements, as_of, limit)?;
         let subject =
             cursor.subject.as_ref().ok_or_else(|| HoldingsError::Invalid("name a fund or a wallet".into()))?;
@@ -101,6 +117,10 @@ impl Holdings {
         let rows = async {
             let outline = outline(&asked, &tokens, cursor, limit).await?;
             let end = outline.span.end;
+            if let Some(memory) = memory {
+                let bytes = wanted.min(outline.transfer_count() + outline.carried.len()) * MOVEMENT_BYTES;
+                memory.try_grow_to(bytes).map_err(|busy| HoldingsError::Busy(busy.to_string()))?;
+            }
             Ok((self.rows(&asked, outline, wanted).await?, end))
         };
         let ((rows, end), mut warnings) = futures::try_join!(rows, asked.warnings_of_page(cursor))?;
@@ -130,7 +150,7 @@ impl Holdings {
         times.extend(of_carried);
         let transfers = found.into_iter().filter_map(|it| movement(&asked.definition, &outline, &times, it));
         let transfers = transfers.collect_vec();
-        if transfers.len() != outline.transfers.values().map(Vec::len).sum::<usize>() {
+        if transfers.len() != outline.transfer_count() {
             let span = outline.span;
             return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
         }

@@ -1,5 +1,6 @@
 //! Joins the query engine's bounds to the holdings index, which know nothing of each other.
 
+use admission::Account;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use holdings::{Amount, AsOf, Cursor, Holding, Holdings, HoldingsError, Label, MAX_PAGE_ROWS, Movement, MovementKind};
@@ -19,21 +20,34 @@ pub struct SqlHoldings(pub Arc<Holdings>);
 type Parts = BoxStream<'static, Result<Listed, HoldingsError>>;
 
 impl HoldingsSource for SqlHoldings {
-    fn list(&self, bound: Bound, owner: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>> {
+    fn list(
+        &self,
+        bound: Bound,
+        owner: Owner,
+        list: List,
+        memory: Account,
+    ) -> BoxStream<'static, Result<Listed, QueryError>> {
         let subject = match owner {
             Owner::Fund(fund) => Subject::Fund(fund),
             Owner::Wallet(wallet) => Subject::Wallet(wallet),
         };
-        let parts = stream::once(parts(self.0.clone(), as_of(&bound), subject, list)).try_flatten();
+        let parts = stream::once(parts(self.0.clone(), as_of(&bound), subject, list, memory)).try_flatten();
         let refusal = |error: HoldingsError| match error {
             HoldingsError::UnknownFund { .. } | HoldingsError::Invalid(_) => QueryError::Invalid(error.to_string()),
+            HoldingsError::Busy(why) => QueryError::Busy(why),
             _ => QueryError::Unavailable(error.to_string()),
         };
         parts.map_err(refusal).boxed()
     }
 }
 
-async fn parts(service: Arc<Holdings>, as_of: AsOf, subject: Subject, list: List) -> Result<Parts, HoldingsError> {
+async fn parts(
+    service: Arc<Holdings>,
+    as_of: AsOf,
+    subject: Subject,
+    list: List,
+    memory: Account,
+) -> Result<Parts, HoldingsError> {
     let parts = match list {
         List::Balances => {
             // Every row has the counts of all parts.
@@ -45,12 +59,13 @@ async fn parts(service: Arc<Holdings>, as_of: AsOf, subject: Subject, list: List
         List::Statement { from_block } => service.statement_in_parts(&as_of, &subject, from_block, of_lines).await?,
         List::Movements { from_block } => {
             let first = Cursor::first(&as_of, Some(subject.clone()), from_block, None);
-            let start = (service.clone(), as_of.clone(), Some(first));
-            let pages = stream::try_unfold(start, async |(service, as_of, cursor)| {
+            let start = (service.clone(), as_of.clone(), memory, Some(first));
+            let pages = stream::try_unfold(start, async |(service, as_of, memory, cursor)| {
                 let Some(cursor) = cursor else { return Ok(None) };
-                let page = service.movements(&as_of, &cursor, MAX_PAGE_ROWS).await?;
+                let mut held = memory.hold(0);
+                let page = service.movements_charged(&as_of, &cursor, MAX_PAGE_ROWS, Some(&mut held)).await?;
                 let next = page.next.as_deref().map(str::parse).transpose()?;
-                Ok(Some(((of_movements(&page.movements), page.warnings), (service, as_of, next))))
+                Ok(Some(((of_movements(&page.movements), page.warnings), (service, as_of, memory, next))))
             });
             pages.boxed()
         }

@@ -10,13 +10,13 @@ use crate::settings::{REPORTED, Settings, TIME_ZONE};
 use crate::statement::{self, Statement};
 use crate::transaction::Transaction;
 use crate::wire::{Bind, Formats, MAX_MESSAGE_BYTES, Reader, Request, Target, Writer};
-use admission::{Account, Held};
+use admission::{Account, Budget, Held};
 use datafusion::sql::sqlparser::ast;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus as Status};
 use pgwire::messages::startup::ParameterStatus;
-use query::Param;
+use query::{Param, QueryError};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +31,8 @@ pub const MAX_OPEN: usize = 32;
 const PREPARED_BYTES: usize = 256;
 /// The unnamed statement and portal are free up to this, so that a user who has no memory left can close the others.
 const FREE_BYTES: usize = 64 << 10;
+/// Drivers prepare `ROLLBACK` and its like under names too. A connection keeps this much for those that no other limit lets in.
+const SPARE_BYTES: usize = 64 << 10;
 
 /// The last description of any of a statement's portals. JDBC reads all later answers by it, without asking again.
 type Heard = Arc<parking_lot::Mutex<Option<Columns>>>;
@@ -83,6 +85,7 @@ pub enum Stage {
 pub struct Connection {
     pub backend: Backend,
     memory: Account,
+    spare: Account,
     pub writer: Writer,
     pub transaction: Transaction,
     pub prepared: HashMap<String, Prepared>,
@@ -101,6 +104,7 @@ impl Connection {
         let (prepared, portals, cursors, request, answering, reported_zone) = Default::default();
         Self {
             memory: backend.server.engine.memory(&backend.name),
+            spare: Budget::new("spare memory", SPARE_BYTES).account(&backend.name),
             backend,
             writer,
             transaction: Transaction::new(settings),
@@ -264,13 +268,13 @@ impl Connection {
         let bytes = || self.prepared.iter().map(|(name, prepared)| name.len() + prepared.sql.len()).sum::<usize>();
         if self.prepared.contains_key(&name) {
             return Err(Error::invalid("42P05", format_args!("the statement {name:?} is prepared already")));
-        } else if !name.is_empty() && (self.prepared.len() >= MAX_PREPARED || bytes() > MAX_PREPARED_BYTES) {
-            return Err(Error::limit("this connection has too many prepared statements: close some"));
         }
+        let is_full = !name.is_empty() && (self.prepared.len() >= MAX_PREPARED || bytes() > MAX_PREPARED_BYTES);
+        let full = is_full.then(|| Error::limit("this connection has too many prepared statements: close some"));
         let (mut statement, _tree) = self.parse_one(&sql)?;
         let parameters = params::declare(query_of(&mut statement), types);
         let mut prepared = Prepared { sql, parameters, columns: None, heard: Heard::default(), memory: None };
-        prepared.memory = self.hold(&name, prepared.bytes(&name))?;
+        prepared.memory = self.hold(&name, &statement, prepared.bytes(&name), full)?;
         self.prepared.insert(name, prepared);
         self.writer.send(ParseComplete::new())
     }
@@ -286,10 +290,18 @@ impl Connection {
         Ok((statement, tree))
     }
 
-    /// Charges for keeping a statement or a portal.
-    fn hold(&self, name: &str, bytes: usize) -> Result<Option<Held>> {
-        let held = (!name.is_empty() || bytes > FREE_BYTES).then(|| self.memory.try_hold(self.memory.capped(bytes)));
-        Ok(held.transpose().map_err(query::QueryError::from)?)
+    /// Charges for keeping a statement or a portal. `full` is the refusal if the connection has too many.
+    fn hold(&self, name: &str, statement: &Statement, bytes: usize, full: Option<Error>) -> Result<Option<Held>> {
+        let held = match full {
+            Some(refusal) => Err(refusal),
+            None if name.is_empty() && bytes <= FREE_BYTES => return Ok(None),
+            None => self.memory.try_hold(self.memory.capped(bytes)).map_err(|busy| QueryError::from(busy).into()),
+        };
+        let starts_query = matches!(statement, Statement::Query(_) | Statement::Copy(..) | Statement::Declare { .. });
+        match held {
+            Err(_) if !starts_query && let Ok(spare) = self.spare.try_hold(bytes) => Ok(Some(spare)),
+            held => held.map(Some),
+        }
     }
 
     /// Gives a statement's parameters the types that were not declared, when it is first used.
@@ -316,13 +328,14 @@ impl Connection {
         }
         if self.portals.contains_key(&portal) {
             return Err(Error::invalid("42P03", format_args!("the portal {portal:?} exists already")));
-        } else if !portal.is_empty() && self.portals.len() >= MAX_OPEN {
-            return Err(Error::limit(format_args!("a connection may have {MAX_OPEN} portals open")));
         }
+        let is_full = !portal.is_empty() && self.portals.len() >= MAX_OPEN;
+        let full = is_full.then(|| Error::limit(format_args!("a connection may have {MAX_OPEN} portals open")));
         // A value is kept as it was sent, as it is read, and in the request.
         let value_bytes: usize = values.iter().flatten().map(|value| 3 * value.len()).sum();
         let (mut statement, mut parameters) = (self.parse_one(&prepared.sql)?.0, prepared.parameters.clone());
-        let _memory = self.hold(&portal, query::tree_bytes(&prepared.sql) + portal.len() + value_bytes)?;
+        let _memory =
+            self.hold(&portal, &statement, query::tree_bytes(&prepared.sql) + portal.len() + value_bytes, full)?;
         let values = params::decode(&mut parameters, &formats, values)?;
         query_of(&mut statement).into_iter().for_each(|query| params::cast_uses(query, &parameters));
         let request =

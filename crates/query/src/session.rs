@@ -91,18 +91,22 @@ pub struct Session {
 impl Session {
     pub(crate) fn new(engine: Arc<Engine>, snapshot: Snapshot, user: &User) -> Self {
         let share = engine.share(&user.name);
-        let mut state = share.state.clone();
+        let (mut state, memory) = (share.state.clone(), share.memory.for_request());
         state.mark_start_execution();
         if let Some(source) = engine.config.holdings.clone() {
-            let index =
-                Index { source, home: share.cluster.node.home.clone(), snapshot: snapshot.clone(), user: user.clone() };
+            let index = Index {
+                source,
+                home: share.cluster.node.home.clone(),
+                snapshot: snapshot.clone(),
+                user: user.clone(),
+                memory: memory.clone(),
+            };
             index.functions().into_iter().for_each(|(name, function)| state.register_udtf(name, function));
         }
         let (catalog, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
         catalogs.register_catalog(CATALOG.into(), catalog.clone());
         state.register_catalog_list(Arc::new(catalogs));
         let tables = Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default() });
-        let memory = share.memory.for_request();
         let session = Self { engine, share, memory, tables, catalog, state: Arc::new(state), zone: Zone::default() };
         session.add_schema(SCHEMA, session.tables.clone());
         session.in_zone(Zone::default())

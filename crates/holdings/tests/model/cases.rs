@@ -167,6 +167,21 @@ async fn breaks_are_charged_as_they_are_found() {
 }
 
 #[tokio::test]
+async fn a_page_of_movements_is_charged_for_the_rows_that_it_has() {
+    let (world, memory) = (oak().await, memory());
+    let (node, as_of) = (&world.nodes[0], at(&world, 45));
+    let cursor = Cursor::first(&as_of, Some(fund("oak")), 0, None);
+    let page = ready(async || node.movements(&as_of, &cursor, 10_000).await).await;
+    let mut held = memory.hold(0);
+    assert_eq!(node.movements_charged(&as_of, &cursor, 10_000, Some(&mut held)).await.unwrap(), page);
+    let bytes = page.movements.len() * holdings::MOVEMENT_BYTES;
+    assert!((bytes..2 * bytes).contains(&memory.used()));
+    let _rest = memory.hold(memory.limit());
+    let refused = node.movements_charged(&as_of, &cursor, 10_000, Some(&mut memory.hold(0))).await;
+    assert!(matches!(refused, Err(HoldingsError::Busy(_))));
+}
+
+#[tokio::test]
 async fn many_pages_of_movements_read_only_so_many_segments_at_once() {
     let world = oak().await;
     let (node, as_of) = (&world.nodes[0], at(&world, 45));

@@ -12,6 +12,11 @@ const ONE_ROW: &str = "SELECT 'row' FROM pg_database LIMIT 1";
 
 /// The [`transcript`] of one session on a new server.
 async fn session(messages: &[Vec<u8>]) -> String {
+    session_beside(0, messages).await
+}
+
+/// The same, while its user holds so many bytes elsewhere.
+async fn session_beside(held_bytes: usize, messages: &[Vec<u8>]) -> String {
     let (dir, (listener, address)) = (tempfile::tempdir().unwrap(), net::testing::listener().await);
     let node = |name: &str, address, roles| NodeInfo { name: name.into(), address, zone: None, roles };
     let ledger = LocalLedger::new(node("store", String::new(), Roles { query: false, ledger: false, ..Roles::ALL }));
@@ -36,6 +41,7 @@ async fn session(messages: &[Vec<u8>]) -> String {
     let limits =
         query::Config { memory_bytes: USERS_MEMORY, threads: 1, ..query::Config::new(dir.path().join("spill")) };
     let engine = Engine::start(limits, ledger.clone(), store, peers, &mut net::Routes::default()).unwrap();
+    let _held = engine.memory("admin").hold(held_bytes);
     let config: Config = format!("postgresql://admin:token@{address}").parse().unwrap();
     tokio::select! {
         ended = pg::serve(pg::Config { ledger, engine, tls: None, query_log, descriptors: 100 }, listener) => {
@@ -70,6 +76,24 @@ async fn a_statement_costs_its_text_and_a_portal_its_tree_and_both_can_be_closed
     let after = [sync(), query("DEALLOCATE ALL"), query("SHOW server_encoding")];
     assert_eq!(session(&Vec::from_iter(statements.clone().chain(after.clone()))).await, "UTF8");
     assert_eq!(session(&Vec::from_iter(statements.chain(portals).chain(after))).await, "57P03 UTF8");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_with_no_memory_left_can_end_and_close_things_under_any_name() {
+    let run = |sql| [parse(sql, sql), bind(sql, sql, &[]), execute(sql, 0), sync()];
+    let ends = ["ROLLBACK TO s", "CLOSE ALL", "DEALLOCATE ALL", "COMMIT", "ROLLBACK", "DISCARD ALL"];
+    let mut messages = vec![query("BEGIN; SAVEPOINT s")];
+    messages.extend(ends.into_iter().chain(["SHOW server_encoding", ONE_ROW]).flat_map(run));
+    assert_eq!(session_beside(USERS_MEMORY + 1, &messages).await, "UTF8 57P03");
+    let flood = (0..1000).map(|nth| parse(&format!("s{nth}"), "ROLLBACK")).chain([sync()]);
+    assert_eq!(session_beside(USERS_MEMORY + 1, &Vec::from_iter(flood)).await, "57P03");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_that_is_full_of_statements_can_still_prepare_a_rollback() {
+    let mut messages = Vec::from_iter((0..2001).map(|nth| parse(&format!("s{nth}"), "SELECT 1")));
+    messages.extend([sync(), parse("end", "ROLLBACK"), bind("", "end", &[]), execute("", 0), sync()]);
+    assert_eq!(session(&messages).await, "54000");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@ use super::registries::{batch, bytes, integers, lazy, schema, texts};
 use crate::exact::{self, ADDRESS, HASH, NUMERIC};
 use crate::threads::{each_on, forward, produce_on, run_on};
 use crate::{Ask, At, Bound, QueryError, Snapshot, error::invalid};
+use admission::{Account, Held};
 use async_trait::async_trait;
 use corvid::{Address, Height};
 use datafusion::arrow::array::{ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder};
@@ -12,16 +13,16 @@ use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableFunctionArgs, TableFunctionImpl, TableProvider, streaming::StreamingTable};
 use datafusion::common::Result;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::{ExecutionPlan, stream::RecordBatchStreamAdapter, streaming::PartitionStream};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt, future};
+use futures::{StreamExt, TryStreamExt, future};
 use ledger::{Ownership, User};
 use std::fmt::{self, Write};
 use std::iter::repeat_n;
 use std::sync::Arc;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 /// Each wallet is a look-up in the events, so a call may ask for no more than this, times its moments.
 const MAX_WALLET_LOOK_UPS: usize = 1000;
@@ -30,9 +31,10 @@ const MAX_MOMENTS: usize = 400;
 /// A table is read in this many partitions, each with this many lists under way.
 const PARTITIONS: usize = 4;
 const LISTS_AT_ONCE: usize = 16;
-/// Fewer of movements, which come in pages of 10,000 rows. Each list is charged for its page under way.
+/// Fewer of movements, which come in pages of 10,000 rows.
 const MOVEMENT_LISTS_AT_ONCE: usize = 2;
-const MOVEMENT_PAGE_BYTES: usize = 12 << 20;
+/// The pages of movements that are made at once for all of a statement's calls. The others wait.
+const MOVEMENT_PAGES_AT_ONCE: usize = PARTITIONS * MOVEMENT_LISTS_AT_ONCE;
 
 /// What the functions give, but for `holdings`. Its `block` may no more be limited past W than that of the chain's tables.
 #[derive(Debug)]
@@ -130,8 +132,15 @@ pub struct Listed {
 
 /// Whatever answers from the holdings index. A list has at least one part, which may have no rows. Its rows come
 /// in one order. Each part is awaited to its end, but between two parts a list must hold nothing that others wait for.
+/// A page of movements is charged to `memory` while it is made.
 pub trait HoldingsSource: Send + Sync {
-    fn list(&self, bound: Bound, owner: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>>;
+    fn list(
+        &self,
+        bound: Bound,
+        owner: Owner,
+        list: List,
+        memory: Account,
+    ) -> BoxStream<'static, Result<Listed, QueryError>>;
 }
 
 impl List {
@@ -183,6 +192,7 @@ pub(crate) struct Index {
     pub home: Handle,
     pub snapshot: Snapshot,
     pub user: User,
+    pub memory: Account,
 }
 
 impl fmt::Debug for Index {
@@ -193,8 +203,10 @@ impl fmt::Debug for Index {
 
 impl Index {
     pub fn functions(self) -> [(&'static str, Arc<dyn TableFunctionImpl>); FUNCTIONS.len()] {
-        let index = Arc::new(self);
-        FUNCTIONS.map(|(name, function)| (name, Arc::new(IndexFunction { index: index.clone(), name, function }) as _))
+        let (index, pages) = (Arc::new(self), Arc::new(Semaphore::new(MOVEMENT_PAGES_AT_ONCE)));
+        FUNCTIONS.map(|(name, function)| {
+            (name, Arc::new(IndexFunction { index: index.clone(), pages: pages.clone(), name, function }) as _)
+        })
     }
 
     /// The wallet that `text` names, if it is an address. A fund may have the same name, and other rows.
@@ -236,6 +248,7 @@ impl Index {
 #[derive(Debug)]
 struct IndexFunction {
     index: Arc<Index>,
+    pages: Arc<Semaphore>,
     name: &'static str,
     function: Function,
 }
@@ -247,6 +260,7 @@ type Moment = (At, String);
 #[derive(Debug)]
 struct Call {
     index: Arc<Index>,
+    pages: Arc<Semaphore>,
     function: Function,
     /// Empty if the statement is only being described.
     owners: Vec<Owner>,
@@ -273,7 +287,8 @@ impl TableFunctionImpl for IndexFunction {
             let (parts, width) = (run_on(&call.index.home, parts), call.fields().len());
             async move {
                 let parts = parts.await?;
-                let column = |nth: usize| concat(&parts.iter().map(|part| part[nth].as_ref()).collect::<Vec<_>>());
+                let column =
+                    |nth: usize| concat(&parts.iter().map(|part| part.columns[nth].as_ref()).collect::<Vec<_>>());
                 Ok((0..width).map(column).collect::<Result<_, _>>()?)
             }
         }))
@@ -282,8 +297,14 @@ impl TableFunctionImpl for IndexFunction {
 
 impl IndexFunction {
     fn call(&self, args: &[Expr]) -> Result<Call, QueryError> {
-        let (Self { index, name, function }, Index { snapshot, user, .. }) = (self, &*self.index);
-        let mut call = Call { index: index.clone(), function: *function, owners: Vec::new(), moments: Vec::new() };
+        let (Self { index, pages, name, function }, Index { snapshot, user, .. }) = (self, &*self.index);
+        let mut call = Call {
+            index: index.clone(),
+            pages: pages.clone(),
+            function: *function,
+            owners: Vec::new(),
+            moments: Vec::new(),
+        };
         if args.iter().any(|arg| matches!(arg, Expr::Placeholder(_))) {
             return Ok(call);
         }
@@ -326,6 +347,13 @@ struct Job {
     fund: Option<String>,
     owner: Owner,
     list: List,
+}
+
+/// Some of a call's rows.
+struct Part {
+    columns: Vec<ArrayRef>,
+    /// For a page of movements, until the plan has taken it.
+    _memory: Option<Held>,
 }
 
 impl Call {
@@ -393,18 +421,29 @@ impl Call {
     }
 
     /// The columns of one partition's rows, some at a time.
-    fn rows(self: Arc<Self>, partition: usize) -> BoxStream<'static, Result<Vec<ArrayRef>, QueryError>> {
+    fn rows(self: Arc<Self>, partition: usize) -> BoxStream<'static, Result<Part, QueryError>> {
         let lists = async move {
             let jobs = self.jobs().await?.into_iter().skip(partition).step_by(PARTITIONS);
             let at_once = if self.function == Function::Movements { MOVEMENT_LISTS_AT_ONCE } else { LISTS_AT_ONCE };
-            let read = move |job: Job| {
-                let (call, parts) =
-                    (self.clone(), self.index.source.list(job.bound.clone(), job.owner.clone(), job.list));
-                each_on(call.index.home.clone(), parts).map_ok(move |part| call.columns(&job, part))
-            };
+            let read = move |job| each_on(self.index.home.clone(), self.clone().parts(job));
             Ok::<_, QueryError>(stream::iter(jobs).flat_map_unordered(at_once, read))
         };
         stream::once(lists).try_flatten().boxed()
+    }
+
+    fn parts(self: Arc<Self>, job: Job) -> BoxStream<'static, Result<Part, QueryError>> {
+        let Index { source, memory, .. } = &*self.index;
+        let parts = source.list(job.bound.clone(), job.owner.clone(), job.list, memory.clone());
+        let next = stream::try_unfold((self, job, parts), async |(call, job, mut parts)| {
+            let is_paged = call.function == Function::Movements;
+            let _place = if is_paged { call.pages.clone().acquire_owned().await.ok() } else { None };
+            let Some(part) = parts.try_next().await? else { return Ok(None) };
+            let columns = call.columns(&job, part);
+            let bytes = columns.iter().map(|column| column.get_array_memory_size());
+            let _memory = is_paged.then(|| call.index.memory.try_hold(bytes.sum())).transpose()?;
+            Ok(Some((Part { columns, _memory }, (call, job, parts))))
+        });
+        next.boxed()
     }
 
     fn columns(&self, job: &Job, Listed { columns, wallet_events }: Listed) -> Vec<ArrayRef> {
@@ -444,18 +483,10 @@ impl PartitionStream for Partition {
         &self.schema
     }
 
-    fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let pages = MemoryConsumer::new("movements").register(context.memory_pool());
-        if self.call.function == Function::Movements {
-            let lists = self.call.owners.iter().skip(self.nth).step_by(PARTITIONS).take(MOVEMENT_LISTS_AT_ONCE);
-            if let Err(error) = pages.try_grow(lists.count() * MOVEMENT_PAGE_BYTES) {
-                return Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), stream::iter([Err(error)])));
-            }
-        }
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
         let (rows, schema) = (self.call.clone().rows(self.nth), self.schema.clone());
-        let rows =
-            produce_on(&self.call.index.home, |sender| forward(rows, sender).map(move |outcome| (outcome, pages).0));
-        let batches = rows.map(move |columns| Ok::<RecordBatch, _>(batch(schema.clone(), columns?)?));
+        let rows = produce_on(&self.call.index.home, |sender| forward(rows, sender));
+        let batches = rows.map(move |part| Ok::<RecordBatch, _>(batch(schema.clone(), part?.columns)?));
         Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
     }
 }

@@ -39,7 +39,13 @@ async fn nothing_is_written_set_or_read_from_a_file() {
 struct OneTokenEach;
 
 impl HoldingsSource for OneTokenEach {
-    fn list(&self, bound: Bound, _: Owner, _: List) -> BoxStream<'static, Result<Listed, QueryError>> {
+    fn list(
+        &self,
+        bound: Bound,
+        _: Owner,
+        _: List,
+        _: admission::Account,
+    ) -> BoxStream<'static, Result<Listed, QueryError>> {
         let token = Cells::bytes([EDGE.parse::<Address>().ok()].into_iter());
         let amount = Cells::texts([Some(format!("-{}", bound.block))].into_iter());
         let columns = vec![token, amount, Cells::flags([false].into_iter()), Cells::flags([true].into_iter())];

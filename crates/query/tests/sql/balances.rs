@@ -43,7 +43,13 @@ impl Uneven {
 }
 
 impl HoldingsSource for Uneven {
-    fn list(&self, _: Bound, owner: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>> {
+    fn list(
+        &self,
+        _: Bound,
+        owner: Owner,
+        list: List,
+        _: admission::Account,
+    ) -> BoxStream<'static, Result<Listed, QueryError>> {
         let columns = self.rows(&owner, list);
         let later = async {
             tokio::time::sleep(Duration::from_millis(rand::random_range(0..4))).await;

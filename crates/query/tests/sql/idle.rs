@@ -21,7 +21,13 @@ const ROWS_IN_LIST: usize = 2000;
 struct OneSlot(Arc<Semaphore>);
 
 impl HoldingsSource for OneSlot {
-    fn list(&self, _: Bound, _: Owner, list: List) -> BoxStream<'static, Result<Listed, QueryError>> {
+    fn list(
+        &self,
+        _: Bound,
+        _: Owner,
+        list: List,
+        _: admission::Account,
+    ) -> BoxStream<'static, Result<Listed, QueryError>> {
         let column = |(name, _): (&str, _)| match name {
             "token" => Cells::addresses((0..ROWS_IN_LIST).map(|nth| Address::left_padding_from(&nth.to_be_bytes()))),
             "undecoded" | "unexplained" => Cells::flags(repeat_n(false, ROWS_IN_LIST)),

@@ -4,7 +4,7 @@ use crate::fixture::Cluster;
 use admission::{Account, Backstop, Gauge, Usage};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Command, Ownership};
-use query::{Ask, Bound, Config, HoldingsSource, List, Listed, Owner, QueryError};
+use query::{Ask, Bound, Cells, Config, HoldingsSource, List, Listed, Owner, QueryError};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -60,35 +60,61 @@ async fn a_long_list_is_charged_before_it_is_parsed() {
     cluster.answer(&sql, Ask::default()).await.unwrap();
 }
 
-/// Counts the lists that are begun, and ends none.
+/// Lists of one page each, which take a while to make.
 #[derive(Default)]
-struct Endless(AtomicUsize);
+struct Pages {
+    rows: usize,
+    /// How many are being made, and the most that ever were.
+    under_way: Arc<[AtomicUsize; 2]>,
+}
 
-impl HoldingsSource for Endless {
-    fn list(&self, _: Bound, _: Owner, _: List) -> BoxStream<'static, Result<Listed, QueryError>> {
-        self.0.fetch_add(1, Relaxed);
-        stream::pending().boxed()
+impl HoldingsSource for Pages {
+    fn list(&self, _: Bound, _: Owner, list: List, _: Account) -> BoxStream<'static, Result<Listed, QueryError>> {
+        let (rows, under_way) = (self.rows, self.under_way.clone());
+        let page = async move {
+            let [now, most] = &*under_way;
+            most.fetch_max(now.fetch_add(1, Relaxed) + 1, Relaxed);
+            sleep(Duration::from_millis(5)).await;
+            now.fetch_sub(1, Relaxed);
+            let column = |_| Cells::texts(std::iter::repeat_n(None::<u8>, rows));
+            Ok(Listed { columns: list.fields().into_iter().map(column).collect(), wallet_events: [0, 0] })
+        };
+        stream::once(page).boxed()
     }
 }
 
-#[tokio::test]
-async fn every_page_of_movements_that_is_under_way_is_charged() {
-    let source = Arc::<Endless>::default();
+/// A node with twelve funds, two of them the fixture's, where a user may have 32 MiB.
+async fn with_movements(source: Arc<Pages>) -> Cluster {
     let configure = |config: &mut Config| {
-        (config.quick_time, config.memory_bytes) = (config.time_limit, 100 * MIB);
+        (config.quick_time, config.memory_bytes) = (config.time_limit, 32 * MIB);
         config.holdings = Some(source.clone());
     };
     let cluster = Cluster::empty(None, configure).await.filled().await;
     let wallet = Ownership { wallet: corvid::Address::repeat_byte(1), from_block: 0, to_block: None };
+    cluster.ledger.apply(Command::ImportFunds((0..10).map(|nth| (format!("f{nth}"), vec![wallet])).collect())).unwrap();
     cluster
-        .ledger
-        .apply(Command::ImportFunds((0..100).map(|nth| (format!("f{nth}"), vec![wallet])).collect()))
-        .unwrap();
-    let sql = "select count(*) from movements(null, null, null)";
-    let _first = cluster.answer(sql, Ask::default()).await.unwrap();
-    charged(&cluster.engine().memory("analyst"), 96 * MIB).await;
-    assert_eq!(cluster.outcome(sql, Ask::default()).await, "limit");
-    assert!(source.0.load(Relaxed) <= 8);
+}
+
+#[tokio::test]
+async fn many_calls_of_movements_take_turns_and_small_pages_cost_little() {
+    let source = Arc::new(Pages { rows: 3, ..Pages::default() });
+    let cluster = with_movements(source.clone()).await;
+    let sql = ["select fund from movements(null, null, null)"; 12].join(" union all ");
+    let batches = cluster.answer(&sql, Ask::default()).await.unwrap().batches;
+    let rows = batches.try_fold(0, async |rows, it| Ok(rows + it.num_rows())).await.unwrap();
+    assert_eq!(rows, 12 * 12 * 3);
+    assert!(source.under_way[1].load(Relaxed) <= 8);
+}
+
+#[tokio::test]
+async fn a_page_of_movements_that_does_not_fit_is_refused_as_busy() {
+    let cluster = with_movements(Arc::new(Pages { rows: 100_000, ..Pages::default() })).await;
+    let sql = "select count(*) from movements('f0', null, null)";
+    let others = cluster.engine().memory("analyst").hold(28 * MIB);
+    let count = async || cluster.answer(sql, Ask::default()).await.unwrap().batches.try_collect::<Vec<_>>().await;
+    assert!(matches!(count().await, Err(QueryError::Busy(_))));
+    drop(others);
+    count().await.unwrap();
 }
 
 /// A machine of 1,000 bytes, and how many are taken.
