@@ -5,6 +5,7 @@
 
 pub(crate) mod cuts;
 mod density;
+mod findings;
 mod retry;
 mod streamed;
 pub(crate) mod taper;
@@ -13,6 +14,7 @@ use crate::fetch::{Batch, window_of};
 use crate::pack::{Packed, Unpublished};
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
+use findings::Findings;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
 use ledger::{File, Gap, Grant, Segment, State, Task, Work};
@@ -40,6 +42,7 @@ struct Backfill {
     asking: AtomicUsize,
     /// Faulty ranges that are worth another lease.
     retryable: Mutex<BTreeSet<Span>>,
+    findings: Mutex<Findings>,
     /// Wakes the watching task when `asking` or `retryable` changes.
     news: Notify,
     /// When a streamed batch last had to be done again.
@@ -55,6 +58,7 @@ pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
         watching: tokio::sync::Mutex::default(),
         asking: AtomicUsize::new(0),
         retryable: Mutex::default(),
+        findings: Mutex::default(),
         news: Notify::new(),
         last_fault: Mutex::default(),
         buffers: Mutex::default(),
@@ -176,7 +180,7 @@ impl Backfill {
     async fn store_range(&self, grant: &Grant, permit: SemaphorePermit<'_>) -> Result<(), Unpublished> {
         let Task::Range(mut rest) = grant.lease().task else { unreachable!("a range was asked for") };
         let (ingest, mut permit) = (&self.ingest, Some(permit));
-        let (mut pieces, buffers) = (Pieces::default(), self.buffers());
+        let (mut pieces, buffers, mut uncommitted) = (Pieces::default(), self.buffers(), rest.start);
         while !rest.is_empty() {
             let permit = match permit.take() {
                 Some(permit) => permit,
@@ -202,6 +206,8 @@ impl Backfill {
                 gaps: gaps.clone(),
             });
             publishing.await?;
+            self.findings.lock().note(Span::new(uncommitted, rest.start), gaps);
+            uncommitted = rest.start;
         }
         Ok(())
     }

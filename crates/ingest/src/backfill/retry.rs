@@ -53,6 +53,8 @@ impl Backfill {
     ///
     /// No listed gap is making progress, so the turns go round for as long as this node has been `running`.
     fn due(&self, view: &State, running: Duration, cursor: &mut Height) -> Vec<(Span, Vec<Vec<Gap>>)> {
+        let mut findings = self.findings.lock();
+        findings.prune(view);
         let faulty = |from| view.log.pending.range(from..).map(|(_, it)| it).filter(|it| it.faulty).map(|it| it.span);
         let Some(lowest) = faulty(0).next().filter(|_| !view.is_frozen()) else { return Vec::new() };
         let (count, ring) = (view.workers().count(), Vec::from_iter(view.workers().chain(view.workers())));
@@ -68,7 +70,7 @@ impl Backfill {
                 *cursor = span.start;
                 break;
             }
-            let reports: Vec<Vec<Gap>> = view.log.gaps.range(span.heights()).map(|(_, gaps)| gaps.clone()).collect();
+            let reports = findings.to_probe(&view.log, span);
             probes += reports.len();
             due.push((span, reports));
         }

@@ -1,14 +1,27 @@
 //! Signed blocks that no endpoint's branch reaches, because a header below them is absent.
 
-use super::Owner;
 use super::branch::Branch;
+use super::{Owner, settled_end};
 use crate::pack::Unpublished;
 use crate::reports;
 use corvid::{Height, Span};
-use ledger::{Gap, GapReason, Work};
+use ledger::{Gap, GapReason, SourceState, Work};
+use std::sync::atomic::Ordering;
 use store::Priority;
 
 impl Owner {
+    /// Whether a branch ends below the newest checkpoint only because this node's endpoints have yet to come to it, as
+    /// another node's have and another worker's may have. That they lack its blocks is then no sign of a hole.
+    pub(super) fn is_behind(&self, branch: &Branch) -> bool {
+        let view = self.ingest.ledger.view();
+        let others = || view.nodes.iter().filter(|node| node.info.name != *self.ingest.name());
+        // Only the ledger's nodes watch their endpoints, so nothing is known of other workers'.
+        let may_be_current = |source: &SourceState| matches!(source, SourceState::Current | SourceState::Unknown);
+        branch.span().end.max(self.announced_end.load(Ordering::Relaxed)) < settled_end(&view.log)
+            && others().any(|node| node.health.source == SourceState::Current)
+            && others().any(|node| node.works() && may_be_current(&node.health.source))
+    }
+
     /// Reads headers down from the next checkpoint, stores the blocks that they sign, and lists those from `reached` up
     /// to them. Gives the signed branch, if there is one.
     pub(super) async fn step_over_hole(&self, reached: Height) -> Result<Option<Branch>, Unpublished> {

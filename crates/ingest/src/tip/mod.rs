@@ -20,6 +20,7 @@ use futures::future::{Either, join_all, select};
 use ledger::{Grant, IngestLog, State, Task};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -37,30 +38,47 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(6);
 /// The same for a fallback owner. It allows for the slowest endpoint that is used at all.
 const FALLBACK_PATIENCE: Duration = Duration::from_secs(64);
 
-/// How long an owner fails to get one block before it lets another worker try. By then the block is listed.
+/// How long an owner fails to get one block before it lets another worker try. By then a hole is listed.
 const STUCK: Duration = GRACE.saturating_add(Duration::from_secs(1));
 
 /// For how long a node that has given the tip up is only a fallback: it takes the tip if nobody else does.
 const FALLBACK_TIME: Duration = Duration::from_secs(30);
 
+/// Why an owner stopped following the tip.
+#[derive(Clone, Copy, PartialEq)]
+enum Exit {
+    /// Another node's endpoints are ahead of its own.
+    Behind,
+    Other,
+}
+
 /// Takes the tip whenever it is free, and follows it for as long as it can.
 pub(crate) async fn run(ingest: Arc<Ingest>) {
-    let mut gave_up: Option<Instant> = None;
+    let mut gave_up: Option<(Instant, Exit)> = None;
     loop {
         ingest.source.until_any_ready().await;
         let view = ingest.view_where(is_free).await;
-        let is_fallback = ingest.source.is_tardy() || gave_up.is_some_and(|at| at.elapsed() < FALLBACK_TIME);
+        let exit = gave_up.filter(|(at, _)| at.elapsed() < FALLBACK_TIME).map(|(_, exit)| exit);
+        let is_fallback = ingest.source.is_tardy() || exit.is_some();
         let wait = turns::wait(turns::place(&view, ingest.name(), view.log.frontier));
         drop(view);
-        sleep(wait + if is_fallback { PAUSE_AFTER_FAILURE } else { Duration::ZERO }).await;
+        // One that was behind lets even the other fallbacks go first, since it would not list a hole.
+        let pauses = u32::from(is_fallback) + u32::from(exit == Some(Exit::Behind));
+        sleep(wait + PAUSE_AFTER_FAILURE * pauses).await;
         if !is_free(&ingest.ledger.view()) {
             continue;
         }
         let Some(grant) = ingest.acquire(Some(Task::Tip)).await else { continue };
         tracing::info!(epoch = %grant.lease().epoch, "this node owns the tip");
-        let owner = Owner { ingest: ingest.clone(), grant, is_fallback, awaited: Awaited::default() };
-        if ingest.cpu.driven(Class::Tip, owner.run()).await {
-            gave_up = Some(Instant::now());
+        let owner = Owner {
+            ingest: ingest.clone(),
+            grant,
+            is_fallback,
+            awaited: Awaited::default(),
+            announced_end: AtomicU64::new(0),
+        };
+        if let Some(exit) = ingest.cpu.driven(Class::Tip, owner.run()).await {
+            gave_up = Some((Instant::now(), exit));
         }
     }
 }
@@ -76,26 +94,31 @@ struct Owner {
     /// Its endpoints are slow or it has lately given the tip up, and no other worker has taken it.
     is_fallback: bool,
     awaited: Awaited,
+    /// The end of the newest checkpoint that any of this node's endpoints has announced.
+    announced_end: AtomicU64,
 }
 
 impl Owner {
-    /// Tells whether it gave the tip up, as against having it taken away.
-    async fn run(self) -> bool {
+    /// Tells why it gave the tip up, unless it was taken away.
+    async fn run(self) -> Option<Exit> {
         let source = &self.ingest.source;
         let branches = watch::Sender::new(Branches::new());
+        let mut exit = Exit::Other;
         {
             let tracing = join_all(source.endpoints().map(|endpoint| self.trace(endpoint, &branches)));
-            if let Either::Right((Err(error), _)) = select(tracing, pin!(self.follow(branches.subscribe()))).await {
-                tracing::warn!(%error, "the tip was not committed");
+            match select(tracing, pin!(self.follow(branches.subscribe()))).await {
+                Either::Right((Ok(why), _)) => exit = why,
+                Either::Right((Err(error), _)) => tracing::warn!(%error, "the tip was not committed"),
+                Either::Left(_) => {}
             }
         }
         let gives_up = self.ingest.ledger.view().leases.get(self.grant.lease().epoch).is_some();
         self.grant.release().await;
-        gives_up
+        gives_up.then_some(exit)
     }
 
     /// Steps whenever a branch changes, until the lease ends, there is no branch to follow, or it is stuck at a block.
-    async fn follow(&self, mut branches: watch::Receiver<Branches>) -> Result<(), Unpublished> {
+    async fn follow(&self, mut branches: watch::Receiver<Branches>) -> Result<Exit, Unpublished> {
         let (mut last_followed, mut last_retry, mut has_mended) = (Instant::now(), Instant::now(), true);
         // The lowest block that is wanted, since when, and for how much of that time it has been asked for.
         let (mut lowest, mut since, mut tried) = (None, Instant::now(), Duration::ZERO);
@@ -108,13 +131,20 @@ impl Owner {
             let (log, is_alone) = (view.log.clone(), view.workers().all(|it| it == self.ingest.name()));
             drop(view);
             signed.take_if(|signed| signed.span().end <= log.frontier);
-            let patience = self.patience(&branches.borrow());
+            let has_heard_all = branches.borrow().len() == self.ingest.source.endpoints().len();
             let branch = branch::choose(&log, branches.borrow_and_update().values().flatten(), signed.as_ref());
             if let Some(branch) = branch {
                 let (wanted, enough) =
                     (lowest_wanted(&log, &branch), if self.is_fallback { FALLBACK_TIME } else { STUCK });
+                let is_behind = self.is_behind(&branch);
                 if wanted.is_none() || wanted != lowest {
                     (lowest, since, tried) = (wanted, Instant::now(), Duration::ZERO);
+                } else if is_behind && has_heard_all && tried >= RETRY_INTERVAL {
+                    tracing::warn!(
+                        block = lowest,
+                        "this node's endpoints are behind, and it leaves the tip to another"
+                    );
+                    return Ok(Exit::Behind);
                 } else if tried >= enough && !is_alone {
                     tracing::warn!(block = lowest, "this node cannot get a block, and leaves the tip to another");
                     break;
@@ -122,7 +152,7 @@ impl Owner {
                 let retries = last_retry.elapsed() >= RETRY_INTERVAL;
                 tried = if retries { since.elapsed() } else { tried };
                 let has_stored = self.step(&log, &branch, retries).await?;
-                if retries && tried >= GRACE && branch.span().end < settled_end(&log) {
+                if retries && tried >= GRACE && branch.span().end < settled_end(&log) && !is_behind {
                     signed = self.step_over_hole(branch.span().end).await?.or(signed);
                 }
                 has_mended = (retries || has_mended) && self.mend(&branch).await?;
@@ -131,16 +161,16 @@ impl Owner {
                 if has_stored || has_mended {
                     continue;
                 }
-            } else if last_followed.elapsed() >= patience {
+            } else if last_followed.elapsed() >= self.patience(has_heard_all) {
                 break;
             }
             timeout(RETRY_INTERVAL / 2, branches.changed()).await.ok();
         }
-        Ok(())
+        Ok(Exit::Other)
     }
 
-    fn patience(&self, branches: &Branches) -> Duration {
-        match branches.len() == self.ingest.source.endpoints().len() {
+    fn patience(&self, has_heard_all: bool) -> Duration {
+        match has_heard_all {
             true => PATIENCE,
             false if self.is_fallback => FALLBACK_PATIENCE,
             false => FIRST_PATIENCE,

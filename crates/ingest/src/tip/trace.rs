@@ -7,6 +7,7 @@ use corvid::wire::{Frame, Request};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
 use futures::StreamExt;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use store::Priority;
 use tokio::sync::watch;
 
@@ -22,6 +23,9 @@ impl Owner {
         let mut notices = self.ingest.source.notices(endpoint);
         let mut branch: Option<Branch> = None;
         while let Some(notice) = notices.next().await {
+            if let Some(newest) = notice.as_ref().and_then(|notice| notice.signed) {
+                self.announced_end.fetch_max(newest.end(), Ordering::Relaxed);
+            }
             let log = self.ingest.ledger.view().log.clone();
             let known = branch.take().and_then(|branch| branch.above_frontier(&log));
             if notice.is_some() && self.ingest.source.is_ready(endpoint) {

@@ -462,3 +462,90 @@ fn a_gap_clears_whichever_workers_can_fill_it() {
         });
     }
 }
+
+/// Gives each worker an endpoint of its own, and waits until the tip has an owner, whose endpoint then stops below the
+/// next checkpoint. All of them leave out the block `skipped`.
+async fn stop_the_owners_endpoint(world: &Arc<World>, skipped: Option<Height>) {
+    let replicas = world.replicas(3);
+    for (name, own) in NODES.iter().zip(replicas.chunks(1)) {
+        own[0].mood.lock().lies.extend(skipped.map(|block| (block, Lie::Skip)));
+        Node::start(world, name, own, true);
+    }
+    world.until("followed the tip", PATIENCE, |state| state.log.segment_at(HISTORY + 45).is_some()).await;
+    let owner = world.state().leases.tip().unwrap().holder.clone();
+    let stopped = replicas[NODES.iter().position(|&name| owner == name.into()).unwrap()].clone();
+    let end = world.canon.end();
+    tokio::spawn(async move {
+        loop {
+            stopped.mood.lock().behind = stopped.canon.end() - end;
+            sleep(Duration::from_millis(10)).await;
+        }
+    });
+}
+
+#[test]
+fn an_owner_whose_endpoint_has_stopped_lists_no_block_that_other_workers_can_fetch() {
+    on_virtual_time(async {
+        let world = world(80);
+        stop_the_owners_endpoint(&world, None).await;
+        assert!(!comes_true(&world, |state| !state.log.gaps.is_empty()).await, "{:?}", world.state().log.gaps);
+        assert_eq!(world.state().log.watermark_end(), HISTORY + 64);
+    });
+}
+
+#[test]
+fn a_block_that_nobody_serves_is_listed_alone_and_within_5_s_although_the_owners_endpoint_has_stopped() {
+    on_virtual_time(async {
+        let (world, block) = (world(80), HISTORY + 58);
+        stop_the_owners_endpoint(&world, Some(block)).await;
+        assert!(comes_true(&world, |state| state.log.settled_tip().is_some_and(|tip| tip.height > block)).await);
+        world.until("listed it", Duration::from_secs(5), |state| is_listed(state, block)).await;
+        let state = world.state();
+        assert_eq!(Vec::from_iter(state.log.gaps.values().flatten().map(|gap| gap.blocks)), [Span::single(block)]);
+    });
+}
+
+#[test]
+fn signed_blocks_are_listed_if_every_workers_endpoint_has_fallen_behind_them() {
+    on_virtual_time(async {
+        let world = world(80);
+        let replicas = world.replicas(2);
+        replicas[0].mood.lock().behind = 60;
+        start(&world, &replicas[..1]);
+        // It hears of the checkpoint, gets no block, and dies.
+        let only_tips = |request, reply: Reply| match request {
+            Request::Blocks { .. } | Request::Headers { .. } => futures::stream::empty().boxed(),
+            _ => reply,
+        };
+        let witness = Node::start(&world, "n3", &[Proxy::new(replicas[1].clone(), only_tips)], true);
+        assert!(comes_true(&world, |state| state.log.settled_tip().is_some_and(|tip| tip.height > HISTORY)).await);
+        witness.kill();
+        assert!(comes_true(&world, |state| is_listed(state, HISTORY + 63)).await, "no gap names the block");
+    });
+}
+
+#[test]
+fn a_report_comes_to_rest_although_workers_find_different_faults_and_clears_once_either_is_mended() {
+    // The second fault is in the same block, or in another under the same checkpoint.
+    for (nth, mended) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        on_virtual_time(async {
+            let world = world(0);
+            let has_events = |&block: &Height| world.canon.blocks[block as usize].header.event_count > 0;
+            let mut windows = (64..HISTORY).step_by(64).map(|at| Vec::from_iter((at..at + 64).filter(has_events)));
+            let blocks = windows.find(|blocks| blocks.len() > 1).unwrap();
+            let replicas = world.replicas(2);
+            replicas[0].mood.lock().lies.insert(blocks[0], Lie::WithholdFirst);
+            replicas[1].mood.lock().lies.insert(blocks[nth], Lie::Alter);
+            NODES
+                .iter()
+                .zip([0, 1, 1])
+                .for_each(|(name, own)| _ = Node::start(&world, name, &replicas[own..=own], true));
+            sleep(PATIENCE / 4).await;
+            let listed = world.state().log.gaps.clone();
+            assert!(!listed.is_empty());
+            assert!(!comes_true(&world, |state| state.log.gaps != listed).await, "the report goes on changing");
+            replicas[mended].mood.lock().lies.clear();
+            certified(&world, HISTORY).await;
+        });
+    }
+}
