@@ -2,6 +2,7 @@
 
 use crate::answers::Answers;
 use crate::folder::{Folder, StartError};
+use crate::leader::PROBLEM_KEY;
 use crate::local::{LocalMember, LocalNode, Phase};
 use crate::machine::Machine;
 use crate::restart::{Announce, unused_term};
@@ -44,8 +45,6 @@ const COMMIT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How often a running member renews its anchor, which takes four small syncs: see `origin`.
 const ADOPT_INTERVAL: Duration = Duration::from_secs(5);
-
-const PROBLEM_KEY: &str = "ledger";
 
 impl LocalNode {
     pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) -> Result<(), StartError> {

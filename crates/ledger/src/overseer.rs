@@ -1,7 +1,7 @@
 //! The leader's judgement of who cannot do their work. Its clock decides when to reassign, never whether a write is valid.
 
 use crate::health::{Hearing, NODE_TIMEOUT};
-use crate::{Command, Epoch, Heartbeat, Lease, Node, NodeName, State, Task};
+use crate::{Command, Epoch, Heartbeat, Incarnation, Lease, Node, NodeName, State, Task};
 use corvid::Height;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -133,9 +133,10 @@ impl Overseer {
             return None;
         }
         let mut floor = state.revision;
-        // A process that has just started has an old view, and one follows another for as long as a node is held down.
-        for node in state.nodes.iter().filter(|node| !node.health.is_held_down()) {
+        for node in state.nodes.iter() {
             match self.hearing.last.get(&node.info.name) {
+                // A process has an old view until it registers, and one follows another while a node is held down.
+                Some((_, heartbeat)) if node.health.is_held_down() && heartbeat.incarnation == Incarnation(0) => {}
                 Some((heard, heartbeat)) if now - *heard < READER_TIMEOUT => floor = floor.min(heartbeat.oldest_view),
                 None if now - self.hearing.started < READER_TIMEOUT => return None,
                 _ => {}

@@ -249,3 +249,33 @@ fn the_reader_floor_waits_for_the_oldest_view_of_a_live_node_and_not_for_a_dead_
     leader.pass(15.0, &["a", "b"]);
     assert!(leader.ledger.state.files.reader_floor >= leader.ledger.state.files.last_unlisted);
 }
+
+#[test]
+fn the_reader_floor_waits_for_a_node_that_is_held_down_once_its_process_has_registered() {
+    let mut ledger = Fixture::with_ranges(&[128]);
+    ledger.store_next();
+    let edit = |heartbeat: &mut Heartbeat| heartbeat.oldest_view = Revision(3);
+    let mut leader = Leader { edit, ..Leader::new(ledger) };
+    let crash_for = |leader: &mut Leader, starts| {
+        for _ in 0..starts {
+            leader.restart("c");
+            leader.pass(0.75, &NODES);
+        }
+    };
+    crash_for(&mut leader, 6);
+    assert!(!leader.is_up("c"));
+    let holder = leader.ledger.acquire(Task::Rewrite(span(0, 128)));
+    leader.ledger.commit(&holder, Work::Rewrite(vec![holder.segment(&leader.ledger.branch, span(0, 128))])).unwrap();
+
+    leader.edit =
+        |heartbeat| heartbeat.oldest_view = Revision(if heartbeat.node.as_str() == "c" { 3 } else { u64::MAX });
+    crash_for(&mut leader, 10);
+    assert_eq!(leader.ledger.state.files.reader_floor, Revision(3));
+    leader.edit = |heartbeat| {
+        if heartbeat.node.as_str() == "c" {
+            (heartbeat.incarnation, heartbeat.oldest_view) = Default::default();
+        }
+    };
+    crash_for(&mut leader, 10);
+    assert!(leader.ledger.state.files.reader_floor >= leader.ledger.state.files.last_unlisted);
+}
