@@ -10,9 +10,9 @@ without the user, and did not wait for the fifth.
 
 **Fix.** The log counts its synced writes, and an empty file beside it is renamed to that count before anything is acknowledged (`consensus/src/tally.rs`).
 The name also holds that file's inode and time of birth. A copy then brings back a name that has gone, on a file that is new, or leaves a log that is
-behind the name. The rename needs no sync: a power cut can only leave the name behind the log. This also finds a log that alone was overwritten,
-though only once it is opened, so `trust-disk` accepts that one and the member then waits all the same.
+behind the name. The rename needs no sync: a power cut can only leave the name behind the log. This also finds a log that alone was overwritten.
+[Two holes](live-copy-has-no-tally.md) were found later.
 
 **Cost.** A rename and one more page in each write of the log.
 
-**Tests.** `a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_place` and `a_log_that_alone_is_overwritten_in_place_is_known_once_it_is_opened`.
+**Tests.** `a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_place` and `a_log_that_alone_is_overwritten_in_place_is_known`.

@@ -10,7 +10,7 @@ to be choices.
 **Fix.** No W is above the chain's newest checkpoint. So both now answer nothing until W is at a checkpoint that a node has since found to be the
 newest (`ledger/src/restore.rs`). A dispute of checkpoints ends the wait, since W is then frozen.
 
-**What it leaves.** If every endpoint is behind the old cluster's W, nothing can show that.
+**What it leaves.** If every endpoint is behind the old cluster's W, nothing can show that. [One that is behind](stale-endpoint-ends-restore.md) no longer ends the wait.
 
 **Cost.** Answers wait for the blocks since the backup, and for an endpoint. A gap among those blocks would keep them waiting for good, and only an
 operator can know whether the old cluster stood at it too. So both commands have `--allow-lower-watermark`.

@@ -10,8 +10,8 @@ independent review disagreed.
 
 **Fix.** It is fenced at the revision that the ledger had when it arrived. Linux says how long a socket's data has waited (`http/arrival.rs`), and every
 node remembers when it published each view (`consensus/src/recency.rs`). A node that was behind at that moment would refuse a change for the one
-before it, so it asks the leader. Only spans of time pass between them. This also covers a pause after the read, and a wait in the node's queue. Having
-a node notice its own stalls would have refused sound changes on a busy machine.
+before it, so it asks the leader. Only spans of time pass between them. This also covers a pause after the read, and a wait in the node's queue. That was
+[not enough](later-bytes-hide-the-wait.md) for a socket that gets more bytes.
 
 **What it leaves.** A wait before the node's kernel has the request: in a proxy, the network, a TLS handshake or a paused machine. Nothing in such a
 request tells it from a new one, so only the header covers it. A later change in the first 0.11 s counts as concurrent, and may come first.

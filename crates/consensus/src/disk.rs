@@ -5,7 +5,7 @@ use crate::types::{Entry, LogId, MemberId, Vote};
 use crate::{history::History, log_file::LogFile, origin, restart::Starts, tally::Tally};
 use ledger::NodeName;
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, backends::InMemoryBackend};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
@@ -71,10 +71,7 @@ impl Disk {
     /// Returns what was stored too. Damage is an error of the kind `InvalidData`.
     pub fn open(dir: &Path) -> io::Result<(Self, Stored)> {
         net::durable::create_dir(dir)?;
-        let mut builder = Database::builder();
-        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let file = LogFile::open(&dir.join(LOG_FILE))?;
-        let database = builder.create_with_backend(file).map_err(|error| to_io(error.into()))?;
+        let database = open_database(LogFile::open(&dir.join(LOG_FILE))?).map_err(to_io)?;
         net::durable::sync_dir(dir)?;
         let writes = commit(&database, &[]).map_err(to_io)?;
         let stored = read(&database).map_err(to_io)?;
@@ -134,6 +131,19 @@ fn keep_writing(database: Database, mut tally: Tally, queued: mpsc::Receiver<(Ve
             done(failure.get().map_or(Ok(()), |error| Err(copy(error))));
         }
     }
+}
+
+/// How many writes the log in `dir` has had. It opens a copy in memory, so that it neither locks nor repairs the file.
+pub fn peek_at_writes(dir: &Path) -> Option<u64> {
+    let (bytes, memory) = (std::fs::read(dir.join(LOG_FILE)).ok()?, InMemoryBackend::new());
+    memory.set_len(bytes.len() as u64).and_then(|()| memory.write(0, &bytes)).ok()?;
+    commit(&open_database(memory).ok()?, &[]).ok()
+}
+
+fn open_database(file: impl StorageBackend) -> Result<Database, redb::Error> {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    Ok(builder.create_with_backend(file)?)
 }
 
 /// Returns how many writes the log has had.

@@ -60,7 +60,7 @@ pub fn log_file(dir: &Path) -> PathBuf {
 /// finds too few members to confirm the disk.
 pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
     let folder = Folder::open_used(dir)?;
-    if folder.is_copy() {
+    if folder.is_copy() || origin::is_behind(&folder.data()) {
         return Err(StartError::Copy { dir: dir.into() });
     }
     folder.mark(TRUSTED)
@@ -69,10 +69,11 @@ pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
 /// The same for a folder that may be a copy. Whatever only the absent members have is given up.
 pub fn trust_copy(dir: &Path) -> Result<(), StartError> {
     let folder = Folder::open_used(dir)?;
-    let (data, is_copy) = (folder.data(), folder.is_copy());
-    // Only a start can tell whether the log is behind its tally.
-    let adopted = tally::clear(&data).and_then(|()| if is_copy { origin::adopt(&data) } else { Ok(()) });
-    adopted.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
+    let data = folder.data();
+    if folder.is_copy() || origin::is_behind(&data) {
+        let adopted = tally::clear(&data).and_then(|()| origin::adopt(&data));
+        adopted.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
+    }
     folder.mark(TRUSTED)
 }
 

@@ -5,7 +5,8 @@
 //! or, if it is written over the files in place, names an anchor that has gone since. One that is newer than the anchor is known by
 //! the [`tally`]. An image of a whole disk keeps the times, and so passes for the original.
 
-use crate::{disk::LOG_FILE, tally};
+use crate::disk::{self, LOG_FILE};
+use crate::tally;
 use net::durable;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
@@ -15,26 +16,44 @@ use std::{fs, io, path::Path};
 const ANCHORS: [&str; 2] = ["anchor-0", "anchor-1"];
 const NOTE: &str = "origin";
 
+/// Ends a note that was written beside a tally. A full disk may have none, and an operator's word removes it.
+const TALLIED: &[u8] = b"tallied\n";
+
 /// A log that was last written before it was this old has been filled by copying: an election takes longer.
 const SHORTEST_USE: Duration = Duration::from_millis(250);
 
 /// False if `dir` has no note, as before its member's first start in this version.
 pub fn is_copy(dir: &Path) -> bool {
-    dir.join(NOTE).exists() && (!matches!(noted_anchor(dir), Ok(Some(_))) || tally::shows_copy(dir, None))
+    dir.join(NOTE).exists() && (!matches!(noted_anchor(dir), Ok(Some(_))) || belies_tally(dir, None))
+}
+
+/// Whether the log, which no member need have opened, is behind its tally. It reads the whole log.
+pub fn is_behind(dir: &Path) -> bool {
+    let tallies = tally::names(dir);
+    let writes = disk::peek_at_writes(dir);
+    // What is read while a running member writes says nothing.
+    belies_tally(dir, writes) && tally::names(dir) == tallies
+}
+
+fn belies_tally(dir: &Path, writes: Option<u64>) -> bool {
+    let is_missing = || tally::names(dir).is_some_and(|names| names.is_empty());
+    fs::read(dir.join(NOTE)).is_ok_and(|note| tally::shows_copy(dir, writes) || note.ends_with(TALLIED) && is_missing())
 }
 
 /// Makes the files in `dir` the originals, and every copy that has been taken of them a copy.
 pub fn adopt(dir: &Path) -> io::Result<()> {
     let [first, second] = ANCHORS;
     let (old, new) = if noted_anchor(dir)? == Some(first) { (first, second) } else { (second, first) };
+    // The anchor's sync makes the tally durable too, before the note speaks of it.
+    let ending = if tally::names(dir).is_some_and(|names| !names.is_empty()) { TALLIED } else { &[] };
     durable::write(&dir.join(new), &[])?;
-    durable::write(&dir.join(NOTE), describe(dir, new)?.as_bytes())?;
+    durable::write(&dir.join(NOTE), &[describe(dir, new)?.as_bytes(), ending].concat())?;
     remove(&dir.join(old))
 }
 
 /// For a log that has just been opened, and has synced so many `writes`. The note outlasts the tally that shows it.
 pub fn note_if_behind(dir: &Path, writes: u64) -> io::Result<()> {
-    if dir.join(NOTE).exists() && tally::shows_copy(dir, Some(writes)) { note_copy(dir) } else { Ok(()) }
+    if belies_tally(dir, Some(writes)) { note_copy(dir) } else { Ok(()) }
 }
 
 /// For the files of a version that kept no note, before the log is opened. Their only sign is the log's own times.
@@ -67,6 +86,7 @@ pub fn birth(file: &fs::Metadata) -> Option<u128> {
 /// The anchor of which the note is true.
 fn noted_anchor(dir: &Path) -> io::Result<Option<&'static str>> {
     let Some(note) = if_present(fs::read(dir.join(NOTE)))? else { return Ok(None) };
+    let note = note.strip_suffix(TALLIED).unwrap_or(&note);
     Ok(ANCHORS.into_iter().find(|anchor| describe(dir, anchor).is_ok_and(|now| now.as_bytes() == note)))
 }
 

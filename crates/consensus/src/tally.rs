@@ -3,6 +3,8 @@
 //! It is renamed after each sync, before anything is acknowledged, and never synced itself. So it is never ahead of its
 //! log, unless an older log was written over that. The name also has the file's own inode and time of birth, so one that
 //! is put back from a copy is known too. A change of mode or owner alters neither.
+//!
+//! A member keeps one file for good, so no crash leaves it without. A copy of a running member often misses it.
 
 use crate::origin::birth;
 use std::os::unix::fs::MetadataExt;
@@ -18,10 +20,15 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Replaces those in `dir`.
+    /// Goes on with a file that is in `dir`, and removes any others.
     pub fn start(dir: &Path, writes: u64) -> Self {
         let mut tally = Self { dir: dir.into(), file: None };
-        clear(dir).ok();
+        for (entry, _) in tallies(dir).into_iter().flatten() {
+            match entry.metadata() {
+                Ok(file) if tally.file.is_none() => tally.file = Some((entry.path(), identity(&file))),
+                _ => drop(fs::remove_file(entry.path())),
+            }
+        }
         tally.set(writes);
         tally
     }
@@ -56,6 +63,11 @@ pub fn shows_copy(dir: &Path, writes: Option<u64>) -> bool {
         Some(writes.is_some_and(|writes| writes < count) || identity(&entry.metadata().ok()?) != named)
     };
     tallies(dir).into_iter().flatten().any(|tally| shows(tally) == Some(true))
+}
+
+/// The names of the tallies in `dir`, if it can be listed.
+pub fn names(dir: &Path) -> Option<Vec<String>> {
+    Some(tallies(dir).ok()?.map(|(_, rest)| rest).collect())
 }
 
 pub fn clear(dir: &Path) -> io::Result<()> {

@@ -57,7 +57,7 @@ impl Health {
 /// What a node finds of the chain's endpoints, taken together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceState {
-    /// It does not watch for checkpoints, or has heard of none lately.
+    /// It does not watch for checkpoints, or has not listened to its endpoints for long enough.
     #[default]
     Unknown,
     /// An endpoint's newest checkpoint is the ledger's, so the settled tip can be believed.
@@ -66,13 +66,15 @@ pub enum SourceState {
     Behind,
     /// No endpoint gives a good reply. The example is only shown.
     Failing { example: String },
+    /// It has listened for long enough, and has heard of no checkpoint lately.
+    Quiet,
 }
 
 impl SourceState {
     /// Why no new checkpoint can be had, if that is known.
     pub fn complaint(&self) -> Option<String> {
         match self {
-            Self::Unknown | Self::Current => None,
+            Self::Unknown | Self::Current | Self::Quiet => None,
             Self::Behind => Some("source: every endpoint that answers is behind the newest checkpoint seen".into()),
             Self::Failing { example } => Some(format!("source: every endpoint fails: {example}")),
         }

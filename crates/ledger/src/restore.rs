@@ -2,7 +2,7 @@
 //!
 //! Nobody knows how high that was, but no W is above the chain's newest checkpoint.
 
-use crate::{SourceState, State};
+use crate::{Node, SourceState, State};
 use corvid::{Checkpoint, Height};
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum Awaited {
     #[default]
     Nothing,
-    /// A node's word that the ledger has the chain's newest checkpoint.
+    /// The nodes' word that the ledger has the chain's newest checkpoint.
     SettledTip,
     /// The end of that checkpoint's blocks.
     End(Height),
@@ -30,6 +30,11 @@ impl State {
         }
     }
 
+    /// Whether a restore has yet to learn the chain's newest checkpoint.
+    pub fn awaits_settled_tip(&self) -> bool {
+        self.awaited == Awaited::SettledTip
+    }
+
     pub(crate) fn is_below_issued(&self) -> bool {
         self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
     }
@@ -45,7 +50,11 @@ impl State {
     /// The checkpoint is chosen last, so that endpoints which lag or are slow have had the longest.
     pub(crate) fn advance_restore(&mut self) {
         let is_current = || self.nodes.iter().any(|node| node.health.source == SourceState::Current);
-        if self.awaited == Awaited::SettledTip && !self.is_below_issued() && is_current() {
+        // Its endpoints may be ahead of the others'.
+        let is_listening =
+            |node: &Node| node.health.up && node.info.roles.ledger && node.health.source == SourceState::Unknown;
+        if self.awaits_settled_tip() && !self.is_below_issued() && is_current() && !self.nodes.iter().any(is_listening)
+        {
             self.awaited = Awaited::End(self.log.settled_tip().map_or(0, Checkpoint::end));
         }
         if self.is_frozen() || matches!(self.awaited, Awaited::End(end) if end <= self.log.watermark_end()) {

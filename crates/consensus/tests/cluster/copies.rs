@@ -2,6 +2,7 @@
 
 use crate::rig::Cluster;
 use consensus::{Keeping, StartError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, time::Duration};
 
@@ -49,9 +50,10 @@ fn a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place() {
 }
 
 #[test]
-fn a_log_that_alone_is_overwritten_in_place_is_known_once_it_is_opened() {
+fn a_log_that_alone_is_overwritten_in_place_is_known() {
     let (cluster, older) = member_and_older_copy();
     fs::write(cluster.dir(0).join("raft/log.redb"), fs::read(older.join("raft/log.redb")).unwrap()).unwrap();
+    assert!(is_copy(&cluster.dir(0)));
     for _ in 0..2 {
         cluster.stopped(0, async |_| ());
         assert!(is_copy(&cluster.dir(0)));
@@ -78,6 +80,26 @@ fn a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_plac
         files(&older).for_each(|file| fs::write(twin(&file, &older, &dir), fs::read(&file).unwrap()).unwrap());
         assert!(is_copy(&dir));
     }
+}
+
+#[test]
+fn a_copy_of_a_running_member_that_missed_the_tally_is_known() {
+    let (cluster, _) = member_and_older_copy();
+    let dir = cluster.dir(0);
+    let tally = || files(&dir).find(|file| file.file_name().unwrap().to_string_lossy().starts_with("tally-")).unwrap();
+    // The file that a start finds is kept, so a crash at no moment of it leaves none.
+    let second_name = dir.join("link");
+    fs::hard_link(tally(), &second_name).unwrap();
+    cluster.stopped(0, async |_| ());
+    assert_eq!(fs::metadata(second_name).unwrap().nlink(), 2);
+    assert!(!is_copy(&dir));
+
+    fs::remove_file(tally()).unwrap();
+    assert!(is_copy(&dir));
+    cluster.stopped(0, async |_| ());
+    assert!(is_copy(&dir), "the new tally hides it");
+    consensus::trust_copy(&dir).unwrap();
+    assert!(!is_copy(&dir));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::SourceError;
 use corvid::Checkpoint;
 use ledger::{Ledger, SourceState};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -14,6 +14,11 @@ const LINGER: Duration = Duration::from_secs(5);
 
 /// How long every endpoint must fail or be behind, with no good reply between, before the status says so.
 const OUTAGE: Duration = Duration::from_secs(1);
+
+/// How long a restore waits for an endpoint that gives no checkpoint. The slowest one that can be used answers sooner.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+const TENDING_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Problems {
     names: Vec<String>,
@@ -31,6 +36,10 @@ struct Seen {
     tips: BTreeMap<usize, Tip>,
     /// When an endpoint last ceased to be [`Tip::Current`], or else when the watcher first heard one.
     last_current: Option<Instant>,
+    /// The endpoints that have ever given a checkpoint.
+    heard: BTreeSet<usize>,
+    /// For how long the watcher has run, without the node's pauses.
+    listened: Duration,
     state: SourceState,
 }
 
@@ -77,6 +86,7 @@ impl Problems {
             None => Tip::Unknown,
         };
         let mut seen = self.seen.lock();
+        seen.heard.extend(newest.map(|_| endpoint));
         if seen.tips.insert(endpoint, tip) == Some(Tip::Current) || seen.last_current.is_none() {
             seen.last_current = Some(Instant::now());
         }
@@ -100,11 +110,23 @@ impl Problems {
         }
     }
 
+    /// What the ledger is told. A restore ends on it, and an endpoint that is not heard yet may be ahead of the rest.
+    fn finding(&self, seen: &Seen) -> SourceState {
+        let has_listened = seen.heard.len() == self.names.len() || seen.listened >= PATIENCE;
+        match seen.state {
+            SourceState::Unknown if has_listened => SourceState::Quiet,
+            _ if !has_listened && !seen.tips.is_empty() && self.ledger.view().awaits_settled_tip() => {
+                SourceState::Unknown
+            }
+            _ => seen.state.clone(),
+        }
+    }
+
     /// Withdraws problems that have ceased, and reports the state of the source as a whole. It never returns.
     pub async fn tend(&self) {
         let vitals = self.ledger.vitals();
         loop {
-            sleep(OUTAGE / 4).await;
+            sleep(TENDING_INTERVAL).await;
             let seen = &mut *self.seen.lock();
             for ((endpoint, error), _) in seen.last.extract_if(.., |_, seen| seen.elapsed() > LINGER) {
                 vitals.set_problem(&self.describe(endpoint, error), None);
@@ -112,7 +134,38 @@ impl Problems {
             seen.failing.retain(|&endpoint, &mut (error, _)| seen.last.contains_key(&(endpoint, error)));
             seen.state = self.judge(seen);
             vitals.set_problem("source", seen.state.complaint());
-            vitals.set_source(seen.state.clone());
+            if !seen.tips.is_empty() {
+                seen.listened += TENDING_INTERVAL;
+            }
+            vitals.set_source(self.finding(seen));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ledger::{Command, LocalLedger, NodeInfo, Roles};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_restore_waits_for_every_endpoint_but_not_for_ever() {
+        let tip = Some(Checkpoint { height: 63, hash: corvid::B256::ZERO, signature: Default::default() });
+        // What the two endpoints give, and the findings after 5 s and after 65 s.
+        for (is_restore, tips, findings) in [
+            (true, [tip, tip], [SourceState::Current, SourceState::Current]),
+            (true, [tip, None], [SourceState::Unknown, SourceState::Current]),
+            (true, [None, None], [SourceState::Unknown, SourceState::Quiet]),
+            (false, [tip, None], [SourceState::Current, SourceState::Current]),
+        ] {
+            let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
+            let ledger = LocalLedger::new(node);
+            ledger.apply(Command::AwaitSettledTip(is_restore)).unwrap();
+            let problems = Problems::new(vec!["quick".into(), "other".into()], ledger.clone());
+            (0..).zip(tips).for_each(|(endpoint, tip)| problems.note_tip(endpoint, tip));
+            for (seconds, finding) in [5, 60].into_iter().zip(findings) {
+                tokio::time::timeout(Duration::from_secs(seconds), problems.tend()).await.unwrap_err();
+                assert_eq!(ledger.vitals().heartbeat(ledger.view().revision).source, finding, "{tips:?}");
+            }
         }
     }
 }

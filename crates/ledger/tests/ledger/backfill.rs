@@ -172,9 +172,14 @@ fn a_ledger_that_went_back_is_restoring_until_w_is_at_a_checkpoint_that_a_node_f
     old.store_next();
     let mut ledger = Fixture::founded(Genesis { awaits_settled_tip: true, ..old.state.genesis().unwrap() });
     let find_current = |ledger: &mut Fixture| {
-        let node = ledger.state.nodes.iter().next().unwrap().clone();
-        let health = Health { source: SourceState::Current, ..node.health };
-        ledger.run(Command::SetHealth { node: node.info.name, incarnation: node.incarnation, health }).unwrap();
+        let findings = std::iter::once(SourceState::Current).chain(std::iter::repeat(SourceState::Quiet));
+        let watchers = Vec::from_iter(ledger.state.nodes.iter().filter(|node| node.info.roles.ledger).cloned());
+        assert!(watchers.len() > 1);
+        for (node, source) in watchers.into_iter().zip(findings) {
+            assert!(ledger.state.awaits_settled_tip(), "{} is still listening", node.info.name);
+            let health = Health { source, ..node.health };
+            ledger.run(Command::SetHealth { node: node.info.name, incarnation: node.incarnation, health }).unwrap();
+        }
     };
     ledger.settle_with_cuts(&[128, 256]);
     ledger.store_next();

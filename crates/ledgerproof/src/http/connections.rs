@@ -1,7 +1,7 @@
 //! Accepts HTTP connections, as many as the node has descriptors for, and closes those that serve nobody.
 
 use super::Service;
-use super::arrival::{Arrived, TimedSocket};
+use super::arrival::{Arrived, Pulse, TimedSocket};
 use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -104,6 +104,7 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     let tls = tls.map(|tls| RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls))));
     let open = Arc::new(Mutex::new(HashMap::new()));
+    let pulse = Pulse::start();
     let mut number = 0u64;
     loop {
         // A client whose replies are late opens more connections, which cost more than requests and make replies later
@@ -126,10 +127,10 @@ pub async fn serve(
         let connection = Arc::new(Connection { activity, evicted: Notify::new() });
         number += 1;
         open.lock().insert(number, connection.clone());
-        let (open, service, tls) = (open.clone(), service.clone(), tls.clone());
+        let (open, service, tls, pulse) = (open.clone(), service.clone(), tls.clone(), pulse.clone());
         tokio::spawn(async move {
             tokio::select! {
-                _ = attend(socket, tls, service, connection.clone()) => {}
+                _ = attend(socket, pulse, tls, service, connection.clone()) => {}
                 () = connection.evicted.notified() => {}
                 () = connection.expire() => {}
             }
@@ -155,12 +156,13 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 async fn attend(
     socket: TcpStream,
+    pulse: Arc<Pulse>,
     tls: Option<RustlsAcceptor>,
     service: Arc<Service>,
     connection: Arc<Connection>,
 ) -> Result<(), Failure> {
     socket.set_nodelay(true)?;
-    let (socket, arrived) = TimedSocket::new(socket);
+    let (socket, arrived) = TimedSocket::new(socket, pulse);
     match tls {
         Some(tls) => converse(tls.accept(socket, ()).await?.0, arrived, service, connection).await,
         None => converse(socket, arrived, service, connection).await,

@@ -136,10 +136,14 @@ pub fn check_restored(view: &ledger::State) -> Result<()> {
     if !view.is_restoring() {
         return Ok(());
     }
-    let goal = match view.restoring_to() {
+    let mut goal = match view.restoring_to() {
         Some(block) => format!("block {block}"),
-        None => "the chain's newest checkpoint, which no endpoint has confirmed yet".into(),
+        None => "the chain's newest checkpoint, which the endpoints have not confirmed yet".into(),
     };
+    // The backup's own W is waited for in any case.
+    if view.issued.is_none_or(|issued| issued.end() <= view.log.watermark_end()) && !view.log.gaps.is_empty() {
+        goal += ". If the gap below it lasts, only a restore or resolve-conflict with --allow-lower-watermark ends the wait";
+    }
     Err(ApiError::unavailable(format!("the cluster is being restored to {goal}")))
 }
 
@@ -318,4 +322,19 @@ async fn gaps(caller: Caller, Params(params): Params<GapParams>) -> Result<Json<
     let after = params.after.map(|after| after.parse()).transpose()?;
     let limit = params.limit.unwrap_or(DEFAULT_GAP_ROWS).clamp(1, MAX_GAP_ROWS);
     Ok(Json(tokio::task::block_in_place(|| query::gaps(&caller.view, after, limit))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ledger::{Command, LocalLedger, NodeInfo, Roles};
+
+    #[test]
+    fn a_kept_ledger_shows_no_w_though_it_never_had_a_backups() {
+        let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
+        let ledger = LocalLedger::new(node);
+        assert!(Watermark::of(&ledger.view()).is_ok());
+        ledger.apply(Command::AwaitSettledTip(true)).unwrap();
+        assert!(Watermark::of(&ledger.view()).is_err());
+    }
 }

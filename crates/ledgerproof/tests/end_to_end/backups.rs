@@ -186,6 +186,12 @@ async fn a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_all
     };
     until("the backfill to reach the gap", is_at_gap).await?;
     assert!(client.watermark().await.is_err());
+    let names_the_way_on = || async {
+        let said = client.get("/v1/watermark", &[]).await?.body.to_string();
+        let goal = said.split_once("to block ").and_then(|(_, rest)| rest.split('.').next()?.parse::<u64>().ok());
+        require(goal >= Some(shown) && said.contains("--allow-lower-watermark"), said)
+    };
+    until("the refusal to name the block that is awaited", names_the_way_on).await?;
     world.chain.control("release", &json!({})).await?;
     assert!(until("the first W", || client.watermark()).await? >= Some(shown));
     Ok(())

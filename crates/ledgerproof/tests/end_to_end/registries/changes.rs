@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use std::process::Output;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -174,6 +175,29 @@ async fn a_gateways_error_leaves_a_change_in_doubt_and_the_next_url_is_tried() -
     Ok(())
 }
 
+/// Sends `GET /v1/me`, reads the whole reply, and returns the ledger's revision.
+async fn revision(connection: &mut TcpStream, token: &str) -> Result<u64> {
+    let request = format!("GET /v1/me HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n");
+    connection.write_all(request.as_bytes()).await?;
+    let reply = reply(connection).await?;
+    Ok(header(&reply, "ledger-revision").context(reply.clone())?.parse()?)
+}
+
+fn header<'a>(reply: &'a str, name: &str) -> Option<&'a str> {
+    reply.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+}
+
+/// The head and the body of the next reply.
+async fn reply(connection: &mut (impl AsyncReadExt + Unpin)) -> Result<String> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(connection.read_u8().await?.into());
+    }
+    let mut body = vec![0; header(&head, "content-length").context(head.clone())?.parse()?];
+    connection.read_exact(&mut body).await?;
+    Ok(head + std::str::from_utf8(&body)?)
+}
+
 /// A node that wakes may refuse the change for another reason, so there are several tries.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision() -> Result<()> {
@@ -181,24 +205,55 @@ async fn a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_nam
     let (paused, other) = (&world.cluster.nodes[0].process, &world.cluster.clients[1]);
     let (node, token) = (world.client().url().trim_start_matches("http://"), &world.cluster.manifest.token);
     let [old, new] = [1, 2].map(|nth| format!("fund,wallet\nOak,{}\n", wallet(nth)));
-    // The long one does not fit in the socket's buffer.
-    for old in [old.clone(), old + &"\n".repeat(1 << 20)].iter().cycle().take(6) {
+    // It does not fit in the socket's buffer.
+    let long = old.clone() + &"\n".repeat(1 << 20);
+    let next = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
+    // The body, what follows it after the later import, and whether the connection was in use before the pause.
+    let ways = [(&old, "", false), (&long, "", false), (&old, next, false), (&old, next, true)];
+    let mut fenced = 0;
+    for (old, later_bytes, is_open) in ways.into_iter().cycle().take(12) {
         let head = format!(
             "POST /v1/funds HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nContent-Length: {}",
             old.len()
         );
         let request = format!("{head}\r\n\r\n{old}").into_bytes();
+        let used = || async {
+            let mut connection = TcpStream::connect(node).await?;
+            revision(&mut connection, token).await.map(|_| connection)
+        };
+        let used = until("the node to answer", used).await?;
         paused.signal("STOP")?;
-        let (reply, mut sender) = TcpStream::connect(node).await?.into_split();
+        let (mut replies, mut sender) = if is_open { used } else { TcpStream::connect(node).await? }.into_split();
         let sent = sender.write(&request).await?;
-        let sending = tokio::spawn(async move { sender.write_all(&request[sent..]).await.map(|()| sender) });
-        // The client's patience, and time for the socket's buffer to fill.
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        // A change within 0.11 s of another is concurrent with it.
+        tokio::time::sleep(Duration::from_millis(120)).await;
         until("the later import", || async { other.upload("/v1/funds", &[], new.clone().into()).await?.ok() }).await?;
+        sender.write_all(later_bytes.as_bytes()).await?;
+        let sending = tokio::spawn(async move { sender.write_all(&request[sent..]).await.map(|()| sender) });
         paused.signal("CONT")?;
-        let reply = BufReader::new(reply).lines().next_line().await?;
-        assert!(reply.as_ref().is_some_and(|reply| reply.contains(" 503 ")), "{reply:?}");
+        let reply = reply(&mut replies).await?;
+        assert!(reply.starts_with("HTTP/1.1 503 "), "{reply}");
+        fenced += usize::from(reply.contains("the fund"));
         sending.abort();
+        let listed = || cli(&world.cluster.manifest, &["sql", "select wallet from funds where fund = 'Oak'"]);
+        assert_eq!(until("the fund", listed).await?["rows"], json!([[wallet(2)]]));
+    }
+    assert!(fenced > 0, "every refusal had another reason");
+    Ok(())
+}
+
+/// The ledger's own work adds commits now and then, so there are many changes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_is_acknowledged_only_after_a_second_commit_that_attests_it() -> Result<()> {
+    let world = World::certified(&SMALL_CHAIN.replace("block_time_ms = 100", "block_time_ms = 5000")).await?;
+    let (client, token) = (world.client(), &world.cluster.manifest.token);
+    let now =
+        || async { revision(&mut TcpStream::connect(client.url().trim_start_matches("http://")).await?, token).await };
+    for nth in 0..20 {
+        let before = until("the revision", now).await?;
+        let (path, rights) = (format!("/v1/users/analyst-{nth}"), json!({"role": "analyst"}));
+        until("a new user", || async { client.put(&path, &rights).await?.ok() }).await?;
+        assert!(until("the revision", now).await? >= before + 2, "change {nth} took one commit");
     }
     Ok(())
 }
