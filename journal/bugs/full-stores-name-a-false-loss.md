@@ -11,7 +11,8 @@ The alarm was not idle: had the restart been on a recent image, some entries wou
 **Fix.** Such a round counts the spools that have each entry, and copies to a second spool any that only one has (`query-log/src/copies.rs`). Then it
 commits, and leaves each position and time where it was. What a round stands for still holds: whatever came before it survives one more fault.
 
-**What it leaves.** Nothing is committed if a spool has damaged lines, or no second spool has room. The alarm then errs on the safe side, as before.
+**What it leaves.** If a spool has damaged lines, or no second spool has room, the alarm errs on the safe side, as before
+([lone-entry-keeps-nodes-out.md](lone-entry-keeps-nodes-out.md)).
 
 **Cost.** While the stores are full, each start or stop of a node has the spools read a second time, with about 16 bytes of memory for each line.
 

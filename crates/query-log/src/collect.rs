@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use store::{StoreError, blocking};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_BYTES: u64 = 1 << 20;
 
 /// Rounds to try while other nodes commit theirs first.
@@ -123,13 +123,15 @@ impl QueryLog {
             let position = before.by_node.get(node).and_then(|spool| spool.position.as_ref());
             matches!(finding, Finding::Collected { end, is_intact: false, .. } if Some(end) == position)
         });
-        let after = coverage::advance(&before, findings, started, self.clock.now());
+        let found = coverage::advance(&before, findings, started, self.clock.now());
+        let after = coverage::prune(found.clone(), self.clock.now());
         let losses = coverage::losses(&after, self.clock.now());
         let differs = coverage::differs(&before, &after, &down);
         // A commit is refused if another round came first.
         let is_checked = if writer.held.is_some() {
             writer.commit(Change::default()).await?;
-            differs && !keeps_damage && self.commit_held(writer, &holders, &before, after).await?
+            let may_commit = differs && (!keeps_damage || coverage::admits(&before, &after));
+            may_commit && self.commit_held(writer, &holders, &before, &found, after).await?
         } else {
             if differs {
                 writer.commit(Change { spools: Some(after), ..Change::default() }).await?;
@@ -144,16 +146,22 @@ impl QueryLog {
 
     /// Commits a round that stored nothing, if every entry can be left in two of the spools that it read. Otherwise all
     /// the restarts and lapses of a shortage would fall in one round.
+    ///
+    /// If some entry cannot, it commits only for a node that waits for it, and what the round `found` goes on counting.
     async fn commit_held(
         &self,
         writer: &Writer<'_>,
         holders: &Holders,
         before: &Spools,
+        found: &Spools,
         mut after: Spools,
     ) -> Result<bool> {
-        if let Err(error) = self.restore_copies(writer.held.as_deref().unwrap_or_default(), holders).await {
-            tracing::warn!(error = format!("{error:#}"), "could not give the query log's entries a second copy yet");
-            return Ok(false);
+        if !self.restore_copies(writer.held.as_deref().unwrap_or_default(), holders).await {
+            tracing::warn!("could not give all the query log's entries a second copy yet");
+            if !coverage::admits(before, &after) {
+                return Ok(false);
+            }
+            coverage::carry_over(found, &mut after);
         }
         for (node, spool) in &mut after.by_node {
             spool.time = before.by_node.get(node).and_then(|earlier| earlier.time);

@@ -1,13 +1,13 @@
 //! While no piece can be stored, a round gives each entry a second spool instead.
 
-use crate::QueryLog;
-use crate::line;
+use crate::collect::CALL_TIMEOUT;
 use crate::replicate::{Append, COPIES};
 use crate::scan::Scan;
-use anyhow::{Result, ensure};
+use crate::{Entry, QueryLog, line};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use ledger::query_log::Piece;
+use parking_lot::Mutex;
 use std::collections::HashSet;
 
 /// Lines that are on their way at once, so that they share syncs.
@@ -17,23 +17,30 @@ const APPENDS: usize = 32;
 pub(crate) type Holders = Vec<(String, HashSet<u64>)>;
 
 impl QueryLog {
-    /// On return, two of `holders` have each entry of `held`.
-    pub(crate) async fn restore_copies(&self, held: &[(Piece, Bytes)], holders: &Holders) -> Result<()> {
-        ensure!(holders.len() >= COPIES, "fewer than two spools answer");
-        let mut scan = Scan { held: held.to_vec(), ..Scan::default() };
+    /// Whether two of `holders` have each entry of `held` on return. One that cannot be copied holds up no other.
+    pub(crate) async fn restore_copies(&self, held: &[(Piece, Bytes)], holders: &Holders) -> bool {
+        let (mut scan, silent) = (Scan { held: held.to_vec(), ..Scan::default() }, Mutex::default());
+        let mut is_whole = holders.len() >= COPIES;
         while !scan.is_done {
             let page = scan.next_page(&*self.store, &self.ledger.view(), |_| false, usize::MAX).await;
-            let mut appends = Vec::new();
-            for entry in page {
-                let id = entry.record_id();
-                let lacking = Vec::from_iter(holders.iter().filter(|(_, has)| !has.contains(&id)));
-                let wanted = COPIES.saturating_sub(holders.len() - lacking.len());
-                let append = |(address, _): &&(String, _)| (address.clone(), Append(line::encode(&entry).into()));
-                appends.extend(lacking[..wanted].iter().map(append));
-            }
-            let send = |(address, append): (String, Append)| async move { self.call(&address, &append).await };
-            stream::iter(appends).map(send).buffer_unordered(APPENDS).try_collect::<()>().await?;
+            let copies = stream::iter(page).map(|entry| self.copy(entry, holders, &silent)).buffer_unordered(APPENDS);
+            is_whole &= copies.collect::<Vec<_>>().await.into_iter().all(|is_copied| is_copied);
         }
-        Ok(())
+        is_whole
+    }
+
+    /// Offers `entry` to each spool that lacks it, until two have it. Those that were `silent` are not waited for again.
+    async fn copy(&self, entry: Entry, holders: &Holders, silent: &Mutex<HashSet<String>>) -> bool {
+        let id = entry.record_id();
+        let mut copies = holders.iter().filter(|(_, has)| has.contains(&id)).count();
+        for (address, has) in holders {
+            if copies < COPIES && !has.contains(&id) && !silent.lock().contains(address) {
+                match self.peers.call(address, &Append(line::encode(&entry).into()), CALL_TIMEOUT).await {
+                    Ok(appended) => copies += usize::from(appended.is_ok()),
+                    Err(_) => _ = silent.lock().insert(address.clone()),
+                }
+            }
+        }
+        copies >= COPIES
     }
 }

@@ -23,7 +23,7 @@ pub(crate) enum Finding {
     Removed,
 }
 
-/// The state after a collection that ran from `started` until `now`.
+/// The state after a collection that ran from `started` until `now`, with every lapse and restart that it found.
 pub(crate) fn advance(
     before: &Spools,
     findings: Vec<(NodeName, Finding)>,
@@ -52,10 +52,31 @@ pub(crate) fn advance(
         };
         after.by_node.insert(node, spool);
     }
+    after
+}
+
+/// Forgets the lapses and restarts that cannot have lost an entry.
+pub(crate) fn prune(mut after: Spools, now: Timestamp) -> Spools {
     let all = lapses(&after, now);
     after.restarts.retain(|restart| all.iter().any(|lapse| begins_during(lapse, restart)));
     after.lapses.retain(|lapse| partners(lapse, &all, &after.restarts).next().is_some());
     after
+}
+
+/// Counts the lapses and restarts of the round that `found` ends in the next one too, since entries that they left with
+/// one copy still have no second.
+pub(crate) fn carry_over(found: &Spools, after: &mut Spools) {
+    let (ended, next) = (found.round - 1, found.round..found.round + 1);
+    let again = |lapse: &Lapse| Lapse { rounds: next.clone(), ..lapse.clone() };
+    after.lapses.extend(found.lapses.iter().filter(|lapse| lapse.rounds.start == ended).map(again));
+    after.restarts.extend(found.restarts.iter().filter(|restart| restart.rounds.contains(&ended)).map(again));
+}
+
+/// Whether a node waits for `after` to be committed, to take entries or to be ready.
+pub(crate) fn admits(before: &Spools, after: &Spools) -> bool {
+    after.by_node.iter().filter(|(node, _)| !is_silent(after, node)).any(|(node, spool)| {
+        is_silent(before, node) || before.by_node.get(node).is_none_or(|earlier| earlier.position != spool.position)
+    })
 }
 
 /// Whether `after` must be committed. An idle cluster commits nothing, but for the rounds in which a lapse begins or ends:

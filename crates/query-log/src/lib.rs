@@ -63,6 +63,8 @@ pub struct QueryLog {
     hedges: store::Hedges,
     stragglers: Semaphore,
     was_collected: AtomicBool,
+    /// Whether its spool had no room for a short line, when it last looked.
+    is_full: Arc<AtomicBool>,
     uncollected_since: parking_lot::Mutex<Option<Instant>>,
     /// Whether this node has collected since it last looked for pieces to merge.
     has_collected: AtomicBool,
@@ -78,20 +80,21 @@ impl QueryLog {
         peers: Peers,
         routes: &mut Routes,
     ) -> Result<Arc<Self>> {
-        Self::with_clock(Timestamp::now, dir, ledger, store, peers, routes)
+        Self::with_instruments(Timestamp::now, store::Space::of, dir, ledger, store, peers, routes)
     }
 
-    /// The same on a node whose own clock is read by `clock`.
-    pub fn with_clock(
+    /// The same on a node whose own clock is read by `clock`, and its disk by `gauge`.
+    pub fn with_instruments(
         clock: fn() -> Timestamp,
+        gauge: room::Gauge,
         dir: PathBuf,
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
         peers: Peers,
         routes: &mut Routes,
     ) -> Result<Arc<Self>> {
-        let (was_collected, uncollected_since, has_collected, collecting, compacting) = Default::default();
-        let spool = Spool::open(dir)?;
+        let (was_collected, is_full, uncollected_since, has_collected, collecting, compacting) = Default::default();
+        let spool = Spool::open(dir, gauge)?;
         let log = Arc::new(Self {
             ledger,
             store,
@@ -102,6 +105,7 @@ impl QueryLog {
             hedges: store::Hedges::after(replicate::HEDGE_DELAY),
             stragglers: Semaphore::new(replicate::STRAGGLERS),
             was_collected,
+            is_full,
             uncollected_since,
             has_collected,
             collecting,
@@ -109,6 +113,7 @@ impl QueryLog {
         });
         log.serve_appends(routes);
         log.serve_collectors(routes);
+        log.serve_room(routes);
         Ok(log)
     }
 
@@ -160,7 +165,7 @@ impl QueryLog {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        tokio::join!(collect, compare_clocks, self.watch_own_spool(), merging.join_all());
+        tokio::join!(collect, compare_clocks, self.watch_own_spool(), self.watch_disk(), merging.join_all());
     }
 
     fn running_spools(&self) -> Vec<(NodeName, Incarnation)> {

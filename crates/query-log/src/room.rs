@@ -4,9 +4,13 @@
 //! lines, so that a few long statements do not stop every question.
 
 use std::io;
+use std::path::Path;
 use store::Space;
 
-const SHORT_LINE_BYTES: u64 = 4 << 10;
+/// Measures the disk that a folder is on.
+pub type Gauge = fn(&Path) -> io::Result<Space>;
+
+pub(crate) const SHORT_LINE_BYTES: u64 = 4 << 10;
 
 /// Fails if a line of so many `bytes` would leave the ledger too little.
 pub(crate) fn check(space: Space, bytes: u64) -> io::Result<()> {

@@ -5,6 +5,7 @@
 //! something: its disk is empty or older.
 
 use crate::disk_thread::{DiskThread, HANGS};
+use crate::room::{self, Gauge};
 use crate::sync::{SpoolFile, Syncer, start_syncer};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -38,6 +39,7 @@ pub type Appended = BoxFuture<'static, Result<(), String>>;
 
 pub struct Spool {
     dir: PathBuf,
+    gauge: Gauge,
     state: Mutex<State>,
     /// Held to list, rename or remove files.
     listing: Mutex<()>,
@@ -54,11 +56,11 @@ struct State {
 }
 
 impl Spool {
-    pub fn open(dir: PathBuf) -> io::Result<Arc<Self>> {
+    pub fn open(dir: PathBuf, gauge: Gauge) -> io::Result<Arc<Self>> {
         durable::create_dir(&dir)?;
         let state = Mutex::new(State { open: None, next_number: 0 });
         let writer = DiskThread::<Job>::start("query-log-write", |jobs| jobs.into_iter().for_each(|job| job()))?;
-        let spool = Self { writer, syncer: start_syncer(&dir)?, dir, state, listing: Mutex::default() };
+        let spool = Self { writer, syncer: start_syncer()?, dir, gauge, state, listing: Mutex::default() };
         let last = spool.names()?.iter().filter_map(|name| number(name)).max();
         spool.state.lock().next_number = last.map_or(0, |last| last + 1);
         Ok(Arc::new(spool))
@@ -85,9 +87,25 @@ impl Spool {
         written.recv_timeout(LISTING_PATIENCE).map_err(|_| io::Error::other(HANGS))
     }
 
-    fn write(&self, line: &[u8]) -> io::Result<Arc<SpoolFile>> {
+    /// Fails if a line of so many `bytes` would be refused. This blocks.
+    pub fn check_room(&self, bytes: u64) -> io::Result<()> {
         // A disk that cannot say how full it is may still take the line.
-        store::Space::of(&self.dir).map_or(Ok(()), |space| crate::room::check(space, line.len() as u64))?;
+        (self.gauge)(&self.dir).map_or(Ok(()), |space| room::check(space, bytes))
+    }
+
+    /// Makes the folder again if it has gone, but not the data folder above it. The spool then lacks its position, like
+    /// one on a new disk. This blocks.
+    pub fn keep_folder(&self) -> io::Result<()> {
+        if self.dir.try_exists()? {
+            return Ok(());
+        }
+        self.dir.parent().map(fs::metadata).transpose()?;
+        self.state.lock().open = None;
+        durable::create_dir(&self.dir)
+    }
+
+    fn write(&self, line: &[u8]) -> io::Result<Arc<SpoolFile>> {
+        self.check_room(line.len() as u64)?;
         let mut state = self.state.lock();
         let (open, length) = match state.open.take().filter(|(open, _)| !open.has_failed()) {
             Some(open) => open,
@@ -106,6 +124,7 @@ impl Spool {
     pub fn list(&self, collected: Option<&Position>) -> io::Result<Vec<Position>> {
         self.catch_up()?;
         let _listing = self.listing.try_lock_for(LISTING_PATIENCE).ok_or_else(|| io::Error::other(HANGS))?;
+        self.keep_folder()?;
         self.rename_strays()?;
         let mut files = self.ends()?;
         let spent = collected.and_then(|collected| files.iter().position(|end| end.file == collected.file));
@@ -175,7 +194,8 @@ impl Spool {
     }
 
     fn start_file(&self, state: &mut State) -> io::Result<(Arc<SpoolFile>, u64)> {
-        Ok((SpoolFile::new(File::create_new(self.dir.join(new_name(state)))?), 0))
+        let folder = File::open(&self.dir)?;
+        Ok((SpoolFile::new(File::create_new(self.dir.join(new_name(state)))?, folder), 0))
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
@@ -209,7 +229,8 @@ mod tests {
     #[test]
     fn a_disk_that_hangs_holds_up_no_caller_and_is_soon_given_no_more() {
         let dir = tempfile::tempdir().unwrap();
-        let (spool, (returned, appended)) = (Spool::open(dir.path().into()).unwrap(), mpsc::channel());
+        let (spool, (returned, appended)) =
+            (Spool::open(dir.path().into(), store::Space::of).unwrap(), mpsc::channel());
         let (hung, caller) = (spool.state.lock(), spool.clone());
         std::thread::spawn(move || returned.send(caller.append("first\n".into())).ok());
         let first = appended.recv_timeout(Duration::from_secs(60)).expect("the caller waits for the disk");

@@ -10,10 +10,10 @@ use net::{Credentials, Peers, Routes, Server};
 use query_log::{Entry, Filter, Loss, QueryLog, json};
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
-use store::{MemoryStore, Priority, Store, StoreError};
+use store::{MemoryStore, Priority, Space, Store, StoreError};
 
 struct Metered {
     files: Arc<MemoryStore>,
@@ -85,7 +85,8 @@ impl Cluster {
         let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&format!("n{nth}")));
         let (ledger, peers) =
             (self.ledger.join(info(&format!("n{nth}"), address, Roles::ALL)), Peers::new(&self.credentials)?);
-        let log = QueryLog::with_clock(clock, self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
+        let log =
+            QueryLog::with_instruments(clock, gauge, self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
         self.nodes[nth] = Some((log, routes.serve(listener, &self.credentials)?));
         Ok(())
     }
@@ -162,6 +163,15 @@ impl Cluster {
         anyhow::bail!("n{nth} does not have {text}")
     }
 
+    fn set_full(&self, nth: usize, is_full: bool) -> std::io::Result<()> {
+        let sign = self.spool(nth).with_extension("full");
+        if is_full { fs::write(sign, "") } else { fs::remove_file(sign) }
+    }
+
+    async fn is_ready(&self, nth: usize) -> bool {
+        self.log(nth).is_ready(&self.ledger.view()).await
+    }
+
     fn take_image(&self, nth: usize) -> Result<()> {
         let image = self.spool(nth).with_extension("image");
         assert!(std::process::Command::new("cp").arg("-r").args([self.spool(nth), image]).status()?.success());
@@ -172,6 +182,20 @@ impl Cluster {
     fn plant(&self, nth: usize, entries: &[Entry]) -> Result<()> {
         Ok(fs::write(self.spool(nth).join("spool-1.jsonl"), lines(entries))?)
     }
+}
+
+/// A disk is full while a file beside its spool says so.
+fn gauge(dir: &Path) -> std::io::Result<Space> {
+    Ok(Space { free: if dir.with_extension("full").exists() { 0 } else { 1 << 40 }, reserve: 1 << 20 })
+}
+
+async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait).await.expect(what);
 }
 
 fn back_to_image(dir: PathBuf) -> std::io::Result<()> {
@@ -490,6 +514,86 @@ async fn beside_full_stores_a_restart_and_later_lost_disks_lose_nothing_and_name
     assert!(entries.is_empty() && losses.len() == 2, "{entries:?} {losses:?}");
     assert!(losses.iter().all(|loss| loss.since < Some(asked) && asked < loss.until));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn beside_full_stores_a_lone_entry_is_copied_to_whichever_spool_has_room() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.take_down(3).await?;
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    [1, 2, 4].into_iter().try_for_each(|nth| cluster.set_full(nth, true))?;
+    assert!(cluster.ask(0, "refused").await.is_err());
+    cluster.start(3).await?;
+    cluster.summary().await?;
+    assert!(cluster.is_ready(3).await);
+    cluster.ask(0, "answered").await?;
+    cluster.restart(0, fs::remove_dir_all).await?;
+    assert_eq!(cluster.summary().await?, of(&["refused", "answered"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_that_cannot_be_copied_keeps_no_node_out_and_its_loss_is_still_named() -> Result<()> {
+    type Fault = fn(PathBuf) -> std::io::Result<()>;
+    let (wipe, image): (Fault, Fault) = (fs::remove_dir_all, back_to_image);
+    for (first, second, named) in [(wipe, wipe, &["n0", "n1"][..]), (wipe, image, &["n1"]), (image, wipe, &["n0"])] {
+        let mut cluster = Cluster::of(2).await?;
+        cluster.store.is_full.store(true, Ordering::Relaxed);
+        (0..2).try_for_each(|nth| cluster.take_image(nth))?;
+        cluster.ask(0, "lone").await?;
+        cluster.restart(1, first).await?;
+        cluster.set_full(1, true)?;
+        for added in 2..4 {
+            cluster.nodes.push(None);
+            cluster.set_full(added, true)?;
+            cluster.start(added).await?;
+            assert_eq!(cluster.summary().await?, of(&["lone"], &[]));
+            assert!(cluster.is_ready(1).await && cluster.is_ready(added).await);
+        }
+        cluster.restart(0, second).await?;
+        for _ in 0..2 {
+            assert_eq!(cluster.summary().await?, of(&[], named));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn beside_full_stores_a_damaged_line_keeps_no_node_out() -> Result<()> {
+    let mut cluster = Cluster::of(2).await?;
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    cluster.ask(0, "select 2").await?;
+    cluster.alter(0, "select 2", |content| content.replace("select 2", "select 3"))?;
+    cluster.nodes.push(None);
+    cluster.start(2).await?;
+    assert_eq!(cluster.summary().await?, of(&["select 2"], &[]));
+    assert!(cluster.is_ready(2).await);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spool_whose_folder_is_removed_takes_entries_again_without_a_restart() -> Result<()> {
+    let cluster = Cluster::of(2).await?;
+    fs::remove_dir_all(cluster.spool(0))?;
+    cluster.ask(0, "early").await?;
+    assert_eq!(cluster.summary().await?, of(&["early"], &[]));
+    cluster.ask(0, "late").await?;
+    cluster.alter(0, "late", |content| content)?;
+    assert_eq!(cluster.summary().await?, of(&["early", "late"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_lacks_room_just_while_fewer_than_two_spools_have_any() -> Result<()> {
+    let cluster = Cluster::of(3).await?;
+    let _upkeep = tokio::task::JoinSet::from_iter((0..3).map(|nth| cluster.log(nth).clone().maintain()));
+    let lacks_room = async |nth| cluster.log(nth).lacks_room(&cluster.ledger.view()).await;
+    (1..3).try_for_each(|nth| cluster.set_full(nth, true))?;
+    assert!(cluster.ask(0, "refused").await.is_err());
+    eventually("it seems to have room", async || lacks_room(0).await && lacks_room(1).await).await;
+    cluster.set_full(2, false)?;
+    eventually("it still lacks room", async || !lacks_room(0).await && !lacks_room(1).await).await;
+    cluster.ask(1, "answered").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

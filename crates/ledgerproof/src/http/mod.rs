@@ -145,5 +145,8 @@ async fn readiness(State(node): App) -> Result<&'static str> {
     if !node.query_log.is_ready(&view).await {
         return Err(ApiError::unavailable("the query log has not been collected from this node and another yet"));
     }
+    if node.query_log.lacks_room(&view).await {
+        return Err(ApiError::unavailable("fewer than two nodes have room for the query log: free disk space"));
+    }
     Ok("ready\n")
 }

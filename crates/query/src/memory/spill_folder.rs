@@ -8,8 +8,8 @@ use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskM
 use std::fs::{self, File, TryLockError};
 use std::{io, path::Path, sync::Arc};
 
-/// How DataFusion names the part that it makes.
-const PREFIX: &str = "datafusion-";
+/// An empty folder in each part. DataFusion names the parts, so a name does not tell ours from another program's.
+const MARK: &str = ".ledgerproof-spill";
 
 pub(super) struct SpillFolder {
     /// It counts the bytes, and deletes the files.
@@ -29,13 +29,17 @@ impl SpillFolder {
         }
         for entry in fs::read_dir(dir)? {
             let entry = entry?;
-            let is_part = entry.file_name().to_string_lossy().starts_with(PREFIX) && entry.file_type()?.is_dir();
+            let is_part = entry.file_type()?.is_dir() && entry.path().join(MARK).exists();
             if is_part && File::open(entry.path()).is_ok_and(|part| part.try_lock().is_ok()) {
                 // One that cannot be removed, such as another user's, is not in the way.
                 fs::remove_dir_all(entry.path()).ok();
             }
         }
         let files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![dir.into()])).build()?;
+        for part in files.temp_dir_paths() {
+            // A full disk must not stop the start.
+            fs::create_dir(part.join(MARK)).ok();
+        }
         let lock = |part| File::open(part).inspect(|part| drop(part.try_lock()));
         let _locks = files.temp_dir_paths().into_iter().map(lock).collect::<io::Result<_>>()?;
         Ok(Self { files: Arc::new(files), _locks })
@@ -49,11 +53,12 @@ mod tests {
     #[test]
     fn only_the_parts_that_nobody_uses_are_removed() {
         let dir = tempfile::tempdir().unwrap();
-        let [abandoned, foreign] = ["datafusion-abcdef", "lost+found"].map(|name| dir.path().join(name));
+        let [abandoned, foreign] = ["datafusion-abcdef", "datafusion-source"].map(|name| dir.path().join(name));
         let running = SpillFolder::open(dir.path()).unwrap();
         for folder in [&abandoned, &foreign] {
             fs::create_dir_all(folder.join("inside")).unwrap();
         }
+        fs::create_dir(abandoned.join(MARK)).unwrap();
         SpillFolder::open(dir.path()).unwrap();
         assert!(!abandoned.exists() && foreign.join("inside").exists());
         running.files.create_tmp_file("a sort").unwrap();
