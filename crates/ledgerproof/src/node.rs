@@ -193,7 +193,7 @@ fn start_ledger(config: &Config, peers: Peers, routes: &mut Routes) -> Result<Ar
 
 fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, routes: &mut Routes) -> Result<Node> {
     let roles = config.info().roles;
-    let store_config = store::Config { dir: config.store_dir(), keeps_files: roles.store };
+    let store_config = store::Config::new(config.store_dir(), roles.store);
     let store = store::start(store_config, ledger.clone(), peers.clone(), routes)?;
 
     let locator_config = locator::Config { builds: workers > 0, threads: 1 + workers / 8, ..Default::default() };

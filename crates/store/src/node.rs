@@ -39,6 +39,14 @@ pub struct Config {
     pub dir: PathBuf,
     /// Whether this node has the store role. Without it, it takes no new copies, and hands on any that it has.
     pub keeps_files: bool,
+    /// Added to each time after which a write passes a slow store over. Only tests of where copies go have any.
+    pub slack: Duration,
+}
+
+impl Config {
+    pub fn new(dir: PathBuf, keeps_files: bool) -> Self {
+        Self { dir, keeps_files, slack: Duration::ZERO }
+    }
 }
 
 /// Adds the store's routes and starts its background work, which lasts as long as the routes or the result.
@@ -136,7 +144,9 @@ impl Local {
     }
 
     pub async fn disk(&self) -> Result<&Arc<Disk>, String> {
-        timeout(OPENING_PATIENCE, self.disk.wait()).await.map_err(|_| "its data folder is not open".into())
+        timeout(OPENING_PATIENCE + self.config.slack, self.disk.wait())
+            .await
+            .map_err(|_| "its data folder is not open".into())
     }
 
     pub fn suspect(&self, node: &NodeName) {
@@ -161,7 +171,7 @@ impl Local {
         self.disk.set(disk.clone()).ok();
         let watch = async {
             if self.config.keeps_files {
-                tokio::join!(disk.clone().watch(self.ledger.vitals()), self.report_capacity(&disk));
+                tokio::join!(disk.clone().watch(self.ledger.vitals(), self.config.slack), self.report_capacity(&disk));
             }
         };
         tokio::join!(watch, collect::run(&self, &disk), scrub::run(&self, &disk));

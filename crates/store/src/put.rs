@@ -37,30 +37,36 @@ pub(crate) struct Parcel {
     pub copies: Vec<Stored>,
     pub priority: Priority,
     pub bytes: Vec<Bytes>,
+    slack: Duration,
 }
 
 impl Parcel {
+    pub fn empty(priority: Priority, slack: Duration) -> Self {
+        Self { copies: Vec::new(), priority, bytes: Vec::new(), slack }
+    }
+
     pub fn size(&self) -> u64 {
         self.copies.iter().map(|copy| copy.bytes).sum()
     }
 
     /// The silence after which a store counts as stalled.
     fn patience(&self) -> Duration {
-        match self.priority {
+        let usual = match self.priority {
             Priority::Tip => net::PULSE_INTERVAL * 4,
             Priority::Bulk => BULK_PATIENCE,
-        }
+        };
+        usual + self.slack
     }
 
     /// How often stalls and changes in the ledger are looked for.
     fn tick(&self) -> Duration {
-        self.patience() / 8
+        (self.patience() - self.slack) / 8
     }
 
     /// The time after which a store counts as stalled although it is alive. It allows 10 MB/s.
     fn allowance(&self) -> Duration {
         let base = if self.priority == Priority::Tip { Duration::from_millis(350) } else { Duration::from_secs(5) };
-        base + Duration::from_micros(self.size() / 10)
+        base + Duration::from_micros(self.size() / 10) + self.slack
     }
 
     /// The time after which the write fails.
@@ -118,7 +124,7 @@ impl Local {
         if files.is_empty() {
             return Ok(Vec::new());
         }
-        let (parcel, sums) = pack(files, priority);
+        let (parcel, sums) = pack(files, priority, self.config.slack);
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
         let set = if is_large { self.choose_set(lease, parcel.size()).await } else { self.usual_set() };
@@ -256,7 +262,7 @@ fn counted<'a>(attempts: &'a [Attempt], nodes: &Nodes, parcel: &Parcel) -> Vec<&
     attempts.iter().filter(counts).map(|attempt| &attempt.store).collect()
 }
 
-fn pack(files: Vec<(CopyName, Bytes)>, priority: Priority) -> (Parcel, Vec<Sums>) {
+fn pack(files: Vec<(CopyName, Bytes)>, priority: Priority, slack: Duration) -> (Parcel, Vec<Sums>) {
     let sums: Vec<Sums> = files.iter().map(|(_, bytes)| Sums::of(bytes)).collect();
     let copy = |((name, bytes), sums): (&(CopyName, Bytes), &Sums)| Stored {
         file: *name,
@@ -265,7 +271,7 @@ fn pack(files: Vec<(CopyName, Bytes)>, priority: Priority) -> (Parcel, Vec<Sums>
         bytes: bytes.len() as u64,
     };
     let copies = files.iter().zip(&sums).map(copy).collect();
-    (Parcel { copies, priority, bytes: files.into_iter().map(|(_, bytes)| bytes).collect() }, sums)
+    (Parcel { copies, priority, bytes: files.into_iter().map(|(_, bytes)| bytes).collect(), slack }, sums)
 }
 
 fn shortfall(attempts: &[Attempt], receipts: usize, required: usize) -> StoreError {
@@ -290,7 +296,7 @@ mod tests {
         let info = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
         let store = LocalLedger::new(info).view().nodes.iter().next().unwrap().clone();
         let attempt = Attempt { store, since: Instant::now(), pulse: None, outcome: None };
-        let parcel = Parcel { copies: Vec::new(), priority: Priority::Tip, bytes: Vec::new() };
+        let parcel = Parcel::empty(Priority::Tip, Duration::ZERO);
         let [quick, slow, waited] = [10, 2000, 4000].map(Duration::from_millis);
         tokio::time::advance(waited).await;
         assert!(attempt.holds_up(&parcel, waited, Some(quick)));

@@ -101,10 +101,11 @@ impl Local {
 
     /// The loads of those that answer in time. Strangers have for as long as partners are waited for.
     async fn ask(&self, partners: Vec<&Node>, strangers: Vec<&Node>) -> BTreeMap<NodeName, Load> {
+        let slack = self.config.slack;
         let ask = |store: &Node| {
             let (peers, info) = (self.peers.clone(), store.info.clone());
             tokio::spawn(async move {
-                let load = peers.call(&info.callee(), &AskLoad, ASK_TIMEOUT).await.ok()?.ok()?;
+                let load = peers.call(&info.callee(), &AskLoad, ASK_TIMEOUT + slack).await.ok()?.ok()?;
                 Some((info.name, load))
             })
         };
@@ -112,7 +113,7 @@ impl Local {
         let (started, strangers) = (Instant::now(), strangers.into_iter().map(ask).collect());
         let mut loads = BTreeMap::new();
         for (calls, patience) in [(Vec::from_iter(partners), BULK_PATIENCE), (strangers, SURVEY_PATIENCE)] {
-            let answers = join_all(calls.into_iter().map(|call| timeout_at(started + patience, call))).await;
+            let answers = join_all(calls.into_iter().map(|call| timeout_at(started + patience + slack, call))).await;
             loads.extend(answers.into_iter().filter_map(|answer| answer.ok()?.ok()?));
         }
         loads.extend(self.load().await.map(|load| (self.name().clone(), load)));

@@ -251,7 +251,8 @@ async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
     let (world, view) = (&trial.world, trial.world.view());
     assert_eq!(world.audit_above().await, []);
     let [yew, ash] = view.index.patches.iter().collect::<Vec<_>>()[..] else { panic!("each import has a patch") };
-    let grant = world.grant(Some(Task::Index(IndexTask::Patch { series: yew.series, span: yew.span() }))).await;
+    let task = Task::Index(IndexTask::Patch { series: yew.series, span: yew.span() });
+    let grant = world.grant(Some(task.clone())).await;
     let (file, bytes) =
         (grant.next_name(), world.store.read_all(view.files.get(ash.legs[0].file).unwrap()).await.unwrap());
     let wrong = Patch { legs: vec![Tile { span: yew.span(), file }], sums: Vec::new(), ..Patch::clone(yew) };
@@ -259,9 +260,16 @@ async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
     grant.commit(files, Work::Index(IndexWork::Patch(Box::new(wrong)))).await.unwrap();
     assert_eq!(world.audit_above().await.len(), 4);
 
+    // The compacted segment has every fund, so only this lease keeps a worker from retiring the patch.
+    let lease = world.grant(Some(task)).await;
     trial.world.backfill(2).await;
     trial.world.compact(Span::new(0, 6 * 64)).await;
     assert_eq!(trial.world.audit_above().await.len(), 1, "the patch ends within the segment");
+
+    lease.release().await;
+    trial.world.until_folded().await;
+    assert_eq!(trial.world.view().index.patches.iter().count(), 0);
+    assert_eq!(trial.world.audit_above().await, []);
 }
 
 /// The recount has all blocks. Some in the middle have counts of their own, and are planned together with lost files.

@@ -153,9 +153,9 @@ impl Health {
         self.sync(0, &file)
     }
 
-    fn current_fault(&self) -> Option<Fault> {
+    fn current_fault(&self, slack: Duration) -> Option<Fault> {
         let now = Instant::now();
-        if self.deadlines.lock().iter().any(|deadline| *deadline < now) {
+        if self.deadlines.lock().iter().any(|deadline| *deadline + slack < now) {
             self.raise(Fault::Slow);
         }
         self.fault.lock().clone()
@@ -184,7 +184,7 @@ impl Space {
 
 impl Disk {
     /// Keeps the node's heartbeat true to the disk's state, even while the disk hangs.
-    pub async fn watch(self: Arc<Self>, vitals: &Vitals) {
+    pub async fn watch(self: Arc<Self>, vitals: &Vitals, slack: Duration) {
         let examine = async {
             loop {
                 let disk = self.clone();
@@ -198,7 +198,7 @@ impl Disk {
                 if vitals.has_failed_sync() {
                     self.health.raise(Fault::Broken("the ledger's files".into()));
                 }
-                let fault = self.health.current_fault();
+                let fault = self.health.current_fault(slack);
                 if fault != reported {
                     tracing::warn!(?fault, "the disk's state has changed");
                     crate::node::report_disk(vitals, fault.as_ref().map(Fault::to_string));
@@ -226,7 +226,7 @@ mod tests {
         let unsyncable = fs::File::from(std::os::fd::OwnedFd::from(io::pipe().unwrap().1));
         assert!(health.sync(0, &unsyncable).is_err());
         health.examine();
-        assert!(matches!(health.current_fault(), Some(Fault::Broken(_))));
+        assert!(matches!(health.current_fault(Duration::ZERO), Some(Fault::Broken(_))));
         assert!(health.admit(1).is_err());
         assert!(health.sync(0, &fs::File::open(dir.path()).unwrap()).is_err(), "a write under way got its receipt");
     }
@@ -236,7 +236,7 @@ mod tests {
         let (health, _dir) = health();
         for (errno, is_blamed) in [(Errno::MFILE, false), (Errno::NFILE, false), (Errno::IO, true)] {
             assert!(health.writing(0, || Err::<(), _>(errno.into())).is_err());
-            assert_eq!(health.current_fault().is_some(), is_blamed);
+            assert_eq!(health.current_fault(Duration::ZERO).is_some(), is_blamed);
         }
     }
 
@@ -253,7 +253,7 @@ mod tests {
         let (health, _dir) = health();
         health.deadlines.lock().push(Instant::now() - Duration::from_secs(1));
         health.examine();
-        assert_eq!(health.current_fault(), Some(Fault::Slow));
+        assert_eq!(health.current_fault(Duration::ZERO), Some(Fault::Slow));
         assert!(health.admit(1).is_ok());
     }
 }

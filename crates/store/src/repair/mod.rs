@@ -155,7 +155,7 @@ fn parcels(steps: &[Step]) -> Vec<(NodeName, Vec<File>)> {
 
 /// A file that cannot be read is left out: its loss is reported, and another holder takes over.
 async fn pack(node: &Local, disk: &Arc<Disk>, grant: &Grant, files: &[File]) -> Parcel {
-    let mut parcel = Parcel { copies: Vec::new(), priority: Priority::Bulk, bytes: Vec::new() };
+    let mut parcel = Parcel::empty(Priority::Bulk, node.config.slack);
     for file in files {
         if let Some(own) = Stored::on(node.name(), file)
             && let Ok(bytes) = disk.read(own, 0..own.bytes).await

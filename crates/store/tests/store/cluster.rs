@@ -18,6 +18,7 @@ pub struct Cluster {
     pub ledger: Arc<LocalLedger>,
     pub credentials: Credentials,
     dir: tempfile::TempDir,
+    slack: Duration,
     running: BTreeMap<String, Running>,
 }
 
@@ -30,13 +31,20 @@ struct Running {
 impl Cluster {
     /// A node's name is a letter and a number, and its zone is the letter, unless that is `n`. Nodes `w` store nothing.
     pub async fn of(names: &[&str]) -> Self {
+        Self::with_slack(names, Duration::ZERO).await
+    }
+
+    /// Its writers wait so much longer for a slow store. Every store has opened its folder when this returns.
+    pub async fn with_slack(names: &[&str], slack: Duration) -> Self {
         let ledger = LocalLedger::new(info("w0", String::new()));
         ledger.apply(Command::Found(Box::default())).unwrap();
         let (credentials, dir) = (net::testing::credentials(), tempfile::tempdir().unwrap());
-        let mut cluster = Self { ledger, credentials, dir, running: BTreeMap::new() };
+        let mut cluster = Self { ledger, credentials, dir, slack, running: BTreeMap::new() };
         for name in names {
             cluster.start(name).await;
         }
+        let is_open = |node: &ledger::Node| !node.info.roles.store || node.capacity_bytes.is_some();
+        until("every store has told its capacity", || cluster.view().nodes.iter().all(is_open)).await;
         cluster
     }
 
@@ -57,7 +65,7 @@ impl Cluster {
     ) {
         let (listener, address) = net::testing::listener().await;
         let info = NodeInfo { roles, ..info(name, address) };
-        let config = Config { dir: self.dir(name), keeps_files: info.roles.store };
+        let config = Config { dir: self.dir(name), keeps_files: info.roles.store, slack: self.slack };
         let (ledger, mut routes) = (wrap(self.ledger.join(info)), Routes::default());
         let store = store::start(config, ledger.clone(), self.peers(), &mut routes).unwrap();
         let server = routes.serve(listener, &self.credentials).unwrap();

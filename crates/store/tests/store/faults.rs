@@ -114,7 +114,7 @@ async fn another_clusters_folder_is_refused_and_left_alone() {
 
     let other = LocalLedger::new(info("n2", String::new())).join(info("n1", String::new()));
     other.apply(Command::Found(Box::<Genesis>::default())).unwrap();
-    let config = Config { dir: cluster.dir("n1"), keeps_files: true };
+    let config = Config::new(cluster.dir("n1"), true);
     let _store = store::start(config, other.clone(), cluster.peers(), &mut net::Routes::default()).unwrap();
     let heartbeat = || ledger::Ledger::vitals(&*other).heartbeat(Default::default());
     until("the folder is refused", || !heartbeat().problems.is_empty()).await;
@@ -126,7 +126,7 @@ async fn another_clusters_folder_is_refused_and_left_alone() {
 async fn an_unknown_format_is_refused() {
     let cluster = Cluster::of(&[]).await;
     fs::create_dir_all(cluster.dir("n1").join("v2-future")).unwrap();
-    let config = Config { dir: cluster.dir("n1"), keeps_files: true };
+    let config = Config::new(cluster.dir("n1"), true);
     let started = store::start(config, cluster.ledger.clone(), cluster.peers(), &mut net::Routes::default());
     assert!(started.err().unwrap().to_string().ends_with("a format that this version does not know"));
 }

@@ -1,8 +1,8 @@
 //! Where copies go, and how they move when the cluster changes.
 
-use crate::cluster::{Cluster, listing, nodes_of, noise, until, zones_of};
+use crate::cluster::{Cluster, PATIENCE, listing, nodes_of, noise, until, zones_of};
 use ledger::{Command, File};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 async fn put_bulk(cluster: &Cluster, writer: &str, size: usize) -> File {
     let grant = cluster.grant(writer).await;
@@ -18,7 +18,7 @@ fn files_on(cluster: &Cluster, node: &str) -> usize {
 #[tokio::test]
 async fn copies_start_with_the_writer_and_spread_evenly_over_zones() {
     let names = ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"];
-    let cluster = Cluster::of(&names).await;
+    let cluster = Cluster::with_slack(&names, PATIENCE).await;
     for writer in names {
         let file = put_bulk(&cluster, writer, 9).await;
         assert_eq!((nodes_of(&file)[0], zones_of(&file).len()), (writer, 3));
@@ -28,7 +28,7 @@ async fn copies_start_with_the_writer_and_spread_evenly_over_zones() {
 
 #[tokio::test]
 async fn every_file_goes_to_a_copy_set_even_while_a_store_of_its_writers_is_down() {
-    let cluster = Cluster::of(&["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"]).await;
+    let cluster = Cluster::with_slack(&["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"], PATIENCE).await;
     for (is_down, expected) in [(false, &["a1b1c1"][..]), (true, &["a2b2c2", "a3b3c3"])] {
         if is_down {
             cluster.list_as_down("b1");
@@ -43,7 +43,8 @@ async fn every_file_goes_to_a_copy_set_even_while_a_store_of_its_writers_is_down
 
 #[tokio::test]
 async fn a_large_file_goes_to_a_whole_other_set_if_a_partner_is_silent() {
-    let mut cluster = Cluster::of(&["a1", "a2", "b1", "b2", "c1", "c2"]).await;
+    // The write waits all of this slack out.
+    let mut cluster = Cluster::with_slack(&["a1", "a2", "b1", "b2", "c1", "c2"], Duration::from_secs(15)).await;
     let _paused = cluster.pause("b1").await;
     let file = put_bulk(&cluster, "a1", 1 << 20).await;
     assert_eq!(BTreeSet::from_iter(nodes_of(&file)), BTreeSet::from(["a2", "b2", "c2"]));
@@ -51,14 +52,14 @@ async fn a_large_file_goes_to_a_whole_other_set_if_a_partner_is_silent() {
 
 #[tokio::test]
 async fn large_files_pass_over_a_store_that_holds_much_more() {
-    let mut cluster = Cluster::of(&["n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8"]).await;
+    let mut cluster = Cluster::with_slack(&["n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8"], PATIENCE).await;
     // Its lease stands, so the store keeps this sparse file.
     let (grant, usual) = (cluster.grant("n1").await, put_bulk(&cluster, "n1", 1 << 20).await);
     let heavy = &usual.copies[1].node;
     cluster.kill(heavy.as_str()).await;
     std::fs::File::create(cluster.path(heavy, grant.next_name())).unwrap().set_len(1 << 40).unwrap();
     cluster.start(heavy.as_str()).await;
-    // A busy machine may make the others answer late, and so break a run.
+    // The set that was chosen before stands for a few more writes.
     let (mut run, mut puts) = (0, 0..200);
     while run < 30 {
         assert!(puts.next().is_some(), "it keeps getting copies");
@@ -68,7 +69,7 @@ async fn large_files_pass_over_a_store_that_holds_much_more() {
 
 #[tokio::test]
 async fn a_copy_moves_to_a_zone_that_had_no_store() {
-    let mut cluster = Cluster::of(&["a1", "a2", "b1"]).await;
+    let mut cluster = Cluster::with_slack(&["a1", "a2", "b1"], PATIENCE).await;
     let id = cluster.publish("a1", &noise(100)).await.id;
     cluster.start("c1").await;
     until("the file is in three zones", || zones_of(&cluster.file(id)).len() == 3).await;
