@@ -342,16 +342,21 @@ impl World {
         self.ledger.apply(Command::Settle { checkpoints, cuts: Vec::new() }).unwrap();
     }
 
-    /// Rewrites the segments that overlap `span` as one.
+    /// Rewrites the segments that overlap `span` as one, or as two if W stands among them: it waits below a segment whose
+    /// holders are down, and no segment may cross it.
     pub async fn compact(&self, span: Span) {
         let view = self.view();
         let span = Span::new(
             view.log.segment_at(span.start).unwrap().span().start,
             view.log.segment_at(span.last()).unwrap().span().end,
         );
-        let grant = self.grant(Some(Task::Rewrite(span))).await;
-        let (files, segment) = self.store_segment(&grant, span).await;
-        grant.commit(files, Work::Rewrite(vec![segment])).await.unwrap();
+        let border = view.log.watermark_end().clamp(span.start, span.end);
+        for span in [Span::new(border, span.end), Span::new(span.start, border)].into_iter().filter(|it| !it.is_empty())
+        {
+            let grant = self.grant(Some(Task::Rewrite(span))).await;
+            let (files, segment) = self.store_segment(&grant, span).await;
+            grant.commit(files, Work::Rewrite(vec![segment])).await.unwrap();
+        }
     }
 
     /// Gives a segment a file of the index that is made from changed transfers.
