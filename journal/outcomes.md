@@ -27,6 +27,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K50 | Fixed | [limits-of-a-restore](bugs/limits-of-a-restore.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | narrowed-rights-keep-open-cursors | Fixed | [narrowed-rights-keep-open-cursors](bugs/narrowed-rights-keep-open-cursors.md) | `users_are_checked_limited_and_logged` |
 | K60 | Fixed for W; Open for versions' numbers (two designs weighed, none built) | [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed`; `known_issue_a_restored_cluster_gives_a_lost_versions_number_to_other_content` |
+| kept-ledger-shows-lower-w, restore-names-a-passed-block | Fixed | [kept-ledger-shows-lower-w](bugs/kept-ledger-shows-lower-w.md) | `a_kept_ledger_shows_no_w_though_it_never_had_a_backups`; `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed` |
+| stale-endpoint-ends-restore | Fixed, unless the current endpoints are out for 60 s | [stale-endpoint-ends-restore](bugs/stale-endpoint-ends-restore.md) | `a_restore_waits_for_every_endpoint_but_not_for_ever` |
+| later-bytes-hide-the-wait | Fixed | [later-bytes-hide-the-wait](bugs/later-bytes-hide-the-wait.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
+| live-copy-has-no-tally | Fixed | [live-copy-has-no-tally](bugs/live-copy-has-no-tally.md) | `a_copy_of_a_running_member_that_missed_the_tally_is_known` |
 | new-node-stops-old-cluster | Fixed | [new-node-stops-old-cluster](bugs/new-node-stops-old-cluster.md) | None in the project, since it needs 0.3.0's program. Its script passes |
 | cursor-joins-other-version-after-restore, unexplained-takes-cursor-of-movements, cursor-overrides-earlier-after | Fixed | [cursor-names-too-little](bugs/cursor-names-too-little.md) | `a_cursor_is_refused_by_another_list_and_where_its_version_has_other_content`, `later_pages_are_certified_and_no_parameter_is_ignored` |
 | backward-time-hides-true-events, huge-time-breaks-provisional-sql, backward-time-at-the-frontier | Fixed | [backward-time-hides-true-events](bugs/backward-time-hides-true-events.md) | `a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch` |
@@ -37,6 +41,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | appended-config-key-becomes-a-voter | Fixed | [appended-config-key-becomes-a-voter](bugs/appended-config-key-becomes-a-voter.md) | `a_key_is_refused_in_a_table_where_it_means_nothing` |
 | first-process-ignores-sigterm | Fixed | [first-process-ignores-sigterm](bugs/first-process-ignores-sigterm.md) | `a_node_takes_the_signals_that_ask_it_to_stop` |
 | K76 | Fixed | [source-tests-fail-on-busy-cores](bugs/source-tests-fail-on-busy-cores.md) | The two tests, in twelve copies on one core |
+| Three tests of placement and of the holdings model raced the machine | Fixed | [placement-and-patch-tests-race](bugs/placement-and-patch-tests-race.md) | The tests themselves |
 | The test of released folders met another chain | Fixed | [stored-test-meets-another-chain](bugs/stored-test-meets-another-chain.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | The simulation did not replay | Fixed | [simulation-does-not-replay](bugs/simulation-does-not-replay.md) | `one_seed_gives_the_same_trace_twice` |
 | restore-gap-ends-too-early | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | `a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays_one` |
@@ -71,7 +76,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `setting_the_permissions_of_files_makes_them_no_copies` |
 | host-with-final-dot-does-not-start | Fixed; keys of 0.3.0 need one `reissue` | [host-with-final-dot-does-not-start](bugs/host-with-final-dot-does-not-start.md) | `a_certificate_is_for_its_host_with_or_without_a_final_dot` |
 | second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | `a_ledger_from_before_an_earlier_choice_can_be_kept_too` |
-| fresh-copy-in-place-passes, and the lone log of copies-pass-for-originals | Fixed | [fresh-copy-in-place-passes](bugs/fresh-copy-in-place-passes.md) | `a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_place`; `a_log_that_alone_is_overwritten_in_place_is_known_once_it_is_opened` |
+| fresh-copy-in-place-passes, and the lone log of copies-pass-for-originals | Fixed | [fresh-copy-in-place-passes](bugs/fresh-copy-in-place-passes.md) | `a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_place`; `a_log_that_alone_is_overwritten_in_place_is_known` |
 | trust-disk-as-root-does-nothing | Fixed | [trust-disk-as-root-does-nothing](bugs/trust-disk-as-root-does-nothing.md) | `what_root_writes_in_a_members_folder_belongs_to_the_member` (shows it only as root) |
 | anchor-sync-failure-is-ignored | Fixed | [anchor-sync-failure-is-ignored](bugs/anchor-sync-failure-is-ignored.md) | `a_failed_sync_beside_the_log_stops_a_member_too` |
 
@@ -100,6 +105,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | A returning node beside a recent image; ready-before-restart-is-collected | Fixed, but for an entry written during the round that misses the node | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_node_that_returns_is_given_no_entry_until_its_loss_would_be_named` |
 | left-change-logged-as-made, also when the node stops | Fixed | [left-change-logged-as-made](bugs/left-change-logged-as-made.md) | `a_change_whose_client_leaves_is_not_logged_as_made`, `a_change_whose_node_stops_is_not_logged_as_made` |
 | full-stores-name-a-false-loss | Fixed | [full-stores-name-a-false-loss](bugs/full-stores-name-a-false-loss.md) | `beside_full_stores_a_restart_and_later_lost_disks_lose_nothing_and_name_nothing` |
+| returning-node-never-collected, added-node-never-takes-entries | Fixed | [lone-entry-keeps-nodes-out](bugs/lone-entry-keeps-nodes-out.md) | `beside_full_stores_a_lone_entry_is_copied_to_whichever_spool_has_room`; `an_entry_that_cannot_be_copied_keeps_no_node_out_and_its_loss_is_still_named`; `beside_full_stores_a_damaged_line_keeps_no_node_out` |
+| lost-spool-folder-never-remade | Fixed | [lost-spool-folder-is-not-remade](bugs/lost-spool-folder-is-not-remade.md) | `a_spool_whose_folder_is_removed_takes_entries_again_without_a_restart` |
+| ready-while-no-spool-has-room | Fixed (`backup` is still refused then) | [ready-while-no-spool-has-room](bugs/ready-while-no-spool-has-room.md) | `a_node_lacks_room_just_while_fewer_than_two_spools_have_any` |
 
 ## SQL
 
@@ -239,13 +247,13 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | shared-wallet-exhausts-ingest | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_busy_wallet_in_many_funds_is_indexed_within_the_workers_memory` |
 | shared-wallet-import-ends-the-worker | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_busy_wallet_that_is_imported_into_many_funds_fits_the_workers_memory`, `only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answered` |
 | idle-cursor-hangs-wallets | Fixed | [idle-cursor-hangs-wallets](bugs/idle-cursor-hangs-wallets.md) | `an_idle_cursor_over_many_wallets_keeps_no_slot_of_the_index` |
-| slow-stores-are-asked-for-whole-pages | Fixed: the fetching of pages. Open: the time-outs, until the script says `kept` on a release build | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `a_scan_whose_holders_are_all_slow_stays_with_them` |
+| slow-stores-are-asked-for-whole-pages | Fixed | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `a_scan_whose_holders_are_all_slow_stays_with_them` |
 | K33, K34 | Open: the traced cause is fixed, and they were not run again at 11 billion events | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | None, needs that scale |
 | K35 | Fixed, but for long scans, which go on by design (`not_ready`; two a node) | [calls-outlive-their-questions](bugs/calls-outlive-their-questions.md) | `a_call_that_lost_its_race_is_stopped_once_its_node_is_heard` |
 | K54 | No fix is possible for a paused whole copy set (README's Limits; a refusal, never a wrong answer). The 1.1% was not measured again |  | None |
 | K55 | Open: needs that scale. Time-outs only |  | None |
 | K56 | Open: its fix is unconfirmed at 3 billion events. An error only |  | None |
-| K57 | No promise is broken: a clear `limit`, or a wait; one key's rows are documented. Judged by reading |  | None |
+| K57 | Not reviewed yet, but probably no promise is broken: a clear `limit`, or a wait; one key's rows are documented. Judged by reading |  | None |
 | K68 | No fix is possible: a node silent for 30 s cannot be told from a dead one, which would keep every replaced file for ever. Names are never reused and reads are hash-checked, so the query gets an error, never other rows. A transaction reads the same block, or gets `40001`. Judged by reading |  | None |
 | join-never-yields, and costly filters | Fixed | [join-never-yields](bugs/join-never-yields.md) | `work_that_gives_no_rows_stops_when_its_client_has_gone`, `joins_that_pass_no_pair_keep_no_thread_from_another_user` |
 | K39 | Open: library calls that cannot be interrupted, bounded by the limits on size | [join-never-yields](bugs/join-never-yields.md) | None: their length depends on the machine |
@@ -255,6 +263,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | prepared-statements-exhaust-memory | Fixed | [prepared-statements-exhaust-memory](bugs/prepared-statements-exhaust-memory.md) | `prepared_statements_are_charged_to_their_user` |
 | silent-upload-locks-user | Fixed | [silent-upload-locks-user](bugs/silent-upload-locks-user.md) | `an_upload_may_be_slow_but_one_that_falls_silent_gives_its_memory_back` |
 | K38 | Fixed | [uncharged-memory-ends-a-node](bugs/uncharged-memory-ends-a-node.md) | `a_node_that_is_short_of_memory_refuses_statements_and_then_ends_the_largest` |
+| twelve-months-of-movements-get-limit | Fixed | [small-movements-got-limit](bugs/small-movements-got-limit.md) | `many_calls_of_movements_take_turns_and_small_pages_cost_little` |
+| jdbc-cannot-roll-back-its-idle-cursors | Fixed | [rollback-refused-for-memory](bugs/rollback-refused-for-memory.md) | `a_user_with_no_memory_left_can_end_and_close_things_under_any_name` |
+| The backstop never rests | Fixed | [a-node-short-of-memory-never-rested](bugs/a-node-short-of-memory-never-rested.md) | `an_open_cursor_does_not_keep_a_node_refusing_and_does_not_raise_its_allowance`, `clients_that_retry_do_not_keep_a_node_refusing` |
+| `grow_to` and the limit for all | Not changed: it counts memory that is in use already | [a-node-short-of-memory-never-rested](bugs/a-node-short-of-memory-never-rested.md) | `what_is_in_use_past_the_limit_for_all_still_counts_when_others_leave` |
 | K73 | Open | [uncharged-memory-ends-a-node](bugs/uncharged-memory-ends-a-node.md) | None: it is a run. Passed with no enforced limit (peak 2.11 GiB); aborted under `prlimit --data`; not run in a cgroup |
 | K46 | No promise is broken, by an independent review: hashes are checked before anything is decoded, and other input comes only from nodes | [damaged-input](damaged-input.md) | None |
 | K51 | No promise is broken, by an independent review: it is the reader's own process, the cost is documented, and running out accepts no file |  | None |
@@ -280,6 +292,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | wide-gap-stays-listed | Fixed | [wide-gap-stays-listed](bugs/wide-gap-stays-listed.md) | `the_middle_of_a_wide_gap_clears_once_it_is_served` |
 | slow-honest-endpoint-starved | Fixed | [slow-honest-endpoint-starved](bugs/slow-honest-endpoint-starved.md) | `a_slow_honest_endpoint_is_used_although_a_liar_keeps_the_tip_moving` |
 | K28 | Fixed | [brief-false-gaps-at-the-tip](bugs/brief-false-gaps-at-the-tip.md) | `a_liar_makes_no_gap_at_the_tip_although_the_honest_endpoint_is_a_block_behind` |
+| stuck-owner-lists-false-gap | Fixed | [stuck-owner-lists-false-gap](bugs/stuck-owner-lists-false-gap.md) | `an_owner_whose_endpoint_has_stopped_lists_no_block_that_other_workers_can_fetch`, `a_block_that_nobody_serves_is_listed_alone_and_within_5_s_although_the_owners_endpoint_has_stopped` |
+| gap-flips-between-workers | Fixed | [gap-flips-between-workers](bugs/gap-flips-between-workers.md) | `a_report_comes_to_rest_although_workers_find_different_faults_and_clears_once_either_is_mended` |
 | K42 | Fixed | [slow-block-never-delivered](bugs/slow-block-never-delivered.md) | `a_block_that_takes_two_endpoints_40_seconds_each_is_delivered` |
 | late-endpoint-starves-tip | Fixed (two faults that fit the name; the script is lost) | [late-endpoint-starves-tip](bugs/late-endpoint-starves-tip.md) | `the_tip_is_followed_although_the_only_endpoint_takes_seconds_over_each_reply` |
 | blockless-owner-keeps-tip | Fixed | [blockless-owner-keeps-tip](bugs/blockless-owner-keeps-tip.md) | `the_tip_goes_to_the_one_worker_whose_endpoint_serves_its_blocks` |
@@ -289,6 +303,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | deaf-store-stops-w | Fixed | [deaf-store-stops-w](bugs/deaf-store-stops-w.md) | `writes_go_on_without_a_store_that_sends_heartbeats_and_cannot_be_called_until_it_can` |
 | One slow disk | Fixed | [deaf-store-stops-w](bugs/deaf-store-stops-w.md) | `a_slow_disk_is_blamed_only_if_two_others_were_much_quicker` |
 | crash-loop-stops-w | Fixed | [crash-loop-stops-w](bugs/crash-loop-stops-w.md) | `writes_go_on_without_a_store_that_exits_at_every_start` |
+| held-down-node-loses-its-readers-files | Fixed | [held-down-node-loses-its-readers-files](bugs/held-down-node-loses-its-readers-files.md) | `the_reader_floor_waits_for_a_node_that_is_held_down_once_its_process_has_registered` |
 | two-slow-ranges-hold-w | Fixed | [two-slow-ranges-hold-w](bugs/two-slow-ranges-hold-w.md) | `a_straggler_that_has_the_next_range_too_is_relieved_of_the_one_that_w_waits_for` |
 | A silent standstill | Fixed | [w-stands-in-silence](bugs/w-stands-in-silence.md) | `a_w_that_stands_names_the_block_that_it_waits_for`, `StallsExplained`, `stalls_explained` |
 | K43 | Open: the wait is kept on purpose, and status now says who is waited for | [w-stands-in-silence](bugs/w-stands-in-silence.md) | `a_node_that_is_no_member_says_whom_the_members_wait_for` |
@@ -305,6 +320,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | outdated-configuration-strands-node | Fixed | [outdated-configuration-strands-node](bugs/outdated-configuration-strands-node.md) | `a_node_with_a_new_disk_is_found_although_it_is_configured_with_no_present_member` |
 | mounted-spill-folder-stops-start | Fixed | [mounted-spill-folder-stops-start](bugs/mounted-spill-folder-stops-start.md) | `a_start_clears_the_spill_folder_without_removing_it` |
 | linked-spill-folder-is-replaced | Fixed | [linked-spill-folder-is-replaced](bugs/linked-spill-folder-is-replaced.md) | `a_start_keeps_a_spill_folder_that_is_a_link_to_another_disk` |
+| start-deletes-foreign-spill-folder | Fixed | [start-deletes-foreign-spill-folder](bugs/start-deletes-foreign-spill-folder.md) | `only_the_parts_that_nobody_uses_are_removed` |
 | unlistable-parent-stops-start | Fixed | [unlistable-parent-stops-start](bugs/unlistable-parent-stops-start.md) | `a_node_that_may_not_list_the_folder_above_its_own_starts` |
 | lost-folder-never-remade | Fixed | [lost-folder-never-remade](bugs/lost-folder-never-remade.md) | `a_store_that_loses_its_folders_makes_them_again` |
 | writes-go-on-after-failed-sync | Fixed for the ledger's sync. Open: after one of the store or the query log, the ledger is still written | [writes-go-on-after-failed-sync](bugs/writes-go-on-after-failed-sync.md) | `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed` |
@@ -340,4 +356,5 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K29 | No promise is broken, by an independent review: such answers are marked, and the first checkpoint against the branch ends it. |
 | K49 | No promise is broken, by an independent review: theft is outside the fault model. A removed node's key stays valid until a rotation, as the manual says. |
 | K58 | No promise is broken, by an independent review: the refusal is documented. The README's limits name it. |
+| Leads that were not followed | With two voters, moving one stopped the ledger (seen once). A ledger log with an unreadable sector is not set aside. A store that drops large packets flaps between writable and not. A worker lists a gap without asking whether other workers' endpoints have the block. Beside full stores, over 256 MiB of waiting log entries may keep returning nodes out. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. |
 | K71, K72, K75, K77 to K82, and the rest of K74 | Open: tests that are weak or were not run. |

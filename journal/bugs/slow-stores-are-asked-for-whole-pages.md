@@ -21,8 +21,8 @@ disk then hung, so it still fetches that one page after 100 ms.
 **Cost.** A question whose file has all its holders paused is refused about 5 s later than before. An asker with idle cores no longer
 takes work off stores that lack them.
 
-**What is not shown.** The load was run again only with debug builds on an overloaded machine, where it mostly failed without the
-questions about new funds too. The nodes sent 32 to 172 MiB in five runs, and 2,437 MiB in one without the fix. But 13% to 98% of the
-wallet questions still timed out, against 85%. Whether the time-outs are gone in a release build is not known, here or at 11 billion events.
+**Measured.** With debug builds on an overloaded machine, 13% to 98% of the wallet questions still timed out, and so the fix looked doubtful. An
+independent test then ran release builds alternately, three times each. Of about 330 questions, 11, 25 and 0 went unanswered before the fix, and 1, 0 and 0
+after it. The nodes sent 2.6 to 4.2 GiB before, and 77 to 225 MiB after. It was not run again at 11 billion events.
 
 **Test.** `a_scan_whose_holders_are_all_slow_stays_with_them`.
