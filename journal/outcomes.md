@@ -72,7 +72,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | upgrade-answers-from-old-index | Fixed | [upgrade-answers-from-old-index](bugs/upgrade-answers-from-old-index.md) | `a_read_after_an_upgrade_gets_no_view_that_still_has_the_index_of_0_3` |
 | known-loss-is-answered-first | Fixed | [known-loss-is-answered-first](bugs/known-loss-is-answered-first.md) | `a_loss_that_starting_members_were_told_of_stops_them_before_any_read_though_the_witness_is_gone` |
 | moved-member-is-ready-too-soon | Fixed | [moved-member-is-ready-too-soon](bugs/moved-member-is-ready-too-soon.md) | `members_may_move_in_turn_each_as_soon_as_the_last_has_joined` |
-| copies-pass-for-originals | Fixed for both cases found; Open for the copies in the known issues | [copies-pass-for-originals](bugs/copies-pass-for-originals.md) | `the_folder_of_an_earlier_version_is_told_from_its_copy`; `a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place`; `known_issue_a_log_that_alone_is_overwritten_in_place_is_not_known_for_a_copy` |
+| copies-pass-for-originals | Fixed | [copies-pass-for-originals](bugs/copies-pass-for-originals.md) | `the_folder_of_an_earlier_version_is_told_from_its_copy`; `a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place`; `a_log_that_alone_is_overwritten_in_place_is_known` |
 | chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `setting_the_permissions_of_files_makes_them_no_copies` |
 | host-with-final-dot-does-not-start | Fixed; keys of 0.3.0 need one `reissue` | [host-with-final-dot-does-not-start](bugs/host-with-final-dot-does-not-start.md) | `a_certificate_is_for_its_host_with_or_without_a_final_dot` |
 | second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | `a_ledger_from_before_an_earlier_choice_can_be_kept_too` |
@@ -257,7 +257,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K68 | No fix is possible: a node silent for 30 s cannot be told from a dead one, which would keep every replaced file for ever. Names are never reused and reads are hash-checked, so the query gets an error, never other rows. A transaction reads the same block, or gets `40001`. Judged by reading |  | None |
 | join-never-yields, and costly filters | Fixed | [join-never-yields](bugs/join-never-yields.md) | `work_that_gives_no_rows_stops_when_its_client_has_gone`, `joins_that_pass_no_pair_keep_no_thread_from_another_user` |
 | K39 | Open: library calls that cannot be interrupted, bounded by the limits on size | [join-never-yields](bugs/join-never-yields.md) | None: their length depends on the machine |
-| movements-exhaust-memory | Fixed | [movements-exhaust-memory](bugs/movements-exhaust-memory.md) | `every_page_of_movements_that_is_under_way_is_charged`, `many_pages_of_movements_read_only_so_many_segments_at_once` |
+| movements-exhaust-memory | Fixed | [movements-exhaust-memory](bugs/movements-exhaust-memory.md) | `a_page_of_movements_is_charged_for_the_rows_that_it_has`, `many_pages_of_movements_read_only_so_many_segments_at_once` |
 | idle-cursors-exhaust-memory | Fixed | [idle-cursors-exhaust-memory](bugs/idle-cursors-exhaust-memory.md) | `idle_cursors_are_charged_for_their_rows_until_their_user_can_open_no_more` |
 | breaks-exhaust-memory | Fixed | [breaks-exhaust-memory](bugs/breaks-exhaust-memory.md) | `breaks_are_charged_as_they_are_found` |
 | prepared-statements-exhaust-memory | Fixed | [prepared-statements-exhaust-memory](bugs/prepared-statements-exhaust-memory.md) | `prepared_statements_are_charged_to_their_user` |
