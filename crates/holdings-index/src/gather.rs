@@ -11,7 +11,7 @@ use crate::section::{self, Piece};
 use crate::shard::Shard;
 use crate::steps::{Steps, plan_of};
 use bytes::Bytes;
-use corvid::Span;
+use corvid::{Height, Span};
 use futures::TryStreamExt;
 use imbl::ordmap::DiffItem;
 use itertools::Itertools;
@@ -65,6 +65,8 @@ pub struct Gatherer {
     definitions: Arc<Cache<Name, Arc<Definition>>>,
     /// The sums of whole questions that needed a long scan, with what the index gave.
     scanned: Cache<(Key, Whole), Bytes>,
+    /// Of those that are of certified blocks, the one that goes furthest from each start.
+    furthest: Cache<(Key, Origin), Whole>,
     long_scans: Arc<Semaphore>,
     /// What a scan collects before it sums what it has. Without that, a busy wallet's history would fill a node.
     unsummed_bytes: usize,
@@ -88,6 +90,9 @@ impl Default for Limits {
 /// Names the sum of everything ordered. The last segment's events tell one branch of the tip from another.
 type Whole = (Span, Shard, FileId, DecoderVersion, IndexEdition);
 
+/// What sums have in common if the longer can be made from the shorter.
+type Origin = (Height, Shard, DecoderVersion, IndexEdition);
+
 /// The postings of some definitions from the blocks of a span.
 #[derive(Clone)]
 pub struct Order {
@@ -109,6 +114,10 @@ impl Order {
             .next_back()
             .filter(|_| self.detail != Detail::Legs && self.share == Share::All)?;
         Some((self.span, self.shard, last.events, self.decoder, self.view.index_edition))
+    }
+
+    fn origin(&self) -> Origin {
+        (self.span.start, self.shard, self.decoder, self.view.index_edition)
     }
 
     fn not_ready(&self) -> HoldingsError {
@@ -146,6 +155,7 @@ impl Gatherer {
             patching: Mutex::new((FundsVersion(0), Patches::default(), Instant::now())),
             definitions: Arc::new(cache(cache_bytes / 10, |_, each| size_of_val(&*each.stakes))),
             scanned: cache(cache_bytes / 20 * 3, |_, bytes| bytes.len()),
+            furthest: cache(cache_bytes / 100, |_, _| size_of::<Whole>()),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
             unsummed_bytes: (cache_bytes / 16) as usize,
         }
@@ -216,7 +226,7 @@ impl Gatherer {
         }
         let is_indexed = || {
             let mut steps = Steps::new(1);
-            steps.sketch(order, 0).is_ok() && {
+            steps.sketch(order, 0, order.span).is_ok() && {
                 let mut scanned = steps.open.iter().flat_map(|&(_, span, _)| order.view.log.segments_in(span));
                 scanned.nth(MOST_SEGMENTS_SCANNED_IN_SHARDS).is_none()
             }
@@ -300,10 +310,12 @@ impl Gatherer {
     async fn steps(&self, order: &Order, may_wait: bool) -> Result<Option<Steps>, HoldingsError> {
         let (mut steps, whole) = (Steps::new(order.definitions.len()), order.whole());
         for (nth, definition) in order.definitions.iter().enumerate() {
-            match whole.and_then(|whole| self.scanned.get(&(definition.key, whole))) {
-                Some(section) => steps.fill((nth, order.span), section),
-                None => steps.sketch(order, nth)?,
+            let mut rest = order.span;
+            if let Some(Piece { section, sources }) = whole.and_then(|whole| self.recall(order, definition, whole)) {
+                steps.fill((nth, sources), section);
+                rest.start = sources.end;
             }
+            steps.sketch(order, nth, rest)?;
         }
         let hull = |a: Span, b: Span| Span::new(a.start.min(b.start), a.end.max(b.end));
         let Some(open) = steps.open.iter().map(|&(_, span, _)| span).reduce(hull) else { return Ok(Some(steps)) };
@@ -318,6 +330,17 @@ impl Gatherer {
         }
         let (order, most_awaited) = (order.clone(), if may_wait { long } else { u64::MAX });
         blocking(move || steps.finish(&order, &located, most_awaited)).await
+    }
+
+    /// What a long scan has summed of the order, from its start. W moves while one runs, so whoever asks again wants more
+    /// blocks. A part is of use only for a definition that no patch is coming for.
+    fn recall(&self, order: &Order, definition: &Definition, whole: Whole) -> Option<Piece> {
+        let sum = |whole: Whole| Some(Piece { section: self.scanned.get(&(definition.key, whole))?, sources: whole.0 });
+        sum(whole).or_else(|| {
+            let part = self.furthest.get(&(definition.key, order.origin()))?;
+            let fits = part.0.end <= order.span.end.min(order.view.log.watermark_end());
+            (fits && !definition.name.is_current(&order.view)).then(|| sum(part))?
+        })
     }
 
     /// The parts of `span` that may have an event of the definitions. A list of emitters has no wallets, and needs all.
@@ -343,7 +366,12 @@ impl Gatherer {
             for nth in lacking {
                 let all = pieces[nth].clone();
                 let sum = blocking(move || section::sum(&all, order.span)).await?;
-                self.scanned.insert((order.definitions[nth].key, whole), sum);
+                let key = order.definitions[nth].key;
+                self.scanned.insert((key, whole), sum);
+                let known = self.furthest.get(&(key, order.origin())).map_or(0, |known| known.0.end);
+                if (known..=order.view.log.watermark_end()).contains(&order.span.end) {
+                    self.furthest.insert((key, order.origin()), whole);
+                }
             }
         }
         Ok(pieces)

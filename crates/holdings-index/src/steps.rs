@@ -43,10 +43,10 @@ impl Steps {
         }
     }
 
-    /// Plans what files cover. A stretch that none does is left open, and crossed in steps that double.
-    pub fn sketch(&mut self, order: &Order, nth: usize) -> Result<(), HoldingsError> {
+    /// Plans what files cover of `span`. A stretch that none does is left open, and crossed in steps that double.
+    pub fn sketch(&mut self, order: &Order, nth: usize, span: Span) -> Result<(), HoldingsError> {
         let share = order.share.within(order.definitions[nth].name.share());
-        share.map_or(Ok(()), |share| self.sketch_share(order, nth, share, order.span))
+        share.map_or(Ok(()), |share| self.sketch_share(order, nth, share, span))
     }
 
     fn sketch_share(&mut self, order: &Order, nth: usize, share: Share, span: Span) -> Result<(), HoldingsError> {

@@ -5,25 +5,29 @@ use crate::naive::{self, Naive};
 use crate::{Trial, ready, world::World};
 use alloy_primitives::{Address, U256};
 use holdings::{Books, Subject};
-use ledger::{Command, FundsVersion};
+use ledger::{Command, FundsVersion, Ownership};
 
 const BUSY: Address = Address::repeat_byte(1);
 const QUIET: Address = Address::repeat_byte(2);
 
+fn pay(block: u64, wallet: Address, count: u8) -> String {
+    let one = |nth| transfer(block, Address::repeat_byte(0xa0 + nth % 4), Address::ZERO, wallet, U256::from(nth));
+    (0..count).map(one).collect()
+}
+
+fn stakes(wallet: Address) -> Vec<Ownership> {
+    Vec::from_iter((0..30).map(|nth| owns(wallet, 900 + 4 * nth, Some(902 + 4 * nth))))
+}
+
 /// Each wallet has 720 claims. The quiet one fits in any segment's share of a patch, but not in that of many segments at once.
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answered() {
-    let pay = |block, wallet, count: u8| {
-        let one = |nth| transfer(block, Address::repeat_byte(0xa0 + nth % 4), Address::ZERO, wallet, U256::from(nth));
-        (0..count).map(one).collect::<String>()
-    };
     let busy = (70..76).map(|block| pay(block, BUSY, 200));
     let events: String = busy.chain((0..14).map(|nth| pay(nth * 64 + 20, QUIET, 170))).collect();
     let mut trial = Trial::of_world(World::new(2, &events, true).await, 2);
     trial.world.backfill(16).await;
     trial.world.until_folded().await;
 
-    let stakes = |wallet| Vec::from_iter((0..30).map(|nth| owns(wallet, 900 + 4 * nth, Some(902 + 4 * nth))));
     let funds =
         (0..24).flat_map(|nth| [(format!("busy-{nth}"), stakes(BUSY)), (format!("quiet-{nth}"), stakes(QUIET))]);
     trial.world.ledger.apply(Command::ImportFunds(funds.collect())).unwrap();
@@ -47,4 +51,35 @@ async fn only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answer
     let books = Books { funds: (0..24).map(|nth| (format!("busy-{nth}"), held.clone())).collect() };
     let report = ready(async || trial.world.nodes[1].reconcile(&as_of, books.clone(), &crate::memory()).await).await;
     assert_eq!((report.matched, report.breaks), (24 * 4, Vec::new()));
+}
+
+/// W moves while a long scan runs, so whoever was told to ask again asks about a later block.
+#[tokio::test(flavor = "multi_thread")]
+async fn books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before() {
+    let busy = (70..76).map(|block| pay(block, BUSY, 200));
+    let others = (0..16).map(|nth| nth * 64 + 20).chain([904, 905, 906]).map(|block| pay(block, BUSY, 5));
+    let mut trial = Trial::of_world(World::new(2, &busy.chain(others).collect::<String>(), true).await, 2);
+    trial.world.backfill(16).await;
+    let names = || (0..24).map(|nth| format!("busy-{nth}"));
+    trial.world.ledger.apply(Command::ImportFunds(names().map(|name| (name, stakes(BUSY))).collect())).unwrap();
+    trial.world.until_folded().await;
+    let (world, view) = (&trial.world, trial.world.view());
+    assert!(view.funds.names(FundsVersion(1)).all(|(name, since)| view.left_out.has(name, since)));
+
+    let (transfers, early) = (naive::transfers(&world.blocks), view.log.segment_at(70).unwrap().events);
+    let check = async |block, tokens: u64| {
+        let held = Vec::from_iter(Naive::new(&stakes(BUSY), &transfers).holdings(block));
+        let books = Books { funds: names().map(|name| (name, held.clone())).collect() };
+        let as_of = world.as_of(block, FundsVersion(1));
+        let report = ready(async || world.nodes[0].reconcile(&as_of, books.clone(), &crate::memory()).await).await;
+        assert_eq!((report.matched, report.breaks), (24 * tokens, Vec::new()), "at block {block}");
+    };
+    check(904, 4).await;
+    // What goes beyond an earlier block is of no use for it, and is not forgotten for it.
+    check(900, 4).await;
+    // A scan from block 0 would now fail.
+    world.lose(early);
+    for (block, tokens) in [(905, 4), (906, 0), (908, 4), (1017, 4)] {
+        check(block, tokens).await;
+    }
 }
