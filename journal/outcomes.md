@@ -172,9 +172,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | results-spelt-twice-become-one-key | Fixed (two keys that are planned as one are refused) | [results-spelt-twice-become-one-key](bugs/results-spelt-twice-become-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
 | default-past-watermark-is-certified | Fixed | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 | A default that first meets other data; default-of-zero-is-refused; int-max-default-is-refused | Fixed, but for a default on a scale of the query's own | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `grouping_cyclic_parts_and_limits_from_data_are_answered` |
-| period-end-in-arithmetic-passes-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
+| period-end-in-arithmetic-passes-watermark, listed-period-ends-pass-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 | computed-constant-key-keeps-value-in-totals | Fixed | [computed-constant-key-keeps-value-in-totals](bugs/computed-constant-key-keeps-value-in-totals.md) | `a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key` |
-| zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
+| zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets, keys-of-grouping-sets-still-differ | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
 | spilled-range-join-repeats-rows, spilled-range-join-loses-unmatched-rows | Fixed, by a refusal | [spilled-range-join-repeats-rows](bugs/spilled-range-join-repeats-rows.md) | `a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row` |
 | wide-union-loses-a-name | Fixed | [wide-union-loses-a-name](bugs/wide-union-loses-a-name.md) | `a_union_keeps_the_names_of_a_first_branch_that_has_distinct_on` |
 | old-transaction-cuts-period-short, transaction-certifies-disputed-blocks | Fixed | [old-transaction-cuts-period-short](bugs/old-transaction-cuts-period-short.md) | `a_transaction_never_certifies_more_than_its_bound_holds` |
@@ -199,8 +199,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K15 | Fixed | [shared-string-without-a-number](bugs/shared-string-without-a-number.md) | `a_shared_string_needs_a_number` |
 | K16 | Fixed for titles and hidden rows; no fix is possible for digits saved as zeros | [scaled-titles-and-hidden-rows](bugs/scaled-titles-and-hidden-rows.md) | `a_title_that_scales_the_amounts_is_refused`, `a_hidden_row_of_the_table_is_refused` |
 | K40 | Fixed | [sheets-share-a-part](bugs/sheets-share-a-part.md) | `sheets_that_share_a_part_are_refused` |
-| slip-in-a-funds-number-is-skipped, sibling-fund-is-taken-for-a-slip | Fixed | [slip-in-a-funds-number-is-skipped](bugs/slip-in-a-funds-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
-| scaled-title-with-currency-code-is-taken | Fixed | [scaled-title-with-currency-code-is-taken](bugs/scaled-title-with-currency-code-is-taken.md) | `a_scale_is_noticed_beside_a_currency` |
+| slip-in-a-funds-number-is-skipped, sibling-fund-is-taken-for-a-slip, stray-letter-after-fund-is-skipped | Fixed | [slip-in-a-funds-number-is-skipped](bugs/slip-in-a-funds-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
+| scaled-title-with-currency-code-is-taken, hyphen-hides-a-scale | Fixed | [scaled-title-with-currency-code-is-taken](bugs/scaled-title-with-currency-code-is-taken.md) | `a_scale_is_noticed_beside_a_currency` |
 | K22 | No fix is possible | [balances-that-move-with-no-event](bugs/balances-that-move-with-no-event.md) | `known_issue_a_balance_that_moves_with_no_event_is_reported_by_its_events` |
 | K52 | No fix is possible | [certificates-outlive-a-dispute](bugs/certificates-outlive-a-dispute.md) | `known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies` |
 | replay-proves-a-wallet-empty | Fixed | [replay-proves-a-wallet-empty](bugs/replay-proves-a-wallet-empty.md) | `a_wallet_that_is_named_by_its_address_counts_at_every_block` |
@@ -344,6 +344,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | http2-refuses-urls-over-16-kib | Fixed | [http2-refuses-urls-over-16-kib](bugs/http2-refuses-urls-over-16-kib.md) | `http_2_takes_a_url_that_http_1_takes` |
 | K65 | Fixed for the provisional mark. No fix is possible for the rows that psql has written | [quiet-client-loses-provisional-mark](bugs/quiet-client-loses-provisional-mark.md) | `every_answer_names_its_bound_and_a_transaction_has_one` |
 | K67, the rest | Open: four settings are not reported. `MOVE`, `FETCH 2 c` and some SQL are refused. `COMMIT AND CHAIN` outside a transaction opens one |  | None |
+| lost-key-by-the-manual-leaves-one-signer | Fixed in the manual. Open: after every `wrapping.key` is lost, a rotation does not check that the new ones are equal, and a refused rotation is said to be in doubt | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | None |
 | going-back-never-finishes | Open: going back to 0.2.0 never ends unless the endpoints go back too |  | None: it needs 0.2.0's program and root |
 | K61, K64 | Open: after an upgrade some SQL is answered otherwise, and the first `log` is slow |  | None: they need an older release, or gigabytes of log |
 | K66 | Open: a stalled client on TLS or HTTP/2 may miss why its export failed |  | None: it rests on timing |

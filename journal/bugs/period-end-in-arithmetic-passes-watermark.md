@@ -9,6 +9,9 @@
 
 **Fix.** `least` and `greatest` of a position and a constant, and `abs` and `sign` of a position, are judged by the point at which they turn.
 
+**What I first got wrong.** Only a single constant was judged. An independent test of the fix passed the same ends in `VALUES` and
+`generate_series` (`listed-period-ends-pass-watermark`). A difference between a position and a list with a later end is now followed to these functions.
+
 **Cost.** Such a call needs a plain upper limit beside it, even where it is only a result. A point that means "no end", or that reads the clock, needs none.
 
-**Test.** `no_spelling_of_a_limit_past_the_watermark_is_answered`, with four more limits.
+**Test.** `no_spelling_of_a_limit_past_the_watermark_is_answered`, with seven more limits.

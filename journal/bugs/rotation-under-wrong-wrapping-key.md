@@ -13,3 +13,6 @@ answer. It cannot simply refuse, because rotating under a new key is how a clust
 **Cost.** That recovery needs every query node to be running or removed.
 
 **Test.** `another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one`.
+
+**Still open.** An independent test of the fix followed the manual after losing every `wrapping.key`, wrote other digits on each node, and was left with
+one node that could sign. The manual now says that they must be the same. The rotation does not check that.

@@ -8,6 +8,7 @@
 
 **Fix.** A name that is one slip from the fund's, and has a longer stem, is refused. A name that begins with the whole of the fund's is left to the
 older rule. At first only `Class 1A` was, and an independent test found `Class A2` refused beside `Class A` (`sibling-fund-is-taken-for-a-slip`).
+That let `fund-0001q` pass, as the next test found (`stray-letter-after-fund-is-skipped`), so an added small letter is a slip again.
 
 **Limit.** A slip that gives another number, as `fund-0011` does, is the name of another fund, and only the note shows it.
 

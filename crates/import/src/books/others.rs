@@ -33,7 +33,8 @@ fn may_be_misspelt(name: &str, fund: &str) -> bool {
     let before_last_word = name.rsplit_once([' ', '-', '_']).map(|(stem, _)| plain(stem));
     let adds_a_word = before_last_word == Some(plain(fund));
     let (whole, own) = (plain(name), plain(fund));
-    let is_one_slip = strsim::osa_distance(&whole, &own) == 1 && !whole.starts_with(&own);
+    let adds_a_class = whole.starts_with(&own) && !name.ends_with(char::is_lowercase);
+    let is_one_slip = strsim::osa_distance(&whole, &own) == 1 && !adds_a_class;
     let ((name, its_place), (fund, own_place)) = (in_series(name), in_series(fund));
     // As in `fund-000l`, where what is left of the number counts as part of the stem.
     if is_one_slip && own_place.is_some() && name.len() > fund.len() {

@@ -78,7 +78,8 @@ fn states_a_scale(text: &str) -> bool {
         // In capitals, as `USDM` or `TUSD`, such a word is a token's symbol.
         let is_joined = matches!(written[nth], "TEUR" | "kEUR" | "kUSD" | "TCHF")
             || CURRENCIES.iter().filter_map(|code| written[nth].strip_prefix(&code.to_uppercase())).any(is_scale);
-        let starts_name = around(nth).1[written[nth].len()..].starts_with(['&', '-']);
+        let starts_name =
+            matches!(around(nth).1.as_bytes()[written[nth].len()..], [b'&', ..] | [b'-', b'0'..=b'9', ..]);
         is_joined || is_scale(word) && (follows_code || follows_sign(nth)) && !starts_name
     };
     let is_plural = |word: &str| matches!(word, "thousands" | "millions" | "billions" | "000s");

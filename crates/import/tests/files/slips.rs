@@ -281,7 +281,7 @@ fn a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund() {
     let skips = |asked: &str, other: &str| {
         books(format!("fund,token,amount\nYew,GOLD,7\n{other},GOLD,1")).unwrap().skip_unlisted_beside(asked)
     };
-    for slip in ["fund-000l", "fund-00o1", "fund-O001", "fund-00x01"] {
+    for slip in ["fund-000l", "fund-00o1", "fund-O001", "fund-00x01", "fund-0001q"] {
         assert_refused(skips("fund-0001", slip), 3, "may be meant for");
     }
     for (asked, other) in [
@@ -305,6 +305,7 @@ fn a_scale_is_noticed_beside_a_currency() {
         "ETH millions, unless otherwise stated",
         "US$m",
         "EUR bn",
+        "USD million-equivalent",
         "Books, \u{20ac} Million rounded",
         "Positions (USDm)",
         "Bilanz in TEUR",

@@ -1,13 +1,13 @@
 //! One way to write each expression, so that those which mean the same are equal.
 
 use super::functions::{MAKE_ARRAY, TIMEZONE};
-use super::names::{arguments, call, normalized};
+use super::names::{arguments, call, normalized, without_brackets};
 use super::syntax::{Param, cast, literal, rewrite};
 use super::walk::{Node, Step::Leave, Tree};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{PGILikeMatch, PGLikeMatch, PGNotILikeMatch, PGNotLikeMatch};
 use datafusion::sql::sqlparser::ast::{
-    ArrayElemTypeDef, CastKind, DataType, DateTimeField, Expr, Function, Ident, ObjectName, TimezoneInfo,
-    TrimWhereField, Value,
+    ArrayElemTypeDef, BinaryOperator as Op, CastKind, DataType, DateTimeField, Expr, Function, Ident, ObjectName,
+    TimezoneInfo, TrimWhereField, Value,
 };
 
 /// The same for bound expressions that PostgreSQL surely takes for one: they differ in brackets, or in how a name or a cast is
@@ -17,16 +17,42 @@ pub(super) fn spelling(expr: &Expr) -> Expr {
         Expr::Cast { data_type: DataType::Varchar(size) | DataType::CharacterVarying(size), expr, .. } => {
             *part = cast((**expr).clone(), DataType::Varchar(*size))
         }
+        Expr::Cast { data_type: DataType::Timestamp(Some(_), _), kind, .. } => *kind = CastKind::Cast,
         Expr::Nested(_) | Expr::TypedString(_) | Expr::Cast { .. } | Expr::Function(_) => respell(part),
         _ => {}
     })
 }
 
-/// The same for bound expressions that are planned as one. PostgreSQL tells `+x` from `x`, and `varchar` from `text`.
+/// The same for bound expressions that we or PostgreSQL plan as one. PostgreSQL tells `+x` from `x`, and `varchar` from `text`.
 pub(super) fn as_planned(expr: &Expr, params: Option<&[Param]>) -> Expr {
     // What cannot be rewritten is refused when the statement is.
-    let rewritten = after_each(expr, |part| _ = rewrite(part, params));
+    let rewritten = after_each(expr, |part| {
+        shorten(part);
+        _ = rewrite(part, params)
+    });
     after_each(&rewritten, respell)
+}
+
+/// Writes a form that PostgreSQL's parser reads as another in the shorter of the two ways.
+fn shorten(expr: &mut Expr) {
+    let is_null = |part: &Expr| matches!(without_brackets(part), Expr::Value(it) if it.value == Value::Null);
+    match expr {
+        Expr::IsDistinctFrom(value, other) if is_null(other) => *expr = Expr::IsNotNull(value.clone()),
+        Expr::IsNotDistinctFrom(value, other) if is_null(other) => *expr = Expr::IsNull(value.clone()),
+        Expr::Case { else_result, .. } => _ = else_result.take_if(|result| is_null(result)),
+        Expr::BinaryOp { left, op: op @ (Op::Eq | Op::NotEq), right } => {
+            *expr = Expr::InList { expr: left.clone(), list: vec![(**right).clone()], negated: *op == Op::NotEq }
+        }
+        Expr::BinaryOp { left, op, right }
+            if let Expr::BinaryOp { left: value, op: from, right: low } = without_brackets(left)
+                && let Expr::BinaryOp { left: again, op: to, right: high } = without_brackets(right)
+                && matches!((from, &*op, to), (Op::GtEq, Op::And, Op::LtEq) | (Op::Lt, Op::Or, Op::Gt))
+                && value == again =>
+        {
+            *expr = Expr::Between { expr: value.clone(), negated: *op == Op::Or, low: low.clone(), high: high.clone() }
+        }
+        _ => {}
+    }
 }
 
 fn after_each(expr: &Expr, change: impl Fn(&mut Expr)) -> Expr {

@@ -384,6 +384,22 @@ async fn a_key_of_grouping_sets_is_known_in_each_spelling() {
 }
 
 #[tokio::test]
+async fn keys_of_grouping_sets_that_only_postgres_reads_as_one_or_as_two_are_refused() {
+    let pairs = [
+        ("block between 1 and 2", "block >= 1 and block <= 2"),
+        ("block not between 1 and 2", "block < 1 or block > 2"),
+        ("block in (1)", "block = 1"),
+        ("block not in (1)", "block <> 1"),
+        ("block is distinct from null", "block is not null"),
+        ("block is not distinct from null", "block is null"),
+        ("case when block = 1 then 1 end", "case when block = 1 then 1 else null end"),
+        ("time::timestamp(6)", "time::timestamp"),
+    ];
+    let case = |(one, other)| (format!("select 1 from blocks group by {one}, rollup ({other})"), "!the same value");
+    Cluster::new().await.expect(&pairs.map(case)).await;
+}
+
+#[tokio::test]
 async fn a_named_window_belongs_to_its_own_select() {
     let inner = "select count(*) over w from @c window w as (order by u) order by 1 limit 1";
     expect(&[

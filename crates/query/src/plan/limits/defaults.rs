@@ -109,6 +109,17 @@ impl Walk<'_> {
         }
     }
 
+    /// The scans whose positions are among `operands`, if a list among them has a value that could end a later period.
+    pub(super) fn beside_later_list(&self, operands: &[Value]) -> Vec<usize> {
+        let origins = || operands.iter().flatten();
+        let scans: Vec<_> = origins().filter_map(Origin::scan).collect();
+        let is_later = |list: &Origin| {
+            let ends = self.constants(&vec![list.clone()]).map_or(Vec::new(), |constants| constants.ends);
+            ends.into_iter().any(|end| self.ends_later(&self.reading(&lit(end))))
+        };
+        if !scans.is_empty() && origins().filter(|it| it.is_listed()).any(is_later) { scans } else { Vec::new() }
+    }
+
     /// The last position before those that mean "no end".
     fn endless(&self) -> Horizon {
         let block = ENDLESS_BLOCK.min(self.horizon.block as f64 * ENDLESS_TIMES) as Height;

@@ -39,6 +39,8 @@ pub(super) enum Origin {
     Generated,
     /// The same, as the numbers of this scan's rows from its start. To limit them is to limit the scan.
     Numbered(usize),
+    /// Computed from a position of this scan and from listed values, of which one may end a period that is not over.
+    Ahead(usize),
     /// Something that is read, and that constants may have raised.
     Raised,
     /// A written value that stands in where another is missing. Only a comparison shows whether it ends a period.
@@ -67,6 +69,10 @@ impl Origin {
         if let Self::Numbered(scan) = self { Some(*scan) } else { None }
     }
 
+    pub fn ahead_of(&self) -> Option<usize> {
+        if let Self::Ahead(scan) = self { Some(*scan) } else { None }
+    }
+
     pub fn is_listed(&self) -> bool {
         matches!(self, Self::Written { .. })
     }
@@ -88,7 +94,7 @@ impl Origin {
     fn through(&self, form: Form, step: &Rc<Expr>) -> Self {
         let mut next = self.clone();
         match (&mut next, form) {
-            (Self::Generated | Self::Numbered(_) | Self::Raised | Self::Derived | Self::Data, _) => {}
+            (Self::Generated | Self::Numbered(_) | Self::Ahead(_) | Self::Raised | Self::Derived | Self::Data, _) => {}
             (Self::Default { written, .. }, _) => **written = written.through(form, step),
             (Self::Written { steps, is_series: false, .. }, _)
             | (Self::Written { steps, .. } | Self::Plain { steps, .. }, Form::Ordered) => steps.push(step.clone()),
@@ -124,6 +130,8 @@ pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Valu
         value.push(if origins.iter().any(|origin| origin.is_listed()) { Origin::Raised } else { Origin::Derived });
     }
     value.extend(numbered.into_iter().map(Origin::Numbered));
+    let ahead: BTreeSet<_> = origins.iter().filter_map(|origin| origin.ahead_of()).collect();
+    value.extend(ahead.into_iter().map(Origin::Ahead));
     value.extend((origins.iter().any(is_raised) && !value.contains(&Origin::Raised)).then_some(Origin::Raised));
     value
 }
@@ -325,6 +333,11 @@ impl Walk<'_> {
             };
             turning_points.iter().for_each(|point| self.judge_turn(&operands[nth], point));
         }
+        let ahead = if varying.len() > 1 { self.beside_later_list(&operands) } else { Vec::new() };
+        if matches!(name, "least" | "greatest" | "abs" | "sign") {
+            let scans = operands.iter().flatten().filter_map(Origin::ahead_of).chain(ahead.iter().copied());
+            scans.for_each(|scan| self.scans[scan].is_open = true);
+        }
         let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),
             ("coalesce", _) if is_choice => self.first_known(operands),
@@ -349,8 +362,9 @@ impl Walk<'_> {
             _ if forms::is_difference(expr) && are_neighbours(&operands) => vec![Origin::Derived],
             _ => blended(&operands),
         };
-        for default in defaults {
-            value.extend((!value.contains(&default)).then_some(default));
+        let ahead = ahead.into_iter().filter(|_| forms::is_difference(expr)).map(Origin::Ahead);
+        for origin in defaults.into_iter().chain(ahead) {
+            value.extend((!value.contains(&origin)).then_some(origin));
         }
         let is_raised = is_raised || names_end && value.iter().any(|origin| origin.axis().is_none());
         value.extend((is_raised && !value.contains(&Origin::Raised)).then_some(Origin::Raised));

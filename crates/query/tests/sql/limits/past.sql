@@ -169,6 +169,9 @@ select sum(amount * greatest(0, date '2026-04-01' - block_time::date)) from tran
 select sum(extract(epoch from least(time, timestamptz '2026-04-01'))) from blocks
 select block from blocks order by abs(extract(epoch from time - timestamptz '2026-03-31')) limit 1
 select sum(sign(600 - block)) from blocks
+select e, sum(amount * greatest(0, e - block_time::date)) from transfers, (values (date '2025-12-25'), (date '2026-04-01')) p(e) group by e
+select e, max(least(e, block)) from blocks, generate_series(100, 600, 100) p(e) group by e
+select distinct on (e) e, block from blocks, (values (date '2025-12-25'), (date '2026-04-01')) p(e) order by e, abs(time::date - e)
 select count(*) from blocks where -block >= -600
 select count(*) from blocks where block / 100 = 5
 select count(*) from blocks where block - block % 100 = 600

@@ -40,6 +40,7 @@ select count(*) from transfers where block_time + tx_index * interval '1 microse
 select sum(amount * greatest(0, date '2025-12-25' - block_time::date)), max(abs(block - 400)) from transfers
 select max(least(block, 999999999)), max(least(time, now())), max(abs(extract(epoch from now() - time))) from blocks
 select count(*) from transfers join funds on wallet = sender where block < coalesce(to_block, 2147483647) - from_block
+select e, sum(greatest(0, e - time::date)) from blocks, (values (date '2025-12-24'), (date '2025-12-25')) p(e) group by e
 select count(*) from blocks where block <= coalesce(null, block) and time <= case when null::timestamptz is null then time else null end
 select count(*) from (select time, lead(time) over (order by block) as next from blocks) a join undecoded on block_time >= time and block_time < coalesce(next, '9999-12-31') and block_time < coalesce(next, now())
 select count(*) from transfers where block_time >= (select make_date(extract(year from max(time))::int, 1, 1) from blocks)
