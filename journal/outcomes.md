@@ -329,6 +329,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K59 | Open: three total restarts of five nodes, with no new ABI, gave no warning |  | None |
 | read-only-disk-stops-start | Fixed | [read-only-disk-stops-start](bugs/read-only-disk-stops-start.md) | `a_node_whose_disk_takes_no_writes_starts` (file modes; the read-only mount is shown only by the script) |
 | cut-from-leader-stops-w | Fixed | [cut-from-leader-stops-w](bugs/cut-from-leader-stops-w.md) | `a_mirror_that_is_cut_from_the_leader_alone_takes_part_through_any_other_member`, `a_member_that_is_cut_from_the_leader_alone_takes_part` |
+| half-cut-node-silences-healthy-ones, cut-node-ready-but-refuses | Fixed for a node that is cut from the leader. Open for other half-cut collectors | [half-cut-node-silences-healthy-ones](bugs/half-cut-node-silences-healthy-ones.md) | `a_node_that_is_cut_from_the_leader_leaves_the_collection_to_others` |
 | cut-link-stops-repair | Fixed | [cut-link-stops-repair](bugs/cut-link-stops-repair.md) | `a_holder_that_is_cut_from_the_only_target_is_relieved_by_another`, `a_drain_ends_although_a_link_between_two_stores_is_cut` |
 | check-waits-for-frozen-nodes | Fixed | [check-waits-for-frozen-nodes](bugs/check-waits-for-frozen-nodes.md) | `an_audit_gives_up_on_a_frozen_auditor_long_before_the_limit_of_its_call`, `an_audit_does_not_read_from_nodes_that_are_down` |
 | stranded-index-file-never-remade | Fixed | [stranded-index-file-never-remade](bugs/stranded-index-file-never-remade.md) | `a_file_of_the_index_is_made_again_once_its_only_holder_has_been_down_for_a_minute` |

@@ -175,6 +175,7 @@ impl Consensus {
         loop {
             let lead = self.local.leader.newest();
             self.local.vitals.standstills.note(&self.view(), std::time::Instant::now());
+            self.local.vitals.set_cut_from_leader(self.local.leader.detour().is_some());
             let heartbeat = self.local.vitals.heartbeat(self.local.replica.oldest_view());
             if let Some(lead) = lead.as_ref().filter(|_| self.local.leader.needs_detour()) {
                 forwarded.send(&self, lead, heartbeat.clone());

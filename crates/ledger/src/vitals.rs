@@ -35,6 +35,7 @@ struct Current {
     leases: BTreeSet<Epoch>,
     unwritable: bool,
     has_failed_sync: bool,
+    is_cut_from_leader: bool,
     problems: BTreeMap<String, String>,
     source: SourceState,
     complaints: BTreeSet<NodeName>,
@@ -69,6 +70,15 @@ impl Vitals {
 
     pub fn has_failed_sync(&self) -> bool {
         self.current.lock().has_failed_sync
+    }
+
+    /// Notes whether the node reaches the leader only through another member.
+    pub fn set_cut_from_leader(&self, is_cut: bool) {
+        self.current.lock().is_cut_from_leader = is_cut;
+    }
+
+    pub fn is_cut_from_leader(&self) -> bool {
+        self.current.lock().is_cut_from_leader
     }
 
     /// Raises or clears the problem under `key`, for the cluster's status. Each new wording costs a ledger entry.

@@ -8,8 +8,11 @@ use store::blocking;
 const PATIENCE: Duration = COLLECTION_INTERVAL.saturating_add(Duration::from_secs(5));
 
 impl QueryLog {
-    /// Two nodes that both think so only waste work.
+    /// Two nodes that both think so only waste work. One that is cut from the leader would take sound nodes for silent.
     pub(crate) fn is_collector(&self) -> bool {
+        if self.ledger.vitals().is_cut_from_leader() {
+            return false;
+        }
         let view = self.ledger.view();
         let line = Vec::from_iter(view.nodes.iter().filter(|node| takes_entries(node)).map(|node| &node.info.name));
         let standstill = self.uncollected_since.lock().map_or(Duration::ZERO, |since| since.elapsed());

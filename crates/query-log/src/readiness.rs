@@ -86,6 +86,6 @@ impl QueryLog {
             }
             self.was_collected.store(true, Ordering::Relaxed);
         }
-        1 + neighbours(view, self.name()).len() >= COPIES
+        is_collected(view, self.name()) && 1 + neighbours(view, self.name()).len() >= COPIES
     }
 }

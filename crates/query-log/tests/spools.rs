@@ -42,6 +42,8 @@ struct Cluster {
     ledger: Arc<LocalLedger>,
     store: Arc<Metered>,
     nodes: Vec<Option<(Arc<QueryLog>, Server)>>,
+    /// Each node's own handle on `ledger`.
+    ledgers: std::collections::BTreeMap<usize, Arc<LocalLedger>>,
 }
 
 fn info(name: &str, address: String, roles: Roles) -> NodeInfo {
@@ -65,7 +67,8 @@ impl Cluster {
         let store =
             Arc::new(Metered { files: MemoryStore::new(ledger.clone()), bytes_read: 0.into(), is_full: false.into() });
         let (dir, nodes) = (tempfile::tempdir()?, Vec::from_iter((0..size).map(|_| None)));
-        let mut cluster = Self { dir, credentials: net::testing::credentials(), ledger, store, nodes };
+        let mut cluster =
+            Self { dir, credentials: net::testing::credentials(), ledger, store, nodes, ledgers: [].into() };
         for nth in 0..size {
             cluster.start(nth).await?;
         }
@@ -85,6 +88,7 @@ impl Cluster {
         let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&format!("n{nth}")));
         let (ledger, peers) =
             (self.ledger.join(info(&format!("n{nth}"), address, Roles::ALL)), Peers::new(&self.credentials)?);
+        self.ledgers.insert(nth, ledger.clone());
         let log =
             QueryLog::with_instruments(clock, gauge, self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
         self.nodes[nth] = Some((log, routes.serve(listener, &self.credentials)?));
@@ -626,6 +630,33 @@ async fn another_node_collects_if_the_collector_is_up_and_does_not() -> Result<(
     };
     tokio::time::timeout(std::time::Duration::from_secs(120), collected).await.expect("nobody collects");
     standing_in.abort();
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_cut_from_the_leader_leaves_the_collection_to_others() -> Result<()> {
+    let cluster = Cluster::of(2).await?;
+    cluster.ask(1, "kept").await?;
+    let vitals = cluster.ledgers[&0].vitals();
+    vitals.set_cut_from_leader(true);
+    let collector = tokio::spawn(cluster.log(0).clone().maintain());
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert!(cluster.ledger.view().query_log.pieces.is_empty());
+    vitals.set_cut_from_leader(false);
+    while cluster.ledger.view().query_log.pieces.is_empty() {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    collector.abort();
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_not_ready_while_the_last_collection_has_missed_it() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    let log = cluster.log(1).clone();
+    assert!(cluster.is_ready(1).await);
+    cluster.take_down(1).await?;
+    assert!(!log.is_ready(&cluster.ledger.view()).await);
     Ok(())
 }
 
