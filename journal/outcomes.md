@@ -247,6 +247,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | shared-wallet-exhausts-ingest | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_busy_wallet_in_many_funds_is_indexed_within_the_workers_memory` |
 | shared-wallet-import-ends-the-worker | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_busy_wallet_that_is_imported_into_many_funds_fits_the_workers_memory`, `only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answered` |
 | left-out-books-never-reconcile | Fixed | [left-out-books-never-reconcile](bugs/left-out-books-never-reconcile.md) | `books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before` |
+| old-decoder-books | Open: books under an earlier decoder version do not reconcile at a moving W if one scan takes over 5 s | [left-out-books-never-reconcile](bugs/left-out-books-never-reconcile.md) | None |
 | idle-cursor-hangs-wallets | Fixed | [idle-cursor-hangs-wallets](bugs/idle-cursor-hangs-wallets.md) | `an_idle_cursor_over_many_wallets_keeps_no_slot_of_the_index` |
 | slow-stores-are-asked-for-whole-pages | Fixed | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `a_scan_whose_holders_are_all_slow_stays_with_them` |
 | K33, K34 | Open: the traced cause is fixed, and they were not run again at 11 billion events | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | None, needs that scale |

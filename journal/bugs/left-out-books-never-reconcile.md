@@ -20,3 +20,6 @@ W in 59 s, at the tenth try. In another run a fixed block took 56 s, and W then 
 **Not fixed.** A batch's scan that is too short to count as long is still not remembered, so each reconciliation repeats it.
 
 **Test.** `books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before`.
+
+**Still open.** An independent test of the fix, run by a model, found no wrong answer in about 1,900 comparisons. It showed that current funds under an earlier
+decoder version still begin again at each W (`old-decoder-books`). No patch is coming for those either, so `recall` could use the test that `steps.rs` has.
