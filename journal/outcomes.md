@@ -173,6 +173,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | default-past-watermark-is-certified | Fixed | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 | A default that first meets other data; default-of-zero-is-refused; int-max-default-is-refused | Fixed, but for a default on a scale of the query's own | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `grouping_cyclic_parts_and_limits_from_data_are_answered` |
 | period-end-in-arithmetic-passes-watermark, listed-period-ends-pass-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
+| listed-end-passes-watermark | Open: a listed end that is added, divided by or made an epoch | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | None |
 | computed-constant-key-keeps-value-in-totals | Fixed | [computed-constant-key-keeps-value-in-totals](bugs/computed-constant-key-keeps-value-in-totals.md) | `a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key` |
 | zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets, keys-of-grouping-sets-still-differ | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
 | spilled-range-join-repeats-rows, spilled-range-join-loses-unmatched-rows | Fixed, by a refusal | [spilled-range-join-repeats-rows](bugs/spilled-range-join-repeats-rows.md) | `a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row` |

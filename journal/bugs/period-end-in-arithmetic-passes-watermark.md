@@ -15,3 +15,6 @@
 **Cost.** Such a call needs a plain upper limit beside it, even where it is only a result. A point that means "no end", or that reads the clock, needs none.
 
 **Test.** `no_spelling_of_a_limit_past_the_watermark_is_answered`, with seven more limits.
+
+**Still open.** The next independent test passed a listed end in `greatest(0, extract(epoch from e) - extract(epoch from time))`, `-block + e` and
+`1 - block / e` (`listed-end-passes-watermark`). Only differences are followed, and an epoch is probably read as a number that means "no end".
