@@ -1,0 +1,11 @@
+//! The query log of several nodes, under faults.
+
+mod clocks;
+mod collection;
+mod damage;
+mod losses;
+mod pieces;
+mod requests;
+mod restores;
+mod rig;
+mod room;
