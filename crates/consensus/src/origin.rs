@@ -24,6 +24,7 @@ const SHORTEST_USE: Duration = Duration::from_millis(250);
 
 /// False if `dir` has no note, as before its member's first start in this version.
 pub fn is_copy(dir: &Path) -> bool {
+    let _lock = lock(dir);
     dir.join(NOTE).exists() && (!matches!(noted_anchor(dir), Ok(Some(_))) || belies_tally(dir, None))
 }
 
@@ -42,6 +43,7 @@ fn belies_tally(dir: &Path, writes: Option<u64>) -> bool {
 
 /// Makes the files in `dir` the originals, and every copy that has been taken of them a copy.
 pub fn adopt(dir: &Path) -> io::Result<()> {
+    let _lock = lock(dir)?;
     let [first, second] = ANCHORS;
     let (old, new) = if noted_anchor(dir)? == Some(first) { (first, second) } else { (second, first) };
     // The anchor's sync makes the tally durable too, before the note speaks of it.
@@ -53,6 +55,7 @@ pub fn adopt(dir: &Path) -> io::Result<()> {
 
 /// For a log that has just been opened, and has synced so many `writes`. The note outlasts the tally that shows it.
 pub fn note_if_behind(dir: &Path, writes: u64) -> io::Result<()> {
+    let _lock = lock(dir)?;
     if belies_tally(dir, Some(writes)) { note_copy(dir) } else { Ok(()) }
 }
 
@@ -63,6 +66,12 @@ pub fn note_if_copied(dir: &Path) -> io::Result<()> {
         io::Result::Ok(log.modified()? < log.created()? + SHORTEST_USE)
     };
     if is_copied().unwrap_or(false) { note_copy(dir) } else { Ok(()) }
+}
+
+/// An operator's command reads and writes the note while the member runs, so each step that has to see it whole holds this.
+fn lock(dir: &Path) -> io::Result<fs::File> {
+    let folder = fs::File::open(dir)?;
+    folder.lock().map(|()| folder)
 }
 
 fn note_copy(dir: &Path) -> io::Result<()> {
@@ -130,5 +139,22 @@ mod tests {
         fs::write(dir.join(anchor), []).unwrap();
         fs::write(dir.join(NOTE), note).unwrap();
         assert!(is_copy(&dir));
+    }
+
+    #[test]
+    fn an_operator_and_a_running_member_may_adopt_the_files_at_once() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = root.path();
+        fs::write(dir.join(LOG_FILE), "one").unwrap();
+        let adopt_often = || {
+            for _ in 0..50 {
+                adopt(dir).unwrap();
+                assert!(!is_copy(dir));
+            }
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(adopt_often);
+            adopt_often();
+        });
     }
 }
