@@ -21,5 +21,7 @@ W in 59 s, at the tenth try. In another run a fixed block took 56 s, and W then 
 
 **Test.** `books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before`.
 
-**Still open.** An independent test of the fix, run by a model, found no wrong answer in about 1,900 comparisons. It showed that current funds under an earlier
-decoder version still begin again at each W (`old-decoder-books`). No patch is coming for those either, so `recall` could use the test that `steps.rs` has.
+**The same under an earlier decoder** (`old-decoder-books`). An independent test of the fix, run by a model, found no wrong answer in about 1,900 comparisons.
+It showed that current funds under an earlier decoder version still began again at each W. No patch is coming for those either, but `recall` had its own,
+shorter test of that. It and the planner now share `Order::will_be_patched`. The test is
+`books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_before`.

@@ -106,6 +106,11 @@ pub struct Order {
 }
 
 impl Order {
+    /// Whether the background work is to index what the order lacks of `definition`.
+    pub(crate) fn will_be_patched(&self, definition: &Definition) -> bool {
+        self.decoder == self.view.decoders.active && definition.name.is_current(&self.view)
+    }
+
     fn whole(&self) -> Option<Whole> {
         let last = self
             .view
@@ -339,7 +344,7 @@ impl Gatherer {
         sum(whole).or_else(|| {
             let part = self.furthest.get(&(definition.key, order.origin()))?;
             let fits = part.0.end <= order.span.end.min(order.view.log.watermark_end());
-            (fits && !definition.name.is_current(&order.view)).then(|| sum(part))?
+            (fits && !order.will_be_patched(definition)).then(|| sum(part))?
         })
     }
 

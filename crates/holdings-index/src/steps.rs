@@ -89,7 +89,7 @@ impl Steps {
         let (view, mut awaited) = (&order.view, 0);
         for (nth, open, share) in std::mem::take(&mut self.open) {
             let (definition, mut last_file) = (&order.definitions[nth], None);
-            let will_be_patched = order.decoder == view.decoders.active && definition.name.is_current(view);
+            let will_be_patched = order.will_be_patched(definition);
             let within = located[located.partition_point(|it| it.end <= open.start)..].iter();
             let within = within.take_while(|it| it.start < open.end);
             let within = within.map(|it| Span::new(it.start.max(open.start), it.end.min(open.end)));

@@ -4,8 +4,8 @@ use crate::cases::{owns, transfer};
 use crate::naive::{self, Naive};
 use crate::{Trial, ready, world::World};
 use alloy_primitives::{Address, U256};
-use holdings::{Books, Subject};
-use ledger::{Command, FundsVersion, Ownership};
+use holdings::{AsOf, Books, Subject};
+use ledger::{Command, DecoderVersion, FundsVersion, Ownership};
 
 const BUSY: Address = Address::repeat_byte(1);
 const QUIET: Address = Address::repeat_byte(2);
@@ -82,4 +82,27 @@ async fn books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before(
     for (block, tokens) in [(905, 4), (906, 0), (908, 4), (1017, 4)] {
         check(block, tokens).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_before() {
+    let events = (0..16).map(|nth| nth * 64 + 20).chain([904, 905]).map(|block| pay(block, QUIET, 5));
+    let mut trial = Trial::of_world(World::new(2, &events.collect::<String>(), true).await, 2);
+    trial.world.backfill(16).await;
+    trial.add_abi().await;
+    let (stakes, names) = (vec![owns(QUIET, 0, None)], || (0..2).map(|nth| format!("quiet-{nth}")));
+    trial.world.ledger.apply(Command::ImportFunds(names().map(|name| (name, stakes.clone())).collect())).unwrap();
+    trial.world.until_folded().await;
+    let (world, transfers) = (&trial.world, naive::transfers(&trial.world.blocks));
+    let check = async |block| {
+        let held = Vec::from_iter(Naive::new(&stakes, &transfers).holdings(block));
+        let books = Books { funds: names().map(|name| (name, held.clone())).collect() };
+        let as_of = AsOf { decoder: DecoderVersion(0), ..world.as_of(block, FundsVersion(1)) };
+        let report = ready(async || world.nodes[0].reconcile(&as_of, books.clone(), &crate::memory()).await).await;
+        assert_eq!((report.matched, report.breaks), (2 * held.len() as u64, Vec::new()), "at block {block}");
+    };
+    check(904).await;
+    // A scan from block 0 would now fail.
+    world.lose(world.view().log.segment_at(84).unwrap().events);
+    check(905).await;
 }
