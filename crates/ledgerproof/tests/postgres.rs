@@ -419,7 +419,12 @@ async fn messages_follow_the_protocol(config: &Config) -> Result<()> {
     assert!(text(exchange(config, b"\x7f\0\0\0").await?).contains("C54000\0"));
     assert!(text(send_raw(config, b"Q\x7f\0\0\0").await?).contains("C54000\0"));
     let (parse, sync) = (b"P\0SHOW server_encoding\0\0\0", b"S");
-    let answers: [(&[&[u8]], &str); 7] = [
+    let answers: [(&[&[u8]], &str); 11] = [
+        // Drivers and pools learn these settings unasked, and hear of each change.
+        (&[], "default_transaction_read_only\0on\0"),
+        (&[], "in_hot_standby\0off\0"),
+        (&[], "session_authorization\0admin\0"),
+        (&[b"QSET application_name = audit\0"], "application_name\0audit\0"),
         (&[b"B\0\0\0\0\0\x01\0\0\0\x09", sync], "C08P01\0"),
         (&[b"B\0\0\0\0\0\x01\xff\xff\xff\xfe\0\0", sync], "C08P01\0"),
         (&[b"QSHOW at\0 and more\0"], "C08P01\0"),

@@ -6,7 +6,7 @@ use crate::logging::Suspended;
 use crate::params::{self, Parameter};
 use crate::rows::{self, Columns};
 use crate::server::Backend;
-use crate::settings::{REPORTED, Settings, TIME_ZONE};
+use crate::settings::{REPORTED, Settings};
 use crate::statement::{self, Statement};
 use crate::transaction::Transaction;
 use crate::wire::{Bind, Formats, MAX_MESSAGE_BYTES, Reader, Request, Target, Writer};
@@ -93,15 +93,15 @@ pub struct Connection {
     pub cursors: HashMap<String, Cursor>,
     /// What to log if the present message fails.
     pub request: Option<Arc<str>>,
-    /// The time zone that the client was last told. Drivers give times in it.
-    reported_zone: String,
+    /// What the client was last told of each of [`REPORTED`].
+    reported: [Option<String>; REPORTED.len()],
     /// Its entry in the query log instead, once its answer has begun.
     pub answering: Option<query_log::Request>,
 }
 
 impl Connection {
     pub fn new(backend: Backend, settings: Settings, writer: Writer) -> Self {
-        let (prepared, portals, cursors, request, answering, reported_zone) = Default::default();
+        let (prepared, portals, cursors, request, answering, reported) = Default::default();
         Self {
             memory: backend.server.engine.memory(&backend.name),
             spare: Budget::new("spare memory", SPARE_BYTES).account(&backend.name),
@@ -113,7 +113,7 @@ impl Connection {
             cursors,
             request,
             answering,
-            reported_zone,
+            reported,
         }
     }
 
@@ -125,9 +125,7 @@ impl Connection {
     }
 
     async fn converse(&mut self, mut reader: Reader) -> Result<()> {
-        for name in REPORTED {
-            self.writer.send(ParameterStatus::new(name.into(), self.transaction.settings().get(name)?.1.into()))?;
-        }
+        self.writer.send(ParameterStatus::new("session_authorization".into(), self.backend.name.to_string()))?;
         self.ready().await?;
         // After an error in the extended protocol, everything up to the next Sync is skipped.
         let mut is_skipping = false;
@@ -185,10 +183,11 @@ impl Connection {
         if self.transaction.status == Status::Idle {
             self.end(true);
         }
-        let zone = self.transaction.settings().zone.name();
-        if self.reported_zone != zone {
-            self.reported_zone = zone.into();
-            self.writer.send(ParameterStatus::new(TIME_ZONE.into(), zone.into()))?;
+        for (name, told) in REPORTED.into_iter().zip(&mut self.reported) {
+            let (_, value) = self.transaction.settings().get(name)?;
+            if told.as_deref() != Some(value) {
+                self.writer.send(ParameterStatus::new(name.into(), told.insert(value.into()).clone()))?;
+            }
         }
         self.writer.send(ReadyForQuery::new(self.transaction.status))?;
         self.writer.flush().await

@@ -279,6 +279,9 @@ impl Connection {
                 Ok("BEGIN")
             }
             Statement::End { commit, chain } => {
+                if chain {
+                    transaction.check_explicit("AND CHAIN")?;
+                }
                 let has_committed = self.end(commit);
                 if chain {
                     self.transaction.begin();

@@ -51,6 +51,7 @@ const SETTINGS: &[(&str, &str, Change)] = &[
     ("default_transaction_read_only", "on", Ignored),
     ("extra_float_digits", "1", Any),
     ("idle_in_transaction_session_timeout", "0", Ignored),
+    ("in_hot_standby", "off", Only(&[])),
     ("integer_datetimes", "on", Only(&[])),
     ("IntervalStyle", "postgres", Ignored),
     ("is_superuser", "off", Only(&[])),
@@ -71,16 +72,20 @@ const SETTINGS: &[(&str, &str, Change)] = &[
     ("transaction_read_only", "on", Ignored),
 ];
 
-/// What a client is told as it connects, besides its time zone.
-pub const REPORTED: [&str; 8] = [
+/// What a client is told as it connects, and whenever it changes.
+pub const REPORTED: [&str; 12] = [
+    "application_name",
     "client_encoding",
     "DateStyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
     "integer_datetimes",
     "IntervalStyle",
     "is_superuser",
     "server_encoding",
     "server_version",
     "standard_conforming_strings",
+    TIME_ZONE,
 ];
 
 #[derive(Clone, Default)]

@@ -142,6 +142,26 @@ async fn a_fetch_with_no_count_gives_one_row() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_fetch_needs_no_from() {
+    let declare = query("BEGIN; DECLARE next CURSOR FOR SELECT 'row' FROM pg_type LIMIT 3");
+    for (direction, rows) in
+        [("", 1), ("NEXT", 1), ("FORWARD", 1), ("2", 2), ("FORWARD 2", 2), ("ALL", 3), ("FORWARD ALL", 3)]
+    {
+        let words = session(&[declare.clone(), query(&format!("FETCH {direction} next"))]).await;
+        assert_eq!(words, vec!["row"; rows].join(" "), "{direction}");
+    }
+    assert_eq!(session(&[declare, query("FETCH BACKWARD 1 FROM next")]).await, "55000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_transaction_can_be_chained() {
+    for end in ["COMMIT AND CHAIN", "ROLLBACK AND CHAIN"] {
+        assert_eq!(session(&[query(end), query("SAVEPOINT a")]).await, "25P01 25P01");
+        assert_eq!(session(&[query("BEGIN"), query(end), query("SAVEPOINT a")]).await, "");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn abort_is_rollback() {
     let end = async |sql| session(&[query("BEGIN"), query(sql), query(ONE_ROW)]).await;
     assert_eq!(end("ROLLBACK").await, "row");

@@ -65,7 +65,7 @@ fn trim(parser: &mut Parser) -> Result<Expr, ParserError> {
     Ok(Expr::Trim { expr: text.into(), trim_where: side, trim_what: characters.map(Box::new), trim_characters: None })
 }
 
-/// `ABORT`, `RESET TIME ZONE`, and a `FETCH` with no direction, which the parser knows only in longer forms.
+/// `ABORT`, `RESET TIME ZONE`, and a `FETCH` with no direction or no `FROM`, which the parser knows only in longer forms.
 fn short_statement(parser: &mut Parser) -> Result<Option<Statement>, ParserError> {
     if parser.parse_keyword(Keyword::ABORT) {
         return parser.parse_commit_rollback_chain().map(|chain| Some(Statement::Rollback { chain, savepoint: None }));
@@ -73,12 +73,29 @@ fn short_statement(parser: &mut Parser) -> Result<Option<Statement>, ParserError
         let reset = Reset::ConfigurationParameter(Ident::new("timezone").into());
         return Ok(Some(Statement::Reset(ResetStatement { reset })));
     }
-    let has_only_a_name = matches!(parser.peek_nth_token_ref(2).token, Token::EOF | Token::SemiColon);
-    let is_fetch = [Keyword::FROM, Keyword::IN].into_iter().any(|from| parser.parse_keywords(&[Keyword::FETCH, from]))
-        || has_only_a_name && parser.parse_keyword(Keyword::FETCH);
-    let fetch =
-        |name| Statement::Fetch { name, direction: FetchDirection::Next, position: FetchPosition::From, into: None };
-    is_fetch.then(|| parser.parse_identifier().map(fetch)).transpose()
+    parser.maybe_parse(forward_fetch)
+}
+
+fn forward_fetch(parser: &mut Parser) -> Result<Statement, ParserError> {
+    let ends_in =
+        |parser: &Parser, tokens| matches!(parser.peek_nth_token_ref(tokens).token, Token::EOF | Token::SemiColon);
+    parser.expect_keyword_is(Keyword::FETCH)?;
+    // The last word is the cursor's name, even if it is a keyword.
+    let takes = |parser: &mut Parser, keyword| !ends_in(parser, 1) && parser.parse_keyword(keyword);
+    let mut direction = FetchDirection::Next;
+    if !takes(parser, Keyword::NEXT) {
+        takes(parser, Keyword::FORWARD);
+        if takes(parser, Keyword::ALL) {
+            direction = FetchDirection::All;
+        } else if matches!(parser.peek_token_ref().token, Token::Number(..)) {
+            direction = FetchDirection::Count { limit: parser.parse_number_value()? };
+        }
+    }
+    _ = parser.parse_one_of_keywords(&[Keyword::FROM, Keyword::IN]);
+    if !ends_in(parser, 1) {
+        return parser.expected_ref("a cursor's name", parser.peek_token_ref());
+    }
+    Ok(Statement::Fetch { name: parser.parse_identifier()?, direction, position: FetchPosition::From, into: None })
 }
 
 macro_rules! as_in_postgres {
