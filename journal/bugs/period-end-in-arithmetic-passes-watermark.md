@@ -7,14 +7,22 @@
 
 **Cause.** Only comparisons were judged, and these functions hold one.
 
-**Fix.** `least` and `greatest` of a position and a constant, and `abs` and `sign` of a position, are judged by the point at which they turn.
+**Fix.** `least`, `greatest`, `abs` and `sign` of a position are judged by the point at which they turn. Every call carries *samples* of its value:
+the arithmetic with one item of each list, or a default, in that one's place. The columns of one `VALUES` go row by row. A sample is evaluated at W
+and on the way to "no end", and the call is a limit if the comparison within it changes. Data that is added counts as zero. After any other use
+of data only the sample's zero is judged. An end that cannot be worked out, such as a recursive calendar's, counts as past W.
 
 **What I first got wrong.** Only a single constant was judged. An independent test of the fix passed the same ends in `VALUES` and
-`generate_series` (`listed-period-ends-pass-watermark`). A difference between a position and a list with a later end is now followed to these functions.
+`generate_series` (`listed-period-ends-pass-watermark`). Then only a difference with a list was followed, and the next test passed `-block + e`,
+`1 - block / e` and a difference of epochs (`listed-end-passes-watermark`). A mark on each value that looks like a later end would not have done:
+it misses a listed number of days, and refuses a listed price of 1,500. Generated arithmetic then showed two more holes: `sign` of a float is
+another function, and a default was dropped where the constant before it met a position.
 
 **Cost.** Such a call needs a plain upper limit beside it, even where it is only a result. A point that means "no end", or that reads the clock, needs none.
+Lists other than one `VALUES` of up to 64 rows are combined item with item, so their starts and lengths may be refused for a pair that no row has.
 
-**Test.** `no_spelling_of_a_limit_past_the_watermark_is_answered`, with seven more limits.
+**Limit.** Those other lists are tried by their least item and their three greatest. The distance between two positions counts as data here.
+A turn that is made without these functions, as by ordering by a square, is not judged.
 
-**Still open.** The next independent test passed a listed end in `greatest(0, extract(epoch from e) - extract(epoch from time))`, `-block + e` and
-`1 - block / e` (`listed-end-passes-watermark`). Only differences are followed, and an epoch is probably read as a number that means "no end".
+**Test.** `a_turn_is_refused_just_if_its_end_is_past_the_watermark_however_it_is_computed` generates the arithmetic.
+`no_spelling_of_a_limit_past_the_watermark_is_answered` and `grouping_cyclic_parts_and_limits_from_data_are_answered` have more queries.

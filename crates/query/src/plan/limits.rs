@@ -11,6 +11,8 @@ mod forms;
 mod origins;
 mod positions;
 mod reach;
+mod samples;
+mod turns;
 
 use crate::QueryError;
 use crate::tables::index::IndexTable;
@@ -34,6 +36,12 @@ const MAX_ORIGINS: usize = 4_000_000;
 pub struct Horizon {
     pub block: Height,
     pub time: Millis,
+}
+
+impl Horizon {
+    fn on(self, axis: Axis) -> i64 {
+        (if axis == Axis::Block { self.block } else { self.time }) as i64
+    }
 }
 
 /// `plan` must have its final types, so that the two sides of each comparison have the same.
@@ -119,9 +127,16 @@ impl Walk<'_> {
                 self.values(&plan.expressions(), scope)?;
                 self.values(&step.select_expr, scope)?
             }
-            LogicalPlan::Values(step) => width
-                .map(|nth| self.list(step.values.iter().map(|row| &row[nth]), scope))
-                .collect::<Result<Vec<_>>>()?,
+            LogicalPlan::Values(step) => {
+                let column = |nth: usize| {
+                    let mut value = self.list(step.values.iter().map(|row| &row[nth]), scope)?;
+                    if let [Origin::Written { items, list, .. }] = &mut value[..] {
+                        *list = (items.len() == step.values.len()).then_some(lists);
+                    }
+                    Ok(value)
+                };
+                width.map(column).collect::<Result<Vec<_>>>()?
+            }
             LogicalPlan::Union(_) => width
                 .map(|nth| self.union(&inputs.iter().map(|columns| &columns[nth]).collect::<Vec<_>>()))
                 .collect::<Result<Vec<_>>>()?,
@@ -150,7 +165,8 @@ impl Walk<'_> {
         let (table, fields) = (source_as_provider(&scan.source)?, scan.projected_schema.fields());
         if let Some(series) = table.downcast_ref::<Series>() {
             self.lists += 1;
-            return Ok(vec![vec![Origin::Written { items: series.ends[..].into(), steps: vec![], is_series: true }]]);
+            let items = series.ends[..].into();
+            return Ok(vec![vec![Origin::Written { items, steps: vec![], is_series: true, list: None }]]);
         } else if let Some(rows) = table.downcast_ref::<CteWorkTable>() {
             let known = self.working.iter().rfind(|(name, _)| name == rows.name());
             return Ok(known.map_or_else(|| vec![vec![Origin::Generated]; fields.len()], |(_, known)| known.clone()));
@@ -206,14 +222,16 @@ impl Walk<'_> {
     /// Walks the step until it adds no origin. What it computes from its own results may go on without end.
     fn recursion(&mut self, query: &RecursiveQuery, outer: &[Input]) -> Result<Vec<Value>> {
         let (first, mut columns) = (self.scans.len(), self.columns(&query.static_term, outer)?);
-        let (of_step, mut is_repeat) = (self.scans.len(), false);
+        let (of_step, lists, mut is_repeat) = (self.scans.len(), self.lists, false);
         loop {
             self.scans.truncate(of_step);
+            self.lists = lists;
             self.working.push((query.name.clone(), columns.clone()));
             let step = self.columns(&query.recursive_term, outer)?;
             let before = self.working.pop().map(|(_, columns)| columns);
             for (known, found) in columns.iter_mut().zip(step) {
-                let mut new: Value = found.into_iter().filter(|origin| !known.contains(origin)).collect();
+                let found = found.into_iter().filter_map(samples::repeated);
+                let mut new: Value = found.filter(|origin| !known.contains(origin)).collect();
                 if is_repeat
                     && new
                         .iter()

@@ -24,4 +24,5 @@ mod scans;
 mod shapes;
 mod stages;
 mod standard;
+mod turns;
 mod zones;

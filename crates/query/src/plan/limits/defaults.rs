@@ -47,30 +47,28 @@ impl Walk<'_> {
 
     fn with_defaults(&self, choices: Vec<Value>, is_default: impl Fn(usize) -> bool) -> Value {
         let origins = |(nth, choice): (usize, Value)| match constant(&choice).filter(|_| is_default(nth)) {
-            Some(default) => Vec::from_iter(self.default(default)),
+            Some(default) => self.default(default),
             None => choice,
         };
         picked(choices.into_iter().enumerate().flat_map(origins).collect())
     }
 
-    /// The origin of a default. One that reads the clock stands for "so far", and has none.
-    pub(super) fn default(&self, default: &Expr) -> Option<Origin> {
-        if reads_clock(default) {
-            return None;
-        }
+    /// The origins of a default. One that reads the clock stands for "so far", and has none.
+    pub(super) fn default(&self, default: &Expr) -> Value {
         let written = Origin::written([default.clone()]);
-        let reading = self.reading(default);
-        if self.ends_later(&reading) {
-            return Some(Origin::Raised);
+        if reads_clock(default) || self.is_label(&written) {
+            return Vec::new();
         }
+        let reading = self.reading(default);
         let may_end_later =
             matches!(&reading, Reading::Numbers(ends) if ends.iter().any(|&end| self.is_later_key(end)));
-        (!self.is_label(&written)).then(|| Origin::Default { written: Box::new(written), may_end_later })
+        let default = Origin::Default { written: Box::new(written), may_end_later };
+        self.ends_later(&reading).then_some(Origin::Raised).into_iter().chain([default]).collect()
     }
 
-    /// `limit` without its defaults. It is raised if one takes `column` past the horizon, and is not so far as to be no end.
+    /// `limit` without its defaults and samples. It is raised if one takes `column` past the horizon, and is not so far as to be no end.
     pub(super) fn judge_defaults(&self, column: &Value, operator: Operator, limit: &Value) -> Result<Value> {
-        let mut judged: Value = limit.iter().filter(|origin| !origin.is_default()).cloned().collect();
+        let mut judged: Value = limit.iter().filter(|origin| !origin.is_aside()).cloned().collect();
         for origin in column.iter().filter(|origin| origin.scan().is_some()) {
             for default in limit {
                 let Origin::Default { written, .. } = default else { continue };
@@ -92,36 +90,8 @@ impl Walk<'_> {
         Ok(judged)
     }
 
-    /// Opens the scans whose form in `column` reaches `point` only past the horizon, unless that is so far as to be no end.
-    /// So `greatest(0, date '2026-04-01' - block_time::date)` is a limit, as the same comparison in a `CASE` would be.
-    pub(super) fn judge_turn(&mut self, column: &Value, point: &Expr) {
-        let constants = self.constants(&vec![Origin::written([point.clone()])]);
-        let Some(constants) = constants.ok().filter(|_| !reads_clock(point)) else { return };
-        for origin in column {
-            let is_past = |horizon| matches!(self.reach(origin, Operator::Eq, &constants, horizon), Reach::Past);
-            if let Origin::Plain { scan, steps, .. } = origin
-                && !steps.iter().any(|step| reads_clock(step))
-                && is_past(self.horizon)
-                && !is_past(self.endless())
-            {
-                self.scans[*scan].is_open = true;
-            }
-        }
-    }
-
-    /// The scans whose positions are among `operands`, if a list among them has a value that could end a later period.
-    pub(super) fn beside_later_list(&self, operands: &[Value]) -> Vec<usize> {
-        let origins = || operands.iter().flatten();
-        let scans: Vec<_> = origins().filter_map(Origin::scan).collect();
-        let is_later = |list: &Origin| {
-            let ends = self.constants(&vec![list.clone()]).map_or(Vec::new(), |constants| constants.ends);
-            ends.into_iter().any(|end| self.ends_later(&self.reading(&lit(end))))
-        };
-        if !scans.is_empty() && origins().filter(|it| it.is_listed()).any(is_later) { scans } else { Vec::new() }
-    }
-
     /// The last position before those that mean "no end".
-    fn endless(&self) -> Horizon {
+    pub(super) fn endless(&self) -> Horizon {
         let block = ENDLESS_BLOCK.min(self.horizon.block as f64 * ENDLESS_TIMES) as Height;
         // The limit `block < n` ends at n - 1.
         Horizon { block: block.saturating_sub(2), time: self.horizon.time + ENDLESS_MS as Millis }
@@ -184,7 +154,7 @@ impl Walk<'_> {
     }
 }
 
-fn reads_clock(value: &Expr) -> bool {
+pub(super) fn reads_clock(value: &Expr) -> bool {
     let is_clock = |part: &Expr| {
         Ok(matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable))
     };

@@ -2,11 +2,13 @@
 
 use super::conditions::Place;
 use super::forms::{self, Form};
+use super::samples::{self, Sample};
 use super::{Scope, Walk};
-use crate::{exact::function::Exact, plan::coercion::is_constant};
+use crate::plan::coercion::is_constant;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, col, expr::WindowFunction, lit};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, col, expr::WindowFunction};
 use std::{collections::BTreeSet, rc::Rc};
 
 /// The most origins that are followed through one call. More are blended.
@@ -33,14 +35,14 @@ pub(super) enum Origin {
     Plain { scan: usize, axis: Axis, steps: Steps, is_of_row: bool, is_first: bool },
     /// Anything else that is computed from the block or time of this scan.
     Untraced(usize),
-    /// Constants, after some steps. Of a series they are the two ends.
-    Written { items: Rc<[Expr]>, steps: Steps, is_series: bool },
+    /// Constants, after some steps. Of a series they are the two ends. Those of the same `list` go together, row by row.
+    Written { items: Rc<[Expr]>, steps: Steps, is_series: bool, list: Option<usize> },
     /// Values that the query counts out, by recursion for instance, and whose end is not known.
     Generated,
     /// The same, as the numbers of this scan's rows from its start. To limit them is to limit the scan.
     Numbered(usize),
-    /// Computed from a position of this scan and from listed values, of which one may end a period that is not over.
-    Ahead(usize),
+    /// One thing that the value may be, where its other origins no longer say.
+    Sample(Rc<Sample>),
     /// Something that is read, and that constants may have raised.
     Raised,
     /// A written value that stands in where another is missing. Only a comparison shows whether it ends a period.
@@ -54,7 +56,7 @@ pub(super) enum Origin {
 
 impl Origin {
     pub fn written(items: impl IntoIterator<Item = Expr>) -> Self {
-        Self::Written { items: items.into_iter().collect(), steps: Vec::new(), is_series: false }
+        Self::Written { items: items.into_iter().collect(), steps: Vec::new(), is_series: false, list: None }
     }
 
     pub fn scan(&self) -> Option<usize> {
@@ -69,8 +71,13 @@ impl Origin {
         if let Self::Numbered(scan) = self { Some(*scan) } else { None }
     }
 
-    pub fn ahead_of(&self) -> Option<usize> {
-        if let Self::Ahead(scan) = self { Some(*scan) } else { None }
+    pub fn is_sample(&self) -> bool {
+        matches!(self, Self::Sample(_))
+    }
+
+    /// Whether it only says more of a value that has other origins.
+    pub fn is_aside(&self) -> bool {
+        self.is_default() || self.is_sample()
     }
 
     pub fn is_listed(&self) -> bool {
@@ -94,7 +101,7 @@ impl Origin {
     fn through(&self, form: Form, step: &Rc<Expr>) -> Self {
         let mut next = self.clone();
         match (&mut next, form) {
-            (Self::Generated | Self::Numbered(_) | Self::Ahead(_) | Self::Raised | Self::Derived | Self::Data, _) => {}
+            (Self::Generated | Self::Numbered(_) | Self::Sample(_) | Self::Raised | Self::Derived | Self::Data, _) => {}
             (Self::Default { written, .. }, _) => **written = written.through(form, step),
             (Self::Written { steps, is_series: false, .. }, _)
             | (Self::Written { steps, .. } | Self::Plain { steps, .. }, Form::Ordered) => steps.push(step.clone()),
@@ -130,8 +137,6 @@ pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Valu
         value.push(if origins.iter().any(|origin| origin.is_listed()) { Origin::Raised } else { Origin::Derived });
     }
     value.extend(numbered.into_iter().map(Origin::Numbered));
-    let ahead: BTreeSet<_> = origins.iter().filter_map(|origin| origin.ahead_of()).collect();
-    value.extend(ahead.into_iter().map(Origin::Ahead));
     value.extend((origins.iter().any(is_raised) && !value.contains(&Origin::Raised)).then_some(Origin::Raised));
     value
 }
@@ -139,8 +144,11 @@ pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Valu
 /// The origins of a value that is picked from among several rows or operands.
 pub(super) fn picked(mut value: Value) -> Value {
     for origin in &mut value {
-        if let Origin::Plain { is_of_row, .. } = origin {
-            *is_of_row = false;
+        match origin {
+            Origin::Plain { is_of_row, .. } => *is_of_row = false,
+            Origin::Written { list, .. } => *list = None,
+            Origin::Sample(sample) => Rc::make_mut(sample).choice.forget_rows(),
+            _ => {}
         }
     }
     value.dedup();
@@ -149,7 +157,7 @@ pub(super) fn picked(mut value: Value) -> Value {
 
 /// Whether the difference of these is a distance within one scan. That from a first row is the length of a period.
 fn are_neighbours(operands: &[Value]) -> bool {
-    let origins = || operands.iter().flatten().filter(|it| !it.is_default());
+    let origins = || operands.iter().flatten().filter(|it| !it.is_aside());
     let scans: BTreeSet<_> = origins().map(Origin::scan).collect();
     let is_period = origins().any(|it| matches!(it, Origin::Plain { is_first: true, .. }))
         && origins().any(|it| matches!(it, Origin::Plain { is_of_row: true, .. }));
@@ -193,9 +201,10 @@ impl Walk<'_> {
             Expr::Case(case) => self.case(case, scope)?,
             Expr::AggregateFunction(call) => {
                 self.values(call.params.order_by.iter().map(|key| &key.expr), scope)?;
-                self.total(call.func.name(), &call.params.args, call.params.filter.as_deref(), scope)?
+                let result = expr.get_type(&scope.schema).ok();
+                self.total(call.func.name(), &call.params.args, call.params.filter.as_deref(), result, scope)?
             }
-            Expr::WindowFunction(call) => self.window(call, scope)?,
+            Expr::WindowFunction(call) => self.window(call, expr.get_type(&scope.schema).ok(), scope)?,
             _ => self.call(expr, scope)?,
         };
         self.count(value.len()).map(|()| value)
@@ -227,20 +236,20 @@ impl Walk<'_> {
         self.list(results, scope)
     }
 
-    fn window(&mut self, call: &WindowFunction, scope: &Scope) -> Result<Value> {
+    fn window(&mut self, call: &WindowFunction, result: Option<DataType>, scope: &Scope) -> Result<Value> {
         let (name, params, frame) = (call.fun.name(), &call.params, &call.params.window_frame);
         let keys = self.values(params.order_by.iter().map(|key| &key.expr), scope)?;
         let parts = self.values(&params.partition_by, scope)?;
-        let mut value = self.total(name, &params.args, params.filter.as_deref(), scope)?;
+        let mut value = self.total(name, &params.args, params.filter.as_deref(), result, scope)?;
         if params.args.is_empty() {
-            value = vec![Origin::Generated];
+            value = vec![Origin::Generated, samples::data()];
         }
         let is_running = frame.start_bound.is_unbounded() && !frame.end_bound.is_unbounded();
         let counts = name == "count" || name == "sum" && params.args.iter().all(is_constant);
         let numbers_rows = matches!(name, "row_number" | "rank" | "dense_rank") || counts && is_running;
         let first = keys.iter().zip(&params.order_by).find(|(key, _)| constant(key).is_none());
-        let starts_late = first
-            .is_some_and(|(key, order)| key.iter().all(|it| it.is_default() || self.is_newest_first(it, order.asc)));
+        let starts_late =
+            first.is_some_and(|(key, order)| key.iter().all(|it| it.is_aside() || self.is_newest_first(it, order.asc)));
         if frame.start_bound.is_unbounded() && (name == "min" || name == "first_value" && !starts_late) {
             for origin in &mut value {
                 if let Origin::Plain { is_first, .. } = origin {
@@ -261,7 +270,14 @@ impl Walk<'_> {
     }
 
     /// An aggregate or a window function.
-    fn total(&mut self, name: &str, args: &[Expr], filter: Option<&Expr>, scope: &Scope) -> Result<Value> {
+    fn total(
+        &mut self,
+        name: &str,
+        args: &[Expr],
+        filter: Option<&Expr>,
+        result: Option<DataType>,
+        scope: &Scope,
+    ) -> Result<Value> {
         if let Some(filter) = filter {
             self.condition(filter, Place::FILTER, scope).map(|limits| self.note(limits, 0..0))?;
         }
@@ -271,7 +287,10 @@ impl Walk<'_> {
             "count" => vec![Origin::Data],
             "lag" | "lead" => self.first_known(operands.into_iter().step_by(2).collect()),
             _ if forms::PICKERS.contains(&name) && !operands.is_empty() => picked(operands.swap_remove(0)),
-            _ => blended(&operands),
+            _ => {
+                let mean = result.filter(|_| matches!(name, "avg" | "percentile_cont"));
+                [blended(&operands), operands.first().map_or(Vec::new(), |first| self.totalled(first, mean))].concat()
+            }
         })
     }
 
@@ -280,7 +299,7 @@ impl Walk<'_> {
         let has_digits = |pattern: &Expr| {
             self.fold(pattern).map_or(true, |value| value.try_as_str().flatten().is_some_and(forms::names_digits))
         };
-        if constant(pattern).map_or(!pattern.iter().all(|it| it.is_read() || it.is_default()), has_digits) {
+        if constant(pattern).map_or(!pattern.iter().all(|it| it.is_read() || it.is_aside()), has_digits) {
             text.iter().filter_map(Origin::scan).for_each(|scan| self.scans[scan].is_open = true);
         }
     }
@@ -302,7 +321,10 @@ impl Walk<'_> {
             let replace = |_| Ok(Transformed::yes(operands.next().flatten().unwrap_or_else(|| col(OPERAND))));
             expr.clone().map_children(replace).map(|call| call.data)
         };
-        let varying: Vec<_> = (0..operands.len()).filter(|&nth| constant(&operands[nth]).is_none()).collect();
+        let has_position = operands.iter().flatten().any(|origin| origin.scan().is_some());
+        let is_late = |origin: &Origin| has_position && matches!(origin, Origin::Default { may_end_later: true, .. });
+        let varies = |operand: &Value| constant(operand).is_none() || operand.iter().any(is_late);
+        let varying: Vec<_> = (0..operands.len()).filter(|&nth| varies(&operands[nth])).collect();
         let all = |is: fn(&Origin) -> bool| operands.iter().flatten().all(is);
         let is_choice = varying.len() > 1 || !all(|origin| origin.is_listed() || origin.is_default());
         // A plain position is followed instead, if it can be. One that is not may be scaled, as a period's key is.
@@ -320,27 +342,15 @@ impl Walk<'_> {
         // A constant that comes from other rows is NULL where those are missing.
         let later = args.iter().zip(&operands).skip_while(|(arg, _)| is_constant(arg)).skip(1);
         let defaults = later.filter(|_| name == "coalesce").filter_map(|(_, default)| constant(default));
-        let defaults: Value = defaults.filter_map(|default| self.default(default)).collect();
+        let defaults: Value = defaults.flat_map(|default| self.default(default)).collect();
         if forms::is_search(expr) {
             self.search(&operands[0], &operands[1]);
         }
-        // Each of these compares its operand with a constant, and acts otherwise beyond that.
-        if let &[nth] = &varying[..] {
-            let turning_points = match name {
-                "least" | "greatest" => operands.iter().filter_map(constant).cloned().collect(),
-                "abs" | "sign" => vec![Exact::Cast(args[nth].get_type(&scope.schema)?).call(vec![lit(0i64)])],
-                _ => Vec::new(),
-            };
-            turning_points.iter().for_each(|point| self.judge_turn(&operands[nth], point));
-        }
-        let ahead = if varying.len() > 1 { self.beside_later_list(&operands) } else { Vec::new() };
-        if matches!(name, "least" | "greatest" | "abs" | "sign") {
-            let scans = operands.iter().flatten().filter_map(Origin::ahead_of).chain(ahead.iter().copied());
-            scans.for_each(|scan| self.scans[scan].is_open = true);
-        }
+        self.judge_turns(name, &operands);
+        let picks = forms::is_wrapper(expr) || is_choice && matches!(name, "coalesce" | "least" | "greatest");
         let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),
-            ("coalesce", _) if is_choice => self.first_known(operands),
+            ("coalesce", _) if is_choice => self.first_known(operands.clone()),
             ("least" | "greatest", _) if is_choice => picked(operands.concat()),
             (_, []) => {
                 let mut value = vec![Origin::written([with_constants()?])];
@@ -362,12 +372,23 @@ impl Walk<'_> {
             _ if forms::is_difference(expr) && are_neighbours(&operands) => vec![Origin::Derived],
             _ => blended(&operands),
         };
-        let ahead = ahead.into_iter().filter(|_| forms::is_difference(expr)).map(Origin::Ahead);
-        for origin in defaults.into_iter().chain(ahead) {
+        for origin in defaults {
             value.extend((!value.contains(&origin)).then_some(origin));
         }
         let is_raised = is_raised || names_end && value.iter().any(|origin| origin.axis().is_none());
         value.extend((is_raised && !value.contains(&Origin::Raised)).then_some(Origin::Raised));
+        if !picks {
+            value.retain(|origin| !origin.is_sample());
+            // A plain form has the constant that a default stands in for, and not the default.
+            let has_aside = operands.iter().flatten().any(Origin::is_aside);
+            let says_less = |origin: &Origin| match origin {
+                Origin::Plain { .. } => has_aside,
+                _ => matches!(origin, Origin::Untraced(_) | Origin::Raised | Origin::Generated),
+            };
+            if value.iter().any(says_less) {
+                value.extend(self.sampled(expr, &args, &operands, scope)?);
+            }
+        }
         Ok(value)
     }
 }

@@ -3,6 +3,7 @@
 //! The form is evaluated at the horizon and after it, by the code that would evaluate it for rows.
 
 use super::origins::{Axis, OPERAND, Origin, Steps, Value};
+use super::samples::{self, Shape};
 use super::{Horizon, Walk};
 use datafusion::arrow::array::{Array, ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -98,24 +99,23 @@ impl Walk<'_> {
             if self.written(items, steps).ok().flatten().is_some_and(|values| values.iter().all(is_label)))
     }
 
-    fn written(&self, items: &[Expr], steps: &Steps) -> Result<Option<Vec<ScalarValue>>> {
+    pub(super) fn written(&self, items: &[Expr], steps: &Steps) -> Result<Option<Vec<ScalarValue>>> {
         Ok(self.after(steps, items.iter().map(|item| self.fold(item)).collect::<Result<_>>()?))
     }
 
     /// A form's value at the horizon, the nearest to that which it takes later, and whether it falls.
     fn probe(&self, axis: Axis, steps: &Steps, horizon: Horizon) -> Option<(ScalarValue, ScalarValue, bool)> {
         let (block, time) = (horizon.block as i64, horizon.time as i64);
-        let points: ArrayRef = match axis {
-            Axis::Block => Arc::new(Int64Array::from(vec![block, block + 1, block + FAR_BLOCKS])),
+        let at = match axis {
+            Axis::Block => vec![block, block + 1, block + FAR_BLOCKS],
             Axis::Time => {
                 let turns = if steps.is_empty() { 0 } else { QUARTER_HOURS };
                 let turns = (1..=turns).map(|nth| (time / QUARTER_HOUR_MS + nth) * QUARTER_HOUR_MS);
-                let times = [time, time + 1].into_iter().chain(turns).chain([time + FAR_MS]);
-                let micros = times.map(|time| time.saturating_mul(1000));
-                Arc::new(TimestampMicrosecondArray::from_iter_values(micros).with_timezone("UTC"))
+                [time, time + 1].into_iter().chain(turns).chain([time + FAR_MS]).collect()
             }
         };
-        let values = self.apply(steps, points).filter(|values| values.iter().all(|value| !value.is_null()))?;
+        let values =
+            self.apply(steps, points(axis, at)).filter(|values| values.iter().all(|value| !value.is_null()))?;
         let (last, later) = values.split_first()?;
         let falls = later.last()?.partial_cmp(last).filter(|order| order.is_ne())?.is_lt();
         Some((last.clone(), ends(later)?.swap_remove(usize::from(falls)), falls))
@@ -123,7 +123,11 @@ impl Walk<'_> {
 
     /// The items of a constant list.
     pub(super) fn items(&self, list: &Origin) -> Origin {
-        let Origin::Written { items, steps, .. } = list else { return list.clone() };
+        let (items, steps) = match list {
+            Origin::Written { items, steps, .. } => (items, steps),
+            Origin::Sample(sample) if matches!(sample.shape, Shape::Constant(_)) => return samples::unknown(),
+            _ => return list.clone(),
+        };
         let lists = items.iter().map(|item| self.fold(item).ok()).collect::<Option<Vec<_>>>();
         let of_list = |list| if let ScalarValue::List(list) = list { scalars(list.values()) } else { None };
         let items =
@@ -135,7 +139,7 @@ impl Walk<'_> {
         if steps.is_empty() { Some(items) } else { self.apply(steps, ScalarValue::iter_to_array(items).ok()?) }
     }
 
-    fn apply(&self, steps: &Steps, operands: ArrayRef) -> Option<Vec<ScalarValue>> {
+    pub(super) fn apply(&self, steps: &Steps, operands: ArrayRef) -> Option<Vec<ScalarValue>> {
         scalars(&steps.iter().try_fold(operands, |operands, step| self.evaluate(step, operands)).ok()?)
     }
 
@@ -148,6 +152,7 @@ impl Walk<'_> {
     }
 
     fn evaluate(&self, expr: &Expr, operands: ArrayRef) -> Result<ArrayRef> {
+        crate::stop::check()?;
         let rows = RecordBatch::try_from_iter_with_nullable([(OPERAND, operands, true)])?;
         let schema = Arc::new(DFSchema::try_from(rows.schema())?);
         let context = SimplifyContext::builder()
@@ -158,6 +163,17 @@ impl Walk<'_> {
         let simplifier = ExprSimplifier::new(context.build());
         let expr = simplifier.simplify(simplifier.coerce(expr.clone(), &schema)?)?;
         self.state.create_physical_expr(expr, &schema)?.evaluate(&rows)?.into_array(rows.num_rows())
+    }
+}
+
+/// Blocks, or times in milliseconds, as their column has them.
+pub(super) fn points(axis: Axis, at: Vec<i64>) -> ArrayRef {
+    match axis {
+        Axis::Block => Arc::new(Int64Array::from(at)),
+        Axis::Time => {
+            let micros = at.into_iter().map(|time| time.saturating_mul(1000));
+            Arc::new(TimestampMicrosecondArray::from_iter_values(micros).with_timezone("UTC"))
+        }
     }
 }
 

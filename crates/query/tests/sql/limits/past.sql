@@ -172,6 +172,18 @@ select sum(sign(600 - block)) from blocks
 select e, sum(amount * greatest(0, e - block_time::date)) from transfers, (values (date '2025-12-25'), (date '2026-04-01')) p(e) group by e
 select e, max(least(e, block)) from blocks, generate_series(100, 600, 100) p(e) group by e
 select distinct on (e) e, block from blocks, (values (date '2025-12-25'), (date '2026-04-01')) p(e) order by e, abs(time::date - e)
+select e, sum(greatest(0, extract(epoch from e) - extract(epoch from time))) from blocks, (values (date '2025-12-25'), (date '2026-04-01')) p(e) group by e
+select e, sum(greatest(0, 1 - block / e)) from blocks, (values (100), (600)) p(e) group by e
+select sum(greatest(0, s + days - time::date)) from blocks, (values (date '2025-12-01', 7), (date '2025-12-20', 30)) p(s, days)
+select sum(least(days, time::date - date '2025-12-01')) from blocks, (values (7), (90)) p(days)
+select sum(greatest(0, e - extract(epoch from time)::int)) from blocks, (values (1700000000), (1775000000)) p(e)
+select sum(greatest(0, e - block)) from blocks, generate_series(100, 100000, 100) p(e)
+select sum(greatest(0, amount * (coalesce(to_block, 600) - block))) from transfers join funds on wallet = sender
+select greatest(0, 600 - avg(block)) from blocks
+select count(*) from blocks where coalesce((select 5 where false), 1775000000) - extract(epoch from time) >= 0
+select sum(greatest(0, e - block)) from blocks, (select sum(n) over (order by n) as e from (values (200), (400)) v(n)) p
+select greatest(0, sum(amount * (date '2026-04-01' - block_time::date))) from transfers
+with recursive m(d) as (select date '2025-12-20' union all select d + 1 from m where d < '2026-01-20') select d, sum(greatest(0, d - time::date)) from m, blocks group by d
 select count(*) from blocks where -block >= -600
 select count(*) from blocks where block / 100 = 5
 select count(*) from blocks where block - block % 100 = 600

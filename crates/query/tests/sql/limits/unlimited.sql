@@ -41,6 +41,17 @@ select sum(amount * greatest(0, date '2025-12-25' - block_time::date)), max(abs(
 select max(least(block, 999999999)), max(least(time, now())), max(abs(extract(epoch from now() - time))) from blocks
 select count(*) from transfers join funds on wallet = sender where block < coalesce(to_block, 2147483647) - from_block
 select e, sum(greatest(0, e - time::date)) from blocks, (values (date '2025-12-24'), (date '2025-12-25')) p(e) group by e
+select s, sum(amount * least(1, greatest(0, (block_time::date - s)::numeric / (e - s)))) from transfers, (values (date '2025-01-01', date '2025-11-30'), (date '2025-12-01', date '2025-12-25')) p(s, e) group by s
+select sum(greatest(0, s + days - time::date)) from blocks, (values (date '2025-10-01', 60), (date '2025-12-20', 5)) p(s, days)
+select s, sum(greatest(0, extract(epoch from least(e, next) - greatest(s, time)))) from (select time, lead(time) over (order by block) as next from blocks) b, (values (timestamptz '2025-12-20', timestamptz '2025-12-22'), (timestamptz '2025-12-22', timestamptz '2025-12-25')) p(s, e) group by s
+select sum(greatest(10, amount * (block_time::date - date '2025-12-01') / 365)), max(abs(amount * 1000 * (block - from_block))) from transfers join funds on wallet = sender
+select sum(greatest(0, least(coalesce(to_block, 999999999), block) - from_block) / 1000) from transfers join funds on wallet = sender
+select sum(greatest(0, amount * price * (date '2025-12-25' - block_time::date))) from transfers, (values (1500), (2500)) p(price)
+select width, block / width, max(date '2026-04-01' - time::date) from blocks, (values (100), (1000)) p(width) group by 1, 2
+select max(abs(a.block - (b.block - 1000))), max(abs(extract(epoch from a.time - b.time) / 3600)) from blocks a join blocks b on b.block = a.block + 1
+select max(abs(extract(epoch from time) - 1766000000 - block * 12)), max(least(time + interval '5 days', date_trunc('month', time) + interval '1 month')) from blocks
+select max(abs(block + 1 - n)), max(least(600, extract(epoch from time - before))) from (select block, time, row_number() over (order by block) as n, lag(time) over (order by block) as before from blocks) t
+select max(abs(block / n)), max(abs(block - first)), greatest(0, max(block) - sum(case when n = 1 then 1 else 0 end)) from (select block, min(block) over (partition by token) as first, row_number() over (partition by token order by block) as n from transfers) t
 select count(*) from blocks where block <= coalesce(null, block) and time <= case when null::timestamptz is null then time else null end
 select count(*) from (select time, lead(time) over (order by block) as next from blocks) a join undecoded on block_time >= time and block_time < coalesce(next, '9999-12-31') and block_time < coalesce(next, now())
 select count(*) from transfers where block_time >= (select make_date(extract(year from max(time))::int, 1, 1) from blocks)
