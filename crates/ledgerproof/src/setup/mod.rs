@@ -101,9 +101,7 @@ impl Setup {
                 println!("Copy {name}.toml and {name}.keys from {} to the node, and restart it.", dir.display());
                 Ok(())
             }
-            Setup::RotateCredentials { dir } => {
-                credentials::rotate(&Directory::new(&dir)?).map(|next| println!("{next}"))
-            }
+            Setup::RotateCredentials { dir } => credentials::rotate(&Directory::new(&dir)?),
             Setup::TrustDisk { config, accept_loss } => {
                 let trust = if accept_loss { consensus::trust_copy } else { consensus::trust_disk };
                 let config = Config::load(&config)?;

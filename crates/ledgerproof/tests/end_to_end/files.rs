@@ -4,8 +4,8 @@ use crate::world::Turn;
 use anyhow::Result;
 use harness::chain::Site;
 use harness::process::{free_ports, run};
-use std::fs;
-use std::process::Command;
+use std::os::{fd::OwnedFd, unix::net::UnixStream};
+use std::{fs, net::Shutdown, process::Command};
 
 const INIT: &str = "init --dir cluster --source http://127.0.0.1:7400 --chain-id 1 \
     --chain-key 0x1111111111111111111111111111111111111111111111111111111111111111 \
@@ -66,6 +66,25 @@ async fn a_step_of_rotation_that_fails_is_taken_again() -> Result<()> {
         fs::rename(&elsewhere, &keys)?;
         assert!(command(site, rotate)?.starts_with(&format!("Step {step} of 3")));
         assert_eq!(fs::read(keys.join("ca.pem"))?, fs::read(site.dir.join("cluster/ca.pem"))?);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_step_of_rotation_that_the_operator_was_not_told_of_is_not_passed_over() -> Result<()> {
+    let turn = Turn::take().await?;
+    let (site, rotate) = (&turn.site, "rotate-credentials --dir cluster");
+    command(site, INIT)?;
+    for step in [1, 2, 3, 1] {
+        let (closed, _) = UnixStream::pair()?;
+        closed.shutdown(Shutdown::Write)?;
+        Command::new(&site.binary)
+            .current_dir(&site.dir)
+            .args(rotate.split(' '))
+            .stdout(OwnedFd::from(closed))
+            .output()?;
+        let told = command(site, rotate)?;
+        assert!(told.starts_with(&format!("Step {step} of 3")), "{told}");
     }
     Ok(())
 }
