@@ -3,6 +3,7 @@
 use crate::copies::Holders;
 use crate::coverage::{self, Finding};
 use crate::piece::Builder;
+use crate::relay::{Relayable, Way, ways};
 use crate::writer::{Lines, Writer, is_taken};
 use crate::{Loss, QueryLog, has_spool};
 use anyhow::{Result, bail};
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledger::query_log::{Change, Position, Spools};
+use ledger::{NodeName, Revision};
 use net::{Call, Routes};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -28,11 +30,17 @@ const ATTEMPTS: usize = 10;
 struct List {
     /// The position that the ledger has. Files before it may go.
     collected: Option<Position>,
+    /// Of the collector's view.
+    revision: Revision,
 }
 
 impl Call for List {
     const NAME: &'static str = "query-log/list";
     type Reply = Result<(u64, Vec<Position>), String>;
+}
+
+impl Relayable for List {
+    const RELAYED_NAME: &'static str = "query-log/relay-list";
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,11 +54,24 @@ impl Call for Read {
     type Reply = Result<Bytes, String>;
 }
 
+impl Relayable for Read {
+    const RELAYED_NAME: &'static str = "query-log/relay-read";
+}
+
+struct Round<'a> {
+    losses: Vec<Loss>,
+    writer: Writer<'a>,
+    /// The silent spools, if it has committed the first miss of any.
+    missed: Vec<NodeName>,
+}
+
 impl QueryLog {
     pub(crate) fn serve_collectors(self: &Arc<Self>, routes: &mut Routes) {
-        let (listed, read) = (self.spool.clone(), self.spool.clone());
+        let (listed, read, listed_at) = (self.spool.clone(), self.spool.clone(), self.listed_at.clone());
         let process: u64 = rand::random();
-        routes.handle(move |List { collected }| {
+        routes.handle(move |List { collected, revision }| {
+            let mut newest = listed_at.lock();
+            *newest = newest.max(Some(revision));
             let spool = listed.clone();
             blocking(move || {
                 spool.list(collected.as_ref()).map(|files| (process, files)).map_err(|error| error.to_string())
@@ -60,28 +81,46 @@ impl QueryLog {
             let spool = read.clone();
             blocking(move || spool.read(&file, range).map_err(|error| error.to_string()))
         });
+        self.relay::<List>(routes);
+        self.relay::<Read>(routes);
     }
 
     /// On return, the pieces have every entry that was recorded before the call, but for the losses returned.
     pub async fn collect(&self) -> Result<Vec<Loss>> {
-        Ok(self.round(false).await?.0)
+        let round = self.round(false, &[]).await?;
+        self.follow_up(&round.missed).await;
+        Ok(round.losses)
     }
 
     /// The same, or if no piece can be stored, the writer holds those that it would have been.
     pub(crate) async fn collect_or_hold(&self) -> Result<(Vec<Loss>, Writer<'_>)> {
-        match self.round(false).await {
-            Err(error) if error.is::<StoreError>() => self.round(true).await,
+        let round = self.round_or_hold(&[]).await?;
+        self.follow_up(&round.missed).await;
+        Ok((round.losses, round.writer))
+    }
+
+    /// A spool takes entries until its miss is committed. One more round saves their other copies, and so ends the time in
+    /// which a fault counts together with that miss. If it fails, the next collection does so.
+    async fn follow_up(&self, missed: &[NodeName]) {
+        if !missed.is_empty() {
+            self.round_or_hold(missed).await.ok();
+        }
+    }
+
+    async fn round_or_hold(&self, skipped: &[NodeName]) -> Result<Round<'_>> {
+        match self.round(false, skipped).await {
+            Err(error) if error.is::<StoreError>() => self.round(true, skipped).await,
             collected => collected,
         }
     }
 
-    async fn round(&self, holds: bool) -> Result<(Vec<Loss>, Writer<'_>)> {
+    async fn round(&self, holds: bool, skipped: &[NodeName]) -> Result<Round<'_>> {
         let _collecting = self.collecting.lock().await;
         for _ in 0..ATTEMPTS {
             let mut writer = Writer::new(self);
             writer.held = holds.then(Vec::new);
-            match self.try_round(&mut writer).await {
-                Ok(Some(losses)) => return Ok((losses, writer)),
+            match self.try_round(writer, skipped).await {
+                Ok(Some(round)) => return Ok(round),
                 Err(error) if !is_taken(&error) => return Err(error),
                 _ => {}
             }
@@ -90,32 +129,41 @@ impl QueryLog {
     }
 
     /// `None` if another round came first, which may have removed files that this one expected.
-    async fn try_round(&self, writer: &mut Writer<'_>) -> Result<Option<Vec<Loss>>> {
+    ///
+    /// It does not wait for the `skipped` spools, if they are still silent.
+    async fn try_round<'a>(&self, mut writer: Writer<'a>, skipped: &[NodeName]) -> Result<Option<Round<'a>>> {
         let view = self.ledger.confirmed_view().await?;
         self.check_clock().await;
         let started = self.clock.now();
-        let before = view.query_log.spools.clone();
+        let (before, revision) = (view.query_log.spools.clone(), view.revision);
         let removed = before.by_node.keys().filter(|node| view.nodes.get(node).is_none());
         let mut findings = Vec::from_iter(removed.map(|node| (node.clone(), Finding::Removed)));
         let nodes = view.nodes.iter().filter(|node| has_spool(node) || before.by_node.contains_key(&node.info.name));
-        let nodes = Vec::from_iter(nodes.map(|node| node.info.clone()));
+        let nodes = Vec::from_iter(nodes.map(|node| (node.info.name.clone(), ways(&view, self.name(), node))));
         let down = Vec::from_iter(view.nodes.iter().filter(|node| !node.health.up).map(|node| node.info.name.clone()));
         drop(view);
 
         // All at once, so that the round is one moment for all of them.
-        let lists = nodes.into_iter().map(|node| {
-            let list = List { collected: before.by_node.get(&node.name).and_then(|spool| spool.position.clone()) };
-            async move { (self.call(&node.callee(), &list).await, list.collected, node) }
+        let lists = nodes.into_iter().map(|(node, ways)| {
+            let collected = before.by_node.get(&node).and_then(|spool| spool.position.clone());
+            let is_skipped = skipped.contains(&node) && coverage::is_silent(&before, &node);
+            let list = List { collected: collected.clone(), revision };
+            let listing = async move {
+                let way = self.find_way(if is_skipped { Vec::new() } else { ways }).await?;
+                Some((self.call(&way, list).await.ok()?.ok()?, way))
+            };
+            async move { (node, collected, listing.await) }
         });
         let mut holders = Holders::new();
-        for (files, collected, node) in join_all(Vec::from_iter(lists)).await {
-            let finding = match files {
-                Ok(files) => self.take(&node.callee(), collected, files, writer).await?,
-                Err(_) => Finding::Silent,
+        for (node, collected, listing) in join_all(Vec::from_iter(lists)).await {
+            let Some((files, way)) = listing else {
+                findings.push((node, Finding::Silent));
+                continue;
             };
+            let finding = self.take(&way, collected, files, &mut writer).await?;
             let records = std::mem::take(&mut writer.held_records);
-            holders.extend(matches!(finding, Finding::Collected { .. }).then(|| (node.callee(), records)));
-            findings.push((node.name, finding));
+            holders.extend(matches!(finding, Finding::Collected { .. }).then_some((way, records)));
+            findings.push((node, finding));
         }
 
         // Damage stays in a spool whose position does not move, and would be another lapse in each round.
@@ -124,14 +172,15 @@ impl QueryLog {
             matches!(finding, Finding::Collected { end, is_intact: false, .. } if Some(end) == position)
         });
         let found = coverage::advance(&before, findings, started, self.clock.now());
-        let after = coverage::prune(found.clone(), self.clock.now());
+        let after = coverage::prune(&before, found.clone(), self.clock.now());
         let losses = coverage::losses(&after, self.clock.now());
         let differs = coverage::differs(&before, &after, &down);
+        let mut missed = coverage::silent_if_any_is_new(&after);
         // A commit is refused if another round came first.
         let is_checked = if writer.held.is_some() {
             writer.commit(Change::default()).await?;
             let may_commit = differs && (!keeps_damage || coverage::admits(&before, &after));
-            may_commit && self.commit_held(writer, &holders, &before, &found, after).await?
+            may_commit && self.commit_held(&writer, &holders, &before, &found, after).await?
         } else {
             if differs {
                 writer.commit(Change { spools: Some(after), ..Change::default() }).await?;
@@ -141,7 +190,8 @@ impl QueryLog {
         if !is_checked && self.ledger.confirmed_view().await?.query_log.spools.round != before.round {
             return Ok(None);
         }
-        Ok(Some(losses))
+        missed.retain(|_| is_checked);
+        Ok(Some(Round { losses, writer, missed }))
     }
 
     /// Commits a round that stored nothing, if every entry can be left in two of the spools that it read. Otherwise all
@@ -161,7 +211,7 @@ impl QueryLog {
             if !coverage::admits(before, &after) {
                 return Ok(false);
             }
-            coverage::carry_over(found, &mut after);
+            coverage::carry_over(found, &mut after, self.clock.now());
         }
         for (node, spool) in &mut after.by_node {
             spool.time = before.by_node.get(node).and_then(|earlier| earlier.time);
@@ -172,7 +222,7 @@ impl QueryLog {
     /// Gives `writer` what follows `collected`, or everything if the spool does not have that position.
     async fn take(
         &self,
-        address: &str,
+        way: &Way,
         collected: Option<Position>,
         (process, files): (u64, Vec<Position>),
         writer: &mut Writer<'_>,
@@ -194,21 +244,17 @@ impl QueryLog {
             };
             let chunks = stream::iter((from..size).step_by(READ_BYTES as usize)).then(|at| {
                 let read = Read { file: file.clone(), range: at..size.min(at + READ_BYTES) };
-                async move { self.call(address, &read).await }
+                async move { self.call(way, read).await?.map_err(anyhow::Error::msg) }
             });
             match writer.add_lines(chunks).await? {
                 Lines::Whole => {}
                 Lines::Damaged => {
-                    tracing::warn!(address, file, "a spool of the query log is damaged");
+                    tracing::warn!(node = %way.to, file, "a spool of the query log is damaged");
                     is_intact = false;
                 }
                 Lines::Unread => return Ok(Finding::Silent),
             }
         }
         Ok(Finding::Collected { end, is_intact, process })
-    }
-
-    pub(crate) async fn call<T, C: Call<Reply = Result<T, String>>>(&self, address: &str, call: &C) -> Result<T> {
-        self.peers.call(address, call, CALL_TIMEOUT).await?.map_err(anyhow::Error::msg)
     }
 }

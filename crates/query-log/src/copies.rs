@@ -1,11 +1,12 @@
 //! While no piece can be stored, a round gives each entry a second spool instead.
 
-use crate::collect::CALL_TIMEOUT;
+use crate::relay::Way;
 use crate::replicate::{Append, COPIES};
 use crate::scan::Scan;
 use crate::{Entry, QueryLog, line};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use ledger::NodeName;
 use ledger::query_log::Piece;
 use parking_lot::Mutex;
 use std::collections::HashSet;
@@ -13,8 +14,8 @@ use std::collections::HashSet;
 /// Lines that are on their way at once, so that they share syncs.
 const APPENDS: usize = 32;
 
-/// The spools that a round has read: each one's address, and the [`crate::Entry::record_id`]s that it has.
-pub(crate) type Holders = Vec<(String, HashSet<u64>)>;
+/// The spools that a round has read: the way to each, and the [`crate::Entry::record_id`]s that it has.
+pub(crate) type Holders = Vec<(Way, HashSet<u64>)>;
 
 impl QueryLog {
     /// Whether two of `holders` have each entry of `held` on return. One that cannot be copied holds up no other.
@@ -30,14 +31,14 @@ impl QueryLog {
     }
 
     /// Offers `entry` to each spool that lacks it, until two have it. Those that were `silent` are not waited for again.
-    async fn copy(&self, entry: Entry, holders: &Holders, silent: &Mutex<HashSet<String>>) -> bool {
+    async fn copy(&self, entry: Entry, holders: &Holders, silent: &Mutex<HashSet<NodeName>>) -> bool {
         let id = entry.record_id();
         let mut copies = holders.iter().filter(|(_, has)| has.contains(&id)).count();
-        for (address, has) in holders {
-            if copies < COPIES && !has.contains(&id) && !silent.lock().contains(address) {
-                match self.peers.call(address, &Append(line::encode(&entry).into()), CALL_TIMEOUT).await {
+        for (way, has) in holders {
+            if copies < COPIES && !has.contains(&id) && !silent.lock().contains(&way.to) {
+                match self.call(way, Append(line::encode(&entry).into())).await {
                     Ok(appended) => copies += usize::from(appended.is_ok()),
-                    Err(_) => _ = silent.lock().insert(address.clone()),
+                    Err(_) => _ = silent.lock().insert(way.to.clone()),
                 }
             }
         }

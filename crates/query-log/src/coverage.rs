@@ -2,9 +2,10 @@
 //!
 //! Every entry is in two spools at least. So none is missing unless two spools lapse in the same round, where a spool lapses from
 //! its last collection until it is collected intact: for good if it lost something meanwhile, or its node was removed.
-//! A node that restarts on an image taken since its last collection looks intact. So a restart counts as the second lapse
-//! of a spool whose own begins in the same round. A later restart does not, since a spool that a round has found silent is
-//! given no entries until it is collected again.
+//! A node that restarts on an image taken since its last collection looks intact, so a restart counts as a second lapse.
+//!
+//! A spool that a round has found silent is given no entries until it is collected again, and the round after that one
+//! saves the other copies of all that it has. So faults that begin later [share] no entry with it.
 
 use crate::Loss;
 use crate::replicate::WRITE_TIMEOUT;
@@ -12,6 +13,7 @@ use jiff::Timestamp;
 use ledger::NodeName;
 use ledger::query_log::{Lapse, Position, Spool, Spools};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// The end of a lapse whose spool may yet be collected.
 const OPEN: u64 = u64::MAX;
@@ -56,20 +58,44 @@ pub(crate) fn advance(
 }
 
 /// Forgets the lapses and restarts that cannot have lost an entry.
-pub(crate) fn prune(mut after: Spools, now: Timestamp) -> Spools {
+///
+/// A lapse that is on record counts with all that coincide with it: 0.3.0 gave entries to silent spools too.
+pub(crate) fn prune(before: &Spools, mut after: Spools, now: Timestamp) -> Spools {
+    let (all, restarts) = (lapses(&after, now), after.restarts.clone());
+    let may_share = |new: &Lapse, other: &Lapse| {
+        let is_near = overlap(&share(new, &before.restarts), &share(other, &before.restarts));
+        coincide(new, other) && (is_near || before.lapses.contains(other))
+    };
+    after
+        .lapses
+        .retain(|it| before.lapses.contains(it) || all.iter().chain(&restarts).any(|other| may_share(it, other)));
+    after.restarts.retain(|it| before.restarts.contains(it) || all.iter().any(|other| may_share(it, other)));
+
+    let (all, restarts) = (lapses(&after, now), after.restarts.clone());
+    after.lapses.retain(|lapse| partners(lapse, &all, &restarts).next().is_some());
     let all = lapses(&after, now);
-    after.restarts.retain(|restart| all.iter().any(|lapse| begins_during(lapse, restart)));
-    after.lapses.retain(|lapse| partners(lapse, &all, &after.restarts).next().is_some());
+    after.restarts.retain(|it| all.iter().any(|lapse| counts_against(it, lapse, &restarts) || prolongs(it, lapse)));
     after
 }
 
 /// Counts the lapses and restarts of the round that `found` ends in the next one too, since entries that they left with
-/// one copy still have no second.
-pub(crate) fn carry_over(found: &Spools, after: &mut Spools) {
+/// one copy still have no second. A silent spool may yet give its copy back, so it is put down as a restart.
+pub(crate) fn carry_over(found: &Spools, after: &mut Spools, now: Timestamp) {
     let (ended, next) = (found.round - 1, found.round..found.round + 1);
     let again = |lapse: &Lapse| Lapse { rounds: next.clone(), ..lapse.clone() };
-    after.lapses.extend(found.lapses.iter().filter(|lapse| lapse.rounds.start == ended).map(again));
-    after.restarts.extend(found.restarts.iter().filter(|restart| restart.rounds.contains(&ended)).map(again));
+    let is_recent = |lapse: &Lapse| share(lapse, &found.restarts).contains(&ended);
+    after.lapses.extend(found.lapses.iter().filter(|lapse| is_recent(lapse)).map(again));
+    let silences = Vec::from_iter(silences(found, now).filter(is_recent));
+    let is_renewed = |restart: &Lapse| silences.iter().any(|silence| prolongs(restart, silence));
+    after.restarts.retain(|restart| !is_renewed(restart));
+    after.restarts.extend(found.restarts.iter().filter(|it| it.rounds.contains(&ended) && !is_renewed(it)).map(again));
+    after.restarts.extend(silences.into_iter().map(|it| Lapse { rounds: it.rounds.start..next.end, ..it }));
+}
+
+/// The silent spools, if the last round was the first to miss any of them.
+pub(crate) fn silent_if_any_is_new(spools: &Spools) -> Vec<NodeName> {
+    let has_new = spools.by_node.values().any(|spool| spool.round + 1 == spools.round);
+    spools.by_node.keys().filter(|node| has_new && is_silent(spools, node)).cloned().collect()
 }
 
 /// Whether a node waits for `after` to be committed, to take entries or to be ready.
@@ -79,8 +105,8 @@ pub(crate) fn admits(before: &Spools, after: &Spools) -> bool {
     })
 }
 
-/// Whether `after` must be committed. An idle cluster commits nothing, but for the rounds in which a lapse begins or ends:
-/// they decide which restarts count against it.
+/// Whether `after` must be committed. An idle cluster commits nothing, but for the rounds in which a lapse begins or ends,
+/// and those that it may [share]: they decide which faults count with it.
 ///
 /// A silent node that is not among those `down` is left to take entries if nothing else has changed.
 pub(crate) fn differs(before: &Spools, after: &Spools, down: &[NodeName]) -> bool {
@@ -93,6 +119,7 @@ pub(crate) fn differs(before: &Spools, after: &Spools, down: &[NodeName]) -> boo
         Vec::from_iter(spools.by_node.iter().map(|(node, spool)| (node.clone(), spool.position.clone(), spool.process)))
     };
     after.by_node.keys().any(has_turned)
+        || silences(before, Timestamp::MAX).any(|silence| share(&silence, &before.restarts).contains(&before.round))
         || before.lapses != after.lapses
         || before.restarts != after.restarts
         || positions(before) != positions(after)
@@ -120,8 +147,12 @@ pub(crate) fn is_silent(spools: &Spools, node: &NodeName) -> bool {
 }
 
 fn lapses(spools: &Spools, now: Timestamp) -> Vec<Lapse> {
+    silences(spools, now).chain(spools.lapses.iter().cloned()).collect()
+}
+
+fn silences(spools: &Spools, now: Timestamp) -> impl Iterator<Item = Lapse> {
     let silent = spools.by_node.iter().filter(|(node, _)| is_silent(spools, node));
-    silent.map(|(node, spool)| lapse(node, spool, OPEN, now)).chain(spools.lapses.iter().cloned()).collect()
+    silent.map(move |(node, spool)| lapse(node, spool, OPEN, now))
 }
 
 fn lapse(node: &NodeName, spool: &Spool, end: u64, until: Timestamp) -> Lapse {
@@ -130,14 +161,30 @@ fn lapse(node: &NodeName, spool: &Spool, end: u64, until: Timestamp) -> Lapse {
 
 /// The lapses and restarts of other spools, with which `lapse` may have lost both copies of an entry.
 fn partners<'a>(lapse: &'a Lapse, all: &'a [Lapse], restarts: &'a [Lapse]) -> impl Iterator<Item = &'a Lapse> {
-    let restarts = restarts.iter().filter(move |restart| begins_during(lapse, restart));
+    let restarts = restarts.iter().filter(move |restart| counts_against(restart, lapse, restarts));
     all.iter().filter(move |other| coincide(lapse, other)).chain(restarts)
 }
 
-fn begins_during(lapse: &Lapse, restart: &Lapse) -> bool {
-    lapse.node != restart.node && restart.rounds.contains(&lapse.rounds.start)
+/// The rounds in which another spool may have the only other copy of an entry that `lapse` lost.
+fn share(lapse: &Lapse, restarts: &[Lapse]) -> Range<u64> {
+    let Range { start, end } = lapse.rounds;
+    let carried = restarts.iter().filter(|restart| prolongs(restart, lapse)).map(|restart| restart.rounds.end);
+    start..end.min(carried.fold(start + 2, u64::max))
+}
+
+/// Whether [`carry_over`] has put `lapse` down as this restart.
+fn prolongs(restart: &Lapse, lapse: &Lapse) -> bool {
+    restart.node == lapse.node && restart.rounds.start == lapse.rounds.start
+}
+
+fn counts_against(restart: &Lapse, lapse: &Lapse, restarts: &[Lapse]) -> bool {
+    lapse.node != restart.node && overlap(&restart.rounds, &share(lapse, restarts))
+}
+
+fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
+    a.start < b.end && b.start < a.end
 }
 
 fn coincide(a: &Lapse, b: &Lapse) -> bool {
-    a.node != b.node && a.rounds.start < b.rounds.end && b.rounds.start < a.rounds.end
+    a.node != b.node && overlap(&a.rounds, &b.rounds)
 }

@@ -17,6 +17,7 @@ mod line;
 mod piece;
 mod read;
 mod readiness;
+mod relay;
 mod replicate;
 mod request;
 mod room;
@@ -61,7 +62,9 @@ pub struct QueryLog {
     spool: Arc<Spool>,
     clock: clock::Clock,
     hedges: store::Hedges,
+    detours: store::Hedges,
     stragglers: Semaphore,
+    listed_at: replicate::ListedAt,
     was_collected: AtomicBool,
     /// Whether its spool had no room for a short line, when it last looked.
     is_full: Arc<AtomicBool>,
@@ -103,6 +106,8 @@ impl QueryLog {
             spool,
             clock: clock::Clock::new(clock, routes),
             hedges: store::Hedges::after(replicate::HEDGE_DELAY),
+            detours: store::Hedges::after(relay::HEDGE_DELAY),
+            listed_at: Default::default(),
             stragglers: Semaphore::new(replicate::STRAGGLERS),
             was_collected,
             is_full,
@@ -114,6 +119,7 @@ impl QueryLog {
         log.serve_appends(routes);
         log.serve_collectors(routes);
         log.serve_room(routes);
+        log.serve_pings(routes);
         Ok(log)
     }
 

@@ -54,7 +54,7 @@ impl QueryLog {
         }
         let mut with_room = usize::from(has_own && !self.is_full.load(Ordering::Relaxed));
         let mut replies = FuturesUnordered::new();
-        for address in &neighbours {
+        for (_, address) in &neighbours {
             replies.push(self.peers.call(address, &IsFull, ROOM_TIMEOUT));
         }
         while with_room < COPIES {

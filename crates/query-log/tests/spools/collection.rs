@@ -86,3 +86,22 @@ async fn a_node_with_a_new_spool_is_ready_only_once_that_has_been_collected() ->
     assert!(is_ready(&cluster, 1).await && is_ready(&cluster, 3).await);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_collector_that_reaches_one_other_node_collects_all_through_it_and_silences_none() -> Result<()> {
+    let (_unserved, dropping) = net::testing::listener().await;
+    for (is_full, is_dropped) in [(false, false), (true, false), (false, true)] {
+        let cluster = Cluster::new().await?;
+        cluster.store.is_full.store(is_full, Ordering::Relaxed);
+        cluster.ask(0, "early").await?;
+        cluster.cut(4, &[0, 1, 2]);
+        if is_dropped {
+            cluster.ledgers[&4].cut_from.lock().iter_mut().for_each(|node| node.address = dropping.clone());
+        }
+        assert_eq!(cluster.summary().await?, of(&["early"], &[]));
+        for nth in 0..4 {
+            assert!(cluster.is_ready(nth).await);
+        }
+    }
+    Ok(())
+}

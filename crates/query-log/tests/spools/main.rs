@@ -3,7 +3,9 @@
 mod clocks;
 mod collection;
 mod damage;
+mod lens;
 mod losses;
+mod misses;
 mod pieces;
 mod requests;
 mod restores;

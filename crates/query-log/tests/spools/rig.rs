@@ -1,5 +1,6 @@
 //! Nodes in one process, with real spools and calls, and a ledger and a store in memory.
 
+use crate::lens::Lens;
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,6 +15,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use store::{MemoryStore, Priority, Space, Store, StoreError};
+
+/// What becomes of a spool's folder while its node is stopped.
+pub type Fault = fn(PathBuf) -> std::io::Result<()>;
 
 pub struct Metered {
     pub files: Arc<MemoryStore>,
@@ -43,7 +47,7 @@ pub struct Cluster {
     pub store: Arc<Metered>,
     pub nodes: Vec<Option<(Arc<QueryLog>, Server)>>,
     /// Each node's own handle on `ledger`.
-    pub ledgers: std::collections::BTreeMap<usize, Arc<LocalLedger>>,
+    pub ledgers: std::collections::BTreeMap<usize, Arc<Lens>>,
 }
 
 pub fn info(name: &str, address: String, roles: Roles) -> NodeInfo {
@@ -86,8 +90,10 @@ impl Cluster {
 
     pub async fn start_with_clock(&mut self, nth: usize, clock: fn() -> Timestamp) -> Result<()> {
         let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&format!("n{nth}")));
-        let (ledger, peers) =
-            (self.ledger.join(info(&format!("n{nth}"), address, Roles::ALL)), Peers::new(&self.credentials)?);
+        let (ledger, peers) = (
+            Lens::new(self.ledger.join(info(&format!("n{nth}"), address, Roles::ALL))),
+            Peers::new(&self.credentials)?,
+        );
         self.ledgers.insert(nth, ledger.clone());
         let log =
             QueryLog::with_instruments(clock, gauge, self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
@@ -101,11 +107,25 @@ impl Cluster {
 
     /// Stops a node, and has the ledger and a collection notice.
     pub async fn take_down(&mut self, nth: usize) -> Result<()> {
+        self.mark_down(nth).await?;
+        self.log(4).collect().await.map(drop)
+    }
+
+    /// Stops a node, and has the ledger notice.
+    pub async fn mark_down(&mut self, nth: usize) -> Result<()> {
         self.stop(nth).await;
         let node = format!("n{nth}").as_str().into();
         let incarnation = self.ledger.view().nodes.get(&node).expect("it has joined").incarnation;
         self.ledger.apply(Command::SetHealth { node, incarnation, health: Health::DOWN })?;
-        self.log(4).collect().await.map(drop)
+        Ok(())
+    }
+
+    /// From now on the calls of a node fail to just these `others`.
+    pub fn cut(&self, nth: usize, others: &[usize]) {
+        let view = self.ledger.view();
+        let own = &view.nodes.get(&format!("n{nth}").as_str().into()).expect("it has joined").info.address;
+        let astray = others.iter().map(|other| info(&format!("n{other}"), own.clone(), Roles::ALL));
+        *self.ledgers[&nth].cut_from.lock() = astray.collect();
     }
 
     pub async fn restart(&mut self, nth: usize, meanwhile: impl FnOnce(PathBuf) -> std::io::Result<()>) -> Result<()> {

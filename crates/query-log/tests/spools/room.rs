@@ -1,12 +1,11 @@
 //! Stores and spools that are full.
 
-use crate::rig::{Cluster, back_to_image, eventually, of, undo_a_copy_unseen};
+use crate::rig::{Cluster, Fault, back_to_image, eventually, of, undo_a_copy_unseen};
 use anyhow::Result;
 use jiff::Timestamp;
 use ledger::Ledger;
 use query_log::Filter;
 use std::fs;
-use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,7 +91,6 @@ async fn beside_full_stores_a_lone_entry_is_copied_to_whichever_spool_has_room()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_entry_that_cannot_be_copied_keeps_no_node_out_and_its_loss_is_still_named() -> Result<()> {
-    type Fault = fn(PathBuf) -> std::io::Result<()>;
     let (wipe, image): (Fault, Fault) = (fs::remove_dir_all, back_to_image);
     for (first, second, named) in [(wipe, wipe, &["n0", "n1"][..]), (wipe, image, &["n1"]), (image, wipe, &["n0"])] {
         let mut cluster = Cluster::of(2).await?;
