@@ -206,7 +206,7 @@ impl QueryLog {
         found: &Spools,
         mut after: Spools,
     ) -> Result<bool> {
-        if !self.restore_copies(writer.held.as_deref().unwrap_or_default(), holders).await {
+        if writer.has_overflowed || !self.restore_copies(writer.held.as_deref().unwrap_or_default(), holders).await {
             tracing::warn!("could not give all the query log's entries a second copy yet");
             if !coverage::admits(before, &after) {
                 return Ok(false);

@@ -3,7 +3,7 @@
 use crate::relay::Way;
 use crate::replicate::{Append, COPIES};
 use crate::scan::Scan;
-use crate::{Entry, QueryLog, line};
+use crate::{Claim, Entry, QueryLog, line};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ledger::NodeName;
@@ -36,7 +36,7 @@ impl QueryLog {
         let mut copies = holders.iter().filter(|(_, has)| has.contains(&id)).count();
         for (way, has) in holders {
             if copies < COPIES && !has.contains(&id) && !silent.lock().contains(&way.to) {
-                match self.call(way, Append(line::encode(&entry).into())).await {
+                match self.call(way, Append(line::encode(&entry).into(), Claim::Ordinary)).await {
                     Ok(appended) => copies += usize::from(appended.is_ok()),
                     Err(_) => _ = silent.lock().insert(way.to.clone()),
                 }

@@ -30,6 +30,7 @@ pub use entry::Entry;
 pub use ledger::query_log::Loss;
 pub use read::Reading;
 pub use request::{Outcome, Request};
+pub use room::Claim;
 pub use scan::Filter;
 
 use anyhow::Result;
@@ -53,6 +54,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause after a collection that failed, or that missed a node which is up.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// What a test replaces.
+pub struct Instruments {
+    pub clock: fn() -> Timestamp,
+    pub gauge: room::Gauge,
+    /// Compressed pieces that one round may hold.
+    pub held_bytes: usize,
+}
+
 pub struct QueryLog {
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
@@ -61,6 +70,7 @@ pub struct QueryLog {
     home: Handle,
     spool: Arc<Spool>,
     clock: clock::Clock,
+    held_bytes: usize,
     hedges: store::Hedges,
     detours: store::Hedges,
     stragglers: Semaphore,
@@ -83,13 +93,12 @@ impl QueryLog {
         peers: Peers,
         routes: &mut Routes,
     ) -> Result<Arc<Self>> {
-        Self::with_instruments(Timestamp::now, store::Space::of, dir, ledger, store, peers, routes)
+        let instruments = Instruments { clock: Timestamp::now, gauge: store::Space::of, held_bytes: 256 << 20 };
+        Self::with_instruments(instruments, dir, ledger, store, peers, routes)
     }
 
-    /// The same on a node whose own clock is read by `clock`, and its disk by `gauge`.
     pub fn with_instruments(
-        clock: fn() -> Timestamp,
-        gauge: room::Gauge,
+        Instruments { clock, gauge, held_bytes }: Instruments,
         dir: PathBuf,
         ledger: Arc<dyn Ledger>,
         store: Arc<dyn Store>,
@@ -105,6 +114,7 @@ impl QueryLog {
             home: Handle::current(),
             spool,
             clock: clock::Clock::new(clock, routes),
+            held_bytes,
             hedges: store::Hedges::after(replicate::HEDGE_DELAY),
             detours: store::Hedges::after(relay::HEDGE_DELAY),
             listed_at: Default::default(),

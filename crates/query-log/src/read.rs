@@ -5,7 +5,7 @@ use crate::replicate::WRITE_TIMEOUT;
 use crate::scan::{Filter, Scan};
 use crate::writer::Writer;
 use crate::{Loss, QueryLog};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use ledger::FileId;
 use std::collections::BTreeSet;
@@ -29,7 +29,8 @@ impl QueryLog {
     pub async fn read(self: &Arc<Self>, filter: Filter, limit: Option<usize>) -> Result<Reading> {
         self.check_clock().await;
         let whole_until = self.clock.now() - WRITE_TIMEOUT;
-        let (losses, Writer { inherited, held, .. }) = self.collect_or_hold().await?;
+        let (losses, Writer { inherited, held, has_overflowed, .. }) = self.collect_or_hold().await?;
+        ensure!(!has_overflowed, "too much of the query log waits for room in the stores");
         let mut losses = BTreeSet::from_iter(losses);
         self.sort_old_pieces().await.or_else(|error| error.downcast::<StoreError>().map(drop))?;
         let view = self.ledger.view();

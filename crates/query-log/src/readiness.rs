@@ -1,7 +1,7 @@
 //! Whether this node can log a question, and its disk is accounted for.
 
 use crate::replicate::{COPIES, is_collected, neighbours};
-use crate::room::SHORT_LINE_BYTES;
+use crate::room::{Claim, SHORT_LINE_BYTES};
 use crate::{QueryLog, RETRY_INTERVAL, has_spool};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -37,7 +37,8 @@ impl QueryLog {
             let (spool, view) = (self.spool.clone(), self.ledger.view());
             let is_used = view.nodes.get(self.name()).is_some_and(has_spool);
             drop(view);
-            let (folder, room) = blocking(move || (spool.keep_folder(), spool.check_room(SHORT_LINE_BYTES))).await;
+            let (folder, room) =
+                blocking(move || (spool.keep_folder(), spool.check_room(SHORT_LINE_BYTES, Claim::Ordinary))).await;
             self.is_full.store(room.is_err(), Ordering::Relaxed);
             let error = folder.and(room).err().filter(|_| is_used);
             let problem = error.map(|error| format!("its query log takes no entries: {error}"));

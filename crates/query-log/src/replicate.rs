@@ -3,7 +3,7 @@
 use crate::coverage::is_silent;
 use crate::relay::Relayable;
 use crate::spool::Spool;
-use crate::{Entry, QueryLog, line, takes_entries};
+use crate::{Claim, Entry, QueryLog, line, takes_entries};
 use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FusedFuture};
@@ -37,8 +37,8 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(20);
 pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks a node to add a line to its spool.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Append(pub Bytes);
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Append(pub Bytes, pub Claim);
 
 impl Call for Append {
     const NAME: &'static str = "query-log/append";
@@ -65,21 +65,22 @@ pub(crate) struct Holder {
 /// A holder that has synced a line, and its [`ListedAt`].
 type Receipt = (Holder, Option<Revision>);
 
-fn append(spool: &Arc<Spool>, listed_at: &ListedAt, line: Bytes) -> Appending {
+fn append(spool: &Arc<Spool>, listed_at: &ListedAt, Append(line, claim): Append) -> Appending {
     let listed_at = listed_at.clone();
-    spool.append(line).map_ok(move |()| *listed_at.lock()).boxed()
+    spool.append(line, claim).map_ok(move |()| *listed_at.lock()).boxed()
 }
 
 impl QueryLog {
     pub(crate) fn serve_appends(self: &Arc<Self>, routes: &mut Routes) {
         let (spool, listed_at) = (self.spool.clone(), self.listed_at.clone());
-        routes.handle(move |Append(line)| append(&spool, &listed_at, line));
+        routes.handle(move |line| append(&spool, &listed_at, line));
         self.relay::<Append>(routes);
     }
 
     /// Any later collection finds the entry in this node's spool, if that takes it. It goes on even if nobody waits for it.
-    pub(crate) fn write(self: &Arc<Self>, entry: &Entry) -> oneshot::Receiver<Result<()>> {
-        let (log, line, (answer, written)) = (self.clone(), Bytes::from(line::encode(entry)), oneshot::channel());
+    pub(crate) fn write(self: &Arc<Self>, entry: &Entry, claim: Claim) -> oneshot::Receiver<Result<()>> {
+        let (log, line, (answer, written)) =
+            (self.clone(), Append(line::encode(entry).into(), claim), oneshot::channel());
         let mut here = self.append_here(&line);
         self.home.spawn(async move {
             let deadline = Instant::now() + WRITE_TIMEOUT;
@@ -125,14 +126,14 @@ impl QueryLog {
         Ok(copies.iter().all(|(then, _)| holder(&view, &then.node).is_some_and(|now| now.process == then.process)))
     }
 
-    fn append_here(&self, line: &Bytes) -> Option<(Holder, Appending)> {
+    fn append_here(&self, line: &Append) -> Option<(Holder, Appending)> {
         Some((holder(&self.ledger.view(), self.name())?, append(&self.spool, &self.listed_at, line.clone())))
     }
 
     /// Sends a receipt for each spool that has synced the line. It fails if too few do.
     async fn replicate(
         &self,
-        line: Bytes,
+        line: Append,
         mut here: Option<(Holder, Appending)>,
         synced: &mpsc::UnboundedSender<Receipt>,
     ) -> Result<()> {
@@ -147,7 +148,7 @@ impl QueryLog {
             drop(view);
             self.ledger.view_after(seen).await;
         };
-        let append = &Append(line);
+        let append = &line;
         let there = neighbours.into_iter().map(|(holder, address)| {
             let call = async move { self.peers.call(&address, append, WRITE_TIMEOUT).await };
             (holder, call.map(|reply| reply.map_err(|error| error.to_string()).flatten()).right_future())

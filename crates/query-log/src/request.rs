@@ -1,7 +1,7 @@
 //! One request, from its arrival until the log has its end.
 
-use crate::QueryLog;
 use crate::entry::{Entry, abridged};
+use crate::{Claim, QueryLog};
 use anyhow::Result;
 use query::Stamp;
 use std::sync::Arc;
@@ -20,6 +20,7 @@ pub struct Request {
     entry: Option<Entry>,
     /// Its time and its bound are then fixed.
     has_begun: bool,
+    claim: Claim,
 }
 
 impl QueryLog {
@@ -27,11 +28,17 @@ impl QueryLog {
     pub fn request(self: &Arc<Self>, user: &str, request: String) -> Request {
         let (node, user, request) = (self.name().to_string(), user.to_owned(), abridged(request));
         let entry = Entry { nonce: rand::random(), node, user, request, ..Entry::default() };
-        Request { log: self.clone(), entry: Some(entry), has_begun: false }
+        Request { log: self.clone(), entry: Some(entry), has_begun: false, claim: Claim::Ordinary }
     }
 }
 
 impl Request {
+    /// Sets how much of a nearly full disk its entry may take.
+    pub fn claiming(mut self, claim: Claim) -> Self {
+        self.claim = claim;
+        self
+    }
+
     /// Gives it another text, before anything is recorded.
     pub fn rename(&mut self, request: String) {
         self.entry.as_mut().expect("it has not ended").request = abridged(request);
@@ -48,7 +55,7 @@ impl Request {
         self.fix(outcome.as_ref().ok().copied().flatten());
         let Some(mut entry) = self.entry.take() else { return Ok(()) };
         entry.set_end(outcome.map(drop));
-        let written = self.log.write(&entry).await?;
+        let written = self.log.write(&entry, self.claim).await?;
         if let (Err(error), None) = (&written, &entry.error) {
             // One spool may have it as answered.
             self.entry = Some(entry);
@@ -65,7 +72,7 @@ impl Request {
         self.fix(bound);
         let Some(entry) = &self.entry else { return Ok(()) };
         let start = Entry { unfinished: true, certified: None, error: Some(UNFINISHED.into()), ..entry.clone() };
-        let written = self.log.write(&start).await?;
+        let written = self.log.write(&start, self.claim).await?;
         if let Err(error) = &written {
             self.write_end(Err(error.to_string()));
         }
@@ -88,7 +95,7 @@ impl Request {
         self.fix(None);
         if let Some(mut entry) = self.entry.take() {
             entry.set_end(result);
-            drop(self.log.write(&entry));
+            drop(self.log.write(&entry, self.claim));
         }
     }
 }

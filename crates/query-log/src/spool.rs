@@ -5,7 +5,7 @@
 //! something: its disk is empty or older.
 
 use crate::disk_thread::{DiskThread, HANGS};
-use crate::room::{self, Gauge};
+use crate::room::{self, Claim, Gauge};
 use crate::sync::{SpoolFile, Syncer, start_syncer};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -67,9 +67,9 @@ impl Spool {
     }
 
     /// It returns at once, and the line is written even if nobody waits for it.
-    pub fn append(self: &Arc<Self>, line: Bytes) -> Appended {
+    pub fn append(self: &Arc<Self>, line: Bytes, claim: Claim) -> Appended {
         let (spool, (waiter, appended)) = (self.clone(), oneshot::channel());
-        self.writer.send(Box::new(move || match spool.write(&line) {
+        self.writer.send(Box::new(move || match spool.write(&line, claim) {
             Ok(file) => spool.syncer.send((file, waiter)),
             Err(error) => drop(waiter.send(Err(error.to_string()))),
         }));
@@ -88,9 +88,9 @@ impl Spool {
     }
 
     /// Fails if a line of so many `bytes` would be refused. This blocks.
-    pub fn check_room(&self, bytes: u64) -> io::Result<()> {
+    pub fn check_room(&self, bytes: u64, claim: Claim) -> io::Result<()> {
         // A disk that cannot say how full it is may still take the line.
-        (self.gauge)(&self.dir).map_or(Ok(()), |space| room::check(space, bytes))
+        (self.gauge)(&self.dir).map_or(Ok(()), |space| room::check(space, bytes, claim))
     }
 
     /// Makes the folder again if it has gone, but not the data folder above it. The spool then lacks its position, like
@@ -104,8 +104,8 @@ impl Spool {
         durable::create_dir(&self.dir)
     }
 
-    fn write(&self, line: &[u8]) -> io::Result<Arc<SpoolFile>> {
-        self.check_room(line.len() as u64)?;
+    fn write(&self, line: &[u8], claim: Claim) -> io::Result<Arc<SpoolFile>> {
+        self.check_room(line.len() as u64, claim)?;
         let mut state = self.state.lock();
         let (open, length) = match state.open.take().filter(|(open, _)| !open.has_failed()) {
             Some(open) => open,
@@ -232,12 +232,12 @@ mod tests {
         let (spool, (returned, appended)) =
             (Spool::open(dir.path().into(), store::Space::of).unwrap(), mpsc::channel());
         let (hung, caller) = (spool.state.lock(), spool.clone());
-        std::thread::spawn(move || returned.send(caller.append("first\n".into())).ok());
+        std::thread::spawn(move || returned.send(caller.append("first\n".into(), Claim::Ordinary)).ok());
         let first = appended.recv_timeout(Duration::from_secs(60)).expect("the caller waits for the disk");
         while spool.stall() < WRITE_TIMEOUT {
             std::thread::sleep(Duration::from_millis(50));
         }
-        assert_eq!(spool.append("refused\n".into()).now_or_never(), Some(Err(HANGS.into())));
+        assert_eq!(spool.append("refused\n".into(), Claim::Ordinary).now_or_never(), Some(Err(HANGS.into())));
         assert_eq!(spool.list(None).unwrap_err().to_string(), HANGS);
 
         drop(hung);
@@ -245,7 +245,7 @@ mod tests {
         while spool.stall() >= WRITE_TIMEOUT {
             std::thread::yield_now();
         }
-        drop(spool.append("last\n".into()));
+        drop(spool.append("last\n".into(), Claim::Ordinary));
         let end = spool.list(None).unwrap().remove(0);
         assert_eq!(spool.read(&end.file, 0..end.offset).unwrap(), "first\nlast\n");
     }

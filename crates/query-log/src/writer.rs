@@ -3,7 +3,7 @@
 use crate::entry::{Entry, Order, Sorted};
 use crate::piece::Builder;
 use crate::{Loss, QueryLog, line};
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use ledger::query_log::{Change, Piece};
@@ -14,9 +14,6 @@ use tokio::task::block_in_place;
 
 /// Entries that are sorted at a time.
 const SORT_BYTES: usize = 16 << 20;
-
-/// Compressed pieces that one reader may hold.
-const HELD_BYTES: usize = 256 << 20;
 
 /// What became of a file's lines.
 #[derive(PartialEq)]
@@ -36,11 +33,20 @@ pub(crate) struct Writer<'a> {
     pub held: Option<Vec<(Piece, Bytes)>>,
     /// The [`Entry::record_id`]s that it has been given meanwhile.
     pub held_records: HashSet<u64>,
+    /// Whether it was given more than it may hold, and dropped the rest.
+    pub has_overflowed: bool,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(log: &'a QueryLog) -> Self {
-        Self { log, entries: Sorted::default(), inherited: Vec::new(), held: None, held_records: HashSet::new() }
+        Self {
+            log,
+            entries: Sorted::default(),
+            inherited: Vec::new(),
+            held: None,
+            held_records: HashSet::new(),
+            has_overflowed: false,
+        }
     }
 
     /// Takes the lines of one file. It commits pieces on the way, which a second try only repeats.
@@ -86,12 +92,15 @@ impl<'a> Writer<'a> {
 
     /// Commits what it holds together with `change`.
     pub async fn commit(&mut self, change: Change) -> Result<()> {
-        let mut builder = Builder::default();
-        block_in_place(|| builder.add(std::mem::take(&mut self.entries).into_vec()))?;
+        let (mut builder, entries) = (Builder::default(), std::mem::take(&mut self.entries));
+        if self.has_overflowed {
+            return Ok(());
+        }
+        block_in_place(|| builder.add(entries.into_vec()))?;
         if let Some(held) = &mut self.held {
             held.extend(block_in_place(|| builder.finish())?);
             let bytes: usize = held.iter().map(|(_, bytes)| bytes.len()).sum();
-            ensure!(bytes <= HELD_BYTES, "too much of the query log waits for room in the stores");
+            self.has_overflowed = bytes > self.log.held_bytes;
             return Ok(());
         }
         self.log.commit(builder, Change { inherited: std::mem::take(&mut self.inherited), ..change }).await

@@ -1,7 +1,6 @@
 //! The query log, and the backup that holds it. Both are streamed.
 
 use super::App;
-use super::change::note;
 use super::error::{ApiError, Result};
 use super::request::{Admin, Caller, NoParams, Params};
 use crate::node::Node;
@@ -13,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
 use jiff::Timestamp;
 use ledger::{Ledger, SigningSecret};
-use query_log::{Entry, Filter, json};
+use query_log::{Claim, Entry, Filter, json};
 use serde::Deserialize;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -66,7 +65,8 @@ async fn query_log(State(node): App, admin: Admin, Params(selection): Params<Sel
 ))]
 async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params<NoParams>) -> Result<Response> {
     drop(view);
-    note(&node, &user, "take a backup".into()).await?;
+    let note = node.query_log.request(&user.name, "take a backup".into()).claiming(Claim::Backup);
+    note.record(Ok(None)).await.map_err(ApiError::unavailable)?;
     let reading = node.query_log.read(Filter::default(), None).await.map_err(ApiError::unavailable)?;
     let view = node.ledger.view();
     let mut genesis = ingest::genesis(&view, &*node.store).await.expect("the caller was found in a founded ledger");

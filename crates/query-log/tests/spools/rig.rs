@@ -8,13 +8,15 @@ use futures::StreamExt;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{Command, CopyName, File, Genesis, Health, Ledger, LocalLedger, NodeInfo, Roles};
 use net::{Credentials, Peers, Routes, Server};
-use query_log::{Entry, Filter, Loss, QueryLog, json};
+use query_log::{Entry, Filter, Instruments, Loss, QueryLog, json};
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use store::{MemoryStore, Priority, Space, Store, StoreError};
+
+pub const HELD_BYTES: usize = 64 << 10;
 
 /// What becomes of a spool's folder while its node is stopped.
 pub type Fault = fn(PathBuf) -> std::io::Result<()>;
@@ -95,8 +97,9 @@ impl Cluster {
             Peers::new(&self.credentials)?,
         );
         self.ledgers.insert(nth, ledger.clone());
+        let instruments = Instruments { clock, gauge, held_bytes: HELD_BYTES };
         let log =
-            QueryLog::with_instruments(clock, gauge, self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
+            QueryLog::with_instruments(instruments, self.spool(nth), ledger, self.store.clone(), peers, &mut routes)?;
         self.nodes[nth] = Some((log, routes.serve(listener, &self.credentials)?));
         Ok(())
     }
@@ -208,9 +211,9 @@ impl Cluster {
     }
 }
 
-/// A disk is full while a file beside its spool says so.
+/// A disk has an eighth of its reserve left while a file beside its spool says so.
 fn gauge(dir: &Path) -> std::io::Result<Space> {
-    Ok(Space { free: if dir.with_extension("full").exists() { 0 } else { 1 << 40 }, reserve: 1 << 20 })
+    Ok(Space { free: if dir.with_extension("full").exists() { 1 << 17 } else { 1 << 40 }, reserve: 1 << 20 })
 }
 
 pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {

@@ -1,10 +1,10 @@
 //! Stores and spools that are full.
 
-use crate::rig::{Cluster, Fault, back_to_image, eventually, of, undo_a_copy_unseen};
+use crate::rig::{Cluster, Fault, HELD_BYTES, back_to_image, eventually, of, undo_a_copy_unseen};
 use anyhow::Result;
 use jiff::Timestamp;
 use ledger::Ledger;
-use query_log::Filter;
+use query_log::{Claim, Filter};
 use std::fs;
 use std::sync::atomic::Ordering;
 
@@ -138,4 +138,30 @@ async fn a_node_lacks_room_just_while_fewer_than_two_spools_have_any() -> Result
     cluster.set_full(2, false)?;
     eventually("it still lacks room", async || !lacks_room(0).await && !lacks_room(1).await).await;
     cluster.ask(1, "answered").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_logged_when_no_spool_has_room_for_a_question() -> Result<()> {
+    let cluster = Cluster::of(2).await?;
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    (0..2).try_for_each(|nth| cluster.set_full(nth, true))?;
+    assert!(cluster.ask(0, "refused").await.is_err());
+    cluster.log(0).request("ana", "take a backup".into()).claiming(Claim::Backup).record(Ok(None)).await?;
+    assert_eq!(cluster.summary().await?, of(&["take a backup"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn more_waiting_entries_than_a_round_can_hold_keep_no_node_out_and_their_loss_is_named() -> Result<()> {
+    let mut cluster = Cluster::of(2).await?;
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    cluster.take_image(0)?;
+    let noise = (0..HELD_BYTES / 8).map(|_| format!("{:x}", rand::random::<u128>()));
+    cluster.ask(0, &String::from_iter(noise)).await?;
+    cluster.restart(1, fs::remove_dir_all).await?;
+    assert!(cluster.summary().await.is_err(), "a part passed for the whole");
+    assert!(cluster.is_ready(1).await);
+    cluster.restart(0, back_to_image).await?;
+    assert_eq!(cluster.summary().await?, of(&[], &["n1"]));
+    Ok(())
 }
