@@ -12,9 +12,10 @@ Readiness asked only once whether the node's spool had been collected.
 **Fix.** A node that reaches the leader only through another member leaves the collection to the next in line. A node is not ready while the last
 collection has missed it.
 
-**Cost.** Beside such a node, collections are about 15 s apart.
+**A second fix.** `log` or `backup` through such a node still collected, and so did a collector that reached the leader and few others. A collector now
+reaches a node that is up through a ledger member, if its own link fails or is silent for 250 ms (`query-log/src/relay.rs`).
 
-**Open.** `log` or `backup` through such a node still collects, and so does a collector that reaches the leader and few others. The nodes that it
-misses then refuse questions until a better placed one collects.
+**Cost.** Beside a node that is cut from the leader, collections are about 15 s apart. Each round begins with one more small call to each node.
 
-**Test.** `a_node_that_is_cut_from_the_leader_leaves_the_collection_to_others` and `a_node_is_not_ready_while_the_last_collection_has_missed_it`.
+**Tests.** `a_node_that_is_cut_from_the_leader_leaves_the_collection_to_others`, `a_node_is_not_ready_while_the_last_collection_has_missed_it` and
+`a_collector_that_reaches_one_other_node_collects_all_through_it_and_silences_none`.

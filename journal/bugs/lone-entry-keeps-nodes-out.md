@@ -12,8 +12,7 @@ spool only, and committed nothing if that one refused, or if a spool had a damag
 node waits for it. If a copy is lacking, that round's lapses and restarts count in the next one too (`coverage::carry_over`), so a later loss of the
 lone copy is named.
 
-**What it leaves.** A node that is silent in such a round is not carried over, or two nodes that were merely down would be a lasting loss. So if it
-never gives its copy back, and the node with the lone copy later returns to a recent image, the loss is not named. This is reasoned, and has no test.
+A node that is silent in such a round was at first not carried over: see [missed-spool-hides-a-loss.md](missed-spool-hides-a-loss.md).
 
 **Cost.** After such a round, a restart counts against a disk that is lost later, until every entry has two copies or is stored.
 

@@ -15,10 +15,11 @@ of n1 is taken, n0 and n1 sync an entry, n0's disk is replaced, and n1 starts on
 in both, and every process is new, so both get the same report. Only the alarm is true of both. A commit before each answer would tell them apart,
 but only by moving the same doubt to the voters' disks.
 
-**Still open.** So it is when a disk is replaced while another node is down, and that node is then removed. A silent spool is
-[given no entries](quiet-cluster-names-a-false-loss.md), so I tried to reason that two lapses which begin in different rounds share none. They can: an
-entry may be written to both while the round that finds the first one silent is under way, and a node that is cut off writes by an older round still.
-In a quiet cluster the next round is the one that finds the new disk. Dropping the alarm would hide that loss, so I did not build it.
+**A second fix.** A loss was also named for good when a disk was replaced while another node was down, and that node was then removed or came back. Any
+two lapses that overlapped counted together. A first attempt to tell them apart was given up, because a silent spool could still take entries. Now that
+[it has none that the next round does not save](missed-spool-hides-a-loss.md), a lapse or restart that begins after that round is not put on record
+against it. Losses that are on record stay. Two nodes that do not answer are still named until one is back, however far apart they fell silent.
 
-**Tests.** `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss`, which fails without the fix. The case with no fix is
+**Tests.** `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss` and
+`a_disk_that_is_replaced_while_another_node_is_down_is_no_loss_whether_that_returns_or_is_removed` fail without the fixes. The case with no fix is
 `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss`.

@@ -18,8 +18,7 @@ silence would have been wrong: a node that only the collector cannot reach still
 while the entry's other node returned to a recent image, no loss was named. Such a spool is now given no entry until it is collected, and its node is
 not ready until then. That needed [rounds that work beside full stores](full-stores-name-a-false-loss.md).
 
-**What it leaves.** The same faults go unnamed for an entry that is written while that round is under way, or before its writer has heard of the
-round. Closing that moment would need a commit before each answer.
+That left the entries written while such a round is under way: see [missed-spool-hides-a-loss.md](missed-spool-hides-a-loss.md).
 
 **Cost.** One commit when a node goes down, and one when it answers again. A node that returns is no second copy until it is collected, which starts
 within 0.2 s, and takes 3 s if another node hangs. If only one other spool is up, questions wait or get 503 meanwhile.

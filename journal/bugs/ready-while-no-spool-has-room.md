@@ -9,8 +9,10 @@
 **Fix.** Each node looks every second whether its spool has room for a short line, and shows a problem if not. `/readyz` asks the node's neighbours,
 and fails if fewer than two of those spools and its own have room. A neighbour that is slow to say counts as having room.
 
-**What it leaves.** `backup` is still refused then, because it gives out the signing key and must be logged first.
+**A second fix.** `backup` was still refused then, because it gives out the signing key and must be logged first. Its line of a few hundred bytes may now
+take the reserve down to a sixteenth. With less than that free on all nodes but one, it is still refused.
 
 **Cost.** Up to four small calls for each probe, which may wait 0.5 s for them.
 
-**Test.** `a_node_lacks_room_just_while_fewer_than_two_spools_have_any`. Only the script that found it asks `/readyz` on full disks.
+**Tests.** `a_node_lacks_room_just_while_fewer_than_two_spools_have_any` and `a_backup_is_logged_when_no_spool_has_room_for_a_question`.
+Only the script that found it runs `/readyz` and `backup` on full disks.
