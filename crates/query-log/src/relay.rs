@@ -10,10 +10,10 @@ use net::{Call, Routes};
 use serde::{Deserialize, Serialize};
 use std::future::ready;
 use std::time::Duration;
-use tokio::time::timeout;
+use store::Hedges;
 
 /// Silence after which the next way is tried as well.
-pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(250);
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 /// A call that a third node may pass on.
 pub(crate) trait Relayable: Call {
@@ -32,7 +32,7 @@ impl<C: Relayable> Call for Relayed<C> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ping;
+struct Ping;
 
 impl Call for Ping {
     const NAME: &'static str = "query-log/ping";
@@ -87,7 +87,8 @@ impl QueryLog {
             return ways.pop();
         }
         let pings = ways.into_iter().map(|way| async move { self.call(&way, Ping).await.map(|()| way) });
-        timeout(CALL_TIMEOUT, self.detours.race(pings.collect(), 1, |time| time)).await.ok()?.ok()?.pop()
+        // Not shared, or each node that is out of reach would lengthen the wait for the next.
+        Hedges::after(HEDGE_DELAY).race(pings.collect(), 1, |time| time).await.ok()?.pop()
     }
 
     pub(crate) async fn call<C: Relayable>(&self, way: &Way, call: C) -> Result<C::Reply> {
