@@ -188,8 +188,12 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
             function.call([step].into_iter().chain(times).collect::<Result<_>>()?)
         }
         ("to_char", _) => match (args.get(1).and_then(text_of), types) {
-            (Some(format), [Timestamp(..) | Date32, _]) => {
-                function.call(vec![clock(Clock::CommonEra, args[0].clone()), lit(formats::to_write(format)?)])
+            (Some(format), [from @ (Timestamp(..) | Date32), _]) => {
+                let format = formats::to_write(format)?;
+                // A zone's day may start after midnight.
+                let has_clock = ["%H", "%I", "%M"].iter().any(|field| format.contains(field));
+                let time = if has_clock && *from == Date32 { as_type(0, &instant_type())? } else { args[0].clone() };
+                function.call(vec![clock(Clock::CommonEra, time), lit(format)])
             }
             _ => return invalid!("to_char takes a time or a date, and a literal format"),
         },

@@ -171,3 +171,11 @@ async fn almaty_has_been_five_hours_east_since_2024() {
     let sql = "select extract(hour from timestamptz '2025-06-01 07:00Z')";
     assert_eq!(rows_in(&Cluster::new().await, "Asia/Almaty", sql).await.unwrap(), ["12"]);
 }
+
+#[tokio::test]
+async fn a_date_is_written_with_the_hour_at_which_its_day_starts() {
+    let sql = "select to_char(d, 'DD HH24:MI'), to_char(d, 'HH12'), to_char(d, 'YYYY-MM-DD')
+        from (values (date '2025-09-06'), (date '2025-09-07')) days(d) order by d";
+    let rows = rows_in(&Cluster::new().await, "America/Santiago", sql).await.unwrap();
+    assert_eq!(rows, ["06 00:00|12|2025-09-06", "07 01:00|01|2025-09-07"]);
+}
