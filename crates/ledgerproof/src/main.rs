@@ -14,6 +14,7 @@ mod setup;
 mod sql_holdings;
 
 use clap::{Parser, Subcommand};
+use std::io::Write;
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -52,7 +53,7 @@ enum Command {
     Corvid(chain::Corvid),
 }
 
-fn main() -> ExitCode {
+fn main() {
     let Arguments { command, client, tethered } = Arguments::parse();
     if tethered {
         demo::exit_with_parent();
@@ -67,14 +68,25 @@ fn main() -> ExitCode {
         Command::Setup(setup) => setup.run().map(done),
         Command::Corvid(corvid) => corvid.run().map(done),
     };
-    result.unwrap_or_else(|error| {
-        // A reader such as `head` that has seen enough is no failure.
-        if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe) {
-            return ExitCode::SUCCESS;
+    // A reader such as `head` that has seen enough is no failure.
+    let is_unread = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
+    let status = match result {
+        Ok(code) => i32::from(code != ExitCode::SUCCESS),
+        Err(error) if error.downcast_ref().is_some_and(is_unread) => 0,
+        Err(error) => {
+            logs::last_words(&format!("error: {error:#}"));
+            2
         }
-        logs::last_words(&format!("error: {error:#}"));
-        ExitCode::from(2)
-    })
+    };
+    std::io::stdout().flush().ok();
+    exit(status)
+}
+
+/// Runs no destructor of a C library. Other threads still run, and AWS-LC aborts if they use what its destructors have freed.
+#[allow(unsafe_code)]
+fn exit(status: i32) -> ! {
+    // SAFETY: it has no preconditions.
+    unsafe { nix::libc::_exit(status) }
 }
 
 /// Runs `work` on a new runtime, and abandons whatever it leaves running.
@@ -98,7 +110,7 @@ fn exit_on_signals() -> anyhow::Result<()> {
         if let Ok(signal) = signals.wait() {
             tracing::info!(%signal, "stopping");
             logs::flush();
-            std::process::exit(128 + signal as i32);
+            exit(128 + signal as i32);
         }
     };
     Ok(net::supervisor::vital_thread("signals", wait)?)

@@ -87,11 +87,31 @@ async fn answers_while_logging_to_a_pipe(script: &str) -> Result<()> {
     let mut world = World::new(TINY_CHAIN, THREE_NODES).await?;
     let script = format!(r#"export RUST_LOG=info && mkfifo "$0" && exec 3<>"$0" 2>"$0" && {script}"#);
     before_first_node(&mut world, &script);
+    first_node_answers_and_stops(&world).await
+}
+
+async fn first_node_answers_and_stops(world: &World) -> Result<()> {
     world.cluster.start()?;
     world.cluster.watching(world.client().certified(world.chain.history_end())).await?;
     world.cluster.nodes[0].process.signal("TERM")?;
     let exit = || async { world.cluster.nodes[0].process.take_exit().context("it still runs") };
-    assert_eq!(until("the node to stop", exit).await?.code(), Some(143));
+    let status = until("the node to stop", exit).await?;
+    assert_eq!(status.code(), Some(143), "{status}");
+    Ok(())
+}
+
+/// The crash that one can cause is rare, so this asks the dynamic linker what it has run.
+#[cfg(target_env = "gnu")]
+#[tokio::test(flavor = "multi_thread")]
+async fn no_destructor_runs_beside_the_threads_of_a_node_or_command_that_ends() -> Result<()> {
+    let mut world = World::new(TINY_CHAIN, THREE_NODES).await?;
+    before_first_node(&mut world, "export LD_DEBUG=files");
+    first_node_answers_and_stops(&world).await?;
+    let mut command = std::process::Command::new(&world.turn.site.binary);
+    let failed = command.args(["node", "--config"]).arg(world.turn.site.dir.join("none")).env("LD_DEBUG", "files");
+    for said in [world.cluster.nodes[0].process.last_words(usize::MAX), String::from_utf8(failed.output()?.stderr)?] {
+        assert!(said.contains("calling init") && !said.contains("calling fini"), "{said}");
+    }
     Ok(())
 }
 
