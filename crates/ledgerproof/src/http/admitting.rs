@@ -125,7 +125,7 @@ impl Pass {
         let Some(connection) = parts.extensions.get::<Arc<Connection>>().filter(|_| admitted.is_none()) else {
             return Ok(());
         };
-        let in_use = connection.use_for_user();
+        let in_use = connection.use_for_user(&user.name);
         let open = node.admission.requests.account(&user.name).try_hold(1).inspect_err(|busy| {
             node.admission.turned_away.count(node, &user.name, (&parts.method, &parts.uri), busy);
         })?;
@@ -139,10 +139,15 @@ impl Pass {
 
 /// Whether the sender's queue or the node's memory is full. In a flood nine requests in ten end here, so this comes
 /// before the router.
-pub fn check_queue<B>(node: &Node, request: &mut axum::http::Request<B>) -> std::result::Result<(), Busy> {
+pub fn check_queue<B>(
+    node: &Node,
+    request: &mut axum::http::Request<B>,
+    connection: &Connection,
+) -> std::result::Result<(), Busy> {
     let view = node.ledger.view();
     let user = request::bearer(request.headers()).ok().and_then(|token| view.access.authenticate(token));
     let Some(User { name, .. }) = user else { return Ok(()) };
+    connection.note_user(name);
     let admitted = match node.admission.kind(&view, request.uri()) {
         Kind::Question(_) | Kind::Sql if let Err(busy) = node.engine.memory(name).check_node() => Err(busy),
         Kind::Question(turns) => turns.arrive(name).map(|arrival| {

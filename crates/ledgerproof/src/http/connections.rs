@@ -24,6 +24,8 @@ pub const IDLE_TIME: Duration = Duration::from_secs(11 * 60);
 const NEW_TIME: Duration = Duration::from_secs(1);
 /// One in so many connections is closed when there is no room, so that the search for them is seldom made.
 const EVICTED_PART: usize = 16;
+/// A user who has more than one in so many connections crowds the node.
+const CROWDING_PART: usize = 4;
 /// What is buffered for one connection each way, and so the longest head of a request.
 const BUFFER_BYTES: usize = 128 << 10;
 /// Connections that are accepted before those that are open get their turn.
@@ -37,9 +39,10 @@ pub struct Connection {
     evicted: Notify,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Activity {
-    has_user: bool,
+    /// Who last sent a valid token.
+    user: Option<Arc<str>>,
     /// Requests of users, until their replies have been sent.
     requests: usize,
     /// Those among them whose replies have not begun. A check may take any time, and an upload watches itself.
@@ -54,13 +57,26 @@ pub struct InUse {
 }
 
 impl Connection {
+    fn new() -> Arc<Self> {
+        let activity = Mutex::new(Activity { user: None, requests: 0, unanswered: 0, last: Instant::now() });
+        Arc::new(Self { activity, evicted: Notify::new() })
+    }
+
     fn touch(&self) {
         self.activity.lock().last = Instant::now();
     }
 
-    pub fn use_for_user(self: &Arc<Self>) -> InUse {
+    /// Also for a request that is refused, or a flood's connections would pass for strangers'.
+    pub fn note_user(&self, name: &str) {
+        let user = &mut self.activity.lock().user;
+        if user.as_deref() != Some(name) {
+            *user = Some(name.into());
+        }
+    }
+
+    pub fn use_for_user(self: &Arc<Self>, name: &str) -> InUse {
+        self.note_user(name);
         let mut activity = self.activity.lock();
-        activity.has_user = true;
         activity.requests += 1;
         activity.unanswered += 1;
         InUse { connection: self.clone(), is_answered: false }
@@ -68,9 +84,9 @@ impl Connection {
 
     async fn expire(&self) {
         loop {
-            let Activity { has_user, unanswered, last, .. } = *self.activity.lock();
+            let Activity { user, unanswered, last, .. } = self.activity.lock().clone();
             let last = if unanswered > 0 { Instant::now() } else { last };
-            let end = last + if has_user { IDLE_TIME } else { STRANGER_IDLE_TIME };
+            let end = last + if user.is_some() { IDLE_TIME } else { STRANGER_IDLE_TIME };
             if Instant::now() >= end {
                 return;
             }
@@ -123,8 +139,7 @@ pub async fn serve(
         if !make_room(&mut open.lock(), most) {
             continue;
         }
-        let activity = Mutex::new(Activity { has_user: false, requests: 0, unanswered: 0, last: Instant::now() });
-        let connection = Arc::new(Connection { activity, evicted: Notify::new() });
+        let connection = Connection::new();
         number += 1;
         open.lock().insert(number, connection.clone());
         let (open, service, tls, pulse) = (open.clone(), service.clone(), tls.clone(), pulse.clone());
@@ -139,13 +154,23 @@ pub async fn serve(
     }
 }
 
-/// Closes idle connections if need be: strangers' first, and the longest idle first. Returns whether there is room.
+/// Closes idle connections if need be, and returns whether there is room.
+///
+/// While there are strangers' that are not new, or those of a user who crowds the node, it closes no others.
+/// Strangers' go first, and the longest idle first.
 fn make_room(open: &mut HashMap<u64, Arc<Connection>>, most: usize) -> bool {
     if open.len() >= most {
-        let activities = open.iter().map(|(&number, connection)| (*connection.activity.lock(), number));
-        let mut idle: Vec<_> = activities.filter(|(activity, _)| activity.requests == 0).collect();
+        let mut idle = Vec::from_iter(open.iter().map(|(&number, it)| (it.activity.lock().clone(), number)));
+        let mut held = HashMap::<Arc<str>, usize>::new();
+        idle.iter().filter_map(|(it, _)| it.user.clone()).for_each(|user| *held.entry(user).or_default() += 1);
+        idle.retain(|(activity, _)| activity.requests == 0);
         let is_new = |activity: &Activity| activity.last.elapsed() < NEW_TIME;
-        idle.sort_by_cached_key(|(activity, _)| (is_new(activity), activity.has_user, activity.last));
+        let crowds = |activity: &Activity| activity.user.as_ref().is_some_and(|user| held[user] > most / CROWDING_PART);
+        let is_spare = |activity: &Activity| crowds(activity) || activity.user.is_none() && !is_new(activity);
+        if idle.iter().any(|(activity, _)| is_spare(activity)) {
+            idle.retain(|(activity, _)| is_spare(activity));
+        }
+        idle.sort_by_cached_key(|(activity, _)| (is_new(activity), activity.user.is_some(), activity.last));
         let evicted = idle.iter().take(most.div_ceil(EVICTED_PART)).filter_map(|(_, number)| open.remove(number));
         evicted.for_each(|connection| connection.evicted.notify_one());
     }
@@ -184,4 +209,31 @@ async fn converse(
         service.call(request, &connection)
     });
     builder.serve_connection(TokioIo::new(socket), answer).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The connections that are left once room is made among these, which are given from the longest idle on.
+    async fn left(users: &[Option<&str>], pause: Duration) -> Vec<u64> {
+        let mut open = HashMap::new();
+        for (number, user) in (0..).zip(users) {
+            let connection = Connection::new();
+            drop(user.map(|name| connection.use_for_user(name)));
+            open.insert(number, connection);
+            tokio::time::advance(pause).await;
+        }
+        assert!(make_room(&mut open, users.len()));
+        Vec::from_iter((0..users.len() as u64).filter(|number| open.contains_key(number)))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_user_who_crowds_the_node_loses_connections_before_others_and_before_those_not_yet_read() {
+        let (ann, bob, hog, moment) = (Some("ann"), Some("bob"), Some("hog"), Duration::from_millis(1));
+        assert_eq!(left(&[ann, hog, hog, None], moment).await, [0, 2, 3]);
+        assert_eq!(left(&[ann, hog, hog, bob], NEW_TIME).await, [0, 2, 3]);
+        assert_eq!(left(&[ann, hog, hog, None], NEW_TIME).await, [0, 1, 2]);
+        assert_eq!(left(&[ann, bob, hog, None], NEW_TIME / 2).await, [1, 2, 3]);
+    }
 }

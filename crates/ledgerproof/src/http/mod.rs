@@ -83,7 +83,7 @@ impl Service {
         mut request: Request<hyper::body::Incoming>,
         connection: &Arc<connections::Connection>,
     ) -> impl Future<Output = std::result::Result<Response, JoinError>> + Send + use<> {
-        if let Err(busy) = admitting::check_queue(&self.node, &mut request) {
+        if let Err(busy) = admitting::check_queue(&self.node, &mut request, connection) {
             let refusal = ApiError::from(busy).into_response();
             self.requests.count(request.uri().path(), refusal.status(), Duration::ZERO);
             request::discard(Body::new(request.into_body()));
