@@ -8,6 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Ports handed to children. They lie below the ephemeral range, so no outgoing connection takes a dead node's port.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
@@ -112,9 +113,7 @@ impl Process {
     /// Linux only.
     pub fn usage(&self) -> Result<Usage> {
         let pid = self.child.lock().as_ref().context("the process is not running")?.id();
-        let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
-        let after_name = stat.rsplit_once(") ").context("unexpected /proc/PID/stat")?.1;
-        let ticks: u64 = after_name.split(' ').skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
+        let ticks: u64 = stat(pid)?.split(' ').skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
         let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
         let bytes_of = |key: &str| -> Result<u64> {
             let kib = status.lines().find_map(|line| line.strip_prefix(key)?.strip_suffix("kB"));
@@ -133,9 +132,20 @@ impl Drop for Process {
     }
 }
 
-/// Sends a signal, named without `SIG`, to one process.
+/// Sends a signal, named without `SIG`, to one process. After `STOP` it waits for the stop, unless a disk holds that up.
 pub fn signal(pid: u32, name: &str) -> Result<()> {
-    run(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")])).map(drop)
+    run(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]))?;
+    // The other threads go on until the first has had a core, and has stopped them.
+    while name == "STOP" && stat(pid).is_ok_and(|stat| stat.starts_with(['R', 'S'])) {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(())
+}
+
+/// The fields of `/proc/PID/stat`, from the state on.
+fn stat(pid: u32) -> Result<String> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    Ok(stat.rsplit_once(") ").context("unexpected /proc/PID/stat")?.1.to_owned())
 }
 
 /// Runs a command to its end and returns what it printed. A failure is an error that quotes its complaint.
@@ -166,7 +176,6 @@ pub fn free_ports(count: u16) -> u16 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
 
     #[tokio::test]
     async fn grandchildren_end_with_their_family() -> Result<()> {
