@@ -66,6 +66,7 @@ fn a_member_that_brings_lost_entries_too_late_stops_every_node_until_its_log_is_
     let mirror = cluster.add(false);
     [0, 1, 3, 4, mirror].into_iter().for_each(|n| cluster.start(n));
     let later = cluster.write(mirror);
+    cluster.await_own_vote(0);
     cluster.start(2);
     await_all_stopped(&cluster);
 
@@ -92,6 +93,7 @@ fn the_one_member_whose_disk_is_left_goes_on_if_the_operator_accepts_the_loss() 
     let mirror = cluster.add(false);
     cluster.start(mirror);
     let kept = cluster.write(2);
+    cluster.await_own_vote(2);
     cluster.kill(2);
     let lost = cluster.write(mirror);
     [0, 1, mirror].into_iter().for_each(|n| cluster.kill(n));
@@ -111,6 +113,7 @@ fn a_conflict_is_found_after_the_entries_were_purged_and_the_majority_s_log_can_
     let (mut cluster, lost) = mark_left_on_member_2_alone(Cluster::roll_back_disk);
     [0, 1, 3, 4].into_iter().for_each(|n| cluster.start(n));
     let later = cluster.write(0);
+    cluster.await_own_vote(0);
     outrun_the_log(&cluster);
     cluster.start(2);
     await_all_stopped(&cluster);

@@ -106,6 +106,8 @@ fn a_restarted_node_stops_a_ledger_that_has_gone_back_until_an_operator_keeps_th
     let (mirror, lost) = mark_remembered_by_a_stopped_mirror(&mut cluster, 0..3);
     (0..3).for_each(|n| cluster.start(n));
     let later = cluster.write(0);
+    // The others alone may have acknowledged it, and their logs will be discarded.
+    cluster.await_own_vote(0);
     cluster.start(mirror);
     await_all_stopped(&cluster);
     // A store neither writes nor deletes before its node has registered.
