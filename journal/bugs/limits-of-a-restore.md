@@ -27,15 +27,6 @@ by itself, since those who verify certificates must be given the new key.
 
 **Test.** `every_released_data_folder_opens_and_gives_the_same_answers`.
 
-## Still open: a version's number can name other content
+## A version's number named other content
 
-A restored cluster gives out again the numbers that the old one used after its backup. Each answer names its versions' digests, a request may pin a
-digest, and [a cursor does](cursor-names-too-little.md). But a bare `7` from a client of the old cluster and one from a client of the new are the same
-request. There are two ways out, and I built neither:
-
-- Refuse bare numbers of versions that came after the restore. That breaks, for good, every program that pins the number which it was just given.
-- Never use a number twice. Nobody knows how many were used, and one backup may be restored twice, so a number would have to hold the time of its
-  restore. All three registries count their versions by position, in the layout that 0.3.0 stored, and a decoder version is the number of its ABIs.
-  So this needs a new stored form of each, and gives versions of a dozen digits.
-
-The test is `known_issue_a_restored_cluster_gives_a_lost_versions_number_to_other_content`.
+That has [its own page](lost-versions-numbers.md).

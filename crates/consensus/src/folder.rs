@@ -17,6 +17,7 @@ const EARLIER_VERSIONS: [&str; 3] = ["1", "2", "3"];
 const FORMAT_PREFIX: &str = "format-";
 const FOUNDER: &str = "founder";
 const TRUSTED: &str = "trusted";
+const ACCEPTED_LOSS: &str = "accepted-loss";
 const DATA: &str = "raft";
 const CONFLICT: &str = "conflict";
 const PROBE: &str = "probe";
@@ -69,6 +70,7 @@ pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
 /// The same for a folder that may be a copy. Whatever only the absent members have is given up.
 pub fn trust_copy(dir: &Path) -> Result<(), StartError> {
     let folder = Folder::open_used(dir)?;
+    folder.mark(ACCEPTED_LOSS)?;
     let data = folder.data();
     if folder.is_copy() || origin::is_behind(&data) {
         let adopted = tally::clear(&data).and_then(|()| origin::adopt(&data));
@@ -130,6 +132,14 @@ impl Folder {
 
     pub fn unmark_trusted(&self) -> io::Result<()> {
         self.unmark(TRUSTED)
+    }
+
+    pub fn has_accepted_loss(&self) -> bool {
+        self.0.join(ACCEPTED_LOSS).exists()
+    }
+
+    pub fn unmark_accepted_loss(&self) -> io::Result<()> {
+        self.unmark(ACCEPTED_LOSS)
     }
 
     pub fn conflict(&self) -> Result<Option<Conflict>, StartError> {

@@ -120,7 +120,10 @@ impl LocalNode {
     async fn answer_as_leader(&self, member: &LocalMember, ask: Ask) -> Option<Answer> {
         let raft = member.raft.get()?;
         match ask {
-            Ask::Submit(request) => raft.client_write(request).await.ok()?.data.map(Answer::Applied),
+            Ask::Submit(request) => {
+                self.skip_first(raft).await?;
+                raft.client_write(request).await.ok()?.data.map(Answer::Applied)
+            }
             Ask::Read => {
                 raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
                 Some(Answer::Read(self.replica.revision()))

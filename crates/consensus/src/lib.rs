@@ -6,6 +6,7 @@
 //! is in `leader` and `membership`. Nodes that find their `history` of commits in `conflict` stop the cluster,
 //! and every node is a `witness` of the last one.
 
+mod accepted_loss;
 mod answers;
 mod client;
 mod conflict;
@@ -97,12 +98,14 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         remembered: witness::read(&witness),
         has_joined: (!node.roles.ledger).into(),
         incoming: Default::default(),
+        owed_skip: Default::default(),
         node,
         founders,
         peers,
     });
-    if local.node.roles.ledger {
-        local.start_member(folder::Folder::open(&dir)?, routes)?;
+    let folder = local.node.roles.ledger.then(|| folder::Folder::open(&dir)).transpose()?;
+    if let Some(folder) = &folder {
+        local.start_member(folder.clone(), routes)?;
     }
     feed::serve(local.clone(), routes);
     hail::start(local.clone(), routes);
@@ -119,6 +122,9 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     tokio::spawn(vital("heartbeats", consensus.clone().send_heartbeats()));
     // A node that the ledger refuses stays up, and takes no part.
     tokio::spawn(vital("registration", consensus.clone().stay_registered().then(|()| std::future::pending::<()>())));
+    if let Some(folder) = folder {
+        tokio::spawn(vital("skipping lost versions", consensus.clone().skip_lost_versions(folder)));
+    }
     tokio::spawn(vital("witness", witness::keep_saving(consensus.local.clone(), witness)));
     tokio::spawn(vital("mirror", mirror::run(consensus.clone(), dir)));
     Ok(consensus)

@@ -31,6 +31,8 @@ pub struct LocalNode {
     pub remembered: Option<LogId>,
     pub has_joined: AtomicBool,
     pub incoming: Incoming,
+    /// The number that the ledger's versions have yet to skip to: see `accepted_loss`.
+    pub owed_skip: tokio::sync::watch::Sender<Option<u64>>,
 }
 
 pub enum Phase {

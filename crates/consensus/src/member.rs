@@ -140,6 +140,7 @@ impl LocalNode {
         };
         self.vitals.set_problem(PROBLEM_KEY, joining(&answers));
         self.await_answers(folder, &member, &mut answers).await?;
+        self.note_accepted_loss(folder);
         let joining = joining(&answers);
         self.vitals.set_problem(PROBLEM_KEY, joining.clone());
         *member.floor.lock() = answers.floor().unwrap_or_else(|| answers.best_log().map(|(last, _)| last));

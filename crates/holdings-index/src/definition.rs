@@ -48,7 +48,7 @@ impl Name {
     pub fn of(subject: &Subject, funds: &Funds, version: FundsVersion) -> Result<Self, HoldingsError> {
         match subject {
             Subject::Wallet(wallet) => Ok(Name::Wallet(*wallet)),
-            Subject::Fund(_) if version > funds.version => {
+            Subject::Fund(_) if !funds.has(version) => {
                 Err(HoldingsError::Invalid(format!("the fund list has no version {version} yet")))
             }
             Subject::Fund(name) => match funds.since(name, version) {

@@ -28,7 +28,7 @@ pub struct Cursor {
     pub funds: FundsVersion,
     pub tokens: TokensVersion,
     pub decoder: DecoderVersion,
-    /// Of the three versions' digests, since a restored cluster gives their numbers out again.
+    /// Of the three versions' digests, since another cluster may have the same numbers for other content.
     content: [u8; 8],
     pub token: Option<Address>,
     /// The block that the first page started in.
@@ -56,7 +56,7 @@ pub(crate) enum List {
 
 /// `None` if the view lacks one of the versions.
 fn content(AsOf { view, funds, tokens, decoder, .. }: &AsOf) -> Option<[u8; 8]> {
-    let is_known = *funds <= view.funds.version && *tokens <= view.tokens.version && *decoder <= view.decoders.newest();
+    let is_known = view.funds.has(*funds) && view.tokens.has(*tokens) && view.decoders.has(*decoder);
     let digests =
         is_known.then(|| [view.funds.digest(*funds), view.tokens.digest(*tokens), view.decoders.digest(*decoder)])?;
     blake3::hash(&digests.concat()).as_bytes().first_chunk().copied()

@@ -4,7 +4,7 @@ use crate::index::IndexWork;
 use crate::locator::{LocatorChange, LocatorWork};
 use crate::{
     Abi, Access, AdminChange, Conflict, CopyName, DecoderVersion, Decoders, Decoding, Epoch, File, FileCopy, FileId,
-    Funds, FundsVersion, Gap, Health, Incarnation, Lease, NodeInfo, NodeName, Ownership, Revision, Segment,
+    Funds, FundsVersion, Gap, Health, Incarnation, Lease, NodeInfo, NodeName, Numberings, Ownership, Revision, Segment,
     SigningSecret, Subject, Task, Token, Tokens, TokensVersion, User,
 };
 use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
@@ -109,6 +109,8 @@ pub enum Command {
     AwaitSettledTip(bool),
     /// Changes nothing. It tells each member that stores it that the log is committed through this term, leader and index.
     Attest([u64; 3]),
+    /// An operator gave up entries at this time, in milliseconds since 1970. No later version gets a lower number.
+    SkipVersions(u64),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -130,6 +132,8 @@ pub struct Genesis {
     /// Whether answers also wait for the chain's newest checkpoint, since the earlier cluster went on after its backup.
     #[serde(default)]
     pub awaits_settled_tip: bool,
+    #[serde(default)]
+    pub numberings: Numberings,
 }
 
 /// A piece of an encoded [`Genesis`]. Pieces may come in any order, and more than once.

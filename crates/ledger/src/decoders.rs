@@ -1,6 +1,6 @@
 //! The registry of ABIs. Each one added makes a decoder version, which takes over once it has caught up with W.
 
-use crate::{DecoderVersion, digest::digest};
+use crate::{DecoderVersion, digest::digest, numbering::Numbering};
 use corvid::{B256, Height};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
@@ -22,11 +22,31 @@ pub struct Decoders {
     pub active: DecoderVersion,
     /// The newest version's own watermark: every block below this has its outcomes.
     pub newest_decoded_to: Height,
+    #[serde(skip)]
+    pub(crate) numbering: Numbering,
 }
 
 impl Decoders {
     pub fn newest(&self) -> DecoderVersion {
-        DecoderVersion(self.abis.len() as u64)
+        DecoderVersion(self.numbering.number(self.count()))
+    }
+
+    /// False for one that is yet to come, or whose number was skipped.
+    pub fn has(&self, version: DecoderVersion) -> bool {
+        self.numbering.place(version.0, self.count()).is_some()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.abis.len()
+    }
+
+    fn place(&self, version: DecoderVersion) -> usize {
+        self.numbering.place(version.0, self.count()).expect("the version is there")
+    }
+
+    /// Every ABI, with the first version that has it.
+    pub fn history(&self) -> impl Iterator<Item = (DecoderVersion, &Abi)> {
+        (1..).map(|place| DecoderVersion(self.numbering.number(place))).zip(&self.abis)
     }
 
     /// The versions that a new segment should be decoded with.
@@ -38,12 +58,12 @@ impl Decoders {
 
     /// The ABIs of `version`, in the order that they were added.
     pub fn abis(&self, version: DecoderVersion) -> impl Iterator<Item = &Abi> {
-        self.abis.iter().take(version.0 as usize)
+        self.abis.iter().take(self.place(version))
     }
 
     /// Of the ABIs with their names and order, which decide the tables' names. That of version 0 is zero.
     pub fn digest(&self, version: DecoderVersion) -> B256 {
-        version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
+        self.place(version).checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth])
     }
 
     /// Whether adding its ABIs again gives the same digests.

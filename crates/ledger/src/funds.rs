@@ -1,6 +1,6 @@
 //! The versioned registry of which fund owns which wallet.
 
-use crate::{FundsVersion, digest::digest};
+use crate::{FundsVersion, digest::digest, numbering::Numbering};
 use corvid::{Address, B256, Height};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,8 @@ pub struct Funds {
     /// From version 1 on.
     digests: Vector<B256>,
     pub version: FundsVersion,
+    #[serde(skip)]
+    pub(crate) numbering: Numbering,
 }
 
 impl Funds {
@@ -102,7 +104,17 @@ impl Funds {
 
     /// Equal lists have equal digests, however they came about. That of the empty list is zero.
     pub fn digest(&self, version: FundsVersion) -> B256 {
-        version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
+        let place = self.numbering.place(version.0, self.count()).expect("the version is there");
+        place.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth])
+    }
+
+    /// False for one that is yet to come, or whose number was skipped.
+    pub fn has(&self, version: FundsVersion) -> bool {
+        self.numbering.place(version.0, self.count()).is_some()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.digests.len()
     }
 
     /// Whether making its imports again gives the same, digests included.
@@ -111,7 +123,7 @@ impl Funds {
         for (name, fund) in &self.by_name {
             fund.changes.keys().for_each(|&version| imports.entry(version).or_default().push((name, fund)));
         }
-        let mut again = Self::default();
+        let mut again = Self { numbering: self.numbering.clone(), ..Self::default() };
         for (version, funds) in imports {
             let defined = |(name, fund): (&String, &Fund)| Some((name.clone(), fund.at(version)?.1.to_vec()));
             again.import(funds.into_iter().filter_map(defined).collect());
@@ -121,7 +133,7 @@ impl Funds {
 
     /// Redefines the funds named, and leaves the others. An import that changes nothing makes no version.
     pub fn import(&mut self, funds: BTreeMap<String, Vec<Ownership>>) -> FundsVersion {
-        let after = self.version.next();
+        let after = FundsVersion(self.numbering.number(self.count() + 1));
         for (name, mut wallets) in funds {
             wallets.sort_unstable();
             wallets.dedup();

@@ -10,13 +10,13 @@ use crate::restore::Awaited;
 use crate::stored::{self, Rules};
 use crate::{
     Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog,
-    Lease, Leases, NodeInfo, NodeName, Nodes, Outcome, Refusal, Request, Revision, Salvage, Segment, Task, Tokens,
-    Work,
+    Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Refusal, Request, Revision, Salvage, Segment, Task,
+    Tokens, Work,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 use std::sync::Arc;
 
@@ -28,6 +28,7 @@ const TIP_PATIENCE: u64 = 2;
 
 /// Cloning is cheap, because the parts share structure: a clone is a pinned view.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct State {
     pub revision: Revision,
     /// A digest of the IDs of the requests applied, in order. It tells apart the states of two logs at one revision.
@@ -65,8 +66,23 @@ pub struct State {
     pub restored: Option<Timestamp>,
     pub(crate) awaited: Awaited,
     pub left_out: LeftOut,
+    pub(crate) numberings: Numberings,
     /// Those of the request that is being applied, or else of the last one.
     pub(crate) rules: Rules,
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        State::serialize(self, out)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let mut state = State::deserialize(input)?;
+        state.hand_out_numberings();
+        Ok(state)
+    }
 }
 
 impl State {
@@ -139,6 +155,7 @@ impl State {
             conflict: self.log.conflict,
             restored: None,
             awaits_settled_tip: false,
+            numberings: self.numberings.clone(),
         })
     }
 
@@ -208,6 +225,7 @@ impl State {
             Command::RotateSigningKey { secret, public } => self.access.rotate_key(secret, public),
             Command::AwaitSettledTip(awaits) => self.await_settled_tip(awaits),
             Command::Attest(_) => {}
+            Command::SkipVersions(to) => self.skip_versions(to),
             Command::Admin(_) => return Err(Refusal::Invalid("an admin's change cannot hold another".into())),
         }
         Ok(Outcome::Done)
@@ -238,13 +256,24 @@ impl State {
             );
             return Ok(());
         }
-        let Genesis { chain, access, funds, tokens, mut decoders, issued, conflict, restored, awaits_settled_tip } =
-            genesis;
+        let Genesis {
+            chain,
+            access,
+            funds,
+            tokens,
+            mut decoders,
+            issued,
+            conflict,
+            restored,
+            awaits_settled_tip,
+            numberings,
+        } = genesis;
         decoders.newest_decoded_to = 0;
         self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
         (self.cluster, self.decoders, self.issued) = (cluster, decoders, issued);
-        (self.log.conflict, self.restored) = (conflict, restored);
+        (self.log.conflict, self.restored, self.numberings) = (conflict, restored, numberings);
+        self.skip_versions(restored.map_or(0, |time| time.as_millisecond().try_into().unwrap_or(0)));
         if awaits_settled_tip {
             self.await_settled_tip(true);
         }

@@ -1,6 +1,6 @@
 //! The versioned list of tokens: how each is displayed, and which of its events move balances.
 
-use crate::{TokensVersion, digest::digest};
+use crate::{TokensVersion, digest::digest, numbering::Numbering};
 use corvid::{Address, B256, token::Form};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,8 @@ pub struct Tokens {
     /// From version 1 on.
     digests: Vector<B256>,
     pub version: TokensVersion,
+    #[serde(skip)]
+    pub(crate) numbering: Numbering,
 }
 
 fn at(descriptions: &[(TokensVersion, Token)], version: TokensVersion) -> Option<&Token> {
@@ -80,7 +82,17 @@ impl Tokens {
 
     /// Equal lists have equal digests, however they came about. That of the empty list is zero.
     pub fn digest(&self, version: TokensVersion) -> B256 {
-        version.0.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth as usize])
+        let place = self.numbering.place(version.0, self.count()).expect("the version is there");
+        place.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth])
+    }
+
+    /// False for one that is yet to come, or whose number was skipped.
+    pub fn has(&self, version: TokensVersion) -> bool {
+        self.numbering.place(version.0, self.count()).is_some()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.digests.len()
     }
 
     /// Whether making its imports again gives the same, digests included.
@@ -91,7 +103,7 @@ impl Tokens {
                 imports.entry(*version).or_default().push((address, token.clone()));
             }
         }
-        let mut again = Self::default();
+        let mut again = Self { numbering: self.numbering.clone(), ..Self::default() };
         for tokens in imports.into_values() {
             again.import(tokens);
         }
@@ -100,7 +112,7 @@ impl Tokens {
 
     /// Describes the tokens named, and leaves the others. An import that changes nothing makes no version.
     pub fn import(&mut self, tokens: impl IntoIterator<Item = (Address, Token)>) -> TokensVersion {
-        let after = self.version.next();
+        let after = TokensVersion(self.numbering.number(self.count() + 1));
         for (address, token) in tokens {
             if self.get(&address, after) != Some(&token) {
                 self.ever_ruled.extend((token.rule != TokenRule::Standard).then_some(address));

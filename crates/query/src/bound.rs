@@ -49,7 +49,7 @@ pub struct Stamp {
     pub funds_version: FundsVersion,
     pub tokens_version: TokensVersion,
     pub decoder_version: DecoderVersion,
-    /// The content of each version. A cluster that is restored from a backup may give a number to other content.
+    /// The content of each version. Another cluster may have the same number for other content.
     pub funds_digest: B256,
     pub tokens_digest: B256,
     pub decoder_digest: B256,
@@ -153,12 +153,12 @@ impl Ask {
         let decoder = self.decoder_version.unwrap_or(view.decoders.active);
         if view.chain.is_none() {
             Err(QueryError::Unavailable("the cluster is not founded yet".into()))
-        } else if funds > view.funds.version {
-            invalid!("there is no funds version {funds}: the newest is {}", view.funds.version)
-        } else if tokens > view.tokens.version {
-            invalid!("there is no tokens version {tokens}: the newest is {}", view.tokens.version)
-        } else if decoder > view.decoders.newest() {
-            invalid!("there is no decoder version {decoder}: the newest is {}", view.decoders.newest())
+        } else if !view.funds.has(funds) {
+            no_version("funds", funds.0, view.funds.version.0)
+        } else if !view.tokens.has(tokens) {
+            no_version("tokens", tokens.0, view.tokens.version.0)
+        } else if !view.decoders.has(decoder) {
+            no_version("decoder", decoder.0, view.decoders.newest().0)
         } else if decoder > view.decoders.active {
             Err(QueryError::Unavailable(format!("decoder version {decoder} is still being built")))
         } else {
@@ -168,6 +168,11 @@ impl Ask {
             Ok((funds, tokens, decoder))
         }
     }
+}
+
+fn no_version<T>(registry: &str, version: u64, newest: u64) -> Result<T, QueryError> {
+    let why = if version < newest { ", since a restore or an accepted loss skipped that number" } else { "" };
+    invalid!("there is no {registry} version {version}{why}: the newest is {newest}")
 }
 
 fn check_digest(registry: &str, version: u64, named: Option<DigestPrefix>, digest: B256) -> Result<(), QueryError> {

@@ -37,6 +37,7 @@ pub fn genesis(old: old::Genesis) -> Genesis {
         conflict: None,
         restored: None,
         awaits_settled_tip: false,
+        numberings: Default::default(),
     }
 }
 

@@ -53,14 +53,14 @@ impl Rules {
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.3.0.
 fn added_to_state() -> impl Serialize {
-    let State { fence, former_holders, salvage, restored, awaited, left_out, .. } = State::default();
-    (fence, former_holders, salvage, restored, awaited, left_out, Rules::V0_3)
+    let State { fence, former_holders, salvage, restored, awaited, left_out, numberings, .. } = State::default();
+    (fence, former_holders, salvage, restored, awaited, left_out, numberings, Rules::V0_3)
 }
 
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
 fn added_to_genesis() -> impl Serialize {
-    let Genesis { conflict, restored, awaits_settled_tip, .. } = Genesis::default();
-    (conflict, restored, awaits_settled_tip)
+    let Genesis { conflict, restored, awaits_settled_tip, numberings, .. } = Genesis::default();
+    (conflict, restored, awaits_settled_tip, numberings)
 }
 
 pub(crate) fn genesis(rules: Rules, bytes: &[u8]) -> postcard::Result<Genesis> {

@@ -196,14 +196,3 @@ fn a_ledger_that_went_back_is_restoring_until_w_is_at_a_checkpoint_that_a_node_f
     find_current(&mut ledger);
     assert!(!ledger.state.is_restoring());
 }
-
-#[test]
-#[should_panic(expected = "one number names two lists")]
-fn known_issue_a_restored_cluster_gives_a_lost_versions_number_to_other_content() {
-    let mut old = Fixture::new();
-    let mut new = Fixture::founded(old.state.genesis().unwrap());
-    for (ledger, fund) in [(&mut old, "oak"), (&mut new, "ash")] {
-        ledger.run(Command::ImportFunds([(fund.into(), Vec::new())].into())).unwrap();
-    }
-    assert_ne!(old.state.funds.version, new.state.funds.version, "one number names two lists");
-}

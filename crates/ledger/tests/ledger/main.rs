@@ -10,6 +10,7 @@ mod index;
 mod leases;
 mod locator;
 mod merkle;
+mod numbering;
 mod overseer;
 mod random;
 mod registries;

@@ -10,7 +10,7 @@ use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use ledger::{Abi, Command, Outcome, Subject};
+use ledger::{Abi, Command, DecoderVersion, Outcome, Subject};
 use segment::Decoder;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -121,13 +121,13 @@ struct AbiEntry {
 /// The registered ABIs, in the order that they were added.
 #[utoipa::path(get, path = "/v1/abis", responses((status = OK, body = AbiList), ApiError))]
 async fn list_abis(Caller { view, .. }: Caller, _: Params<NoParams>) -> Json<AbiList> {
-    let entry = |(abi, decoder_version): (&Abi, u64)| AbiEntry {
+    let entry = |(version, abi): (DecoderVersion, &Abi)| AbiEntry {
         name: abi.name.clone(),
-        decoder_version,
-        active: decoder_version <= view.decoders.active.0,
+        decoder_version: version.0,
+        active: version <= view.decoders.active,
         contracts: Decoder::contracts_of(abi).iter().map(|contract| format!("{contract:#x}")).collect(),
     };
-    Json(AbiList { abis: view.decoders.abis(view.decoders.newest()).zip(1..).map(entry).collect() })
+    Json(AbiList { abis: view.decoders.history().map(entry).collect() })
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -54,7 +54,7 @@ fn describe(state: &ledger::State) {
     let (funds, tokens, decoders, access) = (&state.funds, &state.tokens, &state.decoders, &state.access);
     println!("watermark: {}", state.log.watermark_end().checked_sub(1).map_or("none".into(), |w| w.to_string()));
     println!("decoder version: {}", decoders.newest().0);
-    for (version, abi) in (1..).zip(decoders.abis(decoders.newest())) {
+    for (version, abi) in decoders.history() {
         println!("ABI {:?}: version {version}, digest {}", abi.name, ledger::digest(abi));
     }
     println!("funds version: {}", funds.version.0);

@@ -248,3 +248,52 @@ async fn a_backup_goes_where_a_link_leads_and_replaces_only_a_plain_file() -> Re
     assert!(pipe.metadata()?.file_type().is_fifo());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_under_its_own() -> Result<()> {
+    const PINS: [&str; 3] = ["funds_version", "tokens_version", "decoder_version"];
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (site, old) = (&world.turn.site, &world.cluster.manifest);
+    let rows = cli(old, &["sql", "select recipient from transfers where block >= 100 order by block limit 1"]).await?;
+    let wallet = rows["rows"][0][0].as_str().context("a recipient")?;
+    let change_all = async |manifest: &Manifest, name: &str| {
+        let token = format!("token,symbol,decimals\n0x{},{name},0\n", "34".repeat(20));
+        let files = [
+            (["funds", "import"], site.write("fund.csv", &format!("fund,wallet\n{name},{wallet}\n"))?),
+            (["tokens", "import"], site.write("token.csv", &token)?),
+            (
+                ["abi", "add"],
+                site.write("a.json", &json!([{"type": "event", "name": name, "inputs": []}]).to_string())?,
+            ),
+        ];
+        let mut numbers = Vec::new();
+        for (([noun, verb], file), pin) in files.iter().zip(PINS) {
+            let arguments = [noun, verb, text(file)];
+            numbers.push(until("a change", || cli(manifest, &arguments)).await?[pin].to_string());
+        }
+        anyhow::Ok(numbers)
+    };
+    let backup = back_up(site, old).await?;
+    let lost = change_all(old, "oak").await?;
+    let of_oak = until("the holdings", || cli(old, &["holdings", "oak", "--at", "1000"])).await?;
+    world.cluster.kill()?;
+
+    let new = restore(site, &backup, "new", world.chain.rpc().url(), 3)?;
+    let _running = start_nodes(site, &new, 0)?;
+    until("the first answer", || cli(&new, &["sql", "select count(*) from blocks"])).await?;
+    let given = change_all(&new, "ash").await?;
+    let options = PINS.map(|pin| format!("--{}", pin.replace('_', "-")));
+    let mut pinned = vec!["holdings", "ash", "--at", "1000"];
+    pinned.extend(options.iter().zip(&given).flat_map(|(option, number)| [option.as_str(), number]));
+    let of_ash = until("the ABI to take over", || cli(&new, &pinned)).await?;
+    let amounts =
+        |answer: &Value| Vec::from_iter(answer["holdings"].as_array().unwrap().iter().map(|it| it["amount"].clone()));
+    assert_eq!(amounts(&of_ash), amounts(&of_oak));
+    assert_eq!(PINS.map(|pin| of_ash[pin].to_string())[..], given);
+    for (option, number) in options.iter().zip(&lost) {
+        assert_refused(cli(&new, &["sql", "select count(*) from funds", option, number]).await, "skipped that number");
+    }
+    let sql = "select max(decoder_version) from query_log";
+    let is_logged = || async { require(cli(&new, &["sql", sql]).await?["rows"].to_string().contains(&given[2]), "no") };
+    until("the number to be in the query log", is_logged).await
+}

@@ -139,10 +139,13 @@ impl Decoder {
     /// A registered version, from a cache.
     pub fn of(decoders: &Decoders, version: DecoderVersion) -> Result<Arc<Self>, AbiError> {
         static CACHE: Mutex<Vec<(Vec<Abi>, Arc<Decoder>)>> = Mutex::new(Vec::new());
-        if version > decoders.newest() {
+        if !decoders.has(version) {
             return Err(AbiError { abi: format!("version {version}"), cause: "it is not registered".into() });
         }
-        if let Some((_, decoder)) = CACHE.lock().iter().find(|(abis, _)| abis.iter().eq(decoders.abis(version))) {
+        let is_it = |(abis, decoder): &&(Vec<Abi>, Arc<Decoder>)| {
+            decoder.version == version && abis.iter().eq(decoders.abis(version))
+        };
+        if let Some((_, decoder)) = CACHE.lock().iter().find(is_it) {
             return Ok(decoder.clone());
         }
         let decoder = Arc::new(Self::new(version, decoders.abis(version))?);

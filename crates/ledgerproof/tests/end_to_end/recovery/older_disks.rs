@@ -101,7 +101,9 @@ async fn if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledg
     }
     cluster.certified(forgotten.watermark).await?;
     let other_wallet = world.turn.site.write("late.csv", &format!("fund,wallet\nlate,0x{}\n", "56".repeat(20)))?;
-    until("the import", || async { cli(&cluster.manifest, &["funds", "import", text(&other_wallet)]).await }).await?;
+    let import = ["funds", "import", text(&other_wallet)];
+    let given_up = until("the import", || cli(&cluster.manifest, &import)).await?["funds_version"].to_string();
+    assert_refused(cli(&cluster.manifest, &["holdings", "late", "--funds-version", "2"]).await, "no funds version 2");
     cluster.start()?;
     for client in &cluster.clients {
         let refusal = || async {
@@ -130,6 +132,10 @@ async fn if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledg
     }
     let load = world.start_under_load()?;
     forgotten.assert_remembered().await?;
+    until("another import", || cli(&cluster.manifest, &import)).await?;
+    for lost in ["3", &given_up] {
+        assert_refused(cli(&cluster.manifest, &["holdings", "late", "--funds-version", lost]).await, "skipped");
+    }
     let is_whole = || async {
         let status = world.client().get("/v1/status", &[]).await?.ok()?;
         let voters = status["nodes"].as_array().into_iter().flatten().filter(|node| node["voter"] == true).count();
