@@ -126,7 +126,7 @@ PARTS = {
             "funds_digest": HASH,
             "tokens_digest": HASH,
             "decoder_digest": HASH,
-            "token_rules": array(record(token=ADDRESS, rule=text("wrapped|non_fungible|indexed_amount"))),
+            "token_rules": array(record(token=ADDRESS, rule=text("wrapped|non_fungible|indexed_amount|unread"))),
             "unexplained": record(wallet_events=NUMBER, tokens=NUMBER, harmless_version=NUMBER),
         },
         funds_version=NUMBER,

@@ -1,23 +1,26 @@
-# A `Transfer` that indexes its amount in place of its recipient is read as ERC-20's (open)
+# A `Transfer` that indexes its amount in place of a party was read as ERC-20's
 
-**Found by** a review of the documented limits, by a model, and shown by the test below.
+**Found by** a review of the documented limits, by a model (K20).
 
-**How it shows.** `Transfer(address indexed from, address to, uint256 indexed value)` with a value below 2^160 is in `transfers`, and in
-balances, with its amount as the recipient and its recipient as the amount. Binding the contract's ABI changes nothing.
+**How it showed.** `Transfer(address indexed from, address to, uint256 indexed value)` with a value below 2^160 was in `transfers`, and in
+balances, with its amount as the recipient and its recipient as the amount. Binding the contract's ABI changed nothing.
 
-**Cause.** The event is byte for byte a well-formed ERC-20 transfer, and the built-in tables come first for every contract.
+**Cause.** The event is byte for byte a well-formed ERC-20 transfer, and the built-in tables came first for every contract.
 
-**Without an ABI no fix is possible.** Two chains with the same bytes, one of each meaning, must get the same answer.
+**Fix.** A bound ABI that indexes other fields of a built-in event now contests that table for its contracts, as ABIs that clash contest each
+other. Such an event is undecoded, as `ambiguous_abi`, and counts so for the party in its data too. A token whose `Transfer` is contested has
+the rule `unread`, which counts nothing. The decoder version gives that rule, and a certificate lists it with the others, so a replay needs no ABI.
 
-**With a bound ABI it is open.** Three ways were weighed, and none was built:
+A version that 0.3.0 made keeps its reading, which its stored outcomes have. A node that finds such an ABI registers it again, which makes the next version.
 
-| | Why not |
-|---|---|
-| The bound ABI takes the event from `transfers` | Balances come from the event's shape and would stay wrong, and would then disagree with `transfers` |
-| Balances follow the ABI too | A certificate does not hold the ABIs, so a replay could not give its balances. Every binding would rebuild the index |
-| Refuse the ABI | The balances stay as wrong, and the ABI's other events are lost |
+**My wrong guess.** I had held that a fix needs a new form of posting, for which the index has no bit left. That is only so for reading the layout
+rightly. Rules are applied when a question is asked, and undecoded events are already counted again under each decoder version.
 
-The fix is a new token rule, as `indexed_amount` is for the other layout. That needs a new form of posting, for which the index's
-format has no bit left, a key in the locator for the recipient, and the rule in certificates and both verifiers.
+**Cost.** The token is in no balance, and a binding cannot be undone, so a wrong one leaves only the earlier `decoder_version`. A cluster with
+such a token decodes each transfer singly, and reads more of each page for an address in no fund. In any cluster, a count of a built-in table under an
+earlier decoder version no longer borrows a later one's outcomes. The verifiers of 0.3.0 reject a certificate with the new rule.
 
-**Test.** `known_issue_a_bound_abi_does_not_read_a_transfer_that_indexes_its_amount_and_not_its_recipient`, which is expected to fail.
+**What it leaves.** With no ABI bound to the contract no fix is possible: two chains with the same bytes, one of each meaning, must get the same answer.
+
+**Tests.** `a_transfer_that_a_bound_abi_indexes_otherwise_is_not_read_as_erc_20s`, `such_an_abi_that_0_3_stored_keeps_its_version_and_gets_another` and
+`a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_parties_are_warned`.

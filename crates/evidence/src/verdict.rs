@@ -162,6 +162,7 @@ pub(crate) fn rule_in_words(rule: TokenRule) -> &'static str {
         TokenRule::Wrapped => "wrapped: deposits and withdrawals count too",
         TokenRule::NonFungible => "not fungible: each item counts as 1",
         TokenRule::IndexedAmount => "fungible, with its amount in a topic",
+        TokenRule::Unread => "left out: its ABI says that its transfers are not ERC-20's",
     }
 }
 

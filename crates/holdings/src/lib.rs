@@ -33,3 +33,4 @@ pub use question::AsOf;
 pub use reconcile::Books;
 pub use service::{Config, Holdings};
 pub use sheet::Rows;
+pub use tokens::Rules;

@@ -76,7 +76,7 @@ impl Cut {
         tokens: TokensVersion,
         pieces: Vec<Vec<Piece>>,
     ) -> Result<Vec<Sheet>, HoldingsError> {
-        let rules = Rules::new(&view.tokens, tokens);
+        let rules = Rules::new(view, tokens, self.decoder)?;
         Ok(section::combine_each(pieces, self.shard, move |pieces| Sheet::draft(&rules, pieces, self.until)).await?)
     }
 }

@@ -122,7 +122,7 @@ impl Holdings {
     }
 
     pub(crate) async fn tokens(&self, as_of: &AsOf) -> Result<Tokens, HoldingsError> {
-        Ok(Tokens::new(as_of, self.emitters.at(as_of).await?))
+        Tokens::new(as_of, self.emitters.at(as_of).await?)
     }
 
     pub(crate) async fn definition(&self, as_of: &AsOf, subject: &Subject) -> Result<Arc<Definition>, HoldingsError> {

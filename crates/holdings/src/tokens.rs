@@ -1,22 +1,29 @@
 //! What one answer knows of tokens: their rules and labels in its version of the list, and their marks at its block.
 
 use crate::emitters::Emitted;
-use crate::{AsOf, Label, Marks};
+use crate::{AsOf, HoldingsError, Label, Marks};
 use corvid::{Address, Height, token::Form};
 use foldhash::HashMap;
 use holdings_index::first_blocks::Fact;
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{self, Malformed, Piece, rank};
-use ledger::{TokenRule, TokensVersion};
-use std::sync::Arc;
+use ledger::{DecoderVersion, State, TokenRule, TokensVersion};
+use std::{collections::BTreeMap, sync::Arc};
 
-/// The rules other than the standard one, in one version of the list.
+/// The rules other than the standard one, in one version of the list and one of the decoder.
 #[derive(Clone)]
 pub struct Rules(Arc<HashMap<Address, TokenRule>>);
 
 impl Rules {
-    pub fn new(list: &ledger::Tokens, version: TokensVersion) -> Self {
-        Self(Arc::new(list.rules(version).collect()))
+    pub fn new(view: &State, tokens: TokensVersion, decoder: DecoderVersion) -> Result<Self, HoldingsError> {
+        let decoder = holdings_index::scan::decoder(view, decoder)?;
+        let unread = decoder.contested_tokens().map(|token| (token, TokenRule::Unread));
+        Ok(Self(Arc::new(view.tokens.rules(tokens).chain(unread).collect())))
+    }
+
+    /// By address.
+    pub fn list(&self) -> BTreeMap<Address, TokenRule> {
+        self.0.iter().map(|(&token, &rule)| (token, rule)).collect()
     }
 
     #[inline]
@@ -40,9 +47,9 @@ pub struct Tokens {
 }
 
 impl Tokens {
-    pub fn new(as_of: &AsOf, emitted: Emitted) -> Self {
+    pub fn new(as_of: &AsOf, emitted: Emitted) -> Result<Self, HoldingsError> {
         let (list, version) = (as_of.view.tokens.clone(), as_of.tokens);
-        Self { rules: Rules::new(&list, version), list, version, emitted }
+        Ok(Self { rules: Rules::new(&as_of.view, version, as_of.decoder)?, list, version, emitted })
     }
 
     #[inline]
@@ -60,7 +67,7 @@ impl Tokens {
         Label {
             symbol: listed.map(|it| it.symbol.clone()),
             decimals: listed.map(|it| it.decimals),
-            rule: listed.map(|it| it.rule).filter(|&rule| rule != TokenRule::Standard),
+            rule: Some(self.rule(token)).filter(|&rule| rule != TokenRule::Standard),
             marks,
         }
     }

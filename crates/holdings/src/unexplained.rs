@@ -5,7 +5,7 @@ use crate::legs::Legs;
 use crate::parts::Asked;
 use crate::tokens::Tokens;
 use crate::{AsOf, Cursor, Holdings, HoldingsError, UnexplainedEvent, UnexplainedEvents};
-use corvid::{Address, Height, Position, Span, body::Event};
+use corvid::{Address, Height, Position, Span, body::Event, token::Form};
 use futures::{FutureExt, StreamExt, stream};
 use holdings_index::definition::{Definition, end_of};
 use holdings_index::posting::{Kind, Posting};
@@ -48,7 +48,7 @@ impl Holdings {
             let pick = move |position: Position, event: &Event<'_>| {
                 let token = Address::from(event.contract);
                 let is_unexplained = sought.binary_search(&token).is_ok()
-                    && event.form().is_some_and(|form| !tokens.rule(&token).counts(form))
+                    && event.form().is_some_and(|form| form != Form::Transfer && !tokens.rule(&token).counts(form))
                     && definition.as_ref().is_none_or(|it| is_named(it, event, position.block, bound));
                 is_unexplained.then(|| row(position, event))
             };

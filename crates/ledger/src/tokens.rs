@@ -19,6 +19,8 @@ pub enum TokenRule {
     NonFungible,
     /// It is fungible, though its transfers have the amount in a topic.
     IndexedAmount,
+    /// It is in no balance, since its ABI says that its transfers are not ERC-20's. No list has this rule: a decoder gives it.
+    Unread,
 }
 
 impl TokenRule {
@@ -26,7 +28,7 @@ impl TokenRule {
     #[inline]
     pub fn counts(self, form: Form) -> bool {
         match form {
-            Form::Transfer => true,
+            Form::Transfer => self != TokenRule::Unread,
             Form::IndexedTransfer => matches!(self, TokenRule::NonFungible | TokenRule::IndexedAmount),
             Form::Wrapping => self == TokenRule::Wrapped,
             Form::Other => false,

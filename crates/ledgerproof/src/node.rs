@@ -247,7 +247,7 @@ async fn repair_decoders(ledger: &Consensus) -> Result<()> {
     while let Some(abi) = segment::Decoder::repair(&ledger.view().decoders)? {
         tracing::warn!(
             abi = abi.name,
-            "its events look like another ABI's, and stay undecoded until both are bound to contracts"
+            "its events look like a built-in table's or another ABI's, and those that both claim are now undecoded"
         );
         ledger.submit(Command::AddAbi(abi)).await.ok();
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -99,9 +99,7 @@ impl Extract {
             }
         };
         self.transfers.add_rows(page, kept.iter().copied());
-        let others = page.pick(kept.into_iter(), |number| {
-            traits_of(number).is_irregular | (is_skipped(number) & !traits_of(number).is_transfer)
-        });
+        let others = page.pick(kept.into_iter(), |number| traits_of(number).is_irregular | is_skipped(number));
         for (&number, event) in others.iter().zip(page.events(&others, &mut self.room)?) {
             self.transfers.add_other(page.position(number), &event, is_skipped(number));
         }

@@ -110,7 +110,8 @@ pub struct Irregular {
 pub struct Undecoded {
     pub position: Position,
     pub contract: Address,
-    /// Those of its topics that are a well-padded address. An anonymous event's first may be.
+    /// Those of its topics that are a well-padded address. An anonymous event's first may be. What looks like an ERC-20
+    /// transfer has a party in its data, and that comes last.
     pub parties: [Option<Address>; MAX_TOPICS],
 }
 
@@ -148,14 +149,14 @@ impl Transfers {
         accounts.finish();
     }
 
-    /// Adds an event that is no ERC-20 transfer.
+    /// Adds an event that is skipped, or is no ERC-20 transfer.
     #[inline]
     pub(crate) fn add_other(&mut self, position: Position, event: &Event<'_>, is_skipped: bool) {
+        let (form, start) = (event.form(), self.names.len());
         if is_skipped {
-            let parties = std::array::from_fn(|nth| event.topics.get(nth).and_then(address).map(Address::from));
-            self.undecoded.push(Undecoded { position, contract: event.contract.into(), parties });
+            self.undecoded.push(Undecoded { position, contract: event.contract.into(), parties: parties(event, form) });
         }
-        let (Some(form), start) = (event.form(), self.names.len()) else { return };
+        let Some(form) = form.filter(|&form| form != Form::Transfer) else { return };
         let movement =
             event.movement().map(|it| (it.sender.into(), it.recipient.into(), U256::from_be_bytes(*it.value)));
         event.names().for_each(|name| self.names.push(name.into()));
@@ -168,6 +169,16 @@ impl Transfers {
             names: start..self.names.len(),
         });
     }
+}
+
+/// See [`Undecoded::parties`].
+#[inline]
+pub(crate) fn parties(event: &Event<'_>, form: Option<Form>) -> [Option<Address>; MAX_TOPICS] {
+    let mut parties = std::array::from_fn(|nth| event.topics.get(nth).and_then(address).map(Address::from));
+    if form == Some(Form::Transfer) {
+        parties[MAX_TOPICS - 1] = event.names().nth(2).map(Address::from);
+    }
+    parties
 }
 
 /// Appends to a list the entries of a page's dictionary that are used. Half are new, at random, so it has no branch.

@@ -1,5 +1,6 @@
 //! Tokens that move balances by other events than ERC-20 transfers, through the command line.
 
+use crate::operations::cli;
 use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
 use anyhow::Result;
 use harness::oracle::TRANSFER_TOPIC as TRANSFER;
@@ -106,5 +107,62 @@ async fn no_abi_removes_a_mark_and_a_rule_gives_the_true_balance() -> Result<()>
     );
     let earlier = ask(&world, &format!("holdings Odd --tokens-version {}", before["tokens_version"]))?;
     assert_eq!(column(&earlier, "holdings", "amount"), json!(["14003"]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_parties_are_warned() -> Result<()> {
+    const ODD: &str = r#"[{"type": "event", "name": "Transfer", "inputs": [{"name": "from", "type": "address", "indexed": true},
+        {"name": "to", "type": "address", "indexed": false}, {"name": "value", "type": "uint256", "indexed": true}]}]"#;
+    let log = |token, second: String, data: String| json!({"block": 100, "address": address(token), "topics": [TRANSFER, party(0xa1), second], "data": data});
+    let turn = Turn::take().await?;
+    turn.site
+        .write("logs.jsonl", &format!("{}\n{}\n", log(1, party(0xa2), number(9)), log(2, number(5), party(0xa3))))?;
+    let world = World::in_turn(turn, &format!("{SMALL_CHAIN}extra_events = \"logs.jsonl\""), THREE_NODES).await?;
+    let (site, [plain, odd]) = (&world.turn.site, [1, 2].map(address));
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end()).await?;
+    site.write("funds.csv", &format!("fund,wallet\nPayer,{}\nPayee,{}\n", address(0xa1), address(0xa3)))?;
+    site.write("odd.json", ODD)?;
+    ask(&world, "funds import funds.csv")?;
+    let answer = async |line: &str| until(line, || async { ask(&world, line) }).await;
+    let before = answer("holdings Payer").await?;
+    assert_eq!(column(&before, "holdings", "token"), json!([plain, odd]));
+    let version = ask(&world, &format!("abi add odd.json --contract {odd}"))?["decoder_version"].take();
+    let taken_over = || async { require(ask(&world, "holdings Payer")?["decoder_version"] == version, "it has not") };
+    until("the ABI to take over", taken_over).await?;
+
+    let [payer, payee] = [0xa1, 0xa3].map(|wallet| format!("--wallet {}", address(wallet)));
+    for (subject, tokens) in
+        [("Payer", json!([plain])), (&payer, json!([plain])), ("Payee", json!([])), (&payee, json!([]))]
+    {
+        for (question, option, list) in
+            [("holdings", "", "holdings"), ("statement", "", "lines"), ("statement", " --movements", "movements")]
+        {
+            let said = answer(&format!("{question} {subject}{option}")).await?;
+            assert!(said[list].is_array(), "{said}");
+            assert_eq!(
+                (&column(&said, list, "token"), &said["undecoded"]["wallet_events"]),
+                (&tokens, &json!(1)),
+                "{said}"
+            );
+        }
+    }
+    let earlier = answer(&format!("holdings Payer --decoder-version {}", before["decoder_version"])).await?;
+    assert_eq!(earlier["holdings"], before["holdings"]);
+    let sql = format!(
+        "select (select count(*) from transfers where token = '{odd}'), (select max(reason) from undecoded where contract = '{odd}')"
+    );
+    assert_eq!(cli(&world.cluster.manifest, &["sql", &sql]).await?["rows"], json!([[0, "ambiguous_abi"]]));
+
+    let certificate = || async { world.client().get("/v1/certificate", &[("fund", "Payer".into())]).await?.ok() };
+    let certificate: Value = until("a certificate", certificate).await?;
+    assert_eq!(certificate["report"]["token_rules"], json!([{"token": odd, "rule": "unread"}]));
+    let file = site.write("certificate.json", &certificate.to_string())?;
+    let known: Value = world.client().get("/v1/keys", &[]).await?.ok()?;
+    let keys = [("chain", &known["chain_key"]), ("cluster", &known["cluster_keys"][0])]
+        .map(|(whose, key)| format!("--{whose}-key={}", key.as_str().unwrap_or_default()));
+    run(Command::new(&site.binary).arg("verify").arg(&file).args(&keys).args(["--replay", world.chain.rpc().url()]))?;
+    assert_eq!(cli(&world.cluster.manifest, &["check"]).await?["clean"], true);
     Ok(())
 }

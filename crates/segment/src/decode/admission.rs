@@ -1,6 +1,6 @@
 //! Whether a file may become the next decoder version.
 
-use super::{Decoder, file};
+use super::{Contest, Decoder, file};
 use crate::AbiError;
 use corvid::Address;
 use ledger::{Abi, Decoders};
@@ -17,7 +17,7 @@ impl Decoder {
     ) -> Result<Option<(Abi, Vec<String>)>, AbiError> {
         let refuse = |cause| AbiError { abi: name.into(), cause };
         let json = file::registered_form(file, contracts).map_err(refuse)?;
-        let abi = Abi { name: name.into(), json: json.into() };
+        let mut abi = Abi { name: name.into(), json: json.into() };
         let before = Self::of(decoders, decoders.newest())?;
         let after = Self::new(before.version.next(), decoders.abis(before.version).chain([&abi]))?;
         if after.claims == before.claims {
@@ -34,6 +34,9 @@ impl Decoder {
                 clash.event, clash.table
             )));
         }
+        if after.unheeded_contest().is_some() {
+            abi.json = file::contesting(&abi.json).into();
+        }
         Ok(Some((abi, after.tables[before.tables.len()..].iter().map(|table| table.name.clone()).collect())))
     }
 
@@ -42,12 +45,21 @@ impl Decoder {
         file::Registered::parse(&abi.json).ok().and_then(|abi| abi.contracts).unwrap_or_default()
     }
 
-    /// 0.1.0 and 0.2.0 took ABIs that clash, and let the first read every contract's events. Their versions still do, so
-    /// that they give the same answers. Registering what this returns makes a version that does not.
+    fn unheeded_contest(&self) -> Option<&Contest> {
+        self.contests.first().filter(|_| !self.heeds_contests)
+    }
+
+    /// 0.1.0 and 0.2.0 took ABIs that clash, and let the first read every contract's events. 0.3.0 did the same for a
+    /// built-in table. Their versions still do, so that they give the same answers. Registering what this returns makes a
+    /// version that does not.
     pub fn repair(decoders: &Decoders) -> Result<Option<Abi>, AbiError> {
         let newest = Self::of(decoders, decoders.newest())?;
+        let nth = |place| decoders.abis(newest.version).nth(place).expect("it is one of them");
+        if let Some(Abi { name, json }) = newest.unheeded_contest().map(|contest| nth(contest.abi)) {
+            return Ok(Some(Abi { name: name.clone(), json: file::contesting(json).into() }));
+        }
         let Some(clash) = newest.clashes.first().filter(|_| !newest.has_scopes) else { return Ok(None) };
-        let Abi { name, json } = decoders.abis(newest.version).nth(clash.abi).expect("it is one of them");
+        let Abi { name, json } = nth(clash.abi);
         let json =
             file::registered_form(json, &BTreeSet::new()).map_err(|cause| AbiError { abi: name.clone(), cause })?;
         Ok(Some(Abi { name: name.clone(), json: json.into() }))

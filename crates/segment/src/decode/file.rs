@@ -8,6 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The member that marks the registered form. 0.1.0 and 0.2.0 stored each file as it came.
 const BOUND_TO: &str = "ledgerproof_contracts";
 
+/// The member of a registered form from which on bound ABIs contest the built-in tables. 0.3.0 let those read every contract.
+const CONTESTS: &str = "ledgerproof_contests";
+
 /// How deep in a file an ABI may stand. A compiler's standard output has it at depth 4.
 const MAX_DEPTH: usize = 6;
 
@@ -17,6 +20,7 @@ pub struct Registered {
     pub events: Vec<alloy_json_abi::Event>,
     /// Those that it is bound to, if any. `None` if an earlier version stored it.
     pub contracts: Option<BTreeSet<Address>>,
+    pub contests: bool,
 }
 
 impl Registered {
@@ -34,7 +38,7 @@ impl Registered {
             return Err("it declares no event, or only anonymous ones, which have no signature to be known by".into());
         }
         let contracts = file.get(BOUND_TO).map(BTreeSet::deserialize).transpose().map_err(not_json)?;
-        Ok(Self { events, contracts })
+        Ok(Self { events, contracts, contests: file.get(CONTESTS).is_some() })
     }
 }
 
@@ -52,6 +56,13 @@ pub fn registered_form(file: &str, contracts: &BTreeSet<Address>) -> Result<Stri
         return Err(format!("it holds the ABIs of {} contracts: give each in a file of its own", found.len()));
     }
     Ok(json!({"abi": found.pop().unwrap_or_default(), BOUND_TO: contracts}).to_string())
+}
+
+/// A registered form with [`CONTESTS`] added.
+pub fn contesting(registered: &str) -> String {
+    let mut form: Value = serde_json::from_str(registered).expect("a registered form is JSON");
+    form[CONTESTS] = true.into();
+    form.to_string()
 }
 
 /// Finds ABIs as compilers nest them and as explorers quote them. Syntax trees beside them are skipped, not built.

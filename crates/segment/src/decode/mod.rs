@@ -16,13 +16,13 @@ pub(crate) use scope::Right;
 
 use crate::table::Rows;
 use crate::{AbiError, Shape, Table};
-use corvid::{Height, Position, body::Event};
+use corvid::{Address, Height, Position, body::Event};
 use foldhash::HashMap;
 use ledger::{Abi, DecoderVersion, Decoders};
 use names::Names;
 use parking_lot::Mutex;
 use scope::{Claims, Scope};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use types::Word;
 
 /// The event tables of version 0. Their order is part of the stored format.
@@ -59,8 +59,8 @@ pub trait Decode: Send + Sync {
 
 /// The rules of one decoder version.
 ///
-/// ABIs only append rules, so a later version never changes a table's name or number. The built-in rules come first and
-/// read every contract, so their tables never change at all. Among the others, each rule's scope decides.
+/// ABIs only append rules, so a later version never changes a table's name or number. The built-in rules come first, and
+/// read every contract but those whose bound ABIs contest them. Among the others, each rule's scope decides.
 #[derive(Debug)]
 pub struct Decoder {
     version: DecoderVersion,
@@ -74,6 +74,17 @@ pub struct Decoder {
     clashes: Vec<Clash>,
     /// False if every ABI was stored by 0.1.0 or 0.2.0, where the first rule that fits takes an event.
     has_scopes: bool,
+    contests: Vec<Contest>,
+    /// False if every ABI that has one was stored by 0.3.0, where the built-in rule takes the event all the same.
+    heeds_contests: bool,
+}
+
+/// The nth ABI says that its contracts index other fields of a built-in rule's event, in as many topics.
+#[derive(Debug)]
+struct Contest {
+    abi: usize,
+    rule: usize,
+    contracts: BTreeSet<Address>,
 }
 
 /// An event of the nth ABI that cannot be told from those of a table.
@@ -92,8 +103,9 @@ impl Decoder {
         for name in tables.iter().map(|table| table.name.as_str()).chain(RESERVED) {
             names.take(&[name]);
         }
-        let (rules, by_prefix, claims, clashes, has_scopes) = Default::default();
-        let mut decoder = Self { version, rules, by_prefix, tables, claims, clashes, has_scopes };
+        let (rules, by_prefix, claims, clashes, has_scopes, contests, heeds_contests) = Default::default();
+        let mut decoder =
+            Self { version, rules, by_prefix, tables, claims, clashes, has_scopes, contests, heeds_contests };
         for (name, declaration) in BUILT_IN {
             let event = alloy_json_abi::Event::parse(declaration).expect("built-in events parse");
             decoder.add(Rule::new(&event).expect("built-in events are valid"), names.take(&[name]), "token");
@@ -104,18 +116,25 @@ impl Decoder {
         if decoder.has_scopes {
             decoder.draw_scopes();
         }
+        if decoder.heeds_contests {
+            decoder.contests.iter().for_each(|it| decoder.rules[it.rule].scope.contest(&it.contracts));
+        }
         Ok(decoder)
     }
 
     fn add_abi(&mut self, nth: usize, abi: &Abi, names: &mut Names) -> Result<(), String> {
-        let file::Registered { events, contracts } = file::Registered::parse(&abi.json)?;
+        let file::Registered { events, contracts, contests } = file::Registered::parse(&abi.json)?;
         let (has_scope, claims) = (contracts.is_some(), Claims::of(contracts.unwrap_or_default()));
         self.has_scopes |= has_scope;
+        self.heeds_contests |= contests;
         for event in events {
             let rule = Rule::new(&event).map_err(|cause| format!("event {}: {cause}", event.name))?;
             if self.rules[..BUILT_IN.len()].iter().any(|known| known.is_same_as(&rule)) {
                 continue;
             }
+            let looks_alike = |known: &Rule| known.topic0 == rule.topic0 && known.topic_count() == rule.topic_count();
+            let contested = self.rules[..BUILT_IN.len()].iter().position(looks_alike).filter(|_| !claims.on_all);
+            self.contests.extend(contested.map(|rule| Contest { abi: nth, rule, contracts: claims.bound.clone() }));
             let is_twin = |known: &Rule| known.is_same_as(&rule) && known.names_fields_as(&rule);
             let is_rival =
                 |&(number, known): &(usize, &Rule)| !is_twin(known) && self.claims[number].clash_with(&claims);
@@ -201,14 +220,16 @@ impl Decoder {
         self.tables.iter().find(|table| table.name == name)
     }
 
-    /// Whether the nth event table has the same rows in every version.
-    pub(crate) fn is_built_in(table: u32) -> bool {
-        (table as usize) < BUILT_IN.len()
+    /// The contracts whose events look like ERC-20 transfers, and by their ABIs are not. Some may come twice.
+    pub fn contested_tokens(&self) -> impl Iterator<Item = Address> {
+        let contests = self.contests.iter().filter(|contest| self.heeds_contests && contest.rule == 0);
+        contests.flat_map(|contest| contest.contracts.iter().copied())
     }
 
     /// Whether the nth event table takes just the shapes of which it [takes all](Self::takes_all). A boolean needs a look.
-    pub(crate) fn is_told_by_shape(table: u32) -> bool {
+    pub(crate) fn is_told_by_shape(&self, table: u32) -> bool {
         BUILT_IN.get(table as usize).is_some_and(|(name, _)| *name != "operator_approvals")
+            && self.rules[table as usize].scope.is_for_all()
     }
 
     /// Whether every event of a shape fits the nth table's rule.

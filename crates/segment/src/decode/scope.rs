@@ -60,6 +60,10 @@ impl Scope {
         Self { usual: if own.on_all { usual } else { Right::None }, exceptions: ceded.chain(bound).collect() }
     }
 
+    pub fn contest(&mut self, contracts: &BTreeSet<Address>) {
+        self.exceptions.extend(contracts.iter().map(|contract| (contract.into_array(), Right::Contested)));
+    }
+
     /// Whether the rule alone has the right to every contract.
     pub fn is_for_all(&self) -> bool {
         self.usual == Right::Sole && self.exceptions.is_empty()

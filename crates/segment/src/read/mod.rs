@@ -11,10 +11,10 @@ pub use scan::{AnyOf, Scan, scan};
 pub(crate) use search::Picked;
 pub(crate) use sieve::Wanted;
 
-use crate::decode::types::address;
 use crate::events::{Needs, Unpacked};
 use crate::pages::{Content, File};
 use crate::table::Source;
+use crate::transfers::parties;
 use crate::{Damage, Decoder, PageKeys, ReadError, Record, Transfers, records, seal::audit, unseal};
 use corvid::{Address, B256, Checkpoint, Height, Millis, Position, Span, VerifiedBlock, body::Event};
 use fetch::{BySize, Remote};
@@ -124,8 +124,9 @@ impl<'a> Reader<'a> {
         wallets: Option<&Wallets>,
     ) -> Result<Transfers, ReadError> {
         let (decoder, wallets) = (decoder.clone(), wallets.map(|wallets| wallets.0.clone()));
-        let (needs, sieves) =
-            (Needs { tx_hash: false, ..Needs::ALL }, wallets.iter().flat_map(Sieve::of_names).collect());
+        // No dictionary has the party in a contested transfer's data.
+        let sieved = wallets.iter().filter(|_| decoder.contested_tokens().next().is_none());
+        let (needs, sieves) = (Needs { tx_hash: false, ..Needs::ALL }, sieved.flat_map(Sieve::of_names).collect());
         let search = Search::start(self, Query { span, keep: None, needs, sieves, is_limited: false }).await?;
         search
             .fold(
@@ -162,7 +163,7 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Adds the events that name one of `wallets`, or else all. A transfer's amount does not count as a name.
+/// Adds the events that name one of `wallets`, or else all. A decoded transfer's amount does not count as a name.
 fn collect(
     found: &mut Transfers,
     picked: Picked<'_>,
@@ -174,12 +175,14 @@ fn collect(
     let has_party = |number| (page.start(number).0..).take(2).any(|nth| is_wanted(page.addresses.get(nth)));
     let rows = page.pick(numbers.iter().copied(), |number| page.layout(number).is_transfer);
     found.add_rows(page, page.pick(rows.into_iter(), has_party).into_iter());
-    let others = page.pick(numbers.iter().copied(), |number| !page.layout(number).is_transfer);
+    let is_all_read = decoder.contested_tokens().next().is_none();
+    let others = page.pick(numbers.iter().copied(), |number| !(page.layout(number).is_transfer & is_all_read));
     for (&number, event) in others.iter().zip(page.events(&others, &mut room)?) {
         // A wrapped token's mints and burns do not name the zero address.
         let mut names = event.names().chain(event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]));
         if wallets.is_none() || names.any(is_wanted) {
-            let is_party = wallets.is_none() || event.topics.iter().filter_map(address).any(is_wanted);
+            let is_party =
+                wallets.is_none() || parties(&event, event.form()).iter().flatten().any(|it| is_wanted(&it.0));
             found.add_other(page.position(number), &event, is_party && decoder.outcome(&event).code().is_skip());
         }
     }

@@ -93,11 +93,8 @@ impl<'a> Search<'a> {
         query.sieves.iter().for_each(|sieve| sieve.add_to(&mut query.needs));
         let mut outcomes = None;
         if let Some((decoder, keep)) = query.keep.as_ref().filter(|_| !pages.is_empty()) {
-            let is_told = matches!(*keep, Keep::Table(table) if Decoder::is_told_by_shape(table));
-            // A built-in table's rows are the same in every later version, so any of their outcomes will do for it.
-            let is_built_in = matches!(*keep, Keep::Table(table) if Decoder::is_built_in(table));
-            let mut stored = reader.segment.decodings.range(decoder.version()..);
-            if let Some((_, decoding)) = stored.find(|(version, _)| **version == decoder.version() || is_built_in)
+            let is_told = matches!(*keep, Keep::Table(table) if decoder.is_told_by_shape(table));
+            if let Some(decoding) = reader.segment.decodings.get(&decoder.version())
                 && (!is_told || query.needs.columns().is_empty())
             {
                 outcomes = Remote::open_current(reader, decoding.outcomes, Content::Outcomes).await?;
@@ -224,7 +221,7 @@ impl Step {
         let mut outcomes = Vec::new();
         match (keep, stored) {
             (None, _) => {}
-            (Some((decoder, Keep::Table(table))), None) if Decoder::is_told_by_shape(*table) => {
+            (Some((decoder, Keep::Table(table))), None) if decoder.is_told_by_shape(*table) => {
                 let takes: Vec<_> =
                     page.layouts.iter().map(|layout| decoder.takes_all(*table, &layout.shape)).collect();
                 numbers = page.pick(numbers.into_iter(), |number| takes[page.shapes[number as usize] as usize]);

@@ -1,6 +1,6 @@
 //! Which ABI reads which contract's events, and the files that ABIs come in.
 
-use crate::chain::{Log, account, blocks, log, rows, word};
+use crate::chain::{Log, TRANSFER, account, blocks, log, rows, word};
 use crate::decoding::{abi, outcome, table};
 use crate::stored::{Stored, whole};
 use corvid::Address;
@@ -150,12 +150,45 @@ fn abis_are_found_as_compilers_and_explorers_give_them() {
     }
 }
 
+const ODD_TRANSFERS: [&str; 2] = [
+    "Transfer(address indexed from, address to, uint256 indexed value)",
+    "Transfer(address from, address indexed to, uint256 indexed value)",
+];
+
+/// How many rows `transfers` and `undecoded` have of one such event from each of the contracts 3 and 4.
+async fn transfers_and_undecoded(decoder: &Arc<Decoder>, stored_under: &Arc<Decoder>) -> [usize; 2] {
+    let odd = |contract| Log { contract: [contract; 20], ..log(TRANSFER, &[account(1), word(5)], &[account(2)]) };
+    let sealed = seal(&blocks(&[vec![vec![odd(3), odd(4)]]]), &[], std::slice::from_ref(stored_under)).unwrap();
+    let stored = Stored::new(&sealed).await;
+    [rows(&stored, whole(decoder, "transfers")).await.len(), rows(&stored, whole(decoder, "undecoded")).await.len()]
+}
+
 #[tokio::test]
-#[should_panic(expected = "it is read as an ERC-20 transfer")]
-async fn known_issue_a_bound_abi_does_not_read_a_transfer_that_indexes_its_amount_and_not_its_recipient() {
-    let mut decoders = Decoders::default();
-    add(&mut decoders, "odd", "Transfer(address indexed from, address to, uint256 indexed value)", &[0xc0]).unwrap();
-    let (decoder, logs) = (newest(&decoders), [log(crate::chain::TRANSFER, &[account(1), word(5)], &[account(2)])]);
-    assert!(table(&decoder, "transfers", &logs).await.is_empty(), "it is read as an ERC-20 transfer");
-    assert_eq!(table(&decoder, "transfer", &logs).await.len(), 1);
+async fn a_transfer_that_a_bound_abi_indexes_otherwise_is_not_read_as_erc_20s() {
+    for event in ODD_TRANSFERS {
+        let mut decoders = Decoders::default();
+        add(&mut decoders, "odd", event, &[]).unwrap();
+        let unbound = newest(&decoders);
+        add(&mut decoders, "odd", event, &[3]).unwrap();
+        let bound = newest(&decoders);
+        assert_eq!(Decoder::repair(&decoders).unwrap(), None);
+        assert_eq!(Vec::from_iter(bound.contested_tokens()), [Address::repeat_byte(3)]);
+        for stored_under in [&unbound, &bound] {
+            assert_eq!(transfers_and_undecoded(&unbound, stored_under).await, [2, 0]);
+            assert_eq!(transfers_and_undecoded(&bound, stored_under).await, [1, 1]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn such_an_abi_that_0_3_stored_keeps_its_version_and_gets_another() {
+    let (mut decoders, events) = (Decoders::default(), abi(&ODD_TRANSFERS[..1]));
+    let json = format!(r#"{{"abi":{events},"ledgerproof_contracts":["{}"]}}"#, Address::repeat_byte(3));
+    decoders.add(Abi { name: "odd".into(), json: json.into() });
+    let released = newest(&decoders);
+    decoders.add(Decoder::repair(&decoders).unwrap().unwrap());
+    assert_eq!(Decoder::repair(&decoders).unwrap(), None);
+    assert_eq!(released.contested_tokens().count(), 0);
+    assert_eq!(transfers_and_undecoded(&released, &released).await, [2, 0]);
+    assert_eq!(transfers_and_undecoded(&newest(&decoders), &released).await, [1, 1]);
 }

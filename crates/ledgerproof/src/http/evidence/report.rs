@@ -6,7 +6,7 @@ use evidence::{
     Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Fund, Holding, Line, MAX_LISTED_ENTRIES, MAX_NUMBER,
     Report, RuledToken, Undecoded, Unexplained, Wallet,
 };
-use holdings::{Balances, Books, Reconciliation, Statement, Subject};
+use holdings::{Balances, Books, Reconciliation, Rules, Statement, Subject};
 use query::Bound;
 
 pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Report {
@@ -104,7 +104,8 @@ fn report(
     let funds = subjects.into_iter().map(|subject| fund(bound, subject)).collect();
     let undecoded = Undecoded { wallet_events: undecoded.wallet_events, tokens: undecoded.tokens };
     let holdings::Unexplained { wallet_events, tokens, harmless_version } = unexplained;
-    let (stamp, rules) = (bound.stamp(), bound.view.tokens.rules(bound.tokens_version));
+    let rules = Rules::new(&bound.view, bound.tokens_version, bound.decoder_version);
+    let (stamp, rules) = (bound.stamp(), rules.expect("the answer was made under them").list().into_iter());
     Report {
         tokens_version: Some(stamp.tokens_version.0),
         funds_digest: Some(stamp.funds_digest),
