@@ -16,7 +16,11 @@ change may have been made. An ID for the command would do the same, but needs a 
 **Beside it.** Of 48 imports of tokens at once, some exited 2: all losers came back after exactly one second, for five. They now come back
 at random moments, and for a minute.
 
+A repeat of a user's removal or of a key's rotation is refused, so those commands failed though their change was made (`repeat-fails-though-made`).
+They now read the users or the keys first, and again if they end in doubt. They succeed if the user was there and is gone, or the keys have changed.
+
 The third find has [a file of its own](paused-node-applies-unread-change.md).
 
-**Tests.** `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `a_command_keeps_trying_while_other_changes_come_first` and
+**Tests.** `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `a_command_keeps_trying_while_other_changes_come_first`,
+`a_removal_or_a_rotation_whose_reply_is_lost_succeeds_if_it_was_made` and
 `a_repeat_succeeds_while_its_change_stands_and_not_over_a_correction`.

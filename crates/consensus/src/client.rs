@@ -38,8 +38,7 @@ impl Ledger for Consensus {
         let request = encode(command);
         let bytes = request.0.len();
         if bytes > MAX_COMMAND_BYTES {
-            let reason = format!("the request has {bytes} bytes, and the ledger takes {MAX_COMMAND_BYTES} at most");
-            return Err(Refusal::Invalid(reason).into());
+            return Err(Refusal::TooLarge { bytes, most: MAX_COMMAND_BYTES }.into());
         }
         let applied = async {
             let answer = self.ask_leader(Ask::Submit(request), timeout_for(bytes)).await;
@@ -237,6 +236,7 @@ mod tests {
             remembered: None,
             has_joined: Default::default(),
             incoming: Default::default(),
+            owed_skip: Default::default(),
             node: node.clone(),
             founders: Vec::new(),
             peers: net::Peers::new(&net::testing::credentials()).unwrap(),

@@ -243,6 +243,9 @@ pub enum Refusal {
     /// Check the change against the present state, if its sender still wants it.
     #[error("another change to {0} came first, so this one was not made")]
     Overtaken(Subject),
+    /// Ask for less at once.
+    #[error("the request has {bytes} bytes, and the ledger takes {most} at most")]
+    TooLarge { bytes: usize, most: usize },
 }
 
 /// Returns [`Refusal::Invalid`] with the formatted message unless the condition holds.

@@ -174,7 +174,7 @@ fn a_large_request_is_applied_everywhere_and_an_oversized_one_is_refused() {
         assert_eq!(view.funds.get("giant", view.funds.version).unwrap().1.len(), 800_000);
     }
     let refused = node.block_on(node.ledger.submit(import_of(3_000_000)));
-    assert!(matches!(refused, Err(LedgerError::Refused(Refusal::Invalid(reason))) if reason.contains("at most")));
+    assert!(matches!(refused, Err(LedgerError::Refused(Refusal::TooLarge { bytes, most })) if bytes > most));
 }
 
 #[test]

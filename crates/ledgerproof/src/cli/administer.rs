@@ -166,8 +166,17 @@ impl Administer {
             options.format.check_printable()?;
         }
         let client = options.connect()?;
-        let body = match &shown {
-            Shown::User(token) => client.issue(&call, token).await?.to_string().into(),
+        let body = match (&self, &shown) {
+            (_, Shown::User(token)) => client.issue(&call, token).await?.to_string().into(),
+            (Administer::Users(Users::Remove { name }), _) => {
+                let has = |list: &Value| Some(list["users"].as_array()?.iter().any(|user| user["name"] == **name));
+                let is_gone = |before: &Value, now: &Value| [has(before), has(now)] == [Some(true), Some(false)];
+                client.confirm(&call, &Call::get("users"), is_gone).await?
+            }
+            (Administer::Keys(Keys::Rotate), _) => {
+                let has_another = |before: &Value, now: &Value| before["cluster_keys"] != now["cluster_keys"];
+                client.confirm(&call, &Call::get("keys"), has_another).await?
+            }
             _ => client.bytes(&call).await?,
         };
         let (list, columns) = match shown {

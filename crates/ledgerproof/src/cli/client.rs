@@ -168,6 +168,26 @@ impl Client {
         }
     }
 
+    /// Makes a change whose repeat is refused. If its reply is lost, `listing` stands in for it, provided that `is_made`
+    /// finds the change in what that gave before and gives now.
+    pub async fn confirm(
+        &self,
+        call: &Call,
+        listing: &Call,
+        is_made: impl Fn(&Value, &Value) -> bool,
+    ) -> Result<Vec<u8>> {
+        let before = self.json(listing).await;
+        let error = match self.bytes(call).await {
+            Err(error) if !error.is::<Refused>() => error,
+            answered => return answered,
+        };
+        let Ok(before) = before else { return Err(error) };
+        match self.json(listing).await {
+            Ok(now) if is_made(&before, &now) => Ok(now.to_string().into()),
+            _ => Err(error),
+        }
+    }
+
     pub async fn is_ready(&self) -> bool {
         self.probe(&self.urls[0], "readyz").await.is_ok_and(|response| response.status().is_success())
     }

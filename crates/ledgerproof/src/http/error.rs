@@ -103,6 +103,7 @@ impl From<LedgerError> for ApiError {
     fn from(error: LedgerError) -> Self {
         match error {
             LedgerError::Refused(Refusal::Overtaken(_)) => Self { is_busy: true, ..Self::unavailable(error) },
+            LedgerError::Refused(Refusal::TooLarge { most, .. }) => Self::too_large("a change, as it is stored,", most),
             LedgerError::Refused(refusal) => Self::invalid(refusal),
             LedgerError::Unavailable(_) => Self::unavailable(error),
         }
@@ -144,5 +145,17 @@ impl From<import::ImportError> for ApiError {
 impl From<QueryRejection> for ApiError {
     fn from(rejection: QueryRejection) -> Self {
         Self::invalid(rejection.body_text())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_that_is_too_large_for_the_ledger_has_met_a_limit() {
+        let error = ApiError::from(LedgerError::from(Refusal::TooLarge { bytes: 65 << 20, most: 64 << 20 }));
+        assert_eq!((error.status, error.code), (StatusCode::PAYLOAD_TOO_LARGE, "limit"));
+        assert!(error.message.contains("64 MiB"), "{}", error.message);
     }
 }

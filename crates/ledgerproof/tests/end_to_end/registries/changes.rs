@@ -64,7 +64,7 @@ async fn relayed(
                 });
                 let mut part = [0; 4096];
                 while let read @ 1.. = from_client.read(&mut part).await? {
-                    if part.starts_with(b"POST") || part.starts_with(b"PUT") {
+                    if ["POST", "PUT", "DELETE"].iter().any(|method| part.starts_with(method.as_bytes())) {
                         *heard.lock().unwrap() = part[..read].into();
                         is_change.store(true, SeqCst);
                     } else if !part.starts_with(b"GET") {
@@ -141,6 +141,23 @@ async fn a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction() -
         assert_eq!(listed["rows"], json!([[wallet(last)]]));
         assert_eq!(output.status.success(), last == 1, "{output:?}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_or_a_rotation_whose_reply_is_lost_succeeds_if_it_was_made() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, node) = (&world.cluster.manifest, world.client().url().trim_start_matches("http://"));
+    let losing = async |arguments: &[&str]| relayed(&world, node, arguments, Some(Box::pin(async {}))).await;
+    cli(admin, &["users", "add", "kim"]).await?;
+    for name in ["kmi", "kim"] {
+        let (output, _) = losing(&["users", "remove", name]).await?;
+        assert_eq!(output.status.success(), name == "kim", "{output:?}");
+    }
+    let (output, _) = losing(&["keys", "rotate", "--format=json"]).await?;
+    let shown: Value = serde_json::from_slice(&output.stdout).with_context(|| format!("{output:?}"))?;
+    assert_eq!(shown["cluster_keys"].as_array().map(Vec::len), Some(2));
+    assert_eq!(shown, cli(admin, &["keys", "list"]).await?);
     Ok(())
 }
 
