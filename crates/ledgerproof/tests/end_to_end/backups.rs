@@ -293,7 +293,9 @@ async fn a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_und
     for (option, number) in options.iter().zip(&lost) {
         assert_refused(cli(&new, &["sql", "select count(*) from funds", option, number]).await, "skipped that number");
     }
-    let sql = "select max(decoder_version) from query_log";
-    let is_logged = || async { require(cli(&new, &["sql", sql]).await?["rows"].to_string().contains(&given[2]), "no") };
-    until("the number to be in the query log", is_logged).await
+    let client = &new.clients()?[0];
+    let certificate = || async { client.get("/v1/certificate", &[("fund", "ash".into())]).await?.ok() };
+    let certificate: Value = until("a certificate", certificate).await?;
+    assert_eq!(PINS.map(|pin| certificate["report"][pin].to_string())[..], given);
+    Ok(())
 }
