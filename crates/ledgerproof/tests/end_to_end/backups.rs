@@ -1,6 +1,6 @@
 //! A restore gives all that the backup had, or nothing.
 
-use crate::operations::{assert_refused, cli, cli_as, start_nodes, text};
+use crate::operations::{assert_refused, cli, cli_as, start_nodes, text, verdict};
 use crate::world::{NoSource, SMALL_CHAIN, Turn, World};
 use anyhow::{Context, Result};
 use harness::chain::Site;
@@ -291,7 +291,10 @@ async fn a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_und
     assert_eq!(amounts(&of_ash), amounts(&of_oak));
     assert_eq!(PINS.map(|pin| of_ash[pin].to_string())[..], given);
     for (option, number) in options.iter().zip(&lost) {
-        assert_refused(cli(&new, &["sql", "select count(*) from funds", option, number]).await, "skipped that number");
+        assert_refused(
+            verdict(&new, &["sql", "select count(*) from funds", option, number]).await,
+            "skipped that number",
+        );
     }
     let client = &new.clients()?[0];
     let certificate = || async { client.get("/v1/certificate", &[("fund", "ash".into())]).await?.ok() };

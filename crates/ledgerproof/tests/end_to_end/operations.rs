@@ -33,6 +33,17 @@ pub fn assert_refused(result: Result<Value>, code: &str) {
     assert!(error.contains(code), "{error}");
 }
 
+/// Waits until a command is answered or found invalid, and gives that.
+pub async fn verdict(manifest: &Manifest, arguments: &[&str]) -> Result<Value> {
+    let ask = || async {
+        match cli(manifest, arguments).await {
+            Err(error) if !error.to_string().contains("[invalid]") => Err(error),
+            verdict => Ok(verdict),
+        }
+    };
+    until("an answer or a refusal", ask).await?
+}
+
 /// A user's entries in the query log, less the tries that were told to ask again, which a slow machine adds.
 async fn answered(manifest: &Manifest, user: &str) -> Result<Vec<Value>> {
     let entries: Vec<Value> = serde_json::from_value(cli(manifest, &["log", "--user", user]).await?["entries"].take())?;

@@ -1,6 +1,6 @@
 //! Tokens that move balances by other events than ERC-20 transfers, through the command line.
 
-use crate::operations::cli;
+use crate::operations::{cli, verdict};
 use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
 use anyhow::Result;
 use harness::oracle::TRANSFER_TOPIC as TRANSFER;
@@ -153,7 +153,7 @@ async fn a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_pa
     let sql = format!(
         "select (select count(*) from transfers where token = '{odd}'), (select max(reason) from undecoded where contract = '{odd}')"
     );
-    assert_eq!(cli(&world.cluster.manifest, &["sql", &sql]).await?["rows"], json!([[0, "ambiguous_abi"]]));
+    assert_eq!(verdict(&world.cluster.manifest, &["sql", &sql]).await?["rows"], json!([[0, "ambiguous_abi"]]));
 
     let certificate = || async { world.client().get("/v1/certificate", &[("fund", "Payer".into())]).await?.ok() };
     let certificate: Value = until("a certificate", certificate).await?;

@@ -1,6 +1,6 @@
 //! Two of five machines are restored from snapshots, after changes that only one other member has.
 
-use crate::operations::{assert_refused, cli, cli_as, text};
+use crate::operations::{assert_refused, cli, cli_as, text, verdict};
 use crate::world::{SMALL_CHAIN, World};
 use anyhow::{Context, Result};
 use harness::cluster::Node;
@@ -103,7 +103,10 @@ async fn if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledg
     let other_wallet = world.turn.site.write("late.csv", &format!("fund,wallet\nlate,0x{}\n", "56".repeat(20)))?;
     let import = ["funds", "import", text(&other_wallet)];
     let given_up = until("the import", || cli(&cluster.manifest, &import)).await?["funds_version"].to_string();
-    assert_refused(cli(&cluster.manifest, &["holdings", "late", "--funds-version", "2"]).await, "no funds version 2");
+    assert_refused(
+        verdict(&cluster.manifest, &["holdings", "late", "--funds-version", "2"]).await,
+        "no funds version 2",
+    );
     cluster.start()?;
     for client in &cluster.clients {
         let refusal = || async {
@@ -134,7 +137,7 @@ async fn if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledg
     forgotten.assert_remembered().await?;
     until("another import", || cli(&cluster.manifest, &import)).await?;
     for lost in ["3", &given_up] {
-        assert_refused(cli(&cluster.manifest, &["holdings", "late", "--funds-version", lost]).await, "skipped");
+        assert_refused(verdict(&cluster.manifest, &["holdings", "late", "--funds-version", lost]).await, "skipped");
     }
     let is_whole = || async {
         let status = world.client().get("/v1/status", &[]).await?.ok()?;
