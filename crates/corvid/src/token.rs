@@ -1,4 +1,4 @@
-//! What a raw event says of token balances. No ABI enters into it, so adding one changes no balance and no mark.
+//! What a raw event says of token balances. No ABI enters into it, so adding one rebuilds no index of them.
 
 use crate::body::Event;
 use crate::word::Word;
