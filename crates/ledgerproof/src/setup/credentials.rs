@@ -24,7 +24,7 @@ pub fn reissue(dir: &Directory, name: &str) -> Result<()> {
 /// not yet still trust each other, so they can be restarted one at a time.
 pub fn rotate(dir: &Directory) -> Result<()> {
     let due = Step::due(dir)?;
-    let untold = Step::ALL.into_iter().find(|step| dir.join(&step.mark()).exists());
+    let untold = Step::ALL.into_iter().find(|step| dir.join(step.mark()).exists());
     let step = untold.unwrap_or(due);
     if step == due {
         dir.write(&step.mark(), "")?;
@@ -42,7 +42,7 @@ pub fn rotate(dir: &Directory) -> Result<()> {
         "Step {} of 3: {effect}.\nGive clients ca.pem, give each node its NAME.keys, and restart them one at a time.{again}",
         step as u8
     )?;
-    Ok(fs::remove_file(dir.join(&step.mark()))?)
+    Ok(fs::remove_file(dir.join(step.mark()))?)
 }
 
 #[derive(Clone, Copy, PartialEq)]
