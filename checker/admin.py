@@ -1,6 +1,7 @@
 """An admin who changes funds, ABIs, users and the signing key, and tries each user's token on other people's funds."""
 
 import json
+import time
 
 from checker.analyst import Shared, Visitor
 from checker.client import Client, User
@@ -13,6 +14,11 @@ MANY_FUNDS = 70
 MOST_ABIS = 5
 """Each costs the cluster a pass over all of its events."""
 MOST_USERS = 40
+NEEDED_REPLIES = {
+    *((kind, 200) for kind in ("add_abi_again", "import", "rotate_key", "add_user", "revoke")),
+    ("late_import", 503),
+    ("holdings", 403),
+}
 
 
 class Admin(Visitor):
@@ -29,12 +35,16 @@ class Admin(Visitor):
         steps = [self.import_fund, self.import_many, self.add_abi, self.add_user, self.revoke, self.list_registry]
         self.random.choices([*steps, self.rotate_key, self.impersonate], [3, 0.1, 0.3, 1, 0.4, 2, 0.5, 12])[0]()
 
-    def change_everything(self) -> None:
-        """Makes each kind of change once, since some are drawn so seldom that a short record may lack them."""
-        for step in (self.add_abi, self.import_fund, self.rotate_key, self.add_user, self.revoke, self.add_user):
-            step()
-        for user, fund in self.users[-1:]:
-            self.call("holdings", {"fund": fund}, user)
+    def change_everything(self, deadline: float) -> None:
+        """Makes each kind of change, since some are drawn so seldom that a short record may lack them."""
+        while True:
+            for step in (self.add_abi, self.import_fund, self.rotate_key, self.add_user, self.revoke, self.add_user):
+                step()
+            for user, fund in self.users[-1:]:
+                self.call("holdings", {"fund": fund}, user)
+                self.call("holdings", {"fund": self._fund(0)}, user)
+            if NEEDED_REPLIES.issubset(self.client.replies) or time.monotonic() > deadline:
+                return
 
     def import_fund(self) -> None:
         """Also sends another file for the fund, as if that had been held up on its way until after the import."""

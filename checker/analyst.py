@@ -184,22 +184,26 @@ class Analyst(Visitor):
         self.call("certificate", ask)
 
     def sql(self) -> None:
-        name, last = self.random.choice(sorted(QUERIES)), self.block()
+        if ask := self.query(self.random.choice(sorted(QUERIES))):
+            ask |= self.bound(ask["note"]["last"] or 1)
+            # PostgreSQL's notice shortens the hash, so there an orphan could not be told from a wrong answer.
+            self.ask(self.random.choice(["sql", "csv"] if "provisional" in ask else ["sql", "csv", "pg", "pg"]), ask)
+
+    def query(self, name: str) -> Ask | None:
+        """None while its table has no ABI."""
+        last = self.block()
         first = max(0, last - self.random.choice([0, 3, 100, 3000]))
         if name in WIDE:
             # Few spans, since the oracle takes long over each.
             stride = 1 << max(self.shared.watermark.bit_length() - 3, 0)
             first, last = 0, self.shared.watermark // stride * stride
         constants = {"first": first, "last": last, "wallet": self.wallet(), "tx": self.lead()["tx_hash"]}
-        ask = {"sql": QUERIES[name][0].format(**constants), "note": {"query": name, **constants}} | self.bound(
-            last or 1
-        )
+        ask: Ask = {"sql": QUERIES[name][0].format(**constants), "note": {"query": name, **constants}}
         if name == "deposits":
             if self.shared.deposit_version is None:
-                return
+                return None
             ask["decoder_version"] = self.shared.deposit_version
-        # PostgreSQL's notice shortens the hash, so there an orphan could not be told from a wrong answer.
-        self.ask(self.random.choice(["sql", "csv"] if "provisional" in ask else ["sql", "csv", "pg", "pg"]), ask)
+        return ask
 
     def branch(self) -> None:
         self.call(

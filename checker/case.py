@@ -51,6 +51,11 @@ class Case:
     def resolve(self, at: int | str) -> int:
         return at if isinstance(at, int) else bisect_right(self.chain.times_ms, moment_ms(at)) - 1
 
+    def certifies_no_block(self, entry: Entry) -> bool:
+        """Whether it asks for the certificate of a statement whose period has no block."""
+        ask = entry.ask
+        return entry.kind == "certificate" and "after" in ask and self.resolve(ask["after"]) >= self.resolve(ask["at"])
+
     def walks(self, kind: str, rows: str) -> Iterator[Entry]:
         """The canonical answers of a kind. Pages are joined: their `rows` in turn, and their warnings added."""
         answers = self.history.answers(kind)

@@ -5,10 +5,11 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-from checker import judge_answers, judge_history, judge_marks
+from checker import judge_answers, judge_history, judge_marks, judge_rules
 from checker.case import Case, Verdicts
 from checker.chain import Chain, settled_tip
 from checker.history import History
+from checker.queries import QUERIES
 
 PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_answers.bounds,
@@ -25,10 +26,12 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_answers.certificates,
     judge_marks.undecoded,
     judge_marks.unexplained,
+    judge_rules.tokens_rules,
     judge_history.watermark_never_falls,
     judge_history.stalls_explained,
     judge_history.same_answer_again,
     judge_history.registries_survive,
+    judge_history.backups,
     judge_history.repeats_are_harmless,
     judge_history.late_changes,
     judge_history.signing_keys,
@@ -40,6 +43,25 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_history.clean_errors,
     judge_history.heals,
 ]
+NEEDS: dict[Callable[[Case], Verdicts], set[object]] = {
+    judge_answers.holdings: {"rows"},
+    judge_answers.by_wallet: {"rows"},
+    judge_answers.statements: {"rows"},
+    judge_answers.movements: {"rows"},
+    judge_answers.reconciliations: {"rows"},
+    judge_answers.sql: {"sql", "csv", "pg", *QUERIES},
+    judge_answers.refusals: {400, 409},
+    judge_marks.undecoded: {"sql", "holdings"},
+    judge_marks.unexplained: {"holdings", "unexplained"},
+    judge_rules.tokens_rules: {"standard", "wrapped", "non_fungible", "indexed_amount", "rows"},
+    judge_history.watermark_never_falls: {"watermark", "holdings"},
+    judge_history.registries_survive: {"import", "funds", "abis"},
+    judge_history.signing_keys: {"rotate_key", "keys", "certificate"},
+    judge_history.tokens: {200, 401},
+    judge_history.fund_limits: {200, 403},
+    judge_history.admin_log: {"sql", "add_user", "import", "add_abi"},
+}
+"""For a promise of several parts, the traits that must each be among the entries that it judged."""
 SHOWN_FAULTS = 3
 SHOWN_CHARACTERS = 500
 SETTLING_S = 30.0
@@ -55,7 +77,7 @@ def read_chain(history: History, corvid: str) -> Chain:
 
 
 def check(case: Case) -> bool:
-    """Prints a line for each promise. One that the record never put to the test does not pass."""
+    """Prints a line for each promise. One that the record never put to the test, in whole or in part, does not pass."""
     print(summary(case))
     passed = True
     for promise in PROMISES:
@@ -78,7 +100,9 @@ def summary(case: Case) -> str:
 def report(case: Case, promise: Callable[[Case], Verdicts]) -> tuple[bool, str]:
     verdicts = list(promise(case))
     broken = [(entry, fault) for entry, fault in verdicts if fault]
-    outcome = f"BROKEN {len(broken)} times" if broken else "kept" if verdicts else "UNTESTED"
+    lacking = NEEDS.get(promise, set()).difference(*(entry.traits for entry, _ in verdicts))
+    untested = " ".join(["UNTESTED", *sorted(map(str, lacking))])
+    outcome = f"BROKEN {len(broken)} times" if broken else "kept" if verdicts and not lacking else untested
     lines = [f"{promise.__name__:24}{len(verdicts):7} judged  {outcome}"]
     for entry, fault in broken[:SHOWN_FAULTS]:
         lines.append(

@@ -27,6 +27,8 @@ ROUTES = {
     "reconcile": ("POST", "/v1/reconcile"),
     "import": ("POST", "/v1/funds"),
     "late_import": ("POST", "/v1/funds"),
+    "import_rule": ("POST", "/v1/tokens"),
+    "ruled": ("GET", "/v1/holdings"),
     "revision": ("GET", "/v1/me"),
     "add_abi": ("POST", "/v1/abis"),
     "add_abi_again": ("POST", "/v1/abis"),
@@ -38,6 +40,9 @@ ROUTES = {
 
 NOTES = ("body", "subject", "revision", "note")
 """The members of an ask that are not parameters. `note` is for the judge."""
+
+OWN_NAMES = re.compile(r"\b(?:0x[0-9a-f]{40}|(?:audit|analyst)-\w+-\d+|Audit\w+|Deposit)\b")
+"""Wallets, and the admin's names for funds, users and events."""
 
 CSV_BOUND = re.compile(r"(.*) at block (\d+) (0x\w+) \(funds version (\d+); decoder version (\d+)\) \[.*\]")
 
@@ -85,6 +90,9 @@ class Client:
     def __init__(self, cluster: Json, ca: Path | None, recorder: Recorder) -> None:
         self.nodes = {node["name"]: node for node in query_nodes(cluster)}
         self.recorder = recorder
+        self.timeout = TIMEOUT_S
+        self.replies: set[tuple[str, int]] = set()
+        """The kinds and statuses so far, with 200 for any success."""
         self._waiting: list[str] = []
         self._admin = User(cluster.get("user", "admin"), cluster["token"])
         secure = any(node["http"].startswith("https") for node in self.nodes.values())
@@ -105,13 +113,14 @@ class Client:
         entry = Entry(kind, ask, node, user.name if user else None, sent, time.monotonic(), status, reply, retry_after)
         token = reply.pop("token") if kind == "add_user" and entry.answered else None
         self.recorder.add(entry)
+        self.replies.add((kind, 200 if entry.answered else status))
         if token:
             reply["token"] = token
         return entry
 
     def _send(self, node: Json, kind: str, ask: Ask, user: User) -> tuple[int, Json, str | None]:
         if kind == "pg":
-            return *postgres.query(node["pg"], (user.name, user.token), ask, self._tls, TIMEOUT_S), None
+            return *postgres.query(node["pg"], (user.name, user.token), ask, self._tls, self.timeout), None
         method, path = ROUTES.get(kind, ("GET", f"/v1/{kind}"))
         url, body = node["http"] + path.format(**ask), ask.get("body")
         parameters = {name: value for name, value in ask.items() if name not in NOTES}
@@ -120,11 +129,13 @@ class Client:
         elif parameters:
             url += "?" + urlencode({name: "true" if value is True else value for name, value in parameters.items()})
         status, reply, retry_after, revision = fetch(
-            url, method, body, user.token, self._tls, revision=ask.get("revision")
+            url, method, body, user.token, self._tls, self.timeout, ask.get("revision")
         )
         if kind == "revision" and status == 200:
             return status, {"revision": revision}, None
         try:
+            if kind == "backup" and status == 200:
+                return status, _outline(json.loads(reply)), None
             return (
                 status,
                 _export(reply.decode()) if kind == "csv" and status == 200 else json.loads(reply),
@@ -132,6 +143,11 @@ class Client:
             )
         except ValueError:
             return status, reply.decode(errors="replace"), retry_after
+
+
+def _outline(backup: Json) -> Json:
+    """Leaves out a backup's secrets, and its query log, which names what the rest may lack."""
+    return {"names": sorted(set(OWN_NAMES.findall(json.dumps(backup["genesis"]))))}
 
 
 def _export(text: str) -> Json:

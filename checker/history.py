@@ -41,6 +41,13 @@ class Entry:
     def bounded(self) -> bool:
         return self.answered and isinstance(self.reply, dict) and self.reply.get("block") is not None
 
+    @property
+    def traits(self) -> set[object]:
+        """What sort of case it is: its kind, its status, its query or rule, and `rows` if its answer has any."""
+        note, reply = self.ask.get("note", {}), self.reply if isinstance(self.reply, dict) else {}
+        has_rows = any(reply.get(name) for name in ("holdings", "lines", "movements", "breaks"))
+        return {self.kind, self.status, note.get("query"), note.get("rule"), "rows" if has_rows else None}
+
 
 @dataclass
 class History:

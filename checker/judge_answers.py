@@ -194,10 +194,12 @@ def index_agrees(case: Case) -> Verdicts:
 
 
 def refusals(case: Case) -> Verdicts:
-    """SQL with a constant limit past W is refused, in whatever form."""
+    """SQL with a constant limit past W is refused, in whatever form. So is a certified statement of no block."""
     for entry in case.history.entries:
         if "overreach" in entry.ask.get("note", {}) and not entry.undecided:
             yield entry, differ(entry.status, 409)
+        elif case.certifies_no_block(entry) and not entry.undecided and entry.status != 409:
+            yield entry, differ(entry.status, 400)
 
 
 def certificates(case: Case) -> Verdicts:

@@ -10,6 +10,7 @@ from itertools import accumulate
 
 from checker.analyst import PINS, pinned
 from checker.case import Case, Verdicts, differ
+from checker.client import OWN_NAMES
 from checker.history import NO_REPLY, Entry, Json
 from checker.load import is_whole, logged_at
 
@@ -78,6 +79,18 @@ def registries_survive(case: Case) -> Verdicts:
         yield entry, differ([name for name in added if name in listed], added)
 
 
+def backups(case: Case) -> Verdicts:
+    """A backup has each version of the funds, each ABI and each valid user that was acknowledged."""
+    revoked = {change.ask["subject"] for change in case.history.of("revoke")}
+    for backup in case.history.answers("backup"):
+        changes = [e for e in case.history.answers("import", "add_abi", "add_user") if e.done < backup.sent]
+        made = {
+            name for change in changes for name in OWN_NAMES.findall(change.ask.get("subject") or change.ask["body"])
+        }
+        lacking = sorted(made - revoked - set(backup.reply["names"]))
+        yield backup, f"it lacks {lacking}" if lacking else None
+
+
 def repeats_are_harmless(case: Case) -> Verdicts:
     """An ABI that is sent a second time makes no version."""
     for entry in case.history.answers("add_abi_again"):
@@ -87,7 +100,10 @@ def repeats_are_harmless(case: Case) -> Verdicts:
 def late_changes(case: Case) -> Verdicts:
     """An import that was prepared before another of the same fund was acknowledged is not made."""
     for entry in case.history.of("late_import"):
-        yield entry, None if entry.undecided else f"got {entry.status} {entry.reply}"
+        if not entry.undecided:
+            yield entry, f"got {entry.status} {entry.reply}"
+        elif entry.retry_after:
+            yield entry, None
 
 
 def signing_keys(case: Case) -> Verdicts:
@@ -187,13 +203,6 @@ def log_windows(case: Case) -> Verdicts:
                 yield entry, differ(entry.reply["entries"], rows[-entry.ask["limit"] :])
 
 
-def _may_be_invalid(case: Case, entry: Entry) -> bool:
-    """A cursor may be of a replaced block, and two dates may leave no block between them."""
-    if isinstance(entry.ask.get("after"), str):
-        return case.resolve(entry.ask["after"]) == case.resolve(entry.ask["at"])
-    return bool(entry.ask.get("note", {}).get("orphanable"))
-
-
 def clean_errors(case: Case) -> Verdicts:
     """A valid request is answered, or refused with a code that fits it, and with `Retry-After` by a busy node."""
     revocations = case.history.of("revoke")
@@ -205,8 +214,12 @@ def clean_errors(case: Case) -> Verdicts:
                 entry,
                 None if any(r.ask == entry.ask and r.sent < entry.sent for r in revocations) else "the user was lost",
             )
-        elif not (entry.status == 400 and _may_be_invalid(case, entry)):
-            code = entry.reply.get("error", {}).get("code") if isinstance(entry.reply, dict) else None
+            continue
+        code = entry.reply.get("error", {}).get("code") if isinstance(entry.reply, dict) else None
+        # A provisional cursor may be of a block that has been replaced.
+        if entry.status == 400 and (case.certifies_no_block(entry) or entry.ask.get("note", {}).get("orphanable")):
+            yield entry, differ(code, "invalid")
+        else:
             fits = code in ERROR_CODES.get(entry.status, ()) and (entry.user or entry.status not in (401, 403))
             yield entry, None if fits else f"got {entry.status} {entry.reply}"
             if fits and entry.kind != "pg" and entry.reply["error"]["message"].startswith(BUSY):

@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from itertools import cycle
 from pathlib import Path
 
 from checker.accounts import parse_funds
@@ -14,7 +15,8 @@ from checker.admin import Admin
 from checker.analyst import Analyst, Shared, pinned
 from checker.client import Client, User, query_nodes
 from checker.history import Ask, Entry, Json, Recorder
-from checker.queries import TOKENS, UNDECODED
+from checker.queries import QUERIES, TOKENS, UNDECODED
+from checker.token_rules import ask_about_rules
 
 SAMPLED_FUNDS = 12
 MOST_WALLETS = 1000
@@ -76,14 +78,23 @@ class Load:
         """Every fault must have ended, or end within `PATIENCE_S`."""
         with ThreadPoolExecutor(len(self.client.nodes)) as pool:
             list(pool.map(self._await_health, self.client.nodes))
-            self._admin.change_everything()
+            self.client.timeout = PATIENCE_S
+            self._admin.change_everything(time.monotonic() + PATIENCE_S)
             list(pool.map(self._ask_everything, self.client.nodes))
             list(pool.map(self._sweep, self.client.nodes))
-        deadline = time.monotonic() + PATIENCE_S
+
+        def insist_at(node: str, kind: str, ask: Ask) -> Entry:
+            return self._insist(node, kind, ask, time.monotonic() + PATIENCE_S)
 
         def insist(kind: str, ask: Ask) -> Entry:
-            return self._insist(random.choice(list(self.client.nodes)), kind, ask, deadline)
+            return insist_at(random.choice(list(self.client.nodes)), kind, ask)
 
+        analyst = Analyst(self.client, self._shared, str(self._seed))
+        for name, kind in zip(QUERIES, cycle(["sql", "csv", "pg"])):
+            if ask := analyst.query(name):
+                insist(kind, ask)
+        insist("unexplained", {"fund": self._shared.funds[0], "limit": 60})
+        insist("certificate", {"fund": self._shared.funds[0], "kind": "statement", "after": 1, "at": 1})
         for user, _ in self._admin.users:
             insist("log", {"user": user.name, "limit": WHOLE_LOG})
         if (whole := insist("log", {"limit": WHOLE_LOG})).answered:
@@ -93,6 +104,8 @@ class Load:
         for version in {answer.reply["decoder_version"] for answer in self._shared.answers}:
             insist("sql", {"sql": UNDECODED, "decoder_version": version, "note": {"undecoded": True}})
         insist("sql", {"sql": TOKENS, "note": {"tokens": True}})
+        insist("backup", {})
+        ask_about_rules(insist_at, list(self.client.nodes))
 
     def _ask_everything(self, seed: str) -> None:
         """So that a short record, or one of a slow machine, still puts every promise to the test."""

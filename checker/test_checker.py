@@ -12,10 +12,10 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from checker import history, judge_answers, judge_history, judge_marks
+from checker import history, judge_answers, judge_history, judge_marks, judge_rules
 from checker.case import Case, Verdicts
 from checker.chain import Chain
-from checker.check import PROMISES, read_chain
+from checker.check import NEEDS, PROMISES, read_chain, report
 from checker.demo import demo
 from checker.extremes import extreme_events
 from checker.history import Entry, History, Json
@@ -102,7 +102,37 @@ class DoctoredRecords(unittest.TestCase):
     def test_the_honest_record_keeps_every_promise(self) -> None:
         for promise in PROMISES:
             with self.subTest(promise.__name__):
-                self.assertEqual({fault for _, fault in promise(Case(self.honest, self.chain))}, {None})
+                self.assertTrue(*report(Case(self.honest, self.chain), promise))
+
+    def test_a_promise_is_not_kept_with_nothing_asked_or_no_reply(self) -> None:
+        silent = [replace(e, status=history.NO_REPLY, reply="timed out", retry_after=None) for e in self.honest.entries]
+        for entries in ([], silent):
+            case = Case(History(self.honest.setting, entries), self.chain)
+            self.assertEqual([promise.__name__ for promise in PROMISES if report(case, promise)[0]], [])
+
+    def test_a_promise_is_not_kept_with_a_part_untested(self) -> None:
+        for promise, part in ((judge_history.tokens, 401), (judge_history.fund_limits, 403), (judge_answers.sql, "pg")):
+            self.assertIn(part, NEEDS[promise])
+            rest = History(self.honest.setting, [e for e in self.honest.entries if part not in e.traits])
+            self.assertIn(f"UNTESTED {part}", report(Case(rest, self.chain), promise)[1])
+
+    def test_a_rule_that_is_ignored_or_applied_to_an_earlier_version(self) -> None:
+        for rule in ("wrapped", "non_fungible", "indexed_amount"):
+            ruled = [e for e in self.honest.answers("ruled") if {rule, "rows"} <= e.traits]
+            self.caught_in(judge_rules.tokens_rules, ruled[0], lambda e: add_one(e.reply["holdings"][0], "amount"))
+            self.caught_in(judge_rules.tokens_rules, ruled[-1], lambda e: e.ask["note"].update(rule="standard"))
+
+    def test_a_backup_that_lacks_a_change(self) -> None:
+        first_wallet = self.honest.answers("import")[0].ask["body"].splitlines()[1].split(",")[1]
+        valid_user = [e.user for e in self.honest.answers("me") if e.user][-1]
+        for name in (first_wallet, valid_user, "Deposit"):
+            self.caught(judge_history.backups, "backup", lambda e, name=name: e.reply["names"].remove(name))
+
+    def test_a_period_with_no_block(self) -> None:
+        empty = [e for e in self.honest.of("certificate") if e.status == 400][-1]
+        self.caught_in(judge_answers.refusals, empty, lambda e: setattr(e, "status", 200))
+        self.caught_in(judge_history.clean_errors, empty, lambda e: e.ask.update(after=0))
+        self.caught_in(judge_history.clean_errors, empty, lambda e: e.reply["error"].update(code="internal"))
 
     def test_bounds(self) -> None:
         self.caught(judge_answers.bounds, "watermark", lambda e: e.reply.update(block_hash=WRONG_HASH))

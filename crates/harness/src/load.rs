@@ -123,6 +123,11 @@ pub struct Load {
 impl Load {
     pub fn start(plan: &Plan, target: &Target, recorder: &Recorder) -> Result<Self> {
         ensure!(plan.rate > 0.0 && !target.clients.is_empty(), "a load needs a node and a rate above zero");
+        let asks_for_wallets = plan.mix.get(&Kind::Wallet).is_some_and(|weight| *weight > 0.0);
+        ensure!(
+            !asks_for_wallets || !target.wallets.is_empty(),
+            "questions about wallets need an oracle that has some"
+        );
         let clients = target.clients.iter().map(|client| client.with_timeout(ANSWER_TIMEOUT)).collect();
         let asker = Asker { clients, recorder: recorder.clone(), seen: Arc::default(), connections: plan.connections };
         let picker = Picker::new(plan, target)?;

@@ -255,7 +255,7 @@ async fn execute(command: Command) -> Result<()> {
         Command::Load(load) => load.run().await,
         Command::Check(command) => {
             let report = command.run().await?;
-            report.verdict()?;
+            report.full_verdict()?;
             print!("{report}");
             Ok(())
         }
@@ -307,8 +307,7 @@ impl Run {
         let failed = runs.iter().filter(|(passed, _)| !passed).count();
         print!("== in all: {} scenarios, {failed} failed, {faults} faults\n{timing}", runs.len());
         ensure!(failed == 0, "{failed} scenarios failed");
-        ensure!(!self.timed || timing.within_limits(), "a limit on time was passed");
-        Ok(())
+        if self.timed { timing.verdict() } else { Ok(()) }
     }
 
     /// Returns whether the scenario passed, and its record. Its folder is kept if it failed or was slow.

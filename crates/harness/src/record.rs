@@ -5,7 +5,7 @@
 use crate::client::Client;
 use crate::question::{Answer, Outcome, Question, Subject};
 use crate::rpc::{Position, Rpc};
-use crate::wait::until;
+use crate::wait::{require, until};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -161,6 +161,19 @@ impl Recorder {
             self.insist(client, Question::at(subject, block)).await?;
         }
         Ok(())
+    }
+
+    /// Asks until the outcome is of the wanted kind.
+    pub async fn ask_until(&self, client: &Client, question: Question, wanted: fn(&Outcome) -> bool) -> Result<()> {
+        let attempt = || async {
+            let outcome = self.ask(client, question.clone()).await;
+            require(wanted(&outcome), format!("{outcome:?}"))
+        };
+        until(&format!("{} to reply as it should to {question:?}", client.url()), attempt).await
+    }
+
+    pub fn has_an_answer(&self) -> bool {
+        exchanges(&self.entries.lock()).any(|exchange| matches!(exchange.outcome, Outcome::Answer(_)))
     }
 
     /// Hands over the entries so far.

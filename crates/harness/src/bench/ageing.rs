@@ -68,6 +68,8 @@ impl Run<'_> {
         let mut samples = Vec::new();
         for round in 0..self.options.rounds {
             let sample = self.round(round).await?;
+            let unmeasured = sample.iter().find(|(_, value)| value.is_nan());
+            ensure!(unmeasured.is_none(), "a round asked nothing for {unmeasured:?}: it needs a higher rate");
             let figures: Vec<String> = sample.iter().map(|(name, value)| format!("{name} {value:.1}")).collect();
             println!("round {}: {}", round + 1, figures.join(", "));
             samples.push(sample);

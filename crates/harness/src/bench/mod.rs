@@ -17,7 +17,7 @@ use crate::cluster::{Cluster, NodeSpec};
 use crate::load::{Load, Plan, Target};
 use crate::oracle::{Funds, Grid, Oracle};
 use crate::record::{Entry, Recorder};
-use crate::wait::{require, within};
+use crate::wait::{PATIENCE, require, within};
 use anyhow::{Context, Result};
 use corvid_sim::{Profile, Simulator};
 use std::path::{Path, PathBuf};
@@ -107,7 +107,7 @@ async fn until_indexed(chain: &Chain, cluster: &Cluster) -> Result<()> {
     within(BACKFILL_LIMIT, "history to be indexed", indexed).await
 }
 
-/// Runs a load until `until` is done, and gives its record. A wrong answer is an error.
+/// Runs a load until `until` is done and some query has been answered, and gives its record. A wrong answer is an error.
 async fn measure(
     plan: &Plan,
     target: &Target,
@@ -117,6 +117,7 @@ async fn measure(
     let recorder = Recorder::default();
     let load = Load::start(plan, target, &recorder)?;
     until.await?;
+    within(PATIENCE, "an answer", || async { require(recorder.has_an_answer(), "there is none") }).await?;
     load.finish().await?;
     let entries = recorder.take();
     check(&entries, oracle).verdict()?;

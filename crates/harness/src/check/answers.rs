@@ -7,6 +7,8 @@ use crate::record::Exchange;
 
 pub enum Verdict {
     Right,
+    /// It shows nothing of any query's answer.
+    RightWatermark,
     Unjudged,
     OffChain,
     Unavailable,
@@ -47,7 +49,7 @@ fn judge_watermark(watermark: &Watermark, oracle: &Oracle) -> Judgement {
         None => Ok(Verdict::Unjudged),
         Some((hash, _)) if hash != watermark.block_hash => Err((Promise::NoOrphans, format!("the chain has {hash}"))),
         Some((_, events)) if events != watermark.events => Err((Promise::RightAnswers, format!("expected {events}"))),
-        Some(_) => Ok(Verdict::Right),
+        Some(_) => Ok(Verdict::RightWatermark),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Judges a record against each promise.
 
 mod answers;
+mod coverage;
 mod order;
 mod stalls;
 mod timing;
@@ -61,7 +62,7 @@ pub struct Report {
     pub violations: Vec<Violation>,
     pub faults: usize,
     pub questions: usize,
-    /// Answers that were compared with the oracle's.
+    /// Answers to queries that were compared with the oracle's.
     pub judged: usize,
     /// Certified answers at blocks that the oracle does not know.
     pub unjudged: usize,
@@ -69,19 +70,21 @@ pub struct Report {
     pub off_chain: usize,
     /// Questions that got 503 or no reply.
     pub unavailable: usize,
+    pub untested: Vec<Promise>,
     pub timing: Timing,
 }
 
 pub fn check(entries: &[Entry], oracle: &Oracle) -> Report {
     let all: Vec<_> = exchanges(entries).collect();
-    let mut report = Report { questions: all.len(), timing: Timing::of(entries), ..Report::default() };
+    let (untested, timing) = (coverage::untested(&all), Timing::of(entries));
+    let mut report = Report { questions: all.len(), untested, timing, ..Report::default() };
     for verdict in all.par_iter().map(|exchange| answers::judge(exchange, oracle)).collect::<Vec<_>>() {
         match verdict {
             Ok(answers::Verdict::Right) => report.judged += 1,
             Ok(answers::Verdict::Unjudged) => report.unjudged += 1,
             Ok(answers::Verdict::OffChain) => report.off_chain += 1,
             Ok(answers::Verdict::Unavailable) => report.unavailable += 1,
-            Ok(answers::Verdict::NoClaim) => {}
+            Ok(answers::Verdict::RightWatermark | answers::Verdict::NoClaim) => {}
             Err(violation) => report.violations.push(violation),
         }
     }
@@ -124,10 +127,17 @@ fn certified_block(exchange: &Exchange) -> Option<u64> {
 }
 
 impl Report {
-    /// Fails if a promise was broken, or if nothing was judged.
+    /// Fails if a promise was broken, or if no query's answer was judged.
     pub fn verdict(&self) -> Result<()> {
         ensure!(self.violations.is_empty(), "promises were broken\n{self}");
         ensure!(self.judged > 0, "no answer could be judged\n{self}");
+        Ok(())
+    }
+
+    /// The verdict on a run that is to show all promises kept. It also fails if one was never put to the test.
+    pub fn full_verdict(&self) -> Result<()> {
+        self.verdict()?;
+        ensure!(self.untested.is_empty(), "never put to the test: {:?}\n{self}", self.untested);
         Ok(())
     }
 }

@@ -7,10 +7,10 @@ use crate::rpc::Position;
 use std::collections::{BTreeSet, HashMap};
 
 /// The highest value that any client had received by each moment.
-struct HighWater(Vec<(Time, u64)>);
+pub struct HighWater(Vec<(Time, u64)>);
 
 impl HighWater {
-    fn new(exchanges: &[&Exchange], value: impl Fn(&Exchange) -> Option<u64>) -> Self {
+    pub fn new(exchanges: &[&Exchange], value: impl Fn(&Exchange) -> Option<u64>) -> Self {
         let mut seen: Vec<_> = exchanges.iter().filter_map(|each| Some((each.received, value(each)?))).collect();
         seen.sort_by(|a, b| a.0.total_cmp(&b.0));
         let mut highest = 0;
@@ -21,7 +21,7 @@ impl HighWater {
         Self(seen)
     }
 
-    fn before(&self, moment: Time) -> Option<u64> {
+    pub fn before(&self, moment: Time) -> Option<u64> {
         self.0[..self.0.partition_point(|(received, _)| *received < moment)].last().map(|(_, highest)| *highest)
     }
 }
@@ -42,15 +42,20 @@ pub fn watermark_falls(exchanges: &[&Exchange]) -> Vec<Violation> {
     exchanges.iter().filter_map(fall).collect()
 }
 
-/// Settled blocks are never rolled back, so the number of their records never falls.
-pub fn lost_records(exchanges: &[&Exchange]) -> Vec<Violation> {
-    let count = |exchange: &Exchange| match (&exchange.question, &exchange.outcome) {
+/// The last block that was counted, and the number of records.
+pub fn record_count(exchange: &Exchange) -> Option<(u64, u64)> {
+    match (&exchange.question, &exchange.outcome) {
         (Question::Records { through }, Outcome::Records(count)) => Some((*through, *count)),
         _ => None,
-    };
+    }
+}
+
+/// Settled blocks are never rolled back, so the number of their records never falls.
+pub fn lost_records(exchanges: &[&Exchange]) -> Vec<Violation> {
     let mut violations = Vec::new();
-    for limit in exchanges.iter().filter_map(|exchange| Some(count(exchange)?.0)).collect::<BTreeSet<_>>() {
-        let count = |exchange: &Exchange| count(exchange).filter(|(through, _)| *through == limit).map(|pair| pair.1);
+    for limit in exchanges.iter().filter_map(|exchange| Some(record_count(exchange)?.0)).collect::<BTreeSet<_>>() {
+        let count =
+            |exchange: &Exchange| record_count(exchange).filter(|(through, _)| *through == limit).map(|pair| pair.1);
         let highest = HighWater::new(exchanges, count);
         for exchange in exchanges {
             match (count(exchange), highest.before(exchange.sent)) {

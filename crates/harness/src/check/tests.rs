@@ -72,8 +72,41 @@ fn honest() -> Vec<Entry> {
 fn an_honest_record_passes_and_an_empty_one_does_not() {
     let report = check(&honest(), &ORACLE);
     report.verdict().unwrap();
-    assert_eq!((report.judged, report.off_chain, report.unavailable), (5, 1, 1));
+    assert_eq!((report.judged, report.off_chain, report.unavailable), (1, 1, 1));
     assert!(check(&[], &ORACLE).verdict().is_err());
+}
+
+#[test]
+fn a_right_watermark_does_not_pass_a_record_in_which_every_query_was_refused() {
+    assert!(check(&[watermark(1.0, 63, |_| {}), refusal(2.0, 10, 503, "unavailable")], &ORACLE).verdict().is_err());
+}
+
+#[test]
+fn a_record_that_leaves_a_promise_untested_does_not_pass_in_full() {
+    let whole = [honest(), vec![records(3.5, 200)]].concat();
+    check(&whole, &ORACLE).full_verdict().unwrap();
+    let untested_without = |is_left_out: fn(&Exchange) -> bool| {
+        let mut entries = whole.clone();
+        entries.retain(|entry| !matches!(entry, Entry::Exchange(it) if is_left_out(it)));
+        let report = check(&entries, &ORACLE);
+        assert!(report.full_verdict().is_err());
+        report.untested
+    };
+    assert_eq!(
+        untested_without(|it| it.question == Question::Watermark && it.sent > 1.0),
+        [Promise::WatermarkNeverFalls]
+    );
+    assert_eq!(untested_without(|it| matches!(it.outcome, Outcome::Refused { .. })), [Promise::RefusedPastWatermark]);
+    assert_eq!(untested_without(|it| it.question == Question::Gaps), [Promise::ExactGaps]);
+    assert_eq!(untested_without(|it| it.sent == 3.5), [Promise::NoLostRecords]);
+}
+
+#[test]
+fn the_limits_on_time_are_not_kept_by_measuring_nothing() {
+    let served = |block, at| [Entry::Published { block, at }, events(at, Some(block), false, block, |_| {})];
+    // The first checkpoint counts as backfill, which has no limit.
+    assert!(Timing::of(&served(63, 1.0)).verdict().is_err());
+    Timing::of(&[served(63, 1.0), served(127, 9.0)].concat()).verdict().unwrap();
 }
 
 #[test]

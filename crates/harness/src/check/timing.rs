@@ -2,6 +2,7 @@
 
 use crate::question::Outcome;
 use crate::record::{Entry, Exchange, Fault, Reach, Time, exchanges};
+use anyhow::{Result, ensure};
 use std::fmt;
 
 const HEALTHY_LAG_LIMIT: f64 = 1.0;
@@ -113,6 +114,14 @@ impl Timing {
 
     pub fn within_limits(&self) -> bool {
         self.with_limits().iter().all(|(_, waits, limit)| waits.worst() <= Some(*limit))
+    }
+
+    /// Fails if a limit was passed, or if nothing that has one was measured.
+    pub fn verdict(&self) -> Result<()> {
+        ensure!(self.within_limits(), "a limit on time was passed");
+        let is_measured = self.with_limits().iter().any(|(_, waits, limit)| limit.is_finite() && !waits.0.is_empty());
+        ensure!(is_measured, "nothing was measured that has a limit on time");
+        Ok(())
     }
 }
 

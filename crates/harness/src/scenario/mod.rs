@@ -5,14 +5,16 @@ mod file;
 mod machine;
 mod nemesis;
 mod network;
+mod voters;
 
 pub use file::Scenario;
 
 use crate::chain::{Chain, Site};
 use crate::check::check_against_chain;
+use crate::client::Client;
 use crate::cluster::{Cluster, NodeSpec};
 use crate::load::Load;
-use crate::question::{Outcome, Question};
+use crate::question::{Outcome, Question, Subject};
 use crate::record::{Entry, Recorder, now};
 use crate::wait::{require, until};
 use anyhow::{Result, ensure};
@@ -33,6 +35,8 @@ const FUNDS_AUDITED: usize = 20;
 
 /// About how many of the newest events each node may be asked for at the end. They fit in one JSON answer.
 const EVENTS_AUDITED: u64 = 400_000;
+
+const UNMINED_BLOCK: u64 = 900_000_000;
 
 /// Further members of the ledger have no vote.
 const MAX_VOTERS: usize = 5;
@@ -75,7 +79,7 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     let recorded = OptionFuture::from(checker.as_ref().map(Checker::finish)).await;
     cluster.kill()?;
     let report = check_against_chain(&recorder.take(), chain.rpc(), chain.funds()?).await?;
-    report.verdict()?;
+    report.full_verdict()?;
     recorded.transpose()?;
     let judged = checker.as_ref().map(|checker| checker.judge(&chain));
     let second = OptionFuture::from(judged).await.transpose()?;
@@ -130,7 +134,16 @@ async fn inflict(scenario: &Scenario, chain: &Chain, cluster: &Cluster, recorder
     };
     let mut rng = StdRng::seed_from_u64(scenario.seed);
     let lanes = try_join_all(scenario.lanes.iter().map(|lane| run_lane(lane, StdRng::from_rng(&mut rng))));
-    tokio::try_join!(lanes, calm()).map(drop)
+    let first_count = async {
+        cluster.clients[0].certified(chain.history_end()).await?;
+        count_records(chain, &cluster.clients[0], recorder).await
+    };
+    tokio::try_join!(lanes, calm(), first_count).map(drop)
+}
+
+async fn count_records(chain: &Chain, client: &Client, recorder: &Recorder) -> Result<()> {
+    let question = Question::Records { through: chain.history_end() };
+    recorder.ask_until(client, question, |outcome| matches!(outcome, Outcome::Records(_))).await
 }
 
 /// Starts nodes again that end by themselves, as a service manager would.
@@ -164,6 +177,13 @@ async fn heal(chain: &Chain, cluster: &Cluster, recorder: &Recorder) -> Result<(
     let audits = cluster.clients.iter().map(|client| recorder.audit_listing(client, chain.rpc(), &funds, blocks));
     let audits = join_all(audits).await;
     audits.into_iter().collect::<Result<()>>()?;
+    // The load draws its questions by chance, and so may have left a promise untested.
+    for client in &cluster.clients {
+        count_records(chain, client, recorder).await?;
+        recorder.ask_until(client, Question::Watermark, |outcome| matches!(outcome, Outcome::Watermark(_))).await?;
+        let past = Question::at(Subject::EventCount { from: 0 }, UNMINED_BLOCK);
+        recorder.ask_until(client, past, |outcome| matches!(outcome, Outcome::Refused { status: 409, .. })).await?;
+    }
     for node in 0..cluster.nodes.len() {
         until("full health", || recovered(cluster, node)).await?;
     }

@@ -2,14 +2,15 @@
 
 use super::file::{Action, Aim, Lane};
 use super::network::{Cut, Flow};
+use super::voters::{Standing, Voters};
 use super::{clock_file, machine};
 use crate::chain::Chain;
-use crate::cluster::{Cluster, ManifestNode, Node};
+use crate::cluster::{Cluster, Node};
 use crate::question::{Outcome, Question};
 use crate::record::{Entry, Fault, Reach, Recorder, now};
 use crate::rpc::Position;
-use crate::wait::{require, until, within};
-use anyhow::{Context, Result, ensure};
+use crate::wait::{POLL_INTERVAL, require, until, within};
+use anyhow::{Context, Result, bail, ensure};
 use rand::prelude::*;
 use serde_json::json;
 use std::time::Duration;
@@ -25,6 +26,9 @@ const TOP_UP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How far above the head events are withheld, so that the call arrives before the block is mined.
 const WITHHOLD_LEAD_BLOCKS: u64 = 40;
+
+/// Events are withheld before they exist, so a block may have none of those that were named.
+const WITHHOLD_TRIES: usize = 10;
 
 /// How far the head passes a checkpoint before it is published.
 const SETTLING_BLOCKS: u64 = 30;
@@ -42,12 +46,14 @@ pub struct Nemesis<'a> {
     disk: Mutex<()>,
     /// Held while a source is down or holds events back, since a control call must reach every source.
     sources: Mutex<()>,
+    voters: Voters,
 }
 
 impl<'a> Nemesis<'a> {
     pub fn new(chain: &'a Chain, cluster: &'a Cluster, recorder: &'a Recorder) -> Self {
         let nodes = cluster.nodes.iter().map(|_| Mutex::new(())).collect();
-        Self { chain, cluster, recorder, nodes, disk: Mutex::new(()), sources: Mutex::new(()) }
+        let voters = Voters::new(&cluster.manifest.nodes);
+        Self { chain, cluster, recorder, nodes, disk: Mutex::new(()), sources: Mutex::new(()), voters }
     }
 
     pub async fn run(&self, lane: &Lane, mut rng: StdRng) -> Result<()> {
@@ -78,6 +84,10 @@ impl<'a> Nemesis<'a> {
         let _one_bad_disk = if action.loses_data() { Some(self.disk.lock().await) } else { None };
         let (victims, aim, held) = self.seize(aim, rng).await;
         let from = now();
+        let before: Vec<_> = victims.iter().map(|&victim| self.voters.standing(victim)).collect();
+        if !matches!(action, Action::Clock(_)) {
+            victims.iter().for_each(|&victim| self.voters.set(victim, Standing::Struck));
+        }
         let mut notes = String::new();
         if aim == Aim::All && *action == Action::Kill {
             self.cluster.kill()?;
@@ -100,6 +110,10 @@ impl<'a> Nemesis<'a> {
         }));
         if action.loses_data() {
             until(&format!("{who} to recover its data"), || super::recovered(self.cluster, victims[0])).await?;
+        }
+        for (&victim, before) in victims.iter().zip(before) {
+            let has_restarted = *action == Action::Kill || action.loses_data();
+            self.voters.set(victim, before.filter(|_| !has_restarted).unwrap_or(Standing::Starting(now())));
         }
         drop(held);
         Ok(())
@@ -165,6 +179,7 @@ impl<'a> Nemesis<'a> {
             }
             Action::FlipBits(bits) => {
                 let flipped = machine::flip_bits(dir, bits, &mut rng)?;
+                ensure!(flipped > 0, "no file was there to be damaged");
                 sleep(lasts).await;
                 process.kill();
                 process.start()?;
@@ -239,8 +254,17 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// Holds events back until their block has been settled for `lasts`, and records those that turned out to exist.
     async fn withhold(&self, lasts: Duration, rng: &mut StdRng) -> Result<()> {
+        for _ in 0..WITHHOLD_TRIES {
+            if self.try_to_withhold(lasts, rng).await? {
+                return Ok(());
+            }
+        }
+        bail!("no block had an event to withhold")
+    }
+
+    /// Holds events back until their block has been settled for `lasts`, records them, and tells whether any exists.
+    async fn try_to_withhold(&self, lasts: Duration, rng: &mut StdRng) -> Result<bool> {
         let rpc = self.chain.rpc();
         let block = rpc.head().await?.number + WITHHOLD_LEAD_BLOCKS;
         let event = |tx_index| Position { block, tx_index, event_index: rng.random_range(0..2) };
@@ -248,11 +272,19 @@ impl<'a> Nemesis<'a> {
         self.chain.withhold(&events).await?;
         ensure!(rpc.head().await?.number < block, "block {block} was mined before its events could be withheld");
         let settled = || async { require(rpc.settled().await? >= block, "it is not settled") };
-        until("the incomplete block to settle", settled).await?;
-        sleep(lasts).await;
-        let several_are_struck = || struck_voters(&self.cluster.manifest.nodes, &self.nodes) > 1;
-        if !self.ask_for_gaps().await && several_are_struck() {
-            // There may be no quorum, and so nobody who could list anything. The wait begins again, once, after that.
+        let hold = async {
+            until("the incomplete block to settle", settled).await?;
+            sleep(lasts).await;
+            anyhow::Ok(self.ask_for_gaps().await)
+        };
+        let mut hold = std::pin::pin!(hold);
+        let (is_answered, had_majority) = tokio::select! {
+            is_answered = &mut hold => (is_answered?, self.voters.most_are_sound()),
+            () = self.majority_is_lost() => (hold.await?, false),
+        };
+        let several_are_struck = || self.voters.several_are_struck();
+        if !is_answered && !had_majority && several_are_struck() {
+            // The faults left no quorum, and so nobody who could list anything. The wait begins again, once, after them.
             let is_over = || async { require(self.ask_for_gaps().await || !several_are_struck(), "no node answers") };
             until("the outage to end", is_over).await?;
             sleep(lasts).await;
@@ -260,8 +292,29 @@ impl<'a> Nemesis<'a> {
         }
         let real: Vec<_> = rpc.logs(block..=block).await?.iter().map(|log| log.position()).collect();
         let absent = events.extract_if(.., |event| !real.contains(event)).collect();
+        let any_exists = !events.is_empty();
         self.recorder.push(Entry::Withheld { events, absent, released: now() });
-        self.chain.control("release", &json!({})).await
+        self.chain.control("release", &json!({})).await.map(|()| any_exists)
+    }
+
+    /// Ends once the faults leave no majority of voters. One that has restarted counts again when it is ready.
+    async fn majority_is_lost(&self) {
+        let clients = self.cluster.manifest.clients().expect("the cluster's own were made in the same way");
+        loop {
+            for (node, client) in clients.iter().enumerate() {
+                let standing = self.voters.standing(node);
+                if matches!(standing, Some(Standing::Starting(_)))
+                    && client.with_timeout(AIM_LIMIT).get("/readyz", &[]).await.is_ok_and(|reply| reply.status == 200)
+                    && self.voters.standing(node) == standing
+                {
+                    self.voters.set(node, Standing::Sound);
+                }
+            }
+            if !self.voters.most_are_sound() {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Records every node's list of gaps, and tells whether any gave one.
@@ -272,27 +325,5 @@ impl<'a> Nemesis<'a> {
         });
         let outcomes = futures::future::join_all(asking).await;
         outcomes.iter().any(|outcome| matches!(outcome, Outcome::Gaps(_)))
-    }
-}
-
-/// Every node with the ledger role votes, since a scenario may not have more of them than there are seats.
-fn struck_voters(nodes: &[ManifestNode], locks: &[Mutex<()>]) -> usize {
-    nodes.iter().zip(locks).filter(|(node, lock)| node.has_role("ledger") && lock.try_lock().is_err()).count()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn only_struck_nodes_that_vote_are_counted() -> Result<()> {
-        let node = |role| json!({"name": "", "dir": "", "roles": [role], "http": "", "pg": "", "command": []});
-        let nodes: Vec<ManifestNode> = serde_json::from_value(json!(["ledger", "ledger", "store", "query"].map(node)))?;
-        let locks: Vec<_> = nodes.iter().map(|_| Mutex::new(())).collect();
-        let _held = [locks[1].lock().await, locks[2].lock().await, locks[3].lock().await];
-        assert_eq!(struck_voters(&nodes, &locks), 1);
-        let _second_voter = locks[0].lock().await;
-        assert_eq!(struck_voters(&nodes, &locks), 2);
-        Ok(())
     }
 }

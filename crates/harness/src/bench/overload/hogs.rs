@@ -18,6 +18,9 @@ const MANY_ROWS: &str = "select * from events, generate_series(1, 1000) where bl
 const SLOW_SCAN: &str =
     "select max(length(regexp_replace(lpad(block::text, 4000, '1'), '.*[^0-9]|[0-9]', '', 'g'))) from events";
 
+/// HTTP's statuses and the classes of SQLSTATE that refuse a request whatever the load.
+const MISTAKES: [&str; 7] = ["HTTP/1.1 400", "HTTP/1.1 401", "HTTP/1.1 403", "HTTP/1.1 404", "\0C0A", "\0C28", "\0C42"];
+
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Hog {
     UnreadExports,
@@ -36,6 +39,19 @@ pub enum Hog {
 pub(super) struct Held {
     sockets: Vec<TcpStream>,
     tasks: JoinSet<()>,
+}
+
+impl Held {
+    /// Fails if a request was refused as mistaken or unauthorized, since it then took nothing from anybody.
+    pub(super) fn hang_up(self) -> Result<()> {
+        for socket in &self.sockets {
+            let mut reply = [0; 2048];
+            let length = socket.try_read(&mut reply).unwrap_or(0);
+            let reply = String::from_utf8_lossy(&reply[..length]);
+            ensure!(!MISTAKES.iter().any(|mark| reply.contains(mark)), "the hog's own request was refused: {reply}");
+        }
+        Ok(())
+    }
 }
 
 impl Hog {
@@ -77,6 +93,7 @@ impl Hog {
             Self::WalletConnections => {
                 let (client, count) = (cluster.clients[0].with_token(token), options.connections);
                 let questions = questions(oracle, Kind::Wallet);
+                ensure!(!questions.is_empty(), "the oracle has no wallets to ask about");
                 held.tasks.spawn(async move { drop(keep_asking(&[client], count, &questions, f64::INFINITY).await) });
                 (0, Vec::new())
             }

@@ -62,6 +62,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let oracle = start_and_index(&chain, &cluster, 64).await?;
 
     let before = elections(&cluster);
+    ensure!(before > 0, "the logs do not show the first election, so they would show no other");
     if options.times > 0.0 {
         for kind in [Kind::Holdings, Kind::Wallet] {
             cluster.watching(flood(options, &cluster, &oracle, kind)).await?;
@@ -174,6 +175,10 @@ async fn flood(options: &Options, cluster: &Cluster, oracle: &Oracle, kind: Kind
             quantile(0.99),
             settled().filter(|exchange| matches!(exchange.outcome, Outcome::Unanswered(_))).count(),
         );
+        ensure!(
+            settled().any(|exchange| is_answered(&exchange)),
+            "no question of the flood's second half was answered"
+        );
     }
     Ok(())
 }
@@ -202,7 +207,7 @@ pub async fn beside(hog: Hog, options: &Options, cluster: &Cluster, oracle: &Ora
     let clients = manifest.clients()?;
     let asked = join_all([clients.first(), clients.last()].into_iter().flatten().map(ask));
     let (_, signed_in) = tokio::join!(asked, hogs::select_one(&manifest.nodes[0], &manifest.token));
-    drop(held);
+    held.hang_up()?;
     let entries = recorder.take();
     check(&entries, oracle).verdict()?;
     let of = |is_sql| {
