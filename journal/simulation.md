@@ -63,7 +63,7 @@ failed 6 to 12 tests, for three causes.
 
 | Cause | Change |
 |---|---|
-| Backfill and upkeep run at low priority, and starved beside the other tests' chains | The tests run them at ordinary priority |
+| Backfill and upkeep run at low priority, and starved beside the other tests' chains | The tests ran them at ordinary priority, [until their waits followed progress](bugs/source-tests-at-another-priority.md) |
 | A fork lasts three seconds, and could pass unseen | The test forks again until it has seen an orphan stored |
 | A gap was expected to be listed as soon as a later block was stored | The test waits for the gap, and then requires it at every look |
 

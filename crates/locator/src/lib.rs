@@ -19,7 +19,7 @@ mod upkeep;
 
 pub use audit::AuditError;
 pub use look_up::Located;
-pub use schedule::backlog;
+pub use schedule::{backlog, holes};
 pub use spans::{Spans, overlap};
 
 use ledger::{Ledger, LedgerError};

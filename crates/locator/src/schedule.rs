@@ -39,13 +39,18 @@ pub fn awaits_compaction(view: &State, segment: &Segment) -> bool {
         && window.map(|it| it.summary.stored_events).sum::<u64>() <= segment::SEGMENT_EVENTS
 }
 
-/// The stretches of settled, stored blocks that have no run yet, and the shards of large merges that are due or begun.
+/// The [`holes`], and the shards of large merges that are due or begun.
 ///
 /// The tip's small runs are being merged all the time, and do not count.
 pub fn backlog(view: &State) -> u64 {
+    holes(view) + shards_owed(view, &Config::default())
+}
+
+/// The stretches of settled, stored blocks that have no run yet.
+pub fn holes(view: &State) -> u64 {
     let is_owed = |it: &Arc<Segment>| !awaits_compaction(view, it) && view.file_loss(it.events).is_none();
     let holes = view.locator.uncovered(Span::new(0, view.log.frontier));
-    holes.filter(|&hole| view.log.segments_in(hole).any(is_owed)).count() as u64 + shards_owed(view, &Config::default())
+    holes.filter(|&hole| view.log.segments_in(hole).any(is_owed)).count() as u64
 }
 
 pub fn shards_owed(view: &State, config: &Config) -> u64 {

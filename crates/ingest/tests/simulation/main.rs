@@ -6,6 +6,7 @@
 mod chain;
 mod dice;
 mod invariants;
+mod lag;
 mod liars;
 mod node;
 mod standstills;

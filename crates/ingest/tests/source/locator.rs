@@ -79,7 +79,10 @@ async fn sealed_keys_become_runs_with_no_read_and_merging_keeps_every_one() {
     let locator = start(Config { threads: 24, ..eager() }, rig.ledger.clone(), apart);
     Rig::run(Parts { locator: Some(locator.clone()), ..rig.parts(rig.ledger.clone()) });
     let is_merged = |view: &State| view.locator.by_id.values().any(|run| run.shards.len() > 1);
-    let view = rig.until("merged", |view| covers(view, 1024) && is_merged(view) && locator::backlog(view) == 0).await;
+    let first = rig.until("merged", |view| covers(view, 1024) && is_merged(view)).await;
+    assert_eq!(locator::holes(&first), 0);
+    assert!(misses_nothing(&rig, &locator, &first, 1).await < 0.2);
+    let view = rig.until("ended its merges", |view| locator::backlog(view) == 0).await;
     assert!(misses_nothing(&rig, &locator, &view, 1).await < 0.2);
 
     let (all, span) = (scan(&rig, Span::new(0, 1024)), Span::new(100, 900));

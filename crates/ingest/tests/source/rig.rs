@@ -2,8 +2,7 @@
 
 use corvid::{Block, Height, Span};
 use corvid_sim::{Profile, Simulator};
-use futures::future::BoxFuture;
-use ingest::{Class, Config, Cpu, DecoderFactory, Ingest, Parts, Sizes, Threads};
+use ingest::{Config, DecoderFactory, Ingest, Parts, Sizes};
 use ledger::{Command, FileId, GapKind, Genesis, Ledger, LocalLedger, NodeInfo, Roles, State, View};
 use serde_json::Value;
 use std::sync::Arc;
@@ -35,19 +34,6 @@ pub struct Rig {
     pub compress: Option<bool>,
     pub urls: Vec<String>,
     _dir: TempDir,
-}
-
-/// Threads for each class, all at the tip's priority. At a lower one they would starve beside other tests' chains.
-struct Level([Threads; 3]);
-
-impl Cpu for Level {
-    fn drive(&self, class: Class, job: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
-        self.0[class as usize].drive(Class::Tip, job)
-    }
-
-    fn compute(&self, class: Class, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        self.0[class as usize].compute(Class::Tip, job)
-    }
 }
 
 pub fn node(name: &str, address: &str, worker: bool) -> NodeInfo {
@@ -95,8 +81,7 @@ impl Rig {
         let config =
             Config { sources, workers: 1, watch_checkpoints: true, compress: self.compress, range_blocks: None };
         let parts = Parts::new(config, ledger, self.store.clone()).unwrap();
-        let cpu = Arc::new(Level([(); 3].map(|()| Threads::new(1).unwrap())));
-        Parts { cpu, sizes: self.sizes, decoders: self.decoders.clone().unwrap_or(parts.decoders), ..parts }
+        Parts { sizes: self.sizes, decoders: self.decoders.clone().unwrap_or(parts.decoders), ..parts }
     }
 
     pub fn start(&self) -> Arc<Ingest> {

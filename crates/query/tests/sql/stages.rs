@@ -178,10 +178,9 @@ async fn a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row() {
 async fn a_join_larger_than_memory_is_answered_and_frees_what_it_took() {
     let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (24 << 20, 0);
     let cluster = Cluster::empty(None, small).await.filled().await;
-    // The first is shuffled. The second is by block, and one segment's rows are too many.
-    for (key, blocks, copies) in
-        [("block * 1000 + tx_index", W + 1, 30), ("block", 32, 400_000 / events_in(corvid::Span::new(0, 32)))]
-    {
+    // The first is shuffled. The others are by block, and in the last one segment's rows are too many.
+    let most = 400_000 / events_in(corvid::Span::new(0, 32));
+    for (key, blocks, copies) in [("block * 1000 + tx_index", W + 1, 30), ("block", 32, 500), ("block", 32, most)] {
         let rows = format!(
             "(select tx_hash, contract, {key} k, tx_index, event_index, value
             from events, generate_series(1, {copies}) value where block < {blocks})"

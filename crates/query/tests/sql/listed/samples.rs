@@ -96,7 +96,7 @@ pub fn of_kind(kind: Kind, hex: Hex) -> Vec<Sample> {
         }
         Kind::IntegerArray => typed("bigint[]", &["{3,1,2}", "{NULL,7}", "{}"]),
         Kind::TextArray => typed("text[]", &["{a,\"b c\",\"\"}", "{NULL,é}", "{}"]),
-        Kind::OtherArray => typed("numeric[]", &["{2.5,-1}", "{NULL,7}", "{}"]),
+        Kind::OtherArray => typed("numeric[]", &["{2.5,-1}", "{NULL,7}", "{0}", "{}"]),
         Kind::Row => plain(&["(null::int, 'a'::text)", "(1, 'a'::text)", "(1, null::text)", "(2, 'a'::text)"]),
     }
 }
