@@ -3,6 +3,11 @@
 use std::ops::{Deref, DerefMut};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
+/// Whether `error` is EIO, which the standard library gives no kind.
+pub fn is_device_error(error: &std::io::Error) -> bool {
+    error.raw_os_error() == Some(5)
+}
+
 /// The runtime's other tasks move to another thread meanwhile, if it has several.
 pub fn waiting<T>(work: impl FnOnce() -> T) -> T {
     match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {

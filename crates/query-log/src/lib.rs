@@ -4,6 +4,7 @@
 //! collects all spools into a sorted piece in the store (`collect`), and it merges small pieces (`compact`). The ledger
 //! lists the pieces and how far each spool has been collected, so a reader can tell what may be missing (`coverage`).
 
+mod bad_sectors;
 mod clock;
 mod collect;
 mod collector;

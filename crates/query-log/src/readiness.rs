@@ -31,17 +31,20 @@ impl QueryLog {
         routes.handle(move |IsFull| ready(is_full.load(Ordering::Relaxed)));
     }
 
-    /// Keeps the node's problems true to whether its spool can take a short line.
+    /// Keeps the node's problems true to whether its spool can take a short line, and be read.
     pub(crate) async fn watch_disk(&self) {
         loop {
             let (spool, view) = (self.spool.clone(), self.ledger.view());
             let is_used = view.nodes.get(self.name()).is_some_and(has_spool);
             drop(view);
-            let (folder, room) =
-                blocking(move || (spool.keep_folder(), spool.check_room(SHORT_LINE_BYTES, Claim::Ordinary))).await;
+            let check = move || {
+                (spool.keep_folder(), spool.check_room(SHORT_LINE_BYTES, Claim::Ordinary), spool.bad_sectors.check())
+            };
+            let (folder, room, reading) = blocking(check).await;
             self.is_full.store(room.is_err(), Ordering::Relaxed);
             let error = folder.and(room).err().filter(|_| is_used);
             let problem = error.map(|error| format!("its query log takes no entries: {error}"));
+            let problem = problem.or(reading.err().map(|error| format!("its query log is held up: {error}")));
             self.ledger.vitals().set_problem("query log", problem);
             tokio::time::sleep(RETRY_INTERVAL).await;
         }

@@ -4,6 +4,7 @@
 //! ledger holds the position up to which the spool was collected. One that does not have that position has lost
 //! something: its disk is empty or older.
 
+use crate::bad_sectors::BadSectors;
 use crate::disk_thread::{DiskThread, HANGS};
 use crate::room::{self, Claim, Gauge};
 use crate::sync::{SpoolFile, Syncer, start_syncer};
@@ -46,6 +47,7 @@ pub struct Spool {
     /// Apart from the syncer, so that a line survives the process without waiting for the last sync.
     writer: DiskThread<Job>,
     syncer: Syncer,
+    pub bad_sectors: BadSectors,
 }
 
 struct State {
@@ -60,7 +62,8 @@ impl Spool {
         durable::create_dir(&dir)?;
         let state = Mutex::new(State { open: None, next_number: 0 });
         let writer = DiskThread::<Job>::start("query-log-write", |jobs| jobs.into_iter().for_each(|job| job()))?;
-        let spool = Self { writer, syncer: start_syncer()?, dir, gauge, state, listing: Mutex::default() };
+        let (listing, bad_sectors) = Default::default();
+        let spool = Self { writer, syncer: start_syncer()?, dir, gauge, state, listing, bad_sectors };
         let last = spool.names()?.iter().filter_map(|name| number(name)).max();
         spool.state.lock().next_number = last.map_or(0, |last| last + 1);
         Ok(Arc::new(spool))
@@ -157,9 +160,7 @@ impl Spool {
 
     /// This blocks.
     pub fn read(&self, file: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        File::open(self.dir.join(file))?.read_exact_at(&mut bytes, range.start)?;
-        Ok(bytes.into())
+        self.bad_sectors.read(&self.dir.join(file), range).map(Bytes::from)
     }
 
     fn ends(&self) -> io::Result<Vec<Position>> {

@@ -1,5 +1,6 @@
 //! The query log of several nodes, under faults.
 
+mod bad_sectors;
 mod clocks;
 mod collection;
 mod damage;
