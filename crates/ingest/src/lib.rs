@@ -18,7 +18,7 @@ mod watcher;
 pub use backup::genesis;
 pub use cpu::{Class, Cpu, Threads};
 pub use reqwest::Url;
-pub use source::{Endpoint, HttpEndpoint, SourceError, is_loopback};
+pub use source::{Endpoint, HttpEndpoint, Resolver, SourceError, is_loopback};
 pub use upkeep::audit::{AuditFinding, AuditReport, audit};
 
 use futures::FutureExt;

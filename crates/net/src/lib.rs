@@ -20,6 +20,7 @@ mod wire;
 
 pub use client::{CallError, Peers, Pulse};
 pub use credentials::{Authority, Credentials, CredentialsError};
+pub use names::look_up;
 pub use server::{Routes, Server};
 pub use socket::BATCH_BYTES;
 pub use threads::Threads;

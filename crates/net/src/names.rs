@@ -1,7 +1,8 @@
 //! Looking up hosts' names, with name servers that may be slower than any call can wait.
 //!
 //! Each new connection asks again, so that a host which moves is followed. A look-up outlives the call that began it,
-//! and its result stands in while later ones are slow or fail. An outdated address is harmless: see `client`.
+//! and its result stands in while later ones are slow or fail. An outdated address is harmless to a call that names its
+//! node: see `client`.
 
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ struct Name {
 }
 
 /// The IP addresses of `place`, which is `host:port`. There is at least one.
-pub(crate) async fn look_up(place: &str) -> io::Result<Vec<SocketAddr>> {
+pub async fn look_up(place: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = place.parse() {
         return Ok(vec![address]);
     }

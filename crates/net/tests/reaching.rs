@@ -2,35 +2,18 @@
 
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
+mod name_server;
+
+use name_server::{MOVING, RTLD_NEXT, dlsym};
 use net::{Call, CallError, Peers, Routes, testing};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
-use std::ffi::{CStr, c_char, c_int, c_long};
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::ffi::{c_int, c_long};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 use tokio::net::{TcpSocket, TcpStream};
 
-/// The C library's `addrinfo`.
-#[repr(C)]
-struct Found {
-    _kind: [c_int; 5],
-    _address_and_name: [usize; 2],
-    next: *mut Found,
-}
-
-type LookUp = unsafe extern "C" fn(*const c_char, *const c_char, *const Found, *mut *mut Found) -> c_int;
-
-#[allow(unsafe_code)]
-unsafe extern "C" {
-    fn dlsym(library: isize, name: *const c_char) -> *const ();
-}
-
-const RTLD_NEXT: isize = -1;
 const CLOCK_REALTIME: c_int = 0;
-const EAI_AGAIN: c_int = -3;
-
-/// The last byte of the address of `moving.test`. While it is 0, the look-up fails.
-static MOVING: AtomicU8 = AtomicU8::new(0);
 
 thread_local! {
     static IS_1970: Cell<bool> = const { Cell::new(false) };
@@ -50,36 +33,6 @@ unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut [c_long; 2]) -> c_in
             std::mem::transmute(dlsym(RTLD_NEXT, c"clock_gettime".as_ptr()));
         read(clock, time)
     }
-}
-
-/// So does this. Every name leads to loopback addresses.
-#[allow(unsafe_code)]
-#[unsafe(no_mangle)]
-unsafe extern "C" fn getaddrinfo(
-    name: *const c_char,
-    port: *const c_char,
-    hints: *const Found,
-    mut list: *mut *mut Found,
-) -> c_int {
-    // SAFETY: the caller vouches for the arguments, and the C library frees a list entry by entry.
-    unsafe {
-        let name = CStr::from_ptr(name);
-        if name == c"slow.test" {
-            std::thread::sleep(Duration::from_secs(4));
-        }
-        let addresses: &[&CStr] = match (name.to_bytes(), MOVING.load(Relaxed)) {
-            (b"twofold.test", _) => &[c"127.0.0.2", c"127.0.0.1"],
-            (b"moving.test", 0) => return EAI_AGAIN,
-            (b"moving.test", 3) => &[c"127.0.0.3"],
-            _ => &[c"127.0.0.1"],
-        };
-        let look_up: LookUp = std::mem::transmute(dlsym(RTLD_NEXT, c"getaddrinfo".as_ptr()));
-        for address in addresses {
-            assert_eq!(look_up(address.as_ptr(), port, hints, list), 0);
-            list = &raw mut (**list).next;
-        }
-    }
-    0
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! A native endpoint over HTTP.
 
 use super::reply::LARGE_FRAME_BYTES;
-use super::{Endpoint, SourceError};
+use super::{Endpoint, Resolver, SourceError};
 use bytes::Bytes;
 use corvid::wire::{Compression, Decoder, Frame, MAX_CHUNK_BYTES, Request};
 use futures::future::BoxFuture;
@@ -76,7 +76,8 @@ impl HttpEndpoint {
     fn get(&self, request: Request) -> RequestBuilder {
         let mut clients = self.clients.lock();
         let client = clients.entry(runtime::Handle::current().id()).or_insert_with(|| {
-            Client::builder().no_proxy().redirect(redirect::Policy::none()).build().expect("the settings are fixed")
+            let builder = Client::builder().no_proxy().dns_resolver(Arc::new(Resolver));
+            builder.redirect(redirect::Policy::none()).build().expect("the settings are fixed")
         });
         client.get(format!("{}{}", self.base, request.path()))
     }

@@ -4,10 +4,12 @@ mod http;
 mod paces;
 mod problems;
 mod reply;
+mod resolver;
 mod round;
 
 pub use http::{HttpEndpoint, is_loopback};
 pub(crate) use reply::Reply;
+pub use resolver::Resolver;
 pub(crate) use round::Round;
 
 use crate::turns;

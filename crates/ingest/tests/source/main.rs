@@ -5,6 +5,7 @@ mod endpoints;
 mod events;
 mod floods;
 mod locator;
+mod names;
 mod rig;
 mod salvage;
 mod tip;
