@@ -8,6 +8,7 @@ use reqwest::{Certificate, Method, Response, StatusCode, Url, redirect};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 
@@ -142,6 +143,7 @@ impl Client {
             _ => attempt.stop(),
         });
         let mut http = reqwest::Client::builder().no_proxy().redirect(redirects).connect_timeout(PROBE_TIMEOUT);
+        http = http.dns_resolver(Arc::new(ingest::Resolver));
         for certificate in Certificate::from_pem_bundle(&ca.map(crate::setup::read).transpose()?.unwrap_or_default())? {
             http = http.add_root_certificate(certificate);
         }
@@ -251,6 +253,7 @@ impl Client {
     }
 
     async fn probe(&self, url: &Url, path: &str) -> reqwest::Result<Response> {
+        ingest::Resolver::prepare(url).await;
         self.http.get(below(url, [path])).timeout(PROBE_TIMEOUT).send().await
     }
 
@@ -366,4 +369,22 @@ fn note_skipped_funds(header: &HeaderValue) {
         "note: other funds in the file were not compared ({}). The most like this one: {names:?}",
         count.concat()
     );
+}
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+#[path = "../../../net/tests/name_server/mod.rs"]
+mod name_server;
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_is_asked_although_its_name_takes_longer_to_look_up_than_it_may_be_silent() {
+        let (listener, address) = net::testing::listener().await;
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(async || "7")).into_future());
+        let url = format!("http://{}", address.replace("127.0.0.1", "slow.test"));
+        let client = Client::new(vec![url], "token".into(), None).unwrap();
+        assert_eq!(client.json::<u8>(&Call::get("watermark")).await.unwrap(), 7);
+    }
 }
