@@ -1,6 +1,7 @@
 //! What a starting member concludes from the answers to its announcement. `restart` states the rule.
 
 use crate::history::History;
+use crate::membership::is_majority;
 use crate::types::{Ballot, LogId, MemberId, Membership, Vote};
 use crate::witness::Testimony;
 use ledger::NodeName;
@@ -20,6 +21,8 @@ const OPENING_GRACE: Duration = Duration::from_secs(15);
 pub struct MemberState {
     pub id: MemberId,
     pub name: NodeName,
+    /// Where it runs, which `membership` may not say yet.
+    pub address: String,
     pub vote: Vote,
     pub last: Option<LogId>,
     pub committed: History,
@@ -130,12 +133,27 @@ impl Answers {
         self.meets_every_quorum(|member| member.is_caught_up)
     }
 
-    /// Whether there is a sign that entries were committed which no member at hand has. A sole voter has nobody to
-    /// contradict its disk, so that counts as one.
+    /// Whether the others can do without this node's earlier log: they have every commit, and either most voters have
+    /// caught up or all the others answer. With two logs gone, those that are starting would wait for ever.
+    pub fn can_spare_own(&self) -> bool {
+        let membership = self.membership();
+        let answer = |id: &MemberId| self.answers.values().find(|answer| answer.id == *id);
+        let is_own = |id: &MemberId| membership.get_node(id).is_some_and(|info| info.name == self.own.name);
+        let goes_on = |voters: &BTreeSet<MemberId>| {
+            is_majority(voters, |id| answer(id).is_some_and(|answer| answer.is_caught_up))
+                || voters.iter().all(|id| is_own(id) || answer(id).is_some())
+        };
+        self.longest().last.is_some() && !self.may_lack_a_commit() && membership.get_joint_config().iter().all(goes_on)
+    }
+
+    /// Whether there is a sign that entries were committed which no member at hand has.
+    fn may_lack_a_commit(&self) -> bool {
+        !self.meets_every_quorum(|member| !member.is_copy) || self.hearsay.committed > self.longest().last
+    }
+
+    /// A sole voter has nobody to contradict its disk, so that counts as a sign too.
     fn is_in_doubt(&self) -> bool {
-        !self.meets_every_quorum(|member| !member.is_copy)
-            || self.hearsay.committed > self.longest().last
-            || self.membership().voter_ids().count() == 1
+        self.may_lack_a_commit() || self.membership().voter_ids().count() == 1
     }
 
     fn meets_every_quorum(&self, counts: impl Fn(&MemberState) -> bool) -> bool {
@@ -225,6 +243,7 @@ mod tests {
         MemberState {
             id,
             name,
+            address: id.to_string(),
             vote,
             last: Some(at(last)),
             committed,

@@ -103,7 +103,7 @@ impl Consensus {
             let (forward, known) = (Ask::Forward(lead.ballot, ask.clone().into()), Some(lead.clone()));
             let [direct, by_detour] = &mut patiences;
             tokio::select! {
-                answer = self.keep_asking(|| ready(lead.info.address.clone()), &ask, direct) => return answer,
+                answer = self.keep_asking(|| ready(self.local.callee_of(&lead)), &ask, direct) => return answer,
                 answer = self.keep_asking(|| leader.next_detour(), &forward, by_detour) => return answer,
                 () = leader.changed_from(&known) => {}
             }
@@ -136,7 +136,7 @@ impl Consensus {
             committed: *local.witnessed.lock(),
             remembered: local.remembered,
         };
-        let reply = if address == local.node.address {
+        let reply = if address == local.node.callee() {
             local.answer(question).await
         } else {
             local.peers.call(address, &question, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
@@ -182,7 +182,7 @@ impl Consensus {
             let beat = Ask::Beat(heartbeat, self.local.member().map(|member| member.id));
             in_flight.retain(|sent| !sent.is_finished());
             if let Some(lead) = lead.as_ref().filter(|_| in_flight.len() < HEARTBEATS_IN_FLIGHT) {
-                in_flight.push(self.ask_in_background(&lead.info.address, beat));
+                in_flight.push(self.ask_in_background(&self.local.callee_of(lead), beat));
             }
             if timeout(HEARTBEAT_INTERVAL, self.local.leader.changed_from(&lead)).await.is_ok() {
                 in_flight.clear();

@@ -43,7 +43,7 @@ impl LocalNode {
         let bytes = if let Ask::Submit(request) = &question.ask { request.0.len() } else { 0 };
         if let Some(lead) = lead.as_ref().filter(|lead| is_direct && lead.ballot == ballot)
             && let Ok(reply) =
-                self.peers.call(&lead.info.address, &question, SUBMIT_PATIENCE + timeout_for(bytes)).await
+                self.peers.call(&self.callee_of(lead), &question, SUBMIT_PATIENCE + timeout_for(bytes)).await
         {
             return reply;
         }

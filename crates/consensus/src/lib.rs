@@ -39,6 +39,8 @@ mod stall;
 mod tally;
 mod transport;
 mod types;
+mod unreadable;
+mod whereabouts;
 mod witness;
 
 pub use client::MAX_COMMAND_BYTES;

@@ -4,6 +4,7 @@ use crate::answers::MemberState;
 use crate::conflict::Alarm;
 use crate::machine::{Machine, SnapshotFile};
 use crate::types::{LogId, MemberId, Raft};
+use crate::whereabouts::Whereabouts;
 use crate::witness::Testimony;
 use crate::{finder::Finder, incoming::Incoming, leader::LeaderState, log::Log, reads::AppliedState, replica::Replica};
 use ledger::{NodeInfo, NodeName, Vitals};
@@ -45,6 +46,8 @@ pub enum Phase {
 /// One start of this node's member.
 pub struct LocalMember {
     pub id: MemberId,
+    pub address: String,
+    pub whereabouts: Whereabouts,
     pub log: Log,
     pub snapshot: Arc<SnapshotFile>,
     pub applied: Arc<Mutex<AppliedState>>,
@@ -64,9 +67,11 @@ pub struct LocalMember {
 }
 
 impl LocalMember {
-    pub fn new(log: Log, machine: &Machine, alarm: Alarm, is_copy: bool) -> Self {
+    pub fn new(log: Log, machine: &Machine, node: &NodeInfo, alarm: Alarm, is_copy: bool) -> Self {
         Self {
             id: log.header().id,
+            address: node.address.clone(),
+            whereabouts: Whereabouts::default(),
             log,
             snapshot: machine.snapshot.clone(),
             applied: machine.shown.clone(),
@@ -120,8 +125,8 @@ impl LocalNode {
 
     /// Where a member that knows of no other may ask.
     pub fn contacts(&self) -> Vec<String> {
-        let leader = self.leader.newest().map(|lead| lead.info.address);
-        self.founders.iter().map(|(_, address)| address.clone()).chain(leader).collect()
+        let leader = self.leader.newest().map(|lead| lead.info.callee());
+        self.founders.iter().map(|(name, address)| name.at(address)).chain(leader).collect()
     }
 
     /// Whether Raft is keeping this node's view fresh.

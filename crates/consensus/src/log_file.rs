@@ -1,5 +1,6 @@
-//! The file under the log's database, on which a failed sync is told apart from a failed write.
+//! The file under the log's database, on which a failed sync or read is told apart from a failed write.
 
+use crate::unreadable::failed_read;
 use net::durable;
 use redb::{BackendError, StorageBackend, backends::FileBackend};
 use std::{fs::File, io, ops::Bound, path::Path};
@@ -31,9 +32,12 @@ impl StorageBackend for LogFile {
         self.0.sync_data().map_err(|error| durable::failed_sync(error.into()).into())
     }
 
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        self.0.read(offset, out).map_err(|error| failed_read(error.into()).into())
+    }
+
     delegate! {
         len() -> u64;
-        read(offset: u64, out: &mut [u8]) -> ();
         set_len(len: u64) -> ();
         write(offset: u64, data: &[u8]) -> ();
         close() -> ();

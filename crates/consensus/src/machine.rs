@@ -4,6 +4,7 @@ use crate::folder::{checked, seal, unseal};
 use crate::reads::AppliedState;
 use crate::replica::{self, Replica};
 use crate::types::{LogId, SnapshotMeta, Types};
+use crate::unreadable::failed_read;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use ledger::stored::Versioned;
@@ -57,7 +58,7 @@ impl SnapshotFile {
     }
 
     pub fn read(&self) -> io::Result<Bytes> {
-        fs::read(&self.path).map(Bytes::from)
+        fs::read(&self.path).map(Bytes::from).map_err(failed_read)
     }
 }
 

@@ -8,7 +8,7 @@ use crate::machine::Machine;
 use crate::restart::{Announce, unused_term};
 use crate::types::{Raft, Vote};
 use crate::witness::Testimony;
-use crate::{membership, origin, recovery, transport};
+use crate::{membership, origin, transport, unreadable};
 use net::on_disk::waiting;
 use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
@@ -52,6 +52,7 @@ impl LocalNode {
             self.alarm.raise(conflict);
         }
         transport::serve(self, routes);
+        unreadable::serve(self.clone(), routes);
         let local = self.clone();
         routes.handle(move |announce: Announce| {
             let addressee = local.addressee();
@@ -93,7 +94,8 @@ impl LocalNode {
             tracing::error!(%error, "this node's ledger member has stopped");
             let write_failure = member.as_ref().and_then(|member| member.log.disk().failure());
             let cause = write_failure.unwrap_or(&error);
-            self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member has stopped: {}", cause.kind())));
+            let why = if unreadable::is_failed_read(cause) { cause.to_string() } else { cause.kind().to_string() };
+            self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member has stopped: {why}")));
             // After a failed sync, whatever it says, pages that were never written can read back as if they had been.
             let is_lack_of_room =
                 matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge);
@@ -184,6 +186,7 @@ impl LocalNode {
         tokio::select! {
             never = stand_when_fit => never,
             failed = save_commits => failed,
+            never = member.keep_announcing_move(self, raft) => match never {},
             fatal = self.follow_leadership(&member, raft) => Err(io::Error::other(fatal)),
             error = member.log.disk().failed() => Err(error),
         }
@@ -233,7 +236,7 @@ impl LocalNode {
     }
 
     async fn open(self: &Arc<Self>, folder: &Folder) -> io::Result<(Arc<LocalMember>, Machine)> {
-        let (log, machine) = match recovery::open(folder, &self.node.name, &self.founders, &self.replica).await {
+        let (log, machine) = match self.read_files(folder).await {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 tracing::error!(%error, "this node's ledger files are damaged; it will rejoin as an empty member");
                 return waiting(|| folder.set_aside("damaged")).and(Err(error));
@@ -247,7 +250,7 @@ impl LocalNode {
         } else {
             adopt(folder).await?;
         }
-        Ok((Arc::new(LocalMember::new(log, &machine, self.alarm.clone(), is_copy)), machine))
+        Ok((Arc::new(LocalMember::new(log, &machine, &self.node, self.alarm.clone(), is_copy)), machine))
     }
 }
 

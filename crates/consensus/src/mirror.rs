@@ -93,7 +93,7 @@ impl Mirror {
     ) -> Result<Option<String>, Box<dyn Error + Send + Sync>> {
         let local = self.consensus.local.clone();
         let mut state = Versioned::from(State::clone(&local.replica.view()));
-        let own = self.takes_referrals.then(|| local.node.address.clone());
+        let own = self.takes_referrals.then(|| local.node.callee());
         let follow = Follow { id, seen: state.revision(), asks, address: own };
         let mut pieces = local.peers.stream(address, &follow, 2 * MAX_PATIENCE);
         let (mut last_bytes, mut whole, mut relay, mut snapshot) = (Instant::now(), Vec::new(), None, None);

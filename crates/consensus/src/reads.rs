@@ -110,7 +110,7 @@ impl Consensus {
         let ((answered, mut answers), mut positions, mut pause) = (mpsc::unbounded_channel(), Vec::new(), FIRST_PAUSE);
         loop {
             calls.retain(|_, call| !call.is_finished());
-            for address in self.member_addresses().into_iter().chain(node.roles.ledger.then(|| node.address.clone())) {
+            for address in self.member_addresses().into_iter().chain(node.roles.ledger.then(|| node.callee())) {
                 calls.entry(address).or_insert_with_key(|address| {
                     let (this, address, answered) = (self.clone(), address.clone(), answered.clone());
                     tokio::spawn(async move {

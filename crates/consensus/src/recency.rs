@@ -35,8 +35,8 @@ impl Consensus {
         let local = &self.local;
         let own = local.replica.revision_at(moment).min(newest);
         for _ in 0..ATTEMPTS {
-            let leader = local.leader.newest().map(|lead| lead.info.address);
-            let Some(leader) = leader.filter(|leader| own < newest && *leader != local.node.address) else { break };
+            let leader = local.leader.newest().map(|lead| local.callee_of(&lead));
+            let Some(leader) = leader.filter(|leader| own < newest && *leader != local.node.callee()) else { break };
             let asked = Instant::now();
             let reply = local.peers.call(&leader, &RevisionAgo(asked - moment), 10 * ROUND_TRIP).await;
             if let Some(revision) = reply.ok().filter(|_| asked.elapsed() <= ROUND_TRIP) {

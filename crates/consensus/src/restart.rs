@@ -35,7 +35,7 @@ use std::{io, sync::Arc, time::Duration};
 const MAX_SKIPPED_TERMS: u64 = 1 << 32;
 
 /// How long one announcement may take: the answerer syncs its disk twice at most.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The pause before a member is asked again.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
@@ -101,6 +101,7 @@ impl LocalMember {
         MemberState {
             id: header.id,
             name: header.name,
+            address: self.address.clone(),
             vote: header.vote,
             last: last.max(snapshot.last_log_id),
             committed,
@@ -130,7 +131,9 @@ impl LocalMember {
     async fn take_in(self: &Arc<Self>, Announce(starts, state): Announce) -> Result<MemberState, Declined> {
         self.compare(&state.name, state.committed.ids())?;
         self.hear_of(state.heard.clone());
-        self.learn_to_the_end(starts).await.map(|()| state).ok_or(Declined::Absent)
+        self.learn_to_the_end(starts).await.ok_or(Declined::Absent)?;
+        self.whereabouts.note(&state);
+        Ok(state)
     }
 
     /// Stops if another member has.
@@ -184,7 +187,7 @@ impl LocalMember {
         answers: &mut Answers,
         mut is_done: impl FnMut(&Answers) -> bool,
     ) {
-        let (mut asked, mut asking) = (BTreeSet::from([local.node.address.clone()]), FuturesUnordered::new());
+        let (mut asked, mut asking) = (BTreeSet::from([local.node.callee()]), FuturesUnordered::new());
         let ask = |address: String, pause| async move {
             tokio::time::sleep(pause).await;
             (self.exchange(&local.peers, &address).await, address)
@@ -195,9 +198,10 @@ impl LocalMember {
             if is_done(answers) {
                 return;
             }
-            let members = answers.membership().nodes().map(|(_, info)| &info.address);
-            let unasked =
-                members.chain(&local.contacts()).filter(|at| asked.insert(at.to_string())).cloned().collect::<Vec<_>>();
+            let (listed, announced) = (|| answers.membership().nodes(), self.whereabouts.recent());
+            let announced = announced.iter().filter(|(_, said)| listed().any(|(_, info)| info.name == said.name));
+            let members = listed().chain(announced).map(|(_, info)| info.callee());
+            let unasked = Vec::from_iter(members.chain(local.contacts()).filter(|at| asked.insert(at.clone())));
             asking.extend(unasked.into_iter().map(|address| ask(address, Duration::ZERO)));
             tokio::select! {
                 Some((answer, address)) = asking.next() => {

@@ -195,14 +195,14 @@ pub struct Network {
 pub struct Link {
     network: Network,
     to: MemberId,
-    address: String,
+    listed: MemberInfo,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, to: MemberId, info: &MemberInfo) -> Link {
-        Link { network: self.clone(), to, address: info.address.clone() }
+        Link { network: self.clone(), to, listed: info.clone() }
     }
 }
 
@@ -214,7 +214,8 @@ impl Link {
     /// Sends the newest snapshot, which may be newer than Raft asked for.
     async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let from = self.from()?;
-        if from.exchange(&self.network.peers, &self.address).await.ok().is_none_or(|state| state.id != self.to) {
+        let address = from.callee_of(self.to, &self.listed);
+        if from.exchange(&self.network.peers, &address).await.ok().is_none_or(|state| state.id != self.to) {
             return Err(Unreachable::new(&Declined::Absent));
         }
         let file = from.snapshot.clone();
@@ -241,7 +242,8 @@ impl Link {
         body: &[Bytes],
         timeout: Duration,
     ) -> Result<M::Reply, Unreachable<Types>> {
-        let (from, peers, address) = (self.from()?, &self.network.peers, &self.address);
+        let (from, peers) = (self.from()?, &self.network.peers);
+        let address = &from.callee_of(self.to, &self.listed);
         let mut envelope = Envelope { to: self.to, starts: from.log.header().starts.digest(), message };
         let pulse = net::Pulse::default();
         let mut reply = peers.upload(address, &envelope, body, &pulse, timeout).await;

@@ -19,6 +19,12 @@ pub struct MemberInfo {
     pub address: String,
 }
 
+impl MemberInfo {
+    pub fn callee(&self) -> String {
+        self.name.at(&self.address)
+    }
+}
+
 /// A [`ledger::Request`], encoded once by its sender. Raft and the feed pass it on without copying or parsing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Encoded(pub Bytes);

@@ -30,7 +30,14 @@ pub struct NodeInfo {
 impl NodeInfo {
     /// The address at which a call reaches this node, or fails.
     pub fn callee(&self) -> String {
-        format!("{}@{}", self.name, self.address)
+        self.name.at(&self.address)
+    }
+}
+
+impl NodeName {
+    /// The same as [`NodeInfo::callee`], for a node that is thought to be at `address`.
+    pub fn at(&self, address: &str) -> String {
+        format!("{self}@{address}")
     }
 }
 

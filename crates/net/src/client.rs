@@ -2,7 +2,7 @@
 //!
 //! An `address` is `name@host:port`, and the node that it leads to refuses the call unless it has that name. A host's
 //! name may resolve to the wrong machine, and all certificates are alike. A bare `host:port` reaches whoever is there,
-//! and is only for calls whose reply says who gave it, or that any node may answer.
+//! and goes on reaching that node for as long as the connection is used. So nodes always name one another.
 
 use crate::credentials::PEER_NAME;
 use crate::pool::Pool;

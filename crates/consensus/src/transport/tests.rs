@@ -73,9 +73,10 @@ impl Scene {
         let membership = member.state().membership;
         let id_of = |name| *membership.nodes().find(|(_, info)| info.name == name).unwrap().0;
         let others: Vec<MemberId> = founders[1..].iter().map(|(name, _)| id_of(name.clone())).collect();
-        for ((listener, (name, _)), &id) in listeners.into_iter().zip(&founders[1..]).zip(&others) {
+        for ((listener, (name, address)), &id) in listeners.into_iter().zip(&founders[1..]).zip(&others) {
             let (vote, last) = (Vote::new_committed(TERM, others[0]), Some(log_id(others[0], LAST_INDEX)));
-            let state = MemberState { id, name: name.clone(), vote, last, is_caught_up, ..member.state() };
+            let (name, address) = (name.clone(), address.clone());
+            let state = MemberState { id, name, address, vote, last, is_caught_up, ..member.state() };
             let mut routes = net::Routes::default();
             routes.handle(move |Announce(starts, _)| std::future::ready(Ok(Announce(starts, state.clone()))));
             routes.serve(listener, &credentials).unwrap();

@@ -1,5 +1,6 @@
 //! The replicated ledger over real sockets and disks.
 
+mod addresses;
 mod conflicts;
 mod copies;
 mod links;

@@ -125,6 +125,12 @@ impl Cluster {
         self.founders[n].1 = node.info.address.clone();
     }
 
+    /// From its next start, the node listens where it did and is known by `address`.
+    pub fn advertise(&mut self, n: usize, address: String) {
+        self.founders[n].1.clone_from(&address);
+        self.nodes[n].info.address = address;
+    }
+
     pub fn start(&mut self, n: usize) {
         let node = self.nodes[n].info.clone();
         std::fs::create_dir_all(self.dir(n)).unwrap();
@@ -132,9 +138,9 @@ impl Cluster {
             Builder::new_multi_thread().worker_threads(1).thread_name(node.name.as_str()).enable_all().build();
         let runtime = runtime.unwrap();
         let _entered = runtime.enter();
-        let listener = socket(&node.address).listen(1024).unwrap();
+        let listener = socket(&self.nodes[n].reservation.local_addr().unwrap().to_string()).listen(1024).unwrap();
+        let mut routes = net::Routes::of(node.name.as_str());
         let config = Config { dir: self.dir(n), witness: self.witness(n), node, founders: self.founders.clone() };
-        let mut routes = net::Routes::default();
         let ledger = consensus::start(config, net::Peers::new(&self.credentials).unwrap(), &mut routes).unwrap();
         let server = Some(routes.serve(listener, &self.credentials).unwrap());
         self.nodes[n].running = Some(Running { ledger, runtime, server, gate: Arc::default() });

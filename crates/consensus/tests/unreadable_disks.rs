@@ -1,0 +1,100 @@
+//! Disks on which a member's files cannot be read.
+
+#![cfg(target_os = "linux")]
+
+#[allow(dead_code)]
+#[path = "cluster/rig.rs"]
+mod rig;
+
+use parking_lot::Mutex;
+use rig::{Cluster, eventually};
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_void};
+use std::path::PathBuf;
+
+const EIO: c_int = 5;
+
+/// By a member's ledger folder: how many reads of its log have failed, and how many will. One that is set aside is mended.
+static UNREADABLE: Mutex<BTreeMap<PathBuf, (usize, usize)>> = Mutex::new(BTreeMap::new());
+
+#[allow(unsafe_code)]
+unsafe extern "C" {
+    fn __errno_location() -> *mut c_int;
+    fn preadv(descriptor: c_int, parts: *const [usize; 2], count: c_int, offset: i64) -> isize;
+}
+
+/// Takes the place of the C library's, in this test's program only.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, length: usize, offset: i64) -> isize {
+    let file = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+    let mut folders = UNREADABLE.lock();
+    let folder = folders.iter_mut().find(|(dir, _)| file.starts_with(dir) && !dir.join("raft.damaged.1").exists());
+    // SAFETY: each thread has a valid place for its error number. An `iovec` is an address and a length, and the caller
+    // vouches for these.
+    unsafe {
+        if let Some((_, (failed, _))) = folder.filter(|(_, (failed, most))| failed < most) {
+            *failed += 1;
+            *__errno_location() = EIO;
+            return -1;
+        }
+        drop(folders);
+        preadv(descriptor, &[bytes as usize, length], 1, offset)
+    }
+}
+
+fn fail_reads(cluster: &Cluster, n: usize, count: usize) {
+    UNREADABLE.lock().insert(cluster.dir(n).canonicalize().unwrap(), (0, count));
+}
+
+fn failed_reads(cluster: &Cluster, n: usize) -> usize {
+    UNREADABLE.lock()[&cluster.dir(n).canonicalize().unwrap()].0
+}
+
+fn is_set_aside(cluster: &Cluster, n: usize) -> bool {
+    cluster.dir(n).join("raft.damaged.1/log.redb").exists()
+}
+
+#[test]
+fn a_log_that_stays_unreadable_is_set_aside_and_one_that_fails_once_is_not() {
+    let mut cluster = Cluster::running(3);
+    for count in [1, usize::MAX] {
+        (0..3).for_each(|n| cluster.await_own_vote(n));
+        let mark = cluster.write(2);
+        cluster.kill(2);
+        fail_reads(&cluster, 2, count);
+        cluster.start(2);
+        cluster.await_voters(2, &[0, 1, 2]);
+        cluster.assert_holds(2, &[mark]);
+        assert!(failed_reads(&cluster, 2) > 0);
+        assert_eq!(is_set_aside(&cluster, 2), count > 1);
+    }
+}
+
+/// All restart, and the last two cannot read their logs. Then one of those is mended.
+fn share_an_error(count: usize) {
+    let (mut cluster, all) = (Cluster::running(count), Vec::from_iter(0..count));
+    let (mark, failing @ [mended, last]) = (cluster.write(0), [count - 2, count - 1]);
+    (0..count).for_each(|n| cluster.kill(n));
+    failing.into_iter().for_each(|n| fail_reads(&cluster, n, usize::MAX));
+    (0..count).for_each(|n| cluster.start(n));
+    let set_aside = || Vec::from_iter((0..count).filter(|&n| is_set_aside(&cluster, n)));
+    let has_tried = |n| failed_reads(&cluster, n) > 10 || is_set_aside(&cluster, n);
+    eventually("many tries", || failing.into_iter().all(has_tried).then_some(()));
+    assert_eq!(set_aside(), [0; 0]);
+
+    fail_reads(&cluster, mended, 0);
+    cluster.await_voters(last, &all);
+    cluster.assert_holds(last, &[mark]);
+    assert_eq!(set_aside(), [last]);
+}
+
+#[test]
+fn unreadable_logs_are_kept_while_they_may_be_the_only_ones_with_an_entry() {
+    share_an_error(3);
+}
+
+#[test]
+fn unreadable_logs_are_kept_while_the_others_could_not_start_without_them() {
+    share_an_error(5);
+}
