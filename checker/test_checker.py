@@ -49,6 +49,11 @@ def later_page(record: History, kind: str) -> Entry | None:
     return next((e for e in pages if e.reply[PAGED_ROWS[kind]]), None)
 
 
+def long_later_page(record: History) -> Entry | None:
+    pages = (e for e in record.answers("movements") if "cursor" in e.ask and e.reply["certified"])
+    return next((e for e in pages if len(e.reply["movements"]) > 20), None)
+
+
 def add_one(row: Json, *keys: str | int) -> None:
     for key in keys:
         row[key] = type(row[key])(int(row[key]) + 1)
@@ -74,7 +79,8 @@ class DoctoredRecords(unittest.TestCase):
             while record.read_bytes().count(b"\n") < least:
                 load.run(ROUND_S, analysts=8)
             for _ in range(MOST_ROUNDS):
-                if all(map(partial(later_page, history.load(record)), PAGED_ROWS)):
+                so_far = history.load(record)
+                if long_later_page(so_far) and all(map(partial(later_page, so_far), PAGED_ROWS)):
                     break
                 load.run(ROUND_S, analysts=8)
             load.finish()
@@ -172,8 +178,8 @@ class DoctoredRecords(unittest.TestCase):
         )
 
     def test_a_row_lost_or_repeated_between_pages(self) -> None:
-        pages = [e for e in self.honest.answers("movements") if "cursor" in e.ask and len(e.reply["movements"]) > 20]
-        page = next(e for e in pages if e.reply["certified"])
+        page = long_later_page(self.honest)
+        assert page
         self.caught_in(judge_answers.movements, page, lambda e: e.reply["movements"].pop(0))
         self.caught_in(judge_answers.movements, page, lambda e: e.reply["movements"].insert(0, e.reply["movements"][0]))
         self.caught_in(
