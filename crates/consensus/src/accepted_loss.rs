@@ -1,4 +1,4 @@
-//! Once an operator has given up entries, the ledger skips the numbers of the versions that those may have made.
+//! Once an operator has given up entries, the ledger is told, and skips the numbers that those may have given out.
 //!
 //! The member's folder is marked until that is committed. A marked member that leads takes no request before it.
 
@@ -23,15 +23,15 @@ impl LocalNode {
     /// `None` if this member does not lead.
     pub async fn skip_first(&self, raft: &Raft) -> Option<()> {
         let Some(to) = *self.owed_skip.borrow() else { return Some(()) };
-        raft.client_write(encode(Command::SkipVersions(to))).await.ok().map(drop)
+        raft.client_write(encode(Command::AcceptLoss(to))).await.ok().map(drop)
     }
 }
 
 impl Consensus {
-    pub(crate) async fn skip_lost_versions(self: Arc<Self>, folder: Folder) {
+    pub(crate) async fn report_accepted_loss(self: Arc<Self>, folder: Folder) {
         let mut owed = self.local.owed_skip.subscribe();
         while let Ok(Some(to)) = owed.wait_for(Option::is_some).await.map(|to| *to) {
-            if self.submit(Command::SkipVersions(to)).await.is_ok() {
+            if self.submit(Command::AcceptLoss(to)).await.is_ok() {
                 self.local.owed_skip.send_if_modified(|owed| owed.take_if(|owed| *owed == to).is_some());
                 // A mark that stays costs only another skip, at the next start.
                 waiting(|| folder.unmark_accepted_loss()).ok();

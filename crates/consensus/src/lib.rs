@@ -125,7 +125,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     // A node that the ledger refuses stays up, and takes no part.
     tokio::spawn(vital("registration", consensus.clone().stay_registered().then(|()| std::future::pending::<()>())));
     if let Some(folder) = folder {
-        tokio::spawn(vital("skipping lost versions", consensus.clone().skip_lost_versions(folder)));
+        tokio::spawn(vital("accepted loss", consensus.clone().report_accepted_loss(folder)));
     }
     tokio::spawn(vital("witness", witness::keep_saving(consensus.local.clone(), witness)));
     tokio::spawn(vital("mirror", mirror::run(consensus.clone(), dir)));

@@ -109,8 +109,8 @@ pub enum Command {
     AwaitSettledTip(bool),
     /// Changes nothing. It tells each member that stores it that the log is committed through this term, leader and index.
     Attest([u64; 3]),
-    /// An operator gave up entries at this time, in milliseconds since 1970. No later version gets a lower number.
-    SkipVersions(u64),
+    /// An operator gave up entries at this time, in milliseconds since 1970. See [`crate::AcceptedLosses`].
+    AcceptLoss(u64),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

@@ -62,7 +62,12 @@ impl State {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()
             }
-            (Task::Archive, Work::QueryLog(change)) => self.query_log.commit(*change)?,
+            (Task::Archive, Work::QueryLog(change)) => {
+                if let Some(spools) = change.spools.as_ref().filter(|_| self.rules == Rules::Current) {
+                    self.accepted_losses.note_round(&self.query_log.spools, spools);
+                }
+                self.query_log.commit(*change)?
+            }
             (task, _) => return Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
         };
         self.files.unlist(replaced, self.revision);

@@ -3,6 +3,7 @@
 //! [`State::apply`] takes a [`Request`] and gives an [`Outcome`] or a [`Refusal`]. It reads no clock and does no I/O.
 //! Leases are in `lease`, commits in `commit`, and W in `log`: together they are the trusted core.
 
+mod accepted_loss;
 mod access;
 mod client;
 mod command;
@@ -41,6 +42,7 @@ mod vitals;
 mod waiting;
 mod workers;
 
+pub use accepted_loss::AcceptedLosses;
 pub use access::{Access, Role, SigningSecret, User, public_key};
 pub use client::{Grant, Ledger, LedgerError, View};
 pub use command::{Command, Genesis, Outcome, Refusal, Request, Work};

@@ -7,13 +7,17 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How long an answer waits for the spools. An entry's time is taken before that.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct QueryLog {
     /// `None` for a piece that an earlier version wrote, until it has been sorted.
     pub pieces: OrdMap<FileId, Option<Piece>>,
     pub spools: Arc<Spools>,
-    /// What a restored cluster lacks of its predecessors' log.
+    /// What it may lack of the logs of other ledgers: those that it was restored from, or that were given up.
     pub inherited: OrdSet<Loss>,
 }
 

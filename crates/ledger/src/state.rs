@@ -9,9 +9,9 @@ use crate::removal::FormerHolders;
 use crate::restore::Awaited;
 use crate::stored::{self, Rules};
 use crate::{
-    Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis, IndexEdition, IngestLog,
-    Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Refusal, Request, Revision, Salvage, Segment, Task,
-    Tokens, Work,
+    AcceptedLosses, Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis,
+    IndexEdition, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Refusal, Request, Revision,
+    Salvage, Segment, Task, Tokens, Work,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
@@ -67,6 +67,7 @@ pub struct State {
     pub(crate) awaited: Awaited,
     pub left_out: LeftOut,
     pub(crate) numberings: Numberings,
+    pub accepted_losses: AcceptedLosses,
     /// Those of the request that is being applied, or else of the last one.
     pub(crate) rules: Rules,
 }
@@ -225,7 +226,7 @@ impl State {
             Command::RotateSigningKey { secret, public } => self.access.rotate_key(secret, public),
             Command::AwaitSettledTip(awaits) => self.await_settled_tip(awaits),
             Command::Attest(_) => {}
-            Command::SkipVersions(to) => self.skip_versions(to),
+            Command::AcceptLoss(millisecond) => self.accept_loss(millisecond),
             Command::Admin(_) => return Err(Refusal::Invalid("an admin's change cannot hold another".into())),
         }
         Ok(Outcome::Done)
@@ -342,7 +343,7 @@ impl State {
         self.revoke_where(|lease| lease.holder == *node);
     }
 
-    fn revoke_where(&mut self, is_ended: impl Fn(&Lease) -> bool) {
+    pub(crate) fn revoke_where(&mut self, is_ended: impl Fn(&Lease) -> bool) {
         let ended: Vec<Epoch> = self.leases.iter().filter(|lease| is_ended(lease)).map(|lease| lease.epoch).collect();
         ended.into_iter().for_each(|epoch| self.revoke(epoch));
     }

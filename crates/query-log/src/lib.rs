@@ -24,6 +24,7 @@ mod request;
 mod room;
 mod scan;
 mod spool;
+mod strays;
 mod sync;
 mod writer;
 
@@ -180,7 +181,14 @@ impl QueryLog {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        tokio::join!(collect, compare_clocks, self.watch_own_spool(), self.watch_disk(), merging.join_all());
+        tokio::join!(
+            collect,
+            compare_clocks,
+            self.watch_own_spool(),
+            self.watch_disk(),
+            self.watch_strays(),
+            merging.join_all()
+        );
     }
 
     fn running_spools(&self) -> Vec<(NodeName, Incarnation)> {

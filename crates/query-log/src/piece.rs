@@ -17,6 +17,9 @@ const FRAME_BYTES: usize = 256 << 10;
 
 const ZSTD_LEVEL: i32 = 1;
 
+/// How every frame begins.
+pub(crate) const MAGIC: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Index {
     pub users: BTreeSet<String>,
@@ -53,6 +56,17 @@ impl Index {
             Source::Held(bytes) => bytes.len() as u64,
         };
         Ok(postcard::from_bytes(&source.read(piece.index_at..end).await?)?)
+    }
+
+    /// That of a file which no ledger describes. `None` unless it is a piece, and was written to its end.
+    pub fn find(bytes: &[u8]) -> Option<Self> {
+        let (mut ranges, mut at) = (Vec::new(), 0);
+        while let Ok(length) = zstd::zstd_safe::find_frame_compressed_size(bytes.get(at..)?) {
+            ranges.push(at as u64..(at + length) as u64);
+            at += length;
+        }
+        let index: Self = postcard::from_bytes(&bytes[at..]).ok()?;
+        index.frames.iter().map(|frame| &frame.bytes).eq(&ranges).then_some(index)
     }
 }
 
@@ -94,7 +108,10 @@ impl Builder {
     fn end_frame(&mut self) -> Result<()> {
         let Some((first, last)) = self.period.take() else { return Ok(()) };
         let start = self.bytes.len() as u64;
-        self.bytes.extend(zstd::bulk::compress(&self.text, ZSTD_LEVEL)?);
+        let mut compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL)?;
+        // The file's hash is in the ledger, and may be lost with it.
+        compressor.include_checksum(true)?;
+        self.bytes.extend(compressor.compress(&self.text)?);
         self.index.frames.push(Frame { first, last, bytes: start..self.bytes.len() as u64 });
         self.text_bytes += self.text.len() as u64;
         self.text.clear();

@@ -33,8 +33,7 @@ const NEIGHBOURS: usize = 4;
 /// Silence after which the next node is asked as well.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(20);
 
-/// How long an answer waits for the spools.
-pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) use ledger::query_log::WRITE_TIMEOUT;
 
 /// Asks a node to add a line to its spool.
 #[derive(Clone, Serialize, Deserialize)]

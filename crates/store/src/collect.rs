@@ -3,6 +3,7 @@
 //! A copy goes only when one state shows that it is not listed here, that its file does not need it as a spare and that
 //! no commit can list it any more, and the reader floor has passed every unlisting up to that state. Only this loop can
 //! then have it listed again, so a node whose view is behind only collects later. No clock takes part.
+//! What a lost ledger may have listed also waits for the query log: see `strays`.
 
 use crate::blocking;
 use crate::changes::Seen;
@@ -12,7 +13,7 @@ use crate::refill::Refill;
 use crate::repair::GRACE;
 use crate::spares::Spares;
 use imbl::OrdMap;
-use ledger::{COPIES, Command, CopyName, File, FileId, Incarnation, LedgerError, NodeName, Revision, State};
+use ledger::{COPIES, Command, CopyName, Epoch, File, FileId, Incarnation, LedgerError, NodeName, Revision, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::{io, sync::Arc, time::Duration};
@@ -46,6 +47,8 @@ struct Collector {
     refill: Refill,
     /// The incarnation that the last sweep was for, and when the next is due.
     swept: Option<(Incarnation, Instant)>,
+    /// The last epoch that a lost ledger may have used, as far as it has seen.
+    lost_epoch: Epoch,
     unreadable_since: Option<Instant>,
 }
 
@@ -106,9 +109,9 @@ fn is_short(file: &File, node: &NodeName, lost: &Losses, state: &State) -> bool 
 
 impl Collector {
     fn new(node: NodeName, disk: Arc<Disk>) -> Self {
-        let (seen, listed, unlisted, spares, offered, lost, swept, unreadable_since) = Default::default();
+        let (seen, listed, unlisted, spares, offered, lost, swept, lost_epoch, unreadable_since) = Default::default();
         let refill = Refill::new(disk.refill_mark());
-        Self { node, disk, seen, listed, unlisted, spares, offered, lost, refill, swept, unreadable_since }
+        Self { node, disk, seen, listed, unlisted, spares, offered, lost, refill, swept, lost_epoch, unreadable_since }
     }
 
     fn step(&mut self, state: &State) -> io::Result<()> {
@@ -124,6 +127,11 @@ impl Collector {
         self.offered.retain(|_, file| state.files.get(*file).is_some());
         // A node that has been removed may be about to register again, and keeps its files meanwhile.
         let Some(node) = state.nodes.get(&self.node) else { return Ok(()) };
+        // Files that were waiting for their commit may turn out to be a lost ledger's.
+        if std::mem::replace(&mut self.lost_epoch, state.accepted_losses.last_epoch) != self.lost_epoch {
+            self.unlisted.clear();
+            self.swept = None;
+        }
         // The state that shows a registration lists every copy that earlier incarnations will ever have listed.
         if self.swept.is_none_or(|(incarnation, due)| incarnation != node.incarnation || due <= Instant::now()) {
             self.sweep(state)?;
@@ -174,6 +182,9 @@ impl Collector {
         let copies = inventory.iter().filter_map(|(&name, &bytes)| Some((name, bytes?)));
         let strangers = Vec::from_iter(copies.filter(|&(name, _)| !is_known(name) && !state.leases.can_publish(name)));
         self.spares.add_strangers(&strangers, state, |file| is_short(file, &self.node, &self.lost, state));
+        for &(name, _) in strangers.iter().filter(|(name, _)| name.epoch <= self.lost_epoch) {
+            self.disk.strays.hold(name, self.disk.path(name));
+        }
         self.note_on_disk(inventory.into_keys());
         Ok(())
     }
@@ -181,7 +192,9 @@ impl Collector {
     fn collect(&mut self, state: &State) -> io::Result<()> {
         let mut result = Ok(());
         self.unlisted.retain(|&name, floor| {
-            if state.leases.can_publish(name) || self.spares.contains(name) || self.offered.contains_key(&name) {
+            let is_wanted =
+                self.spares.contains(name) || self.offered.contains_key(&name) || self.disk.strays.contains(name);
+            if state.leases.can_publish(name) || is_wanted {
                 return true;
             }
             // It may have been listed and unlisted between two of our looks, so even a stranger waits for readers.

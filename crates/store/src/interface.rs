@@ -1,5 +1,6 @@
 //! All that the rest of the system knows about storage.
 
+use crate::Strays;
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledger::{CopyName, File, FileId};
@@ -40,6 +41,11 @@ pub trait Store: Send + Sync {
     /// False from this node's start until the copies that its disk then lacked have been made again.
     fn is_refilled(&self) -> bool {
         true
+    }
+
+    /// `None` until this node's disk is open.
+    fn strays(&self) -> Option<&Strays> {
+        None
     }
 
     async fn read_all(&self, file: &File) -> Result<Bytes, StoreError> {

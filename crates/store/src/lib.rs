@@ -2,8 +2,8 @@
 //!
 //! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. A write goes where
 //! `placement` allows and a `survey` finds the least `load`, and one that is held up raises `complaints`. In the
-//! background each node looks after the copies that it holds, as the ledger directs: `collect` with its `spares`
-//! and `refill`, `repair` and `scrub`.
+//! background each node looks after the copies that it holds, as the ledger directs: `collect` with its `spares`,
+//! `strays` and `refill`, `repair` and `scrub`.
 
 mod cache;
 mod calls;
@@ -28,6 +28,7 @@ mod remote;
 mod repair;
 mod scrub;
 mod spares;
+mod strays;
 mod survey;
 mod threads;
 
@@ -45,4 +46,5 @@ pub use placement::holders;
 pub use ranges::coalesce;
 pub use remote::{Behind, Patience, Remote, RemoteError};
 pub use scrub::{CheckReport, NodeCheck, check};
+pub use strays::Strays;
 pub use threads::{blocking, in_background, lower_priority};

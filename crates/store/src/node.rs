@@ -4,7 +4,7 @@ use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::hedging::Hedges;
 use crate::load::Meter;
 use crate::survey::Choice;
-use crate::{Priority, Store, StoreError, calls, collect, repair, scrub};
+use crate::{Priority, Store, StoreError, Strays, calls, collect, repair, scrub};
 use crate::{blocking, lower_priority};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -112,6 +112,10 @@ impl Store for ClusterStore {
 
     fn is_refilled(&self) -> bool {
         !self.node.config.keeps_files || self.node.is_refilled.load(Ordering::Relaxed)
+    }
+
+    fn strays(&self) -> Option<&Strays> {
+        self.node.disk.get().map(|disk| &disk.strays)
     }
 
     fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {

@@ -53,8 +53,9 @@ impl Rules {
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.3.0.
 fn added_to_state() -> impl Serialize {
-    let State { fence, former_holders, salvage, restored, awaited, left_out, numberings, .. } = State::default();
-    (fence, former_holders, salvage, restored, awaited, left_out, numberings, Rules::V0_3)
+    let State { fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, .. } =
+        State::default();
+    (fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, Rules::V0_3)
 }
 
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.

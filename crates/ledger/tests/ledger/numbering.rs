@@ -50,9 +50,9 @@ fn a_restored_ledger_gives_no_lost_versions_number_to_other_content() {
     let backup = first.state.genesis().unwrap();
     let lost_later = change_all(&mut first, "fir");
     let mut second = restored(&backup, NOON + 2000);
-    second.run(Command::SkipVersions(NOON + 3000)).unwrap();
+    second.run(Command::AcceptLoss(NOON + 3000)).unwrap();
     let bay = change_all(&mut second, "bay");
-    second.run(Command::SkipVersions(NOON + 3000)).unwrap();
+    second.run(Command::AcceptLoss(NOON + 3000)).unwrap();
     let box_tree = change_all(&mut second, "box");
     let numbers = [oak, lost, elm, lost_later, yew, bay, box_tree].map(|(number, _)| number);
     assert_eq!(numbers, [1, 2, NOON, NOON + 1, NOON + 1000, NOON + 3000, NOON + 3001]);

@@ -4,6 +4,7 @@ mod bad_sectors;
 mod clocks;
 mod collection;
 mod damage;
+mod kept;
 mod lens;
 mod losses;
 mod misses;

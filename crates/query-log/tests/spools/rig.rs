@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use store::{MemoryStore, Priority, Space, Store, StoreError};
+use store::{MemoryStore, Priority, Space, Store, StoreError, Strays};
 
 pub const HELD_BYTES: usize = 64 << 10;
 
@@ -25,6 +25,7 @@ pub struct Metered {
     pub files: Arc<MemoryStore>,
     pub bytes_read: AtomicU64,
     pub is_full: AtomicBool,
+    pub strays: Strays,
 }
 
 #[async_trait]
@@ -39,6 +40,10 @@ impl Store for Metered {
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
         self.bytes_read.fetch_add(range.end - range.start, Ordering::Relaxed);
         self.files.read(file, range).await
+    }
+
+    fn strays(&self) -> Option<&Strays> {
+        Some(&self.strays)
     }
 }
 
@@ -70,8 +75,8 @@ impl Cluster {
         let ledger =
             LocalLedger::new(info("store", String::new(), Roles { query: false, ledger: false, ..Roles::ALL }));
         ledger.apply(Command::Found(genesis.into()))?;
-        let store =
-            Arc::new(Metered { files: MemoryStore::new(ledger.clone()), bytes_read: 0.into(), is_full: false.into() });
+        let (bytes_read, is_full, strays) = Default::default();
+        let store = Arc::new(Metered { files: MemoryStore::new(ledger.clone()), bytes_read, is_full, strays });
         let (dir, nodes) = (tempfile::tempdir()?, Vec::from_iter((0..size).map(|_| None)));
         let mut cluster =
             Self { dir, credentials: net::testing::credentials(), ledger, store, nodes, ledgers: [].into() };

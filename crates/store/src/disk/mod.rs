@@ -15,7 +15,7 @@ pub(crate) use reading::{ReadError, blames_the_disk};
 pub(crate) use writing::Batch;
 
 use crate::blocking;
-use crate::{chunks::Sums, durable};
+use crate::{Strays, chunks::Sums, durable};
 use corvid::B256;
 use health::Health;
 use ledger::{CopyName, Epoch, File, FileId, NodeName, State};
@@ -72,6 +72,7 @@ pub(crate) struct Disk {
     files: PathBuf,
     sums: PathBuf,
     pub health: Health,
+    pub strays: Strays,
     cached_sums: quick_cache::sync::Cache<B256, Sums, BySize>,
     readers: Arc<Semaphore>,
     bulk_writers: Arc<Semaphore>,
@@ -98,6 +99,7 @@ impl Disk {
             files,
             sums,
             health: Health::new(home),
+            strays: Strays::default(),
             cached_sums: quick_cache::sync::Cache::with_weighter(4096, SUMS_CACHE_BYTES, BySize),
             readers: Arc::new(Semaphore::new(READERS)),
             bulk_writers: Arc::new(Semaphore::new(BULK_WRITERS)),
@@ -153,7 +155,7 @@ impl Disk {
         std::mem::take(&mut self.damaged.lock())
     }
 
-    fn path(&self, name: CopyName) -> PathBuf {
+    pub fn path(&self, name: CopyName) -> PathBuf {
         self.files.join(name.to_string())
     }
 

@@ -63,3 +63,25 @@ async fn an_unlisted_copy_stays_until_readers_let_go() {
     cluster.release_readers();
     until("the copy is collected", || !cluster.path(holder, file.id).exists()).await;
 }
+
+#[tokio::test]
+async fn a_lost_ledgers_file_is_in_no_writes_way_and_stays_until_it_has_been_seen() {
+    let mut cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let own = cluster.publish("n1", &noise(1)).await;
+    let leased = cluster.grant("n2").await.next_name();
+    let next = ledger::CopyName { epoch: leased.epoch.next(), seq: 0 };
+    cluster.kill("n1").await;
+    let paths = [leased, next].map(|name| cluster.path(&"n1".into(), name));
+    paths.iter().for_each(|path| fs::write(path, "listed by the lost ledger").unwrap());
+    cluster.start("n1").await;
+    let strays = || cluster.store("n1").strays().map(|strays| strays.held()).unwrap_or_default();
+
+    cluster.ledger.apply(Command::AcceptLoss(1_800_000_000_000)).unwrap();
+    assert!(cluster.publish("n1", &noise(2)).await.id.epoch.0 > 1_800_000_000_000);
+    let_collect(&cluster, "n1").await;
+    assert!(strays().into_values().eq(paths.clone()) && paths.iter().all(|path| path.exists()));
+
+    cluster.store("n1").strays().unwrap().release(next);
+    until("the file that was seen is collected", || !paths[1].exists()).await;
+    assert!(paths[0].exists() && cluster.is_safe(own.id, &noise(1)));
+}
