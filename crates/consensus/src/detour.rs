@@ -26,7 +26,7 @@ impl ForwardedBeats {
         self.in_flight.retain(|_, sent| !sent.is_finished());
         self.turn += 1;
         let (leader, mut members) = (&consensus.local.leader, consensus.member_addresses());
-        members.retain(|member| *member != lead.info.address && !self.in_flight.contains_key(member));
+        members.retain(|member| *member != lead.info.callee() && !self.in_flight.contains_key(member));
         let detour = leader.detour().filter(|detour| leader.is_answering() && members.contains(detour));
         if let Some(member) = detour.as_ref().or(members.get(self.turn % members.len().max(1))) {
             let beat = Ask::Forward(lead.ballot, Ask::ForwardedBeat(heartbeat).into());

@@ -9,9 +9,9 @@ use tokio::time::timeout;
 impl Consensus {
     /// A line on each member that has a problem or is silent for `patience`, in the order of their names.
     pub async fn troubled_members(&self, patience: Duration) -> Vec<String> {
-        let own = self.local.node.roles.ledger.then(|| self.local.node.address.clone());
+        let own = self.local.node.roles.ledger.then(|| self.local.node.callee());
         let inquire = async |address: String| {
-            let name = self.name_at(&address);
+            let name = address.split_once('@').map_or(&*address, |(name, _)| name);
             match timeout(patience, self.ask(&address, &Ask::Problem)).await {
                 Ok(Some(Answer::Problem(problem))) => problem.map(|problem| format!("{name}: {problem}")),
                 _ => Some(format!("{name} does not answer")),
@@ -21,13 +21,5 @@ impl Consensus {
         let mut lines = Vec::from_iter(lines.into_iter().flatten());
         lines.sort();
         lines
-    }
-
-    fn name_at(&self, address: &str) -> String {
-        let view = self.local.replica.view();
-        let listed = view.nodes.iter().map(|node| &node.info).chain([&self.local.node]);
-        let founders = self.local.founders.iter().map(|(name, address)| (name, address));
-        let mut known = listed.map(|info| (&info.name, &info.address)).chain(founders);
-        known.find(|(_, at)| *at == address).map_or("a member".into(), |(name, _)| name.to_string())
     }
 }

@@ -159,7 +159,7 @@ impl Consensus {
             }
             tokio::time::sleep(ledger::HEARTBEAT_INTERVAL / 2).await;
         };
-        let members = self.member_addresses().into_iter().chain([self.local.node.address.clone()]);
+        let members = self.member_addresses().into_iter().chain([self.local.node.callee()]);
         futures::future::select_all(members.map(|address| Box::pin(has_left(address)))).await;
     }
 
@@ -182,24 +182,25 @@ impl Consensus {
 
     /// The other members in a random order, and the leader last.
     fn members_to_follow(&self) -> Vec<String> {
-        let leader = self.local.leader.newest().map(|lead| lead.info.address);
+        let leader = self.local.leader.newest().map(|lead| lead.info.callee());
         let mut members = self.member_addresses();
         members.shuffle(&mut rand::rng());
         members.sort_by_key(|address| Some(address) == leader.as_ref());
         members
     }
 
-    /// Where the other members may be found.
+    /// Where the other members may be found, each as `name@address`.
     fn member_addresses(&self) -> Vec<String> {
         let view = self.local.replica.view();
-        let listed = view.nodes.iter().filter(|node| node.info.roles.ledger).map(|node| &node.info.address);
+        let listed = view.nodes.iter().map(|node| &node.info).filter(|info| info.roles.ledger);
+        let listed = listed.map(|info| (info.name.clone(), info.address.clone()));
         let unlisted = |name| view.nodes.get(name).is_none() && !view.nodes.is_removed(name);
-        let founders = self.local.founders.iter().filter(|(name, _)| unlisted(name)).map(|(_, address)| address);
-        let leader = self.local.leader.newest().map(|lead| lead.info.address);
+        let founders = self.local.founders.iter().filter(|(name, _)| unlisted(name)).cloned();
+        let leader = self.local.leader.newest().map(|lead| (lead.info.name, lead.info.address));
         // After a start, its own log may know of moves that the view does not show yet.
         let logged = if self.local.leader.is_answering() { Vec::new() } else { self.members() };
-        let all: BTreeSet<&String> =
-            listed.chain(founders).chain(&leader).chain(logged.iter().map(|member| &member.address)).collect();
-        all.into_iter().filter(|&address| *address != self.local.node.address).cloned().collect()
+        let logged = logged.into_iter().map(|member| (member.name, member.address));
+        let all = BTreeSet::from_iter(listed.chain(founders).chain(leader).chain(logged));
+        all.iter().filter(|(name, _)| *name != self.local.node.name).map(|(name, address)| name.at(address)).collect()
     }
 }
