@@ -1,5 +1,6 @@
 //! A step that passes rows on unchanged, and stands where DataFusion has to be held back.
 
+mod loops;
 mod orders;
 mod pacing;
 mod restraint;
@@ -16,15 +17,15 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs, execute_stream,
 };
-use futures::StreamExt;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{fmt, sync::Arc};
+use futures::{StreamExt, stream};
+use std::sync::atomic::Ordering::SeqCst;
+use std::{fmt, sync::Arc, task::Poll};
 
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// Runs `plan`, with the steps that no rule knows, and that cannot be sent to another node.
 pub(crate) fn execute(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-    let fenced = plan.transform_up(|step| pacing::paced(restraint::never_spilled(step)?))?.data;
+    let fenced = plan.transform_up(pacing::paced)?.data.transform_up(loops::never_spilled)?.data;
     execute_stream(with_quick_groups(fenced)?, context)
 }
 
@@ -40,6 +41,8 @@ enum Fence {
     Aside,
     /// The input is not read a second time, as a join would that has no memory for it.
     Once,
+    /// The input is such a join, and may keep its other side instead.
+    Swappable,
 }
 
 /// Passes its input on unchanged.
@@ -48,7 +51,7 @@ struct FenceExec {
     input: Plan,
     fence: Fence,
     properties: Arc<PlanProperties>,
-    has_run: AtomicBool,
+    run: Arc<loops::Run>,
 }
 
 impl FenceExec {
@@ -59,7 +62,7 @@ impl FenceExec {
             properties = properties.with_partitioning(partitions);
             properties = properties.with_eq_properties(EquivalenceProperties::new(input.schema()));
         }
-        Self { input, fence, properties: Arc::new(properties), has_run: false.into() }
+        Self { input, fence, properties: Arc::new(properties), run: Arc::default() }
     }
 }
 
@@ -67,7 +70,7 @@ impl DisplayAs for FenceExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         let held_back = match self.fence {
             Fence::Unknown => "order",
-            Fence::Copied(_) | Fence::Once => "memory",
+            Fence::Copied(_) | Fence::Once | Fence::Swappable => "memory",
             Fence::Yielding | Fence::Aside => "time",
         };
         write!(f, "FenceExec: {held_back}")
@@ -109,12 +112,23 @@ impl ExecutionPlan for FenceExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        if matches!(self.fence, Fence::Once) && self.has_run.swap(true, Relaxed) {
+        if matches!(self.fence, Fence::Once) && self.run.has_begun.swap(true, SeqCst) {
             return resources_err!("one side of a join with no equality must fit in memory");
         }
         let batches = self.input.execute(partition, context.clone())?;
         let batches = match self.fence.clone() {
-            Fence::Unknown | Fence::Once => return Ok(batches),
+            Fence::Unknown => return Ok(batches),
+            Fence::Once => {
+                let run = self.run.clone();
+                let end = stream::poll_fn(move |_| {
+                    run.has_ended.store(true, SeqCst);
+                    Poll::Ready(None)
+                });
+                batches.chain(end).boxed()
+            }
+            Fence::Swappable => {
+                loops::either_way(self.input.clone(), self.run.clone(), batches, partition, context).boxed()
+            }
             Fence::Yielding => pacing::yielding(batches).boxed(),
             Fence::Aside => pacing::aside(batches).boxed(),
             Fence::Copied(copying) => {

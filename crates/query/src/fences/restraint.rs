@@ -5,7 +5,6 @@ use crate::{error::invalid, memory::Copying};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, config::ConfigOptions};
 use datafusion::physical_optimizer::{PhysicalOptimizerRule, sanity_checker::SanityCheckPlan};
-use datafusion::physical_plan::{execution_plan::replace_children_if_necessary, joins::NestedLoopJoinExec};
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -34,12 +33,4 @@ impl PhysicalOptimizerRule for Restrain {
     fn schema_check(&self) -> bool {
         true
     }
-}
-
-/// A nested loop whose left side does not fit reads that again, to spill it. Each of its partitions then gives the
-/// unmatched rows for itself, and not every step can be run twice.
-pub(super) fn never_spilled(step: Plan) -> Result<Plan> {
-    let Some(join) = step.downcast_ref::<NestedLoopJoinExec>() else { return Ok(step) };
-    let sides = vec![Arc::new(FenceExec::new(join.left().clone(), Fence::Once)), join.right().clone()];
-    replace_children_if_necessary(step, sides)
 }

@@ -12,6 +12,7 @@ mod hex;
 mod idle;
 mod listed;
 mod located;
+mod loops;
 mod memory;
 mod numbers;
 mod orders;

@@ -165,16 +165,6 @@ async fn groups_that_cannot_spill_are_made_in_halves_and_a_sort_that_cannot_meet
 }
 
 #[tokio::test]
-async fn a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row() {
-    let small = |config: &mut Config| (config.memory_bytes, config.threads) = (32 << 20, 4);
-    let cluster = Cluster::empty(None, small).await.filled().await;
-    let kept = "(select n, lpad(n::text, 400, 'x') t from generate_series(1, 150000) s(n)) k";
-    let few = "select m from generate_series(1, 3000000) g(m) where m % 3000000 = 0";
-    let sql = format!("select count(*), count(t) from {kept} left join ({few} union all {few}) o on o.m + k.n < 0");
-    assert_eq!(cluster.outcome(&sql, Default::default()).await, "limit");
-}
-
-#[tokio::test]
 async fn a_join_larger_than_memory_is_answered_and_frees_what_it_took() {
     let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (24 << 20, 0);
     let cluster = Cluster::empty(None, small).await.filled().await;
