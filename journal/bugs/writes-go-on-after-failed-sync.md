@@ -9,10 +9,15 @@ on that disk in 5 s. No loss was seen.
 
 **Fix.** The member notes it for the whole node. The next heartbeat says that the node is not writable, and within half a second
 its store refuses writes until a restart. The other way round is unchanged: a store's failed sync does not stop the member, whose
-log is synced by itself, since two such stores of three would stop all reads. The query log still gives up only the file whose
-sync failed.
+log is synced by itself, since two such stores of three would stop all reads.
 
-**Cost.** A store on another disk than the ledger's takes no copies either until the restart.
+**The query log** at first gave up only the file whose sync had failed, went on in a new one on the same disk, and showed nothing. An independent review by a
+model held that this broke the promise, and that for the store only the guarantee's wording was at fault: 0.3.0's page on recovery already gave the store and
+the member a row each. The spool now takes no line until a restart, and the node no copies. What it has is still collected, and its neighbours log its questions.
+
+**Cost.** A store on another disk than the ledger's takes no copies either until the restart. After failed syncs of the query log on two nodes of three,
+questions get 503 until one is restarted.
 
 **Test.** `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed` and
-`a_store_takes_no_copy_after_a_sync_of_its_nodes_ledger_has_failed`.
+`a_store_takes_no_copy_after_a_sync_of_its_nodes_ledger_has_failed`, and for the query log
+`after_a_failed_sync_a_spool_takes_no_line_and_still_gives_those_that_it_has`.

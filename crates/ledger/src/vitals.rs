@@ -63,7 +63,7 @@ impl Vitals {
         self.current.lock().unwritable = !writable;
     }
 
-    /// Notes that a sync of the ledger's files has failed. The node then takes no copies for as long as it runs.
+    /// Notes that a sync of the ledger's files or the query log's has failed. The node then takes no copies for as long as it runs.
     pub fn note_failed_sync(&self) {
         self.current.lock().has_failed_sync = true;
     }

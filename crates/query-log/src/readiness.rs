@@ -41,6 +41,9 @@ impl QueryLog {
                 (spool.keep_folder(), spool.check_room(SHORT_LINE_BYTES, Claim::Ordinary), spool.bad_sectors.check())
             };
             let (folder, room, reading) = blocking(check).await;
+            if room.as_ref().is_err_and(net::durable::is_failed_sync) {
+                self.ledger.vitals().note_failed_sync();
+            }
             self.is_full.store(room.is_err(), Ordering::Relaxed);
             let error = folder.and(room).err().filter(|_| is_used);
             let problem = error.map(|error| format!("its query log takes no entries: {error}"));

@@ -7,7 +7,7 @@
 use crate::bad_sectors::BadSectors;
 use crate::disk_thread::{DiskThread, HANGS};
 use crate::room::{self, Claim, Gauge};
-use crate::sync::{SpoolFile, Syncer, start_syncer};
+use crate::sync::{Soundness, SpoolFile, Syncer, start_syncer};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -47,6 +47,7 @@ pub struct Spool {
     /// Apart from the syncer, so that a line survives the process without waiting for the last sync.
     writer: DiskThread<Job>,
     syncer: Syncer,
+    soundness: Arc<Soundness>,
     pub bad_sectors: BadSectors,
 }
 
@@ -62,8 +63,8 @@ impl Spool {
         durable::create_dir(&dir)?;
         let state = Mutex::new(State { open: None, next_number: 0 });
         let writer = DiskThread::<Job>::start("query-log-write", |jobs| jobs.into_iter().for_each(|job| job()))?;
-        let (listing, bad_sectors) = Default::default();
-        let spool = Self { writer, syncer: start_syncer()?, dir, gauge, state, listing, bad_sectors };
+        let (listing, soundness, bad_sectors) = Default::default();
+        let spool = Self { writer, syncer: start_syncer()?, dir, gauge, state, listing, soundness, bad_sectors };
         let last = spool.names()?.iter().filter_map(|name| number(name)).max();
         spool.state.lock().next_number = last.map_or(0, |last| last + 1);
         Ok(Arc::new(spool))
@@ -92,6 +93,7 @@ impl Spool {
 
     /// Fails if a line of so many `bytes` would be refused. This blocks.
     pub fn check_room(&self, bytes: u64, claim: Claim) -> io::Result<()> {
+        self.soundness.check()?;
         // A disk that cannot say how full it is may still take the line.
         (self.gauge)(&self.dir).map_or(Ok(()), |space| room::check(space, bytes, claim))
     }
@@ -110,7 +112,7 @@ impl Spool {
     fn write(&self, line: &[u8], claim: Claim) -> io::Result<Arc<SpoolFile>> {
         self.check_room(line.len() as u64, claim)?;
         let mut state = self.state.lock();
-        let (open, length) = match state.open.take().filter(|(open, _)| !open.has_failed()) {
+        let (open, length) = match state.open.take() {
             Some(open) => open,
             None => self.start_file(&mut state)?,
         };
@@ -196,11 +198,12 @@ impl Spool {
 
     fn start_file(&self, state: &mut State) -> io::Result<(Arc<SpoolFile>, u64)> {
         let folder = File::open(&self.dir)?;
-        Ok((SpoolFile::new(File::create_new(self.dir.join(new_name(state)))?, folder), 0))
+        let file = File::create_new(self.dir.join(new_name(state)))?;
+        Ok((SpoolFile::new(file, folder, self.soundness.clone()), 0))
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        File::open(self.dir.join(name))?.sync_data()
+        self.soundness.note(File::open(self.dir.join(name))?.sync_data())
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
@@ -225,6 +228,24 @@ mod tests {
     use super::*;
     use crate::replicate::WRITE_TIMEOUT;
     use futures::executor::block_on;
+
+    /// A pipe cannot be synced, and stands for the spool's folder.
+    #[test]
+    fn after_a_failed_sync_a_spool_takes_no_line_and_still_gives_those_that_it_has() {
+        let dir = tempfile::tempdir().unwrap();
+        let spool = Spool::open(dir.path().into(), store::Space::of).unwrap();
+        let append = |line: &'static str| block_on(spool.append(line.into(), Claim::Ordinary));
+        assert_eq!(append("kept\n"), Ok(()));
+        let pipe = File::from(std::os::fd::OwnedFd::from(io::pipe().unwrap().1));
+        let failing = SpoolFile::new(tempfile::tempfile().unwrap(), pipe, spool.soundness.clone());
+        spool.state.lock().open = Some((failing, 0));
+        assert!(append("dropped\n").is_err());
+
+        let end = spool.list(None).unwrap().remove(0);
+        assert_eq!(spool.read(&end.file, 0..end.offset).unwrap(), "kept\n");
+        assert!(append("in a new file\n").is_err());
+        assert!(spool.check_room(0, Claim::Ordinary).is_err_and(|error| durable::is_failed_sync(&error)));
+    }
 
     /// Holding the state stands for a write that the disk never finishes.
     #[test]

@@ -8,35 +8,48 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::sync::oneshot;
 
+/// Whether a sync of a spool has failed. The next would succeed without what that one dropped, so no later line counts.
+#[derive(Default)]
+pub struct Soundness {
+    has_failed: AtomicBool,
+}
+
+impl Soundness {
+    pub fn check(&self) -> io::Result<()> {
+        match self.has_failed.load(Relaxed) {
+            true => Err(durable::failed_sync(io::Error::other("the node must be restarted"))),
+            false => Ok(()),
+        }
+    }
+
+    /// Passes on the outcome of a sync.
+    pub fn note(&self, synced: io::Result<()>) -> io::Result<()> {
+        synced.map_err(|error| {
+            self.has_failed.store(true, Relaxed);
+            tracing::warn!(%error, "could not sync the query log");
+            durable::failed_sync(error)
+        })
+    }
+}
+
 pub struct SpoolFile {
     pub file: File,
     /// It is kept open, so that a sync needs no free file.
     folder: File,
     /// Whether the folder has been synced since it was made.
     is_listed: AtomicBool,
-    has_failed: AtomicBool,
+    soundness: Arc<Soundness>,
 }
 
 impl SpoolFile {
-    pub fn new(file: File, folder: File) -> Arc<Self> {
-        Arc::new(Self { file, folder, is_listed: false.into(), has_failed: false.into() })
+    pub fn new(file: File, folder: File, soundness: Arc<Soundness>) -> Arc<Self> {
+        Arc::new(Self { file, folder, is_listed: false.into(), soundness })
     }
 
-    /// No more of its lines can count: after a failed sync, the next would succeed without what that one dropped.
-    pub fn has_failed(&self) -> bool {
-        self.has_failed.load(Relaxed)
-    }
-
-    fn sync(&self) -> Result<(), String> {
-        if self.has_failed() {
-            return Err("an earlier sync failed".into());
-        }
+    fn sync(&self) -> io::Result<()> {
+        self.soundness.check()?;
         let list = |()| if self.is_listed.swap(true, Relaxed) { Ok(()) } else { self.folder.sync_all() };
-        self.file.sync_data().and_then(list).map_err(|error| {
-            self.has_failed.store(true, Relaxed);
-            tracing::warn!(%error, "could not sync the query log");
-            durable::failed_sync(error).to_string()
-        })
+        self.soundness.note(self.file.sync_data().and_then(list))
     }
 }
 
@@ -49,7 +62,7 @@ pub type Syncer = DiskThread<(Arc<SpoolFile>, Waiter)>;
 pub fn start_syncer() -> io::Result<Syncer> {
     Syncer::start("query-log-sync", |mut group| {
         while let Some(file) = group.first().map(|(file, _)| file.clone()) {
-            let synced = file.sync();
+            let synced = file.sync().map_err(|error| error.to_string());
             for (_, waiter) in group.extract_if(.., |(other, _)| Arc::ptr_eq(other, &file)) {
                 waiter.send(synced.clone()).ok();
             }
