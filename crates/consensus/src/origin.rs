@@ -65,7 +65,7 @@ pub fn note_if_copied(dir: &Path) -> io::Result<()> {
         let log = fs::metadata(dir.join(LOG_FILE))?;
         io::Result::Ok(log.modified()? < log.created()? + SHORTEST_USE)
     };
-    if is_copied().unwrap_or(false) { note_copy(dir) } else { Ok(()) }
+    if is_copied().unwrap_or(false) { lock(dir).and_then(|_lock| note_copy(dir)) } else { Ok(()) }
 }
 
 /// An operator's command reads and writes the note while the member runs, so each step that has to see it whole holds this.
