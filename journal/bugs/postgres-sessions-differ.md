@@ -8,7 +8,9 @@
 | `FETCH 2 c`, `FETCH ALL c` | A syntax error | The parser demands `FROM`. The earlier fix knew only `FETCH c`, and now one function reads every forward form |
 | Waited to be told `application_name`, `session_authorization`, `in_hot_standby` or `default_transaction_read_only` | Nothing | Only the time zone was followed. Now every reported setting is |
 
-**Left as it is.** `MOVE` is refused, as the manual says.
+An independent review of this fix, by a model, found two more. `MOVE` got a syntax error and `LISTEN` "read-only", where what is not supported is to be refused
+by name. And a NUL in `application_name`, now that it is reported, would have made a malformed message. Their tests are `move_and_listen_are_refused_by_name`
+and `a_setting_that_is_reported_cannot_hold_a_nul`.
 
 **Cost.** Twelve settings are compared before each "ready".
 

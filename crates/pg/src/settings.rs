@@ -164,6 +164,7 @@ impl Settings {
             }
             Only(_) | Ignored => return Ok(()),
             Any if value.len() > MAX_VALUE_BYTES => return Err(wrong("that is too long")),
+            Any if value.contains('\0') => return Err(wrong("text cannot hold a NUL")),
             Any => {}
         }
         let given = Some(value).filter(|value| !value.is_empty());

@@ -114,6 +114,7 @@ fn sort(ast: Ast) -> Result<Statement> {
         Ast::Rollback { savepoint: Some(name), .. } => Statement::RollBackTo(normalized(&name)),
         Ast::Savepoint { name } => Statement::Savepoint(normalized(&name)),
         Ast::ReleaseSavepoint { name } => Statement::Release(normalized(&name)),
+        Ast::LISTEN { .. } => return Err(Error::unsupported("LISTEN")),
         Ast::Prepare { .. } | Ast::Execute { .. } => return Err(Error::unsupported("PREPARE in SQL")),
         _ => return Err(Error::read_only()),
     })

@@ -162,6 +162,17 @@ async fn only_a_transaction_can_be_chained() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn move_and_listen_are_refused_by_name() {
+    let statements = ["MOVE c", "SHOW at; /* on */ move 2 IN c", "LISTEN news", "SELECT move move move"];
+    assert_eq!(session(&statements.map(query)).await, "0A000 0A000 0A000 42601");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_setting_that_is_reported_cannot_hold_a_nul() {
+    assert_eq!(session(&[query(r"SET application_name = U&'a\0000b'")]).await, "22023");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn abort_is_rollback() {
     let end = async |sql| session(&[query("BEGIN"), query(sql), query(ONE_ROW)]).await;
     assert_eq!(end("ROLLBACK").await, "row");

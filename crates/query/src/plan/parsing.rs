@@ -103,7 +103,18 @@ fn has_inner_join(tokens: &[TokenWithSpan]) -> bool {
     false
 }
 
+/// Whether a statement is a `MOVE`, which the parser does not know.
+fn has_move(tokens: &[TokenWithSpan]) -> bool {
+    tokens.split(|it| it.token == Token::SemiColon).any(|statement| {
+        let first = statement.iter().find(|it| !matches!(it.token, Token::Whitespace(_)));
+        first.is_some_and(|first| first.to_string().eq_ignore_ascii_case("move"))
+    })
+}
+
 fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> {
+    if has_move(&tokens) {
+        return Err(Mistake::Unsupported.of("MOVE is not supported"));
+    }
     let (dialect, has_inner_join) = (Bounded::new(tokens.len()), has_inner_join(&tokens));
     let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
     // It stops at an END after a statement, as if that closed a block.
