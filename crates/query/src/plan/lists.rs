@@ -18,6 +18,15 @@ const MAX_TYPE_BYTES: usize = 64;
 pub fn spell_out(statement: &mut Statement, params: &[Param]) -> Result<(), QueryError> {
     statement.try_walk(|step| {
         let Enter(Node::Expr(expr)) = step else { return Ok(()) };
+        if let ast::Expr::AnyOp { left, compare_op, right, .. } | ast::Expr::AllOp { left, compare_op, right } = expr
+            && let (list, _) = uncast(right)
+            && (matches!(quoted(list), Some(Param::Null))
+                || matches!(position(list).and_then(|nth| params.get(nth)), Some(Param::Null)))
+        {
+            // A comparison with no list is as unknown as one with no value.
+            *expr =
+                ast::Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right: literal(&Param::Null).into() };
+        }
         let (written, operator) = match expr {
             ast::Expr::AnyOp { compare_op, right, .. } | ast::Expr::AllOp { compare_op, right, .. } => {
                 (&mut **right, Some(&*compare_op))
@@ -28,10 +37,6 @@ pub fn spell_out(statement: &mut Statement, params: &[Param]) -> Result<(), Quer
         let (list, types) = uncast(written);
         let items = match (list, position(list).and_then(|nth| params.get(nth))) {
             (_, Some(Param::List(items))) => Cow::Borrowed(&items[..]),
-            (_, Some(Param::Null)) if operator.is_some() => {
-                *written = literal(&Param::Null);
-                return Ok(());
-            }
             (ast::Expr::Array(list), _)
                 if !types.is_empty()
                     && let Some(items) = list.elem.iter().map(quoted).collect::<Option<Vec<_>>>() =>

@@ -95,15 +95,17 @@ fn membership(mut test: InSubquery, place: Place, schema: &DFSchema) -> Result<E
         return Ok(Expr::InSubquery(test));
     }
     let is_found = Expr::InSubquery(InSubquery { negated: false, ..test.clone() });
+    // A plain NOT IN would count a NULL in the correlated columns as one among the items. The simplifier makes one of
+    // an IN under NOT or in a CASE, once it finds that neither side can be NULL.
+    let is_correlated = !test.subquery.outer_ref_columns.is_empty();
     if !(test.expr.nullable(schema)? || columns.field(0).is_nullable()) {
-        // A plain NOT IN, which the simplifier also makes of an IN under NOT, would count a NULL in the correlated
-        // columns as one in the operand.
-        return Ok(match (test.subquery.outer_ref_columns.is_empty(), test.negated) {
-            (true, _) => Expr::InSubquery(test),
-            (false, true) => is_found.is_not_true(),
-            (false, false) => is_found.is_true(),
+        return Ok(match (is_correlated, test.negated) {
+            (false, _) => Expr::InSubquery(test),
+            (true, true) => is_found.is_not_true(),
+            (true, false) => is_found.is_true(),
         });
     }
+    let is_found = if is_correlated { is_found.is_true() } else { is_found };
     three_valued(is_found, test.negated, *test.expr, &test.subquery)
 }
 

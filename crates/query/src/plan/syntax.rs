@@ -40,7 +40,7 @@ impl Preparer<'_> {
         match step {
             Enter(Node::Query(query)) => ctes::prepare(query)?,
             Leave(Node::Query(query)) => {
-                cast_counts(query);
+                cast_counts(query)?;
                 widen_values(&mut query.body);
             }
             Enter(Node::Select(select)) => {
@@ -173,12 +173,19 @@ fn fitting(data_type: &DataType) -> Option<Vec<(&'static str, i128)>> {
     Some(vec![("round", places), ("fit", i128::from(digits) - places)])
 }
 
-/// DataFusion takes no quoted count.
-fn cast_counts(query: &mut Query) {
-    if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
-        let counts = limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value));
-        counts.filter(|count| is_quoted(count)).for_each(|count| *count = cast(count.clone(), DataType::BigInt(None)));
+/// DataFusion takes only a constant integer for a count. PostgreSQL reads quoted text too, and rounds any number.
+fn cast_counts(query: &mut Query) -> Result<(), QueryError> {
+    let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause else { return Ok(()) };
+    for count in limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value)) {
+        count.try_walk(|step| match step {
+            Enter(Node::Query(_)) => invalid!(Unsupported: "LIMIT and OFFSET take no subquery: filter on row_number()"),
+            _ => Ok::<_, QueryError>(()),
+        })?;
+        if is_quoted(count) || !matches!(count, Expr::Value(_) | Expr::Cast { data_type: DataType::BigInt(_), .. }) {
+            *count = cast(count.clone(), DataType::BigInt(None));
+        }
     }
+    Ok(())
 }
 
 /// Makes a whole column of `VALUES` a float, NUMERIC or a time with a zone if one of its cells is.

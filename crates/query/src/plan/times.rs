@@ -7,9 +7,10 @@ use crate::exact::time::{Clock, INTERVAL, WALL_TIME, instant_type};
 use crate::exact::{NUMERIC, WHOLE, arithmetic::Operation, function::Exact, written::Written, zone::Zone};
 use datafusion::arrow::datatypes::DataType::{self, Date32, Duration, Int64, Interval, Time64, Timestamp};
 use datafusion::arrow::datatypes::TimeUnit;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
-    Expr, LogicalPlan, LogicalPlanBuilder, Operator, ScalarUDF, Values, binary_expr, cast, lit,
+    Expr, LogicalPlan, LogicalPlanBuilder, Operator, ScalarUDF, Values, binary_expr, cast, lit, when,
 };
 
 pub(crate) fn text_of(expr: &Expr) -> Option<&str> {
@@ -215,10 +216,29 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
         ("date_bin", [_, time, _]) if time.is_string() => return invalid!("date_bin needs the type of its time"),
         ("nullif", [first @ (Date32 | Timestamp(..)), second @ (Date32 | Timestamp(..))]) if first != second => {
             let to = time_type(types);
-            cast(function.call(vec![as_type(0, &to)?, as_type(1, &to)?]), first.clone())
+            let (left, right) = (as_type(0, &to)?, as_type(1, &to)?);
+            match first {
+                // The way back from an instant would change a time that the zone's clocks skip.
+                Date32 | Timestamp(_, None) if to != WALL_TIME => unless(left.eq(right), args[0].clone(), first)?,
+                _ => cast(function.call(vec![left, right]), first.clone()),
+            }
         }
         _ => return Ok(None),
     }))
+}
+
+/// `value`, or NULL where `condition` holds. That has a copy of it, so each such step within another doubles the whole.
+fn unless(condition: Expr, value: Expr, data_type: &DataType) -> Result<Expr> {
+    const MAX_INNER_CASES: usize = 15;
+    let mut cases = 0;
+    value.apply(|part| {
+        cases += usize::from(matches!(part, Expr::Case(_)));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if cases > MAX_INNER_CASES {
+        return invalid!("nullif is nested too deeply to compare times with and without a zone: cast them to one type");
+    }
+    when(condition, lit(ScalarValue::try_from(data_type)?)).otherwise(value)
 }
 
 /// The `month` of `extract` or `date_trunc`.

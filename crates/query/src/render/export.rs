@@ -44,6 +44,9 @@ impl Answer {
     pub fn parquet(mut self) -> BoxStream<'static, Result<Bytes, QueryError>> {
         let failed = |error: ParquetError| QueryError::from(DataFusionError::External(error.into()));
         produce_on(&self.threads.clone(), async move |sender| {
+            if self.columns.fields().is_empty() {
+                return Err(QueryError::Invalid("a Parquet file needs a column: select one".into()));
+            }
             let schema = Arc::new(parquet_schema(&self.columns));
             let bound = KeyValue::new(BOUND_KEY.into(), serde_json::to_string(&self.bound).ok());
             let properties = WriterProperties::builder()

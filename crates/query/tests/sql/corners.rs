@@ -141,3 +141,60 @@ async fn groups_are_made_of_columns_whose_nulls_are_in_doubt() {
     ])
     .await
 }
+
+/// Each operand or item may be NULL as it is written, and turns out not to be.
+#[tokio::test]
+async fn a_null_in_the_correlated_columns_of_not_in_is_no_null_among_its_items() {
+    let outer = "select sum(x) from (values (1, 1), (2, null), (4, 2), (8, 7)) a(x, k) where";
+    let inner = "from (values (0, 1), (0, 2), (0, null)) b(y, k) where b.k = a.k";
+    let conditions = [
+        format!("0 not in (select grouping(y) {inner} group by y)"),
+        format!("not (0 in (select grouping(y) {inner} group by y))"),
+        format!("x * 0 not in (select grouping(y) {inner} group by y)"),
+        format!("nullif(0, 1) not in (select 0 {inner})"),
+        format!("0 <> all (select nullif(0, 1) {inner})"),
+    ];
+    let queries = conditions.map(|condition| format!("{outer} {condition}"));
+    expect_everywhere(&queries.each_ref().map(|sql| (sql.as_str(), "10"))).await;
+}
+
+#[tokio::test]
+async fn a_comparison_with_no_list_is_unknown() {
+    expect_everywhere(&[
+        ("select not (1 > all(null)), not 1.5 = any(null), 1 <> all((null))", "null null null"),
+        ("select count(*) > any(null) from blocks where block < 0", "null"),
+        ("select count(*) from transfers where not amount = any(null)", "0"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_count_of_rows_is_any_number_rounded() {
+    let total = |counts| format!("select sum(x) from (select x from generate_series(1, 9) g(x) order by x {counts}) s");
+    expect_everywhere(&[
+        (&total("limit 2::numeric"), "3"),
+        (&total("limit 2.5 offset 0.6"), "9"),
+        (&total("limit 2.5::float8"), "3"),
+        (&total("limit 1 + 1"), "3"),
+        (&total("limit true"), "!invalid"),
+        (&total("limit (select 1)"), "!LIMIT and OFFSET take no subquery"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn nullif_keeps_a_time_that_the_clocks_skip() {
+    let cluster = Cluster::new().await;
+    for (value, wanted) in [
+        ("nullif(timestamp '2024-09-08 00:30', timestamptz '2024-09-08 01:00')::text", "2024-09-08 00:30:00"),
+        ("nullif(timestamp '2024-09-08 00:30', timestamptz '2024-09-08 01:30')::text", "null"),
+        ("nullif(timestamp '2024-09-08 00:30', null::timestamptz)::text", "2024-09-08 00:30:00"),
+        ("nullif(nullif(timestamp '2024-09-08 00:30', now()), now())::text", "2024-09-08 00:30:00"),
+        ("nullif(date '2024-09-08', timestamptz '2024-09-08 01:00')::text", "null"),
+    ] {
+        let session = cluster.engine().session(cluster.engine().pin(Default::default()).await.unwrap(), &user(None));
+        let session = session.in_zone(query::Zone::new("America/Santiago").unwrap());
+        let answer = to_json(session.run(&*format!("select {value}"), Vec::new()).await.unwrap()).await.unwrap();
+        assert_eq!(joined(answer["rows"][0].as_array().unwrap(), " "), wanted, "{value}");
+    }
+}

@@ -69,3 +69,11 @@ fn no_piece_of_a_csv_line_starts_a_formula_wherever_it_is_split() {
     }
     assert_eq!(query::Csv::new([""], None).take(), "\"\"\n");
 }
+
+#[tokio::test]
+async fn parquet_with_no_column_is_refused() {
+    let cluster = Cluster::new().await;
+    let answer = cluster.answer("select from blocks where block < 3", Default::default()).await.unwrap();
+    let error = whole(answer.parquet()).await.unwrap_err();
+    assert_eq!((error.code(), &*error.to_string()), ("invalid", "a Parquet file needs a column: select one"));
+}
