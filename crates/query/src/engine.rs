@@ -1,7 +1,7 @@
 //! One node's query engine: its threads, memory and admission.
 
 use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
-use crate::memory::{Pool, spilling::Disk};
+use crate::memory::{Pool, spilling::Disk, waits::DiskWaits};
 use crate::plan::functions::{ExactPlanner, deferred};
 use crate::plan::{keys::ForgetKeys, rules, using::SharedColumns};
 use crate::scatter::{self, Cluster, RunTask};
@@ -41,6 +41,8 @@ pub struct Config {
     /// For one user's plans, joins, sorts, aggregates, uploads and unread answers. All users have a quarter more.
     pub memory_bytes: usize,
     pub spill_bytes: u64,
+    /// While it finds the disk of `dir` hung, other nodes run their queries without this one.
+    pub spill_waits: DiskWaits,
     /// From a query's arrival until the client has taken its last row.
     pub time_limit: Duration,
     pub threads: usize,
@@ -73,6 +75,7 @@ impl Config {
             dir,
             memory_bytes: (threads.max(4) * 256) << 20,
             spill_bytes: 16 << 30,
+            spill_waits: DiskWaits::new(Duration::from_secs(10)),
             time_limit: Duration::from_secs(600),
             threads,
             wide_queries: 4,
@@ -136,13 +139,9 @@ impl Engine {
         let quick = class("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_IDLE_BYTES)?;
         let wide = class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), WIDE_IDLE_BYTES * threads)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
-        let disk = Disk::new(&config.dir, config.spill_bytes);
+        let disk = Disk::new(&config.dir, config.spill_bytes, config.spill_waits.clone());
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.clone().manager()).build()?;
-        let measured = Arc::downgrade(&disk);
-        quick
-            .threads
-            .handle
-            .spawn(net::supervisor::restarting("room to spill", move || Disk::follow_room(measured.clone())));
+        quick.threads.handle.spawn(Disk::keep_opening(Arc::downgrade(&disk)));
         let holders =
             Holders::start(ledger.clone(), store.clone(), peers.clone(), quick.threads.handle.clone(), routes);
         let scattering = scatter::Node::new(&config, ledger.clone(), store.clone(), disk, peers, &wide.threads, routes);

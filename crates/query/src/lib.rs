@@ -32,6 +32,7 @@ pub use error::{Mistake, QueryError};
 pub use exact::interval::{intervals, postgres_interval};
 pub use exact::{ADDRESS, HASH, NUMERIC, float::postgres_float, time::postgres_time, zone::Zone};
 pub use gaps::{GapCursor, GapPage, GapRow, gaps};
+pub use memory::waits::{DiskWait, DiskWaits};
 pub use plan::limits::Horizon;
 pub use plan::parsing::{hold_tree, parse, tree_bytes};
 pub use plan::{lists, names::normalized, parameters::Type as ParamType, syntax::Param, walk};

@@ -1,36 +1,38 @@
-//! The disk that queries spill to. It never includes the reserve that the ledger needs, and all that is read back from it
-//! is checked.
+//! The disk that queries spill to. It never includes the reserve that the ledger needs, all that is read back from it is
+//! checked, and each wait for it is noted.
 
 use super::spill_folder::SpillFolder;
+use super::waits::{DiskWait, DiskWaits};
 use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, stream};
 use net::on_disk::{OnDisk, waiting};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, OnceLock, Weak};
 use std::{fs::File, io, pin::Pin, time::Duration};
-use store::Checksums;
+use store::{Checksums, Space};
 
 /// The spilled files that one step merges at once. With no limit, a sort's merge takes all that is free.
 const MERGED_FILES: usize = 16;
-/// How soon room that others took or gave back is noticed.
-const MEASURING_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a folder that takes no writes is tried.
+const OPENING_INTERVAL: Duration = Duration::from_millis(500);
 /// What a sort or an aggregate reads of a file at once.
 const READ_BYTES: usize = 128 << 10;
 
 pub(crate) struct Disk {
     /// Empty until `dir` takes writes. The node serves all that needs no spilling meanwhile.
     folder: OnceLock<SpillFolder>,
-    dir: PathBuf,
+    dir: Arc<Path>,
     most_bytes: u64,
+    pub waits: DiskWaits,
 }
 
 impl Disk {
-    pub fn new(dir: &Path, most_bytes: u64) -> Arc<Self> {
-        let disk = Self { folder: OnceLock::new(), dir: dir.into(), most_bytes };
-        if let Err(error) = disk.limit() {
+    pub fn new(dir: &Path, most_bytes: u64, waits: DiskWaits) -> Arc<Self> {
+        let disk = Self { folder: OnceLock::new(), dir: dir.into(), most_bytes, waits };
+        if let Err(error) = disk.open() {
             tracing::warn!(%error, folder = %dir.display(), "queries cannot spill until this folder takes writes");
         }
         Arc::new(disk)
@@ -43,25 +45,61 @@ impl Disk {
 
     pub fn create(&self, purpose: &str) -> Result<Spill> {
         let folder = self.folder.get().ok_or_else(|| io::Error::other("the folder to spill to takes no writes"))?;
-        Ok(Spill { file: OnDisk::new(waiting(|| folder.files.create_tmp_file(purpose))?), sums: Arc::default() })
+        let file = step(&self.waits, 0, || folder.files.create_tmp_file(purpose))?;
+        let shared = Arc::new(Shared { dir: self.dir.clone(), waits: self.waits.clone(), sums: Checksums::default() });
+        Ok(Spill(Open::new(file, shared)))
     }
 
-    /// Limits what is spilled to what the folder has room for now. A disk that cannot tell has none.
-    fn limit(&self) -> Result<()> {
-        let SpillFolder { files, .. } = match self.folder.get() {
-            Some(folder) => folder,
-            None => SpillFolder::open(&self.dir).map(|opened| self.folder.get_or_init(|| opened))?,
-        };
-        let room = files.used_disk_space() + store::room_on_disk(&self.dir).unwrap_or(0);
-        files.set_max_temp_directory_size(self.most_bytes.min(room))
+    fn open(&self) -> Result<()> {
+        let folder = SpillFolder::open(&self.dir)?;
+        self.folder.get_or_init(|| folder).files.set_max_temp_directory_size(self.most_bytes)
     }
 
-    /// Keeps that limit up to date for as long as the disk is used.
-    pub async fn follow_room(disk: Weak<Self>) {
-        while let Some(disk) = disk.upgrade() {
-            store::blocking(move || disk.limit()).await.ok();
-            tokio::time::sleep(MEASURING_INTERVAL).await;
+    /// Ends once the folder takes writes, or the disk is no longer used.
+    pub async fn keep_opening(disk: Weak<Self>) {
+        while let Some(disk) = disk.upgrade().filter(|disk| disk.folder.get().is_none()) {
+            store::blocking(move || disk.open()).await.ok();
+            tokio::time::sleep(OPENING_INTERVAL).await;
         }
+    }
+}
+
+/// Does `work`, which waits for the disk to deal with about so many bytes.
+fn step<T>(waits: &DiskWaits, bytes: usize, work: impl FnOnce() -> T) -> T {
+    waiting(|| {
+        let _wait = waits.begin(bytes as u64);
+        work()
+    })
+}
+
+/// What the handles of one file have in common.
+struct Shared {
+    dir: Arc<Path>,
+    waits: DiskWaits,
+    sums: Checksums,
+}
+
+/// A handle of a file. Dropping the last one deletes the file.
+struct Open<T> {
+    file: OnDisk<T>,
+    shared: Arc<Shared>,
+    /// It is dropped after `file`.
+    closing: Option<DiskWait>,
+}
+
+impl<T> Open<T> {
+    fn new(file: T, shared: Arc<Shared>) -> Self {
+        Self { file: OnDisk::new(file), shared, closing: None }
+    }
+
+    fn another<U, E>(&self, open: impl FnOnce() -> Result<U, E>) -> Result<Open<U>, E> {
+        Ok(Open::new(step(&self.shared.waits, 0, open)?, self.shared.clone()))
+    }
+}
+
+impl<T> Drop for Open<T> {
+    fn drop(&mut self) {
+        self.closing = Some(self.shared.waits.begin(self.shared.sums.length()));
     }
 }
 
@@ -72,21 +110,18 @@ impl TempFileFactory for Disk {
 }
 
 /// A file that is written once. It does not tell its path, so that nothing reads it unchecked.
-pub(crate) struct Spill {
-    file: OnDisk<Arc<dyn SpillFile>>,
-    sums: Arc<Checksums>,
-}
+pub(crate) struct Spill(Open<Arc<dyn SpillFile>>);
 
 impl Spill {
     pub fn open_reader(&self) -> io::Result<Reader> {
-        let path = self.file.path().ok_or(io::ErrorKind::NotFound)?;
-        Ok(Reader { file: OnDisk::new(waiting(|| File::open(path))?), sums: self.sums.clone() })
+        let path = self.0.file.path().ok_or(io::ErrorKind::NotFound)?;
+        self.0.another(|| File::open(path)).map(Reader)
     }
 }
 
 impl SpillFile for Spill {
     fn size(&self) -> Option<u64> {
-        self.file.size()
+        self.0.file.size()
     }
 
     fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
@@ -99,39 +134,77 @@ impl SpillFile for Spill {
     }
 
     fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        Ok(Box::new(Writer { file: OnDisk::new(waiting(|| self.file.open_writer())?), sums: self.sums.clone() }))
+        Ok(Box::new(Writer(self.0.another(|| self.0.file.open_writer())?)))
     }
 }
 
-pub(crate) struct Reader {
-    file: OnDisk<File>,
-    sums: Arc<Checksums>,
-}
+pub(crate) struct Reader(Open<File>);
 
 impl Reader {
     /// Fewer than `most` only at the end of what was written. It waits for the disk.
     pub fn read(&self, offset: u64, most: usize) -> io::Result<Bytes> {
-        self.sums.read(&self.file, offset, most)
+        let Open { file, shared, .. } = &self.0;
+        let _wait = shared.waits.begin(most as u64);
+        shared.sums.read(file, offset, most)
     }
 }
 
-struct Writer {
-    file: OnDisk<Box<dyn SpillWriter>>,
-    sums: Arc<Checksums>,
-}
+struct Writer(Open<Box<dyn SpillWriter>>);
 
 impl io::Write for Writer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        waiting(|| self.file.write(bytes)).inspect(|&written| self.sums.add(&bytes[..written]))
+        let Open { file, shared, .. } = &mut self.0;
+        let write = || Space::taking(&shared.dir, bytes.len(), || file.write(bytes));
+        step(&shared.waits, bytes.len(), write).inspect(|&written| shared.sums.add(&bytes[..written]))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        waiting(|| self.file.flush())
+        step(&self.0.shared.waits, 0, || self.0.file.flush())
     }
 }
 
 impl SpillWriter for Writer {
     fn finish(&mut self) -> Result<()> {
-        waiting(|| self.file.finish())
+        step(&self.0.shared.waits, 0, || self.0.file.finish())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{fs, time::Instant};
+
+    #[test]
+    fn each_write_asks_the_disk_for_its_room() {
+        let home = tempfile::tempdir().unwrap();
+        let [folder, link] = ["folder", "link"].map(|name| home.path().join(name));
+        fs::create_dir(&folder).and_then(|()| std::os::unix::fs::symlink(&folder, &link)).unwrap();
+        let disk = Disk::new(&link, u64::MAX, DiskWaits::new(Duration::ZERO));
+        let file = disk.create("a sort").unwrap();
+        let mut writer = file.open_writer().unwrap();
+        writer.write_all(b"rows").unwrap();
+        // The open file would still take more, but a disk that cannot tell its room has none.
+        fs::remove_file(&link).unwrap();
+        assert!(writer.write_all(b"rows").is_err());
+        assert_eq!(file.size(), Some(4));
+    }
+
+    #[test]
+    fn a_file_that_does_not_open_counts_as_a_hung_disk_until_it_does() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::new(dir.path(), u64::MAX, DiskWaits::new(Duration::ZERO));
+        let spill = disk.create("a sort").unwrap();
+        let path = spill.0.file.path().unwrap().to_owned();
+        // A pipe opens for reading only once it has a writer.
+        fs::remove_file(&path).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let (reading, began) = (std::thread::spawn(move || spill.open_reader().map(drop)), Instant::now());
+        while !disk.waits.is_hung() {
+            assert!(began.elapsed() < Duration::from_secs(120), "the wait is not noticed");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let _writer = File::options().write(true).open(&path).unwrap();
+        reading.join().unwrap().unwrap();
+        assert!(!disk.waits.is_hung());
     }
 }

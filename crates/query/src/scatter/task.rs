@@ -48,7 +48,7 @@ pub(crate) enum Progress {
     Done(usize),
     /// Every part's rows are in one output.
     Written(Sizes, Written),
-    /// This node, or the output that it kept, is out of reach.
+    /// This node, or the output that it kept, is out of reach, or its disk hangs.
     Lost(NodeName),
     Failed(QueryError),
 }
@@ -68,6 +68,9 @@ impl net::Call for RunTask {
 impl Cluster {
     pub(crate) fn serve(self: Arc<Self>, call: RunTask, memory: Account) -> impl Stream<Item = Progress> {
         let source = Source { store: self.node.store.clone(), view: self.node.ledger.view() };
+        let (waits, here) = (self.node.disk.waits.clone(), self.node.ledger.vitals().node().clone());
+        // Parts that are stuck in the disk keep their turns, so a task that spills nothing may be held up as well.
+        let pulse = move || if waits.is_hung() { Progress::Lost(here.clone()) } else { Progress::Working };
         // As unavailable, the task may be given to another node.
         let failed = |busy: admission::Busy| Progress::Failed(QueryError::Unavailable(busy.to_string()));
         let replies = match memory.check_node() {
@@ -85,8 +88,9 @@ impl Cluster {
             }
             Err(busy) => stream::iter([failed(busy)]).boxed(),
         };
-        stream::unfold(replies, async |mut replies| {
-            Some((tokio::time::timeout(PULSE, replies.next()).await.unwrap_or(Some(Progress::Working))?, replies))
+        stream::unfold((replies, pulse), async |(mut replies, pulse)| {
+            let reply = tokio::time::timeout(PULSE, replies.next()).await.unwrap_or_else(|_| Some(pulse()))?;
+            Some((reply, (replies, pulse)))
         })
     }
 

@@ -9,6 +9,7 @@ mod exports;
 mod fixture;
 mod generated;
 mod hex;
+mod hung;
 mod idle;
 mod listed;
 mod located;

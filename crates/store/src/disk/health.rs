@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fs, sync::Arc};
 use tokio::time::sleep;
@@ -179,6 +179,17 @@ impl Space {
         let disk = rustix::fs::statvfs(folder)?;
         let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
         Ok(Self { free: disk.f_bavail * disk.f_frsize, reserve })
+    }
+
+    /// Runs `write` if the disk of `folder` has room for its `bytes` beside the reserve, and beside those of the other
+    /// writes that are under way through here.
+    pub fn taking<T>(folder: &Path, bytes: usize, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        static UNDER_WAY: AtomicU64 = AtomicU64::new(0);
+        let wanted = UNDER_WAY.fetch_add(bytes as u64, SeqCst) + bytes as u64;
+        let written = room_on_disk(folder)
+            .and_then(|room| if room < wanted { Err(io::ErrorKind::StorageFull.into()) } else { write() });
+        UNDER_WAY.fetch_sub(bytes as u64, SeqCst);
+        written
     }
 }
 

@@ -71,11 +71,8 @@ impl Spool {
     pub fn append(&self, spooled: &Spooled, part: &[u8]) -> Result<()> {
         let taken = u32::try_from(part.len()).ok().map(|bytes| self.room.clone().try_acquire_many_owned(bytes));
         spooled.room.lock().push(taken.and_then(|taken| taken.ok()).ok_or_else(too_large)?);
-        let write = || match store::room_on_disk(&self.dir)? < part.len() as u64 {
-            true => Err(io::ErrorKind::StorageFull.into()),
-            false => spooled.file.write_all_at(part, spooled.length()),
-        };
-        block_in_place(write).map_err(disk_failure)?;
+        let write = || spooled.file.write_all_at(part, spooled.length());
+        block_in_place(|| store::Space::taking(&self.dir, part.len(), write)).map_err(disk_failure)?;
         spooled.sums.add(part);
         Ok(())
     }
