@@ -27,24 +27,24 @@ pub fn encode(text: &[u8], out: &mut Vec<u8>) {
     digits.skip(zeros).take(count).for_each(|digit| out.put_u16(digit));
 }
 
-/// Gives a plain decimal.
+/// Gives a plain decimal, with the places that were sent.
 pub fn decode(mut bytes: &[u8]) -> Result<String> {
     /// Far past what the engine holds. It keeps eight bytes from growing into a megabyte of zeros.
     const MAX_WEIGHT: i32 = 300;
     let (count, weight, sign) = (bytes.try_get_u16()?, i32::from(bytes.try_get_i16()?), bytes.try_get_u16()?);
-    bytes.try_get_u16()?;
+    let places = bytes.try_get_u16()?;
     let digits = (0..count).map(|_| bytes.try_get_u16()).collect::<Result<Vec<_>, _>>()?;
     if sign & !NEGATIVE != 0 || !bytes.is_empty() || digits.iter().any(|&digit| digit > 9999) {
         return Err(Error::invalid("22P03", "a NUMERIC parameter is not a finite number"));
-    } else if weight.abs() > MAX_WEIGHT {
+    } else if weight.abs() > MAX_WEIGHT || usize::from(places) > WIDTH * MAX_WEIGHT as usize {
         return Err(Error::invalid("22003", "a NUMERIC parameter has too many digits"));
     }
     let digit = |power: i32| {
         format!("{:04}", usize::try_from(weight - power).ok().and_then(|nth| digits.get(nth)).unwrap_or(&0))
     };
     let whole: String = (0..=weight).rev().map(digit).collect();
-    let fraction: String = (weight + 1 - i32::from(count)..0).rev().map(digit).collect();
-    let (whole, fraction) = (whole.trim_start_matches('0'), fraction.trim_end_matches('0'));
+    let fraction: String = (1..=i32::from(places.div_ceil(WIDTH as u16))).map(|nth| digit(-nth)).collect();
+    let (whole, fraction) = (whole.trim_start_matches('0'), &fraction[..places.into()]);
     let (sign, whole) = (if sign == NEGATIVE { "-" } else { "" }, if whole.is_empty() { "0" } else { whole });
     Ok(format!("{sign}{whole}{}{fraction}", if fraction.is_empty() { "" } else { "." }))
 }
@@ -69,6 +69,18 @@ mod tests {
             assert_eq!(bytes, words.iter().flat_map(|word| word.to_be_bytes()).collect::<Vec<_>>(), "{text}");
             assert_eq!(decode(&bytes).unwrap(), text);
         }
+    }
+
+    #[test]
+    fn keeps_the_places_that_were_sent() {
+        for text in ["1.50", "0.000", "-20.00000", "0.250", "7.000100"] {
+            let mut bytes = Vec::new();
+            encode(text.as_bytes(), &mut bytes);
+            assert_eq!(decode(&bytes).unwrap(), text);
+        }
+        // As in PostgreSQL, digits past the places are cut off.
+        assert_eq!(decode(&[0, 2, 0, 0, 0, 0, 0, 2, 0, 1, 0x16, 0x2e]).unwrap(), "1.56");
+        assert!(decode(&[0, 0, 0, 0, 0, 0, 0x3f, 0xff]).is_err());
     }
 
     #[test]
