@@ -576,6 +576,14 @@ async fn catalogue_answers_as_postgres_does(session: &Session) -> Result<()> {
         ("SELECT 'funds'::regclass, to_regtype('int8'), 'public'::regnamespace::oid", "funds|bigint|2200"),
         ("SELECT quote_ident('user'), quote_ident('time'), quote_ident('block')", "\"user\"|\"time\"|block"),
         ("SELECT 1 FROM pg_inherits ORDER BY count(*)", "1"),
+        // postgres_fdw names the columns of these tables bare when it imports a schema.
+        (
+            "SELECT attname, pg_get_expr(adbin, adrelid), collname, n.nspname FROM pg_attribute
+             LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
+             LEFT JOIN pg_collation c ON c.oid = attcollation LEFT JOIN pg_namespace n ON n.oid = collnamespace
+             WHERE attrelid = 'funds'::regclass AND attnum = 1",
+            "fund|null|null|null",
+        ),
         ("SELECT 1e15::float8, 0.00001::float8, 1e14::float8 FROM pg_database", "1e+15|1e-05|100000000000000"),
         ("SELECT pg_size_pretty(1024), quote_ident('from'), 'abc'::\"char\"", "1024 bytes|\"from\"|a"),
     ] {

@@ -22,6 +22,10 @@ const PG_CATALOG: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast 
 const INFORMATION_SCHEMA: &str = "check_constraints constraint_column_usage domains key_column_usage parameters \
     referential_constraints routines sequences table_constraints triggers views";
 
+/// Columns that `postgres_fdw` names without their table.
+const BARE_COLUMNS: [(&str, &str); 2] =
+    [("pg_attrdef", "adrelid adnum adbin"), ("pg_collation", "collname collnamespace")];
+
 /// The columns of privileges and options, which are always NULL here.
 const EMPTY_LISTS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions spcacl spcoptions typacl";
 
@@ -41,6 +45,11 @@ static NO_ROWS: LazyLock<Query> = LazyLock::new(|| match query::parse("SELECT NU
 pub fn is_listed(schema: &str, table: &str) -> bool {
     let tables = if schema == super::SCHEMA { PG_CATALOG } else { INFORMATION_SCHEMA };
     tables.split(' ').any(|listed| listed == table)
+}
+
+/// The columns that a listed table has even if nothing asks for them by its name.
+pub fn bare_columns(table: &str) -> impl Iterator<Item = String> {
+    BARE_COLUMNS.into_iter().filter(move |(of, _)| *of == table).flat_map(|(_, all)| all.split(' ')).map(Into::into)
 }
 
 /// A query with these columns and no rows.

@@ -159,7 +159,8 @@ impl Rewriter<'_> {
             Some(view) => view.clone(),
             None if empty::is_listed(schema, &table) => {
                 let asked = self.survey.columns.iter().filter(|(of, _)| *of == normalized(&alias.name));
-                Box::new(empty::table(asked.map(|(_, column)| column.clone())))
+                let columns = asked.map(|(_, column)| column.clone()).chain(empty::bare_columns(&table));
+                Box::new(empty::table(BTreeSet::from_iter(columns).into_iter()))
             }
             None => return Err(Error::invalid("42P01", format_args!("there is no table {schema}.{table} here"))),
         };
