@@ -103,7 +103,8 @@ enum Format {
 
 /// One read-only SQL query.
 #[utoipa::path(post, path = "/v1/sql", request_body = SqlRequest, responses(
-    (status = OK, body = Object, description = "The bound, `columns` and `rows`; or a CSV or Parquet file. \
+    (status = OK, content((Object = "application/json"), (String = "text/csv"), ("application/vnd.apache.parquet")),
+        description = "The bound, `columns` and `rows`; or a CSV or Parquet file. \
         A stream that fails ends with an `INCOMPLETE_EXPORT` line, and is broken off."),
     ApiError,
 ))]
@@ -181,7 +182,6 @@ async fn get_holdings(
     version: Version,
     Params(question): Params<Question>,
 ) -> Result<Response> {
-    question.check_takes(&["wallet", "token", "cursor", "limit"])?;
     let is_paged = question.is_paged()?;
     let (bound, cursor) = match &question.cursor {
         Some(_) => question.page(&node, &caller).await?,
@@ -241,7 +241,6 @@ async fn statement(
         stamp: Stamp,
         from_block: corvid::Height,
     }
-    question.check_takes(&["wallet", "after", "token", "cursor", "limit"])?;
     let is_paged = question.is_paged()?;
     if is_paged {
         let (bound, mut cursor) = question.page(&node, &caller).await?;
@@ -319,7 +318,6 @@ async fn reconcile(
     WithFileParams(question, params): WithFileParams<Question>,
     upload: BooksUpload,
 ) -> Result<Response> {
-    question.check_takes(&[])?;
     let caller = &upload.caller;
     entry.rename(with_sha256(uri, upload.sha256));
     let read = question.books(caller, &params, &upload)?;

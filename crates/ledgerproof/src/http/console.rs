@@ -90,7 +90,6 @@ async fn tables(State(node): App, caller: Caller, _: Params<NoParams>) -> Result
     ApiError,
 ))]
 async fn balances(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
-    question.check_takes(&["wallet", "after", "token"])?;
     let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
     let token = question.token(&caller, bound.tokens_version)?.ok_or_else(|| ApiError::invalid("name a token"))?;
     let first = question.first_block(&node, &caller).await?.saturating_sub(1);

@@ -105,7 +105,8 @@ impl Order {
 
 /// A certificate of holdings or of a statement.
 #[utoipa::path(get, path = "/v1/certificate", params(Order), responses(
-    (status = OK, body = Object, description = "The signed file (docs/internals/certificate-format.md), or its page."),
+    (status = OK, content((Object = "application/json"), (String = "text/html")),
+        description = "The signed file (docs/internals/certificate-format.md), or its page."),
     ApiError,
 ))]
 async fn certify(
@@ -138,7 +139,11 @@ async fn certify(
 /// A certificate of a reconciliation.
 #[utoipa::path(post, path = "/v1/certificate", params(Order, FileParams),
     request_body(content = String, content_type = "text/csv", description = "Books, as CSV or .xlsx."),
-    responses((status = OK, body = Object, description = "The signed file, or its page."), ApiError),
+    responses(
+        (status = OK, content((Object = "application/json"), (String = "text/html")),
+            description = "The signed file, or its page."),
+        ApiError,
+    ),
 )]
 async fn certify_books(
     State(node): App,
@@ -151,9 +156,7 @@ async fn certify_books(
 ) -> Result<Response> {
     let caller = &upload.caller;
     entry.rename(with_sha256(uri, upload.sha256));
-    let (question @ Question { wallet: None, .. }, None, form) = order.split()? else {
-        return Err(ApiError::invalid("a reconciliation takes neither `wallet` nor `kind`"));
-    };
+    let (question, _, form) = order.split()?;
     let read = question.books(caller, &params, &upload)?;
     let (books, unread) = (block_in_place(|| report::KeptBooks::of(&read.books)), Unread::of(&read));
     let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
@@ -185,7 +188,8 @@ struct EventOrder {
 
 /// The proof that an event is in the chain and in the log.
 #[utoipa::path(get, path = "/v1/proof/event", params(EventOrder), responses(
-    (status = OK, body = Object, description = "The signed file, or its page."),
+    (status = OK, content((Object = "application/json"), (String = "text/html")),
+        description = "The signed file, or its page."),
     ApiError,
 ))]
 async fn prove_event(

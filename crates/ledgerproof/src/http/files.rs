@@ -42,6 +42,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for WithFileParams<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        super::taken::check(parts)?;
         // A struct that refuses unknown fields cannot have another flattened into it.
         let is_of_file = |pair: &&str| matches!(pair.split('=').next(), Some("ignore_columns" | "sheet" | "unit"));
         let (of_file, others): (Vec<_>, Vec<_>) = parts.uri.query().unwrap_or("").split('&').partition(is_of_file);
@@ -62,17 +63,9 @@ impl HasBooks for Input<'_> {
 }
 
 impl FileParams {
-    fn options(&self) -> import::Options {
+    pub fn options(&self) -> import::Options {
         let ignore_columns = self.ignore_columns.iter().flat_map(|list| list.split(',')).map(Into::into).collect();
         import::Options { ignore_columns, sheet: self.sheet.clone() }
-    }
-
-    /// For a funds or a tokens file.
-    pub fn of_list(&self) -> Result<import::Options> {
-        match self.unit {
-            Some(_) => Err(ApiError::invalid("this call does not take `unit`")),
-            None => Ok(self.options()),
-        }
     }
 
     /// How the query log names a request, with what the user said of its file.

@@ -55,7 +55,10 @@ pub async fn observe(
 }
 
 /// Metrics for Prometheus. A node that cannot confirm the token gives only `stalled`, `has_quorum` and `ledger_conflict`.
-#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String), ApiError))]
+#[utoipa::path(get, path = "/metrics", responses(
+    (status = OK, body = String, content_type = "application/openmetrics-text"),
+    ApiError,
+))]
 async fn metrics(
     State(node): App,
     Extension(requests): Extension<Arc<Requests>>,

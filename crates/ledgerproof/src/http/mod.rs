@@ -23,6 +23,7 @@ mod registries;
 mod request;
 mod stall;
 pub mod status;
+mod taken;
 
 pub use admitting::Admission;
 pub use connections::serve;
@@ -106,7 +107,7 @@ fn router(node: Arc<Node>, requests: Arc<metrics::Requests>, answers_queries: bo
         routes = analysts.into_iter().chain(admins).fold(routes, OpenApiRouter::merge);
     }
     let (router, mut description) = routes.split_for_parts();
-    openapi::describe_responses(&mut description);
+    openapi::complete(&mut description);
     router
         .route("/openapi.json", get(move || async move { Json(description) }))
         .route_layer(middleware::from_fn_with_state(node.clone(), admitting::admit))

@@ -1,9 +1,10 @@
 //! What `/openapi.json` says beside what each handler declares.
 
-use axum::http::StatusCode;
+use super::taken;
+use axum::http::{Method, StatusCode};
 use utoipa::OpenApi as _;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{OpenApi, RefOr};
+use utoipa::openapi::{OpenApi, RefOr, path::Operation};
 
 #[derive(utoipa::OpenApi)]
 #[openapi(info(title = "LedgerProof"), security(("token" = [])))]
@@ -15,11 +16,23 @@ pub(super) fn outline() -> OpenApi {
     document
 }
 
+/// Adds to what the handlers have declared, and takes out the parameters that they refuse.
+pub(super) fn complete(document: &mut OpenApi) {
+    for (path, item) in &mut document.paths.paths {
+        let operations = [&mut item.get, &mut item.put, &mut item.post, &mut item.delete];
+        for (method, operation) in [Method::GET, Method::PUT, Method::POST, Method::DELETE].iter().zip(operations) {
+            let (Some(operation), left_out) = (operation, taken::left_out(method, path)) else { continue };
+            if let Some(listed) = &mut operation.parameters {
+                listed.retain(|parameter| !matches!(parameter, RefOr::T(it) if left_out.contains(&it.name.as_str())));
+            }
+            describe_responses(operation);
+        }
+    }
+}
+
 /// OpenAPI requires a description of each response. One that has none gets the name of its status.
-pub(super) fn describe_responses(document: &mut OpenApi) {
-    let paths = document.paths.paths.values_mut();
-    let operations = paths.flat_map(|path| [&mut path.get, &mut path.put, &mut path.post, &mut path.delete]).flatten();
-    for (status, response) in operations.flat_map(|operation| &mut operation.responses.responses) {
+fn describe_responses(operation: &mut Operation) {
+    for (status, response) in &mut operation.responses.responses {
         if let (RefOr::T(response), Ok(status)) = (response, status.parse::<StatusCode>())
             && response.description.is_empty()
         {

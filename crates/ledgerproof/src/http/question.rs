@@ -49,19 +49,9 @@ pub struct Question {
 }
 
 impl Question {
-    /// Refuses the parameters that only some calls take, other than those `taken`: to ignore one would mislead.
-    pub fn check_takes(&self, taken: &[&str]) -> Result<()> {
-        let given = [
-            ("wallet", self.wallet.is_some()),
-            ("after", self.after.is_some()),
-            ("token", self.token.is_some()),
-            ("cursor", self.cursor.is_some()),
-            ("limit", self.limit.is_some()),
-        ];
-        match given.into_iter().find(|(name, is_given)| *is_given && !taken.contains(name)) {
-            Some((name, _)) => Err(ApiError::invalid(format!("this call does not take `{name}`"))),
-            None => Ok(()),
-        }
+    /// Whether it asks for a whole answer at one bound, and not for a period, a token or a page.
+    pub fn is_whole(&self) -> bool {
+        self.after.is_none() && self.token.is_none() && self.cursor.is_none() && self.limit.is_none()
     }
 
     pub fn subject(&self, caller: &Caller) -> Result<Subject> {
@@ -127,7 +117,6 @@ impl Question {
 
     /// Like [`Self::page`], for a fund's balances by wallet.
     pub async fn page_by_wallet(&self, node: &Node, caller: &Caller) -> Result<(Bound, Cursor)> {
-        self.check_takes(&["token", "cursor", "limit"])?;
         let (bound, cursor) = self.page(node, caller).await?;
         let cursor = match (&self.cursor, &self.fund) {
             (Some(_), _) => cursor,

@@ -67,7 +67,7 @@ async fn import_funds(
     Params(params): Params<FileParams>,
     Upload(change, file): Upload<Change>,
 ) -> Result<Response> {
-    let options = params.of_list()?;
+    let options = params.options();
     let (import, titles) = block_in_place(|| import::funds(&file, &options, &change.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
     let request = with_file(params.noted_on("import funds"), &file);
@@ -94,7 +94,7 @@ async fn import_tokens(
     Params(params): Params<FileParams>,
     Upload(change, file): Upload<Change>,
 ) -> Result<Response> {
-    let options = params.of_list()?;
+    let options = params.options();
     let (import, titles) = block_in_place(|| import::tokens(&file, &options, &change.view.tokens))?;
     let (tokens, request) = (import.len(), with_file(params.noted_on("import tokens"), &file));
     let outcome = change.make(&node, request, vec![Subject::Tokens], Command::ImportTokens(import)).await?;

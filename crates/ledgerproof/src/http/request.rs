@@ -83,6 +83,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        super::taken::check(parts)?;
         Ok(Self(Query::try_from_uri(&parts.uri)?.0))
     }
 }

@@ -1,7 +1,7 @@
 //! What programs that follow OpenAPI or HTTP/2 may count on.
 
 use crate::exhaustion::TINY_CHAIN;
-use crate::world::{THREE_NODES, World};
+use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::{Result, ensure};
 use harness::wait::until;
 use serde_json::Value;
@@ -40,6 +40,60 @@ async fn the_openapi_document_describes_every_response() {
     let responses = operations(&document).into_iter().flat_map(|operation| members(&operation["responses"]));
     let bare = responses.filter(|(_, response)| response.get("description").or(response.get("$ref")).is_none());
     assert_eq!(bare.count(), 0, "OpenAPI requires a description of each response");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_take_the_parameters_and_send_the_content_types_that_are_described() -> Result<()> {
+    let (world, http) = (World::certified(SMALL_CHAIN).await?, reqwest::Client::builder().no_proxy().build()?);
+    let (document, fund) =
+        (world.client().get("/openapi.json", &[]).await?.ok()?, world.chain.funds()?.names().remove(0));
+    let call = |method: &str, path: &str, query: &str, body: String| {
+        let url = format!("{}{path}?{query}", world.client().url());
+        let request = http.request(method.to_uppercase().parse().unwrap(), url);
+        request.bearer_auth(&world.cluster.manifest.token).body(body).send()
+    };
+    let (mut wrong, wallet) = (Vec::new(), format!("0x{:040}", 1));
+    let values = [
+        ("wallet", &*wallet),
+        ("after", "1"),
+        ("token", &wallet),
+        ("cursor", "x"),
+        ("limit", "1"),
+        ("kind", "holdings"),
+        ("unit", "base"),
+    ];
+    for (path, methods) in members(&document["paths"]) {
+        for (method, operation) in members(methods) {
+            let listed = Vec::from_iter(operation["parameters"].as_array().into_iter().flatten().map(|it| &it["name"]));
+            let is_listed = |name: &str| listed.iter().any(|listed| *listed == name);
+            for (name, value) in values.iter().filter(|_| is_listed("funds_version") || is_listed("sheet")) {
+                let reply = call(method, path, &format!("{name}={value}"), String::new()).await?.text().await?;
+                if is_listed(name) == ["does not take", "unknown field"].iter().any(|words| reply.contains(words)) {
+                    wrong.push(format!("{method} {path}?{name}: {reply:.200}"));
+                }
+            }
+        }
+    }
+    let (of_fund, page) = (format!("fund={fund}"), format!("fund={fund}&format=html"));
+    let sql = |format| ("post", "/v1/sql", "", serde_json::json!({"sql": "select 1", "format": format}).to_string());
+    let gets = [
+        ("/v1/console/movements.csv", &*of_fund),
+        ("/v1/console/wallets.csv", &of_fund),
+        ("/v1/certificate", &of_fund),
+        ("/v1/certificate", &page),
+        ("/metrics", ""),
+    ];
+    let gets = gets.map(|(path, query)| ("get", path, query, String::new()));
+    for (method, path, query, body) in ["json", "csv", "parquet"].map(sql).into_iter().chain(gets) {
+        let attempt = || async { Ok(call(method, path, query, body.clone()).await?.error_for_status()?) };
+        let reply = until("an answer", attempt).await?;
+        let sent = reply.headers()["content-type"].to_str()?.split(';').next().unwrap_or_default();
+        if document["paths"][path][method]["responses"]["200"]["content"].get(sent).is_none() {
+            wrong.push(format!("{path} sends {sent}"));
+        }
+    }
+    assert_eq!(wrong, [""; 0]);
+    Ok(())
 }
 
 /// Whether a GET of `path` over HTTP/2 gets the status 200.

@@ -30,14 +30,16 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 }
 
 /// Every movement from `after` through `at`.
-#[utoipa::path(get, path = "/v1/console/movements.csv", params(Question), responses((status = OK, body = String), ApiError))]
+#[utoipa::path(get, path = "/v1/console/movements.csv", params(Question), responses(
+    (status = OK, body = String, content_type = "text/csv"),
+    ApiError,
+))]
 async fn export_movements(
     State(node): App,
     Extension(pass): Extension<Pass>,
     caller: Caller,
     Params(question): Params<Question>,
 ) -> Result<Response> {
-    question.check_takes(&["wallet", "after", "token"])?;
     let (bound, first) = question.page(&node, &caller).await?;
     let (service, as_of) = (node.holdings.clone(), as_of(&bound));
     let page = move |cursor| {
@@ -51,14 +53,16 @@ async fn export_movements(
 }
 
 /// Every balance of a fund's wallets.
-#[utoipa::path(get, path = "/v1/console/wallets.csv", params(Question), responses((status = OK, body = String), ApiError))]
+#[utoipa::path(get, path = "/v1/console/wallets.csv", params(Question), responses(
+    (status = OK, body = String, content_type = "text/csv"),
+    ApiError,
+))]
 async fn wallets(
     State(node): App,
     Extension(pass): Extension<Pass>,
     caller: Caller,
     Params(question): Params<Question>,
 ) -> Result<Response> {
-    question.check_takes(&["token"])?;
     let (bound, first) = question.page_by_wallet(&node, &caller).await?;
     let (service, as_of) = (node.holdings.clone(), as_of(&bound));
     let page = move |cursor| {
