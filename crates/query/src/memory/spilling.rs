@@ -190,6 +190,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
     fn a_file_that_does_not_open_counts_as_a_hung_disk_until_it_does() {
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::new(dir.path(), u64::MAX, DiskWaits::new(Duration::ZERO));
@@ -197,7 +198,7 @@ mod tests {
         let path = spill.0.file.path().unwrap().to_owned();
         // A pipe opens for reading only once it has a writer.
         fs::remove_file(&path).unwrap();
-        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
         let (reading, began) = (std::thread::spawn(move || spill.open_reader().map(drop)), Instant::now());
         while !disk.waits.is_hung() {
             assert!(began.elapsed() < Duration::from_secs(120), "the wait is not noticed");
