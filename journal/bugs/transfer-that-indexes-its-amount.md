@@ -24,3 +24,15 @@ earlier decoder version no longer borrows a later one's outcomes. The verifiers 
 
 **Tests.** `a_transfer_that_a_bound_abi_indexes_otherwise_is_not_read_as_erc_20s`, `such_an_abi_that_0_3_stored_keeps_its_version_and_gets_another` and
 `a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_parties_are_warned`.
+
+## What the fix missed
+
+An independent test of it, run by a model, found three faults.
+
+| Script | How it showed | Cause and fix | Test |
+|---|---|---|---|
+| upgrade-skips-the-repair | After an upgrade, a wallet that had sent 5 was still certified as holding about -10^47 | A node looked for such ABIs once, in its first view, and that is its snapshot's. 0.3.0's repair of clashing ABIs had the same fault. It now looks at each new decoder version | `an_abi_that_comes_into_view_after_the_start_is_repaired_too` |
+| clashing-abi-drops-a-bound-erc20 | A contract that was bound to the true ERC-20 ABI took the other too, and its token left every balance for good | An event that equals a built-in one was skipped before its contracts were noted. The pair is now refused, like any other that clashes | `erc_20s_transfer_and_one_that_is_indexed_otherwise_cannot_both_be_bound_to_a_contract` |
+| replay-proves-no-transfer-left-out | `verify --replay` "proved" that no ERC-20 transfer was left out, and gave the rule as the token list's | The verdict's words were not changed with the rule. That claim now names the tokens that it excepts | `a_token_that_is_left_out_is_named_where_the_rows_are_called_complete` |
+
+An ABI that has only built-in events changes nothing and is not registered, so it guards no contract against a later one.

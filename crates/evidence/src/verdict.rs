@@ -1,6 +1,6 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
-use crate::{Answer, Bound, Claim, Replayed, Report, Signed, Unexplained};
+use crate::{Answer, Bound, Claim, Replayed, Report, RuledToken, Signed, Unexplained};
 use corvid::{B256, Millis};
 use ledger::TokenRule;
 use serde::Serialize;
@@ -92,10 +92,26 @@ fn claim_of_rows(report: &Report) -> String {
         Answer::Reconciliation { matched, .. } => format!("breaks and the count of {matched} balances that agree"),
         Answer::Holdings { .. } | Answer::Statement { .. } => "rows' tokens and amounts".into(),
     };
-    let ruled = if report.rules().is_empty() { "" } else { ", nor any event that the listed rules count" };
+    let (unread, listed) = unread_and_listed(report);
+    let ruled = if listed.is_empty() { "" } else { ", nor any event that the listed rules count" };
+    let excepted = match &unread[..] {
+        [] => String::new(),
+        _ => {
+            let named = Vec::from_iter(unread.iter().take(NAMED_RULES).map(|it| format!("{:#x}", it.token))).join(", ");
+            let rest = if unread.len() > NAMED_RULES { " and more" } else { "" };
+            format!(
+                ", but for all those of the tokens whose ABIs are said to give them another meaning ({named}{rest})"
+            )
+        }
+    };
     format!(
-        "For the listed wallets and under the rules below, the {figures} are right, and leave out no ERC-20 transfer{ruled}"
+        "For the listed wallets and under the rules below, the {figures} are right, and leave out no ERC-20 transfer{ruled}{excepted}"
     )
+}
+
+/// The rules that the decoder gives, and those of the token list.
+fn unread_and_listed(report: &Report) -> (Vec<&RuledToken>, Vec<&RuledToken>) {
+    report.rules().iter().partition(|it| it.rule == TokenRule::Unread)
 }
 
 /// Everything else that a report says, or says by leaving it out. A replay takes the wallets and the rules as given.
@@ -143,16 +159,20 @@ fn beyond_replay(report: &Report) -> Vec<String> {
 
 fn rules(report: &Report) -> String {
     let version = report.tokens_version.map_or(String::new(), |version| format!("version {version} of "));
-    let named = report.rules().iter().take(NAMED_RULES);
+    let (unread, listed) = unread_and_listed(report);
+    let named = listed.iter().take(NAMED_RULES);
     let mut named: String = named.map(|it| format!(" {:#x} is {}.", it.token, rule_in_words(it.rule))).collect();
-    if report.rules().len() > NAMED_RULES {
+    if listed.len() > NAMED_RULES {
         named += " The file and its page list the rest.";
+    }
+    if !unread.is_empty() {
+        named += &format!(" Tokens that are in no balance, by the decoder version's ABIs: {}.", unread.len());
     }
     format!(
         "Tokens that have a rule in {version}the token list{}: {}.{named} Every other token counts by its ERC-20 transfers. \
          No chain shows which rule is right.",
         content(report.tokens_digest),
-        report.rules().len()
+        listed.len()
     )
 }
 

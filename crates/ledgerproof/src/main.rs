@@ -1,5 +1,6 @@
 //! The node, its HTTP interface and the command line.
 
+mod abi_repair;
 mod chain;
 mod cli;
 mod demo;

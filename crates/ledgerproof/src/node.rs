@@ -6,7 +6,7 @@ use crate::sql_holdings::SqlHoldings;
 use anyhow::{Context, Result, ensure};
 use consensus::Consensus;
 use holdings::Holdings;
-use ledger::{Command, Ledger};
+use ledger::Ledger;
 use net::{Credentials, Peers, Routes, supervisor};
 use query_log::QueryLog;
 use std::io::ErrorKind;
@@ -158,7 +158,7 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     let postgres = crate::postgres::serve(&node, postgres_listener, tls, client_descriptors()?);
     let prepared = async {
         found_ledger(&config, &node.ledger).await?;
-        repair_decoders(&node.ledger).await
+        crate::abi_repair::run(&*node.ledger).await
     };
     tokio::select! {
         served = async { tokio::try_join!(async { http.await? }, postgres, prepared) } => served.map(drop),
@@ -240,19 +240,6 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
         admission: Admission::new(crate::cores(), client_descriptors()?),
         keys: config.keys.clone(),
     })
-}
-
-/// Every node may do this at once, since an ABI is registered only once.
-async fn repair_decoders(ledger: &Consensus) -> Result<()> {
-    while let Some(abi) = segment::Decoder::repair(&ledger.view().decoders)? {
-        tracing::warn!(
-            abi = abi.name,
-            "its events look like a built-in table's or another ABI's, and those that both claim are now undecoded"
-        );
-        ledger.submit(Command::AddAbi(abi)).await.ok();
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
 }
 
 /// Waits until the ledger has a chain, founding it if this node holds the genesis, and fails if it is another chain.

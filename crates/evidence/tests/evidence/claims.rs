@@ -2,9 +2,10 @@
 
 use crate::log::{Log, headers};
 use crate::world::{LEAD, SECRET, WORLD, file, holdings, reconciliation};
-use corvid::{Chain, Checkpoint, Header};
+use corvid::{Address, Chain, Checkpoint, Header};
 use ed25519_dalek::SigningKey;
-use evidence::{Bound, Document, Draft, Replayed, Report, verify};
+use evidence::{Bound, Document, Draft, Replayed, Report, RuledToken, verify};
+use ledger::TokenRule;
 
 /// What is left as the cluster's word once a replay has agreed.
 fn attested(draft: Draft) -> String {
@@ -34,6 +35,20 @@ fn the_rules_are_called_attested_whatever_the_file_leaves_out() {
     let unruled = attested(changed(|report| (report.tokens_version, report.token_rules) = (None, None)));
     assert!([unversioned, unruled].iter().all(|lines| lines.contains("No chain shows which rule is right")));
     assert!(attested(changed(|report| report.unexplained = None)).contains("with no event"));
+}
+
+#[test]
+fn a_token_that_is_left_out_is_named_where_the_rows_are_called_complete() {
+    let ruled = |nth, rule| RuledToken { token: Address::repeat_byte(nth), rule };
+    let rules = (1..=30).map(|nth| ruled(nth, TokenRule::NonFungible)).chain([ruled(0xee, TokenRule::Unread)]);
+    let draft = changed(|report| report.token_rules = Some(rules.collect()));
+    let verdict = verify(&file(draft), &WORLD.keys()).unwrap().verdict(Some(&Replayed::default()));
+    let claim = verdict.proved.iter().find(|line| line.contains("leave out no")).unwrap();
+    assert!(claim.contains(&format!("{:#x}", Address::repeat_byte(0xee))), "{claim}");
+    assert!(
+        verdict.attested.iter().any(|line| line.contains("the token list") && line.contains(": 30.")),
+        "{verdict:?}"
+    );
 }
 
 /// A replay reads none of these.

@@ -75,6 +75,8 @@ pub struct Decoder {
     /// False if every ABI was stored by 0.1.0 or 0.2.0, where the first rule that fits takes an event.
     has_scopes: bool,
     contests: Vec<Contest>,
+    /// The contracts whose bound ABIs declare each built-in event as it is.
+    affirmed: [BTreeSet<Address>; BUILT_IN.len()],
     /// False if every ABI that has one was stored by 0.3.0, where the built-in rule takes the event all the same.
     heeds_contests: bool,
 }
@@ -103,9 +105,9 @@ impl Decoder {
         for name in tables.iter().map(|table| table.name.as_str()).chain(RESERVED) {
             names.take(&[name]);
         }
-        let (rules, by_prefix, claims, clashes, has_scopes, contests, heeds_contests) = Default::default();
+        let (rules, by_prefix, claims, clashes, has_scopes, contests, affirmed, heeds_contests) = Default::default();
         let mut decoder =
-            Self { version, rules, by_prefix, tables, claims, clashes, has_scopes, contests, heeds_contests };
+            Self { version, rules, by_prefix, tables, claims, clashes, has_scopes, contests, affirmed, heeds_contests };
         for (name, declaration) in BUILT_IN {
             let event = alloy_json_abi::Event::parse(declaration).expect("built-in events parse");
             decoder.add(Rule::new(&event).expect("built-in events are valid"), names.take(&[name]), "token");
@@ -129,17 +131,24 @@ impl Decoder {
         self.heeds_contests |= contests;
         for event in events {
             let rule = Rule::new(&event).map_err(|cause| format!("event {}: {cause}", event.name))?;
-            if self.rules[..BUILT_IN.len()].iter().any(|known| known.is_same_as(&rule)) {
+            let clash = |table: &str| Clash { abi: nth, event: event.name.clone(), table: table.into() };
+            if let Some(same) = self.rules[..BUILT_IN.len()].iter().position(|known| known.is_same_as(&rule)) {
+                let rival =
+                    self.lookalikes(&rule).find(|(number, _)| !self.claims[*number].bound.is_disjoint(&claims.bound));
+                self.clashes.extend(rival.map(|(number, _)| clash(&self.table_of(number).name)));
+                self.affirmed[same].extend(&claims.bound);
                 continue;
             }
             let looks_alike = |known: &Rule| known.topic0 == rule.topic0 && known.topic_count() == rule.topic_count();
             let contested = self.rules[..BUILT_IN.len()].iter().position(looks_alike).filter(|_| !claims.on_all);
             self.contests.extend(contested.map(|rule| Contest { abi: nth, rule, contracts: claims.bound.clone() }));
+            let affirmed = contested.filter(|&rule| !self.affirmed[rule].is_disjoint(&claims.bound));
+            self.clashes.extend(affirmed.map(|rule| clash(BUILT_IN[rule].0)));
             let is_twin = |known: &Rule| known.is_same_as(&rule) && known.names_fields_as(&rule);
             let is_rival =
                 |&(number, known): &(usize, &Rule)| !is_twin(known) && self.claims[number].clash_with(&claims);
             let rival = self.lookalikes(&rule).find(is_rival).map(|(number, _)| self.table_of(number).name.clone());
-            self.clashes.extend(rival.map(|table| Clash { abi: nth, event: event.name.clone(), table }));
+            self.clashes.extend(rival.map(|table| clash(&table)));
             let shares_table = |known: &Rule| if has_scope { is_twin(known) } else { known.is_same_as(&rule) };
             let known = self.lookalikes(&rule).find(|(_, known)| shares_table(known));
             let (number, is_twin) = match known.map(|(number, known)| (number, is_twin(known))) {

@@ -192,3 +192,16 @@ async fn such_an_abi_that_0_3_stored_keeps_its_version_and_gets_another() {
     assert_eq!(transfers_and_undecoded(&released, &released).await, [2, 0]);
     assert_eq!(transfers_and_undecoded(&newest(&decoders), &released).await, [1, 1]);
 }
+
+#[test]
+fn erc_20s_transfer_and_one_that_is_indexed_otherwise_cannot_both_be_bound_to_a_contract() {
+    let true_abi = abi(&["Transfer(address indexed from, address indexed to, uint256 value)", "Paused()"]);
+    let odd_abi = abi(&ODD_TRANSFERS[..1]);
+    for [first, second] in [[&true_abi, &odd_abi], [&odd_abi, &true_abi]] {
+        let mut decoders = Decoders::default();
+        add_file(&mut decoders, "first", first, &[3]).unwrap();
+        let refusal = add_file(&mut decoders, "second", second, &[3, 4]).unwrap_err();
+        assert!(refusal.contains("both claim one of these contracts"), "{refusal}");
+        add_file(&mut decoders, "second", second, &[4]).unwrap();
+    }
+}
