@@ -228,6 +228,7 @@ fn plain_state(runtime: RuntimeEnv) -> SessionState {
     options.sql_parser.enable_subquery_sort_elimination = false;
     // It fails a query if only the logical plan can tell that a column has no NULL.
     options.execution.skip_physical_aggregate_schema_check = true;
+    // A join that swaps its sides reads one again, and a filter left from the first reading would lose rows.
     options.optimizer.enable_dynamic_filter_pushdown = false;
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;

@@ -35,7 +35,7 @@ mod threads;
 pub use cache::{Cache, cache};
 pub use checksums::Checksums;
 pub use chunks::{CHUNK_BYTES, file_hash};
-pub use disk::{Space, block_buffer, room_on_disk};
+pub use disk::{Space, block_buffer};
 pub use errands::{Errand, on_holders};
 pub use hedging::Hedges;
 pub use interface::{Priority, Store, StoreError};

@@ -163,7 +163,7 @@ impl Health {
 }
 
 /// The bytes that may be written to the disk of `folder` before the ledger's reserve is reached.
-pub fn room_on_disk(folder: &Path) -> io::Result<u64> {
+fn room_on_disk(folder: &Path) -> io::Result<u64> {
     Space::of(folder).map(|space| space.free.saturating_sub(space.reserve))
 }
 
@@ -207,7 +207,7 @@ impl Disk {
             let mut reported = None;
             loop {
                 if vitals.has_failed_sync() {
-                    self.health.raise(Fault::Broken("the ledger's files".into()));
+                    self.health.raise(Fault::Broken("the ledger's files or the query log's".into()));
                 }
                 let fault = self.health.current_fault(slack);
                 if fault != reported {

@@ -10,7 +10,7 @@ mod reading;
 mod writing;
 
 pub use direct::block_buffer;
-pub use health::{Space, room_on_disk};
+pub use health::Space;
 pub(crate) use reading::{ReadError, blames_the_disk};
 pub(crate) use writing::Batch;
 
