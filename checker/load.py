@@ -5,15 +5,17 @@ import random
 import secrets
 import threading
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import replace
-from itertools import cycle
+from itertools import count, cycle
 from pathlib import Path
 
 from checker.accounts import parse_funds
 from checker.admin import Admin
 from checker.analyst import Analyst, Shared, pinned
-from checker.client import Client, User, query_nodes
+from checker.client import TIMEOUT_S, Client, User, query_nodes
 from checker.history import Ask, Entry, Json, Recorder
 from checker.queries import QUERIES, TOKENS, UNDECODED
 from checker.token_rules import ask_about_rules
@@ -46,6 +48,7 @@ class Load:
         self._shared = Shared(list(funds), [hold.wallet for holds in funds.values() for hold in holds[:3]])
         self.stop = threading.Event()
         self._seed, tag = seed, secrets.token_hex(3)
+        self._analysts_made = count()
         self._admin = Admin(self.client, self._shared, f"{seed} {tag}", tag)
 
     def wait_for_watermark(self) -> None:
@@ -68,7 +71,9 @@ class Load:
             while time.monotonic() < deadline and not self.stop.wait(STATUS_INTERVAL_S):
                 self.client.call(node, "status", {})
 
-        visitors = [Analyst(self.client, self._shared, f"{self._seed} {n}") for n in range(analysts)]
+        visitors = [
+            Analyst(self.client, self._shared, f"{self._seed} {next(self._analysts_made)}") for _ in range(analysts)
+        ]
         with ThreadPoolExecutor(analysts + 1 + len(self.client.nodes)) as pool:
             jobs = [pool.submit(work, self._admin), *(pool.submit(work, visitor) for visitor in visitors)]
             for job in jobs + [pool.submit(watch, node) for node in self.client.nodes]:
@@ -78,23 +83,26 @@ class Load:
         """Every fault must have ended, or end within `PATIENCE_S`."""
         with ThreadPoolExecutor(len(self.client.nodes)) as pool:
             list(pool.map(self._await_health, self.client.nodes))
-            self.client.timeout = PATIENCE_S
-            self._admin.change_everything(time.monotonic() + PATIENCE_S)
-            list(pool.map(self._ask_everything, self.client.nodes))
+            with self._patiently():
+                self._admin.change_everything(time.monotonic() + PATIENCE_S)
+                list(pool.map(self._ask_everything, self.client.nodes))
             list(pool.map(self._sweep, self.client.nodes))
 
-        def insist_at(node: str, kind: str, ask: Ask) -> Entry:
-            return self._insist(node, kind, ask, time.monotonic() + PATIENCE_S)
+        def any_node() -> str:
+            return str(random.choice(list(self.client.nodes)))
+
+        fund, analyst = self._shared.funds[0], Analyst(self.client, self._shared, str(self._seed))
+        with self._patiently() as insist_at:
+            for name, kind in zip(QUERIES, cycle(["sql", "csv", "pg"])):
+                if ask := analyst.query(name):
+                    insist_at(any_node(), kind, ask)
+            insist_at(any_node(), "unexplained", {"fund": fund, "limit": 60})
+            insist_at(any_node(), "certificate", {"fund": fund, "kind": "statement", "after": 1, "at": 1})
+        deadline = time.monotonic() + PATIENCE_S
 
         def insist(kind: str, ask: Ask) -> Entry:
-            return insist_at(random.choice(list(self.client.nodes)), kind, ask)
+            return self._insist(any_node(), kind, ask, deadline)
 
-        analyst = Analyst(self.client, self._shared, str(self._seed))
-        for name, kind in zip(QUERIES, cycle(["sql", "csv", "pg"])):
-            if ask := analyst.query(name):
-                insist(kind, ask)
-        insist("unexplained", {"fund": self._shared.funds[0], "limit": 60})
-        insist("certificate", {"fund": self._shared.funds[0], "kind": "statement", "after": 1, "at": 1})
         for user, _ in self._admin.users:
             insist("log", {"user": user.name, "limit": WHOLE_LOG})
         if (whole := insist("log", {"limit": WHOLE_LOG})).answered:
@@ -104,8 +112,16 @@ class Load:
         for version in {answer.reply["decoder_version"] for answer in self._shared.answers}:
             insist("sql", {"sql": UNDECODED, "decoder_version": version, "note": {"undecoded": True}})
         insist("sql", {"sql": TOKENS, "note": {"tokens": True}})
-        insist("backup", {})
-        ask_about_rules(insist_at, list(self.client.nodes))
+        with self._patiently() as insist_at:
+            insist_at(any_node(), "backup", {})
+            ask_about_rules(insist_at, list(self.client.nodes))
+
+    @contextmanager
+    def _patiently(self) -> Iterator[Callable[[str, str, Ask], Entry]]:
+        """For questions that are asked only so that the record has them. Others show how soon a node heals."""
+        self.client.timeout = PATIENCE_S / 2
+        yield lambda node, kind, ask: self._insist(node, kind, ask, time.monotonic() + PATIENCE_S)
+        self.client.timeout = TIMEOUT_S
 
     def _ask_everything(self, seed: str) -> None:
         """So that a short record, or one of a slow machine, still puts every promise to the test."""

@@ -45,12 +45,12 @@ PAGED_ROWS = {"holdings": "holdings", "wallets": "holdings", "statement": "lines
 
 
 def later_page(record: History, kind: str) -> Entry | None:
-    pages = (e for e in record.answers(kind) if "cursor" in e.ask and e.reply["certified"])
+    pages = (e for e in reversed(record.answers(kind)) if "cursor" in e.ask and e.reply["certified"])
     return next((e for e in pages if e.reply[PAGED_ROWS[kind]]), None)
 
 
 def long_later_page(record: History) -> Entry | None:
-    pages = (e for e in record.answers("movements") if "cursor" in e.ask and e.reply["certified"])
+    pages = (e for e in reversed(record.answers("movements")) if "cursor" in e.ask and e.reply["certified"])
     return next((e for e in pages if len(e.reply["movements"]) > 20), None)
 
 

@@ -9,3 +9,6 @@
 **Fix.** The recording waits for this page too. No assertion was changed.
 
 **Cost.** Some more rounds of recording, now and then.
+
+**The cause that this missed.** An independent review by a model showed that each round gave its analysts the same seeds, so further rounds mostly repeated
+the first one's questions. Each analyst now has a seed of its own. The test also doctors the last of two pages with one cursor, which is the one that is judged.

@@ -30,6 +30,9 @@ const WITHHOLD_LEAD_BLOCKS: u64 = 40;
 /// Events are withheld before they exist, so a block may have none of those that were named.
 const WITHHOLD_TRIES: usize = 10;
 
+/// Between the lists of gaps that are asked for while events are withheld.
+const LISTING_INTERVAL: Duration = Duration::from_millis(250);
+
 /// How far the head passes a checkpoint before it is published.
 const SETTLING_BLOCKS: u64 = 30;
 
@@ -274,7 +277,14 @@ impl<'a> Nemesis<'a> {
         let settled = || async { require(rpc.settled().await? >= block, "it is not settled") };
         let hold = async {
             until("the incomplete block to settle", settled).await?;
-            sleep(lasts).await;
+            // The load's own lists come by chance, and a short hold could end with none.
+            let keep_asking = async {
+                loop {
+                    self.ask_for_gaps().await;
+                    sleep(LISTING_INTERVAL).await;
+                }
+            };
+            tokio::time::timeout(lasts, keep_asking).await.ok();
             anyhow::Ok(self.ask_for_gaps().await)
         };
         let mut hold = std::pin::pin!(hold);

@@ -33,11 +33,13 @@ pub fn assert_refused(result: Result<Value>, code: &str) {
     assert!(error.contains(code), "{error}");
 }
 
-/// Waits until a command is answered or found invalid, and gives that.
+/// Repeats a command for as long as it is told to ask again.
 pub async fn verdict(manifest: &Manifest, arguments: &[&str]) -> Result<Value> {
     let ask = || async {
         match cli(manifest, arguments).await {
-            Err(error) if !error.to_string().contains("[invalid]") => Err(error),
+            Err(error) if ["[unavailable]", "[not_ready]"].iter().any(|code| error.to_string().contains(code)) => {
+                Err(error)
+            }
             verdict => Ok(verdict),
         }
     };

@@ -70,9 +70,9 @@ async fn a_sector_that_stays_unreadable_is_reported_and_counts_as_damage_and_one
         }
         eventually("a collection", async || cluster.log(1).collect().await.is_ok() && files("entries-") == 0).await;
         eventually("no report", async || !is_reported()).await;
+        running.shutdown().await;
         assert_eq!(cluster.summary().await?, (asked.clone(), Vec::new()));
         assert_eq!(files("unreadable-"), usize::from(is_lasting));
     }
-    running.shutdown().await;
     Ok(())
 }
