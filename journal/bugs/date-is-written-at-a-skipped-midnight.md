@@ -11,3 +11,7 @@
 **Cost.** Those formats of a date take one more conversion.
 
 **Test.** `a_date_is_written_with_the_hour_at_which_its_day_starts`.
+
+**A fault of this fix** (`far-date-with-hours-fails`, found by an independent test of it, run by a model). `to_char(date '9999-12-31', 'HH24')` became an error,
+since DataFusion writes an instant in nanoseconds. The instant is now turned back into the zone's wall time first. `to_char` of a `timestamptz` outside 1677 to
+2262 still gets an error, as before. The test is `a_far_date_is_written_with_its_hour`.

@@ -100,7 +100,8 @@ impl Clock {
         let micros: Int64Array = match self {
             Self::ToWall(zone) => {
                 let zone = Zone::new(zone)?;
-                each_time(values, |time| Ok(wall_micros(time, &zone)))?
+                let walls = micros_of(values)?.try_unary(|micros| wall_micros(micros, &zone));
+                walls.map_err(|error| QueryError::Invalid(error.to_string()))?
             }
             Self::FromWall(zone) => {
                 let zone = Zone::new(zone)?;
@@ -110,7 +111,8 @@ impl Clock {
             }
             Self::Truncate { zone, micros } => {
                 let zone = Zone::new(zone)?;
-                each_time(values, |time| Ok(time.as_microsecond() - wall_micros(time, &zone).rem_euclid(*micros)))?
+                let truncated = |time: i64| Ok(time - wall_micros(time, &zone)?.rem_euclid(*micros));
+                each_time(values, |time| truncated(time.as_microsecond()))?
             }
             Self::Add { zone, subtracts } => {
                 let (zone, sign) = (Zone::new(zone)?, if *subtracts { -1 } else { 1 });
@@ -183,8 +185,12 @@ fn micros_from_seconds(seconds: f64) -> Result<i64, QueryError> {
     fitting.flatten().map_or_else(|| invalid!(OutOfRange: "{seconds:e} seconds are out of range for a time"), Ok)
 }
 
-fn wall_micros(time: Timestamp, zone: &Zone) -> i64 {
-    time.as_microsecond() + i64::from(zone.rules().to_offset(time).seconds()) * 1_000_000
+fn wall_micros(micros: i64, zone: &Zone) -> Result<i64, jiff::Error> {
+    // The library's instants end before 9999-12-31, the usual date for "never". No clocks change in that year's last days.
+    const TWO_DAYS: i64 = 2 * 86_400_000_000;
+    let time = Timestamp::from_microsecond(micros)
+        .or_else(|_| Timestamp::from_microsecond(micros.saturating_sub(TWO_DAYS)))?;
+    Ok(micros + i64::from(zone.rules().to_offset(time).seconds()) * 1_000_000)
 }
 
 /// PostgreSQL adds the months, then the days, and then the rest.

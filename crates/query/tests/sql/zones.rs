@@ -179,3 +179,12 @@ async fn a_date_is_written_with_the_hour_at_which_its_day_starts() {
     let rows = rows_in(&Cluster::new().await, "America/Santiago", sql).await.unwrap();
     assert_eq!(rows, ["06 00:00|12|2025-09-06", "07 01:00|01|2025-09-07"]);
 }
+
+#[tokio::test]
+async fn a_far_date_is_written_with_its_hour() {
+    let sql = "select to_char(d, 'YYYY-MM-DD HH24:MI') from (values (date '1600-01-01'), (date '9999-12-31')) days(d) order by d";
+    let cluster = Cluster::new().await;
+    for zone in ["UTC", "America/Santiago"] {
+        assert_eq!(rows_in(&cluster, zone, sql).await.unwrap(), ["1600-01-01 00:00", "9999-12-31 00:00"]);
+    }
+}
