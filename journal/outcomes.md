@@ -11,7 +11,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | changes-at-once-skip-checks, removed-admin-comes-back | Fixed | [changes-at-once-skip-checks](bugs/changes-at-once-skip-checks.md) | `changes_at_once_have_the_effect_of_one_order`, `a_change_does_not_outlive_its_admin` |
 | command-applies-its-change-twice, commands-at-once-fail | Fixed | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `a_command_keeps_trying_while_other_changes_come_first` |
 | paused-node-applies-unread-change | Fixed; no fix is possible for a delay before the node's machine, but the header | [paused-node-applies-unread-change](bugs/paused-node-applies-unread-change.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
-| repeat-fails-though-made | Open for a user's removal and a key's rotation, whose repeats fail and say that the change may have been made | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | None |
+| repeat-fails-though-made | Fixed in the command line | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `a_removal_or_a_rotation_whose_reply_is_lost_succeeds_if_it_was_made` |
+| large-change-called-invalid | Fixed | [large-change-called-invalid](bugs/large-change-called-invalid.md) | `a_change_that_is_too_large_for_the_ledger_has_met_a_limit` |
 | redirect-turns-change-into-listing | Fixed | [redirect-turns-change-into-listing](bugs/redirect-turns-change-into-listing.md) | `a_redirect_that_would_turn_a_change_into_a_listing_is_an_error` |
 | lost-reply-locks-out-the-admin, gateway-error-locks-out-only-admin, cli-gives-up-on-proxy-502 | Fixed | [lost-reply-locks-out-the-admin](bugs/lost-reply-locks-out-the-admin.md) | `the_only_admin_keeps_a_token_when_the_reply_with_the_new_one_is_lost`, `a_gateways_error_leaves_a_change_in_doubt_and_the_next_url_is_tried` |
 | cursor-outlives-revocation | Fixed | [cursor-outlives-revocation](bugs/cursor-outlives-revocation.md) | `a_cursor_gives_no_rows_while_its_token_cannot_be_confirmed` |
@@ -26,7 +27,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | restore-merges-over-issued | Fixed | [restore-merges-over-issued](bugs/restore-merges-over-issued.md) | `no_merge_takes_the_border_that_a_restore_must_bring_w_to` |
 | K50 | Fixed | [limits-of-a-restore](bugs/limits-of-a-restore.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | narrowed-rights-keep-open-cursors | Fixed | [narrowed-rights-keep-open-cursors](bugs/narrowed-rights-keep-open-cursors.md) | `users_are_checked_limited_and_logged` |
-| K60 | Fixed for W; Open for versions' numbers (two designs weighed, none built) | [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed`; `known_issue_a_restored_cluster_gives_a_lost_versions_number_to_other_content` |
+| K60 | Fixed for W. Fixed for versions' numbers, but for disks that go back unnoticed, a wrong clock, and a moment after `trust-disk --accept-loss` if an unmarked member leads | [lost-versions-numbers](bugs/lost-versions-numbers.md), [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_under_its_own` |
 | kept-ledger-shows-lower-w, restore-names-a-passed-block | Fixed | [kept-ledger-shows-lower-w](bugs/kept-ledger-shows-lower-w.md) | `a_kept_ledger_shows_no_w_though_it_never_had_a_backups`; `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed` |
 | stale-endpoint-ends-restore | Fixed, unless the current endpoints are out for 60 s | [stale-endpoint-ends-restore](bugs/stale-endpoint-ends-restore.md) | `a_restore_waits_for_every_endpoint_but_not_for_ever` |
 | later-bytes-hide-the-wait | Fixed | [later-bytes-hide-the-wait](bugs/later-bytes-hide-the-wait.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
@@ -38,6 +39,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | text-after-end-is-dropped | Fixed | [text-after-end-is-dropped](bugs/text-after-end-is-dropped.md) | `one_end_too_many_is_a_mistake_and_drops_no_condition` |
 | unknown-parameters-ignored | Fixed | [unknown-parameters-ignored](bugs/unknown-parameters-ignored.md) | `every_call_refuses_a_parameter_that_it_does_not_know` |
 | failed-rotation-step-is-skipped | Fixed | [failed-rotation-step-is-skipped](bugs/failed-rotation-step-is-skipped.md) | `a_step_of_rotation_that_fails_is_taken_again` |
+| failed-sync-skips-rotation-step | Fixed | [failed-rotation-step-is-skipped](bugs/failed-rotation-step-is-skipped.md) | `a_step_of_rotation_that_the_operator_was_not_told_of_is_not_passed_over` |
 | appended-config-key-becomes-a-voter | Fixed | [appended-config-key-becomes-a-voter](bugs/appended-config-key-becomes-a-voter.md) | `a_key_is_refused_in_a_table_where_it_means_nothing` |
 | first-process-ignores-sigterm | Fixed | [first-process-ignores-sigterm](bugs/first-process-ignores-sigterm.md) | `a_node_takes_the_signals_that_ask_it_to_stop` |
 | K76 | Fixed | [source-tests-fail-on-busy-cores](bugs/source-tests-fail-on-busy-cores.md) | The two tests, in twelve copies on one core |
@@ -56,6 +58,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | conflict-listing-hides-differences | Fixed | [conflict-listing-hides-differences](bugs/conflict-listing-hides-differences.md) | `if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledger` |
 | older-disks-ignore-newer-voter | Fixed | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | `older_disks_heed_voters_that_joined_after_them_and_start_seconds_later` |
 | older-ledger-deletes-kept-log | Fixed | [older-ledger-deletes-kept-log](bugs/older-ledger-deletes-kept-log.md) | `a_restarted_node_stops_a_ledger_that_has_gone_back_until_an_operator_keeps_that` |
+| resolved-conflict-hides-lost-log | Fixed | [kept-ledger-hides-lost-log](bugs/kept-ledger-hides-lost-log.md) | `it_names_the_time_since_its_last_collection_and_each_outage_before` |
+| kept-ledger-loses-log-that-it-listed | Fixed. Open: a piece that overlapped another in time, or that 0.3.0 wrote, stays listed as lost though its entries are back | [kept-ledger-loses-merged-log](bugs/kept-ledger-loses-merged-log.md) | `a_lost_ledgers_piece_is_taken_back_once_and_replaces_just_those_that_it_holds` |
+| kept-ledger-reuses-file-names | Fixed | [kept-ledger-reuses-file-names](bugs/kept-ledger-reuses-file-names.md) | `a_lost_ledgers_file_is_in_no_writes_way_and_stays_until_it_has_been_seen` |
+| trust-disk-races-its-member | Fixed. Of two such commands at once on one folder, one may fail | [trust-disk-races-its-member](bugs/trust-disk-races-its-member.md) | `an_operator_and_a_running_member_may_adopt_the_files_at_once` |
 | w-passes-lost-blocks | Fixed | [w-passes-lost-blocks](bugs/w-passes-lost-blocks.md) | `w_stops_below_blocks_that_cannot_be_read_and_goes_on_when_they_can` |
 | two-removals-lose-the-log | Fixed | [two-removals-lose-the-log](bugs/two-removals-lose-the-log.md) | `two_removals_in_a_row_lose_no_entry_of_the_query_log` |
 | one-of-two-disks-loses-ledger | Fixed | [one-of-two-disks-loses-ledger](bugs/one-of-two-disks-loses-ledger.md) | `either_of_two_voters_may_come_back_with_an_empty_or_older_disk` |
@@ -96,18 +102,21 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | log-rewrites-batched-statements | Fixed | [log-rewrites-batched-statements](bugs/log-rewrites-batched-statements.md) | `statements_that_come_together_are_logged_as_they_were_sent` |
 | abandoned-answers-logged-as-certified | Fixed | [abandoned-answers-logged-as-certified](bugs/abandoned-answers-logged-as-certified.md) | `a_large_answer_counts_as_given_only_once_it_is_sent` |
 | refused-requests-not-logged | Fixed | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `a_refusal_by_any_check_leaves_one_entry_with_its_reason` |
-| K62 | Fixed (full queue); Open (node stops first; not tried) | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `no_analyst_can_take_a_node_with_few_descriptors_from_the_others`, `known_issue_a_request_whose_node_stops_before_answering_has_no_entry` |
+| K62 | Fixed for a full queue. For a node that stops first: no promise is broken, by an independent review, which called it close. 0.3.0's page on the log excepts it, and two summaries now say so too. No fix was tried | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `no_analyst_can_take_a_node_with_few_descriptors_from_the_others`, `known_issue_a_request_whose_node_stops_before_answering_has_no_entry` |
 | lack-of-files-is-a-lost-log | Fixed | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss` |
-| K63 | No fix is possible (total restart); Open (down, then removed: reasoned, not built; no test of its own) | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss` |
+| K63 | Fixed (down, then removed or back); No fix is possible (total restart) | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_disk_that_is_replaced_while_another_node_is_down_is_no_loss_whether_that_returns_or_is_removed` |
 | K32 | Fixed (new entries; needs two other clocks) | [clock-ahead-clouds-the-log](bugs/clock-ahead-clouds-the-log.md) | `a_node_whose_clock_is_wrong_or_is_set_logs_by_the_others` |
 | quiet-cluster-names-false-loss | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_restart_after_a_node_went_down_is_no_loss_though_nothing_was_asked_in_between` |
 | a real loss unnamed after a silent node answers again in a quiet cluster | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_loss_is_named_after_a_node_was_out_of_reach_for_a_while` |
-| A returning node beside a recent image; ready-before-restart-is-collected | Fixed, but for an entry written during the round that misses the node | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_node_that_returns_is_given_no_entry_until_its_loss_would_be_named` |
+| A returning node beside a recent image; ready-before-restart-is-collected | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_node_that_returns_is_given_no_entry_until_its_loss_would_be_named` |
+| An entry written during the round that misses a node; a silent node beside full stores | Fixed | [missed-spool-hides-a-loss](bugs/missed-spool-hides-a-loss.md) | `an_entry_written_during_the_round_that_misses_a_node_is_collected_at_once`, `a_missed_node_counts_for_as_long_as_its_entries_cannot_be_copied` |
 | left-change-logged-as-made, also when the node stops | Fixed | [left-change-logged-as-made](bugs/left-change-logged-as-made.md) | `a_change_whose_client_leaves_is_not_logged_as_made`, `a_change_whose_node_stops_is_not_logged_as_made` |
 | full-stores-name-a-false-loss | Fixed | [full-stores-name-a-false-loss](bugs/full-stores-name-a-false-loss.md) | `beside_full_stores_a_restart_and_later_lost_disks_lose_nothing_and_name_nothing` |
 | returning-node-never-collected, added-node-never-takes-entries | Fixed | [lone-entry-keeps-nodes-out](bugs/lone-entry-keeps-nodes-out.md) | `beside_full_stores_a_lone_entry_is_copied_to_whichever_spool_has_room`; `an_entry_that_cannot_be_copied_keeps_no_node_out_and_its_loss_is_still_named`; `beside_full_stores_a_damaged_line_keeps_no_node_out` |
 | lost-spool-folder-never-remade | Fixed | [lost-spool-folder-is-not-remade](bugs/lost-spool-folder-is-not-remade.md) | `a_spool_whose_folder_is_removed_takes_entries_again_without_a_restart` |
-| ready-while-no-spool-has-room | Fixed (`backup` is still refused then) | [ready-while-no-spool-has-room](bugs/ready-while-no-spool-has-room.md) | `a_node_lacks_room_just_while_fewer_than_two_spools_have_any` |
+| ready-while-no-spool-has-room | Fixed. `backup` works down to a sixteenth of the reserve | [ready-while-no-spool-has-room](bugs/ready-while-no-spool-has-room.md) | `a_node_lacks_room_just_while_fewer_than_two_spools_have_any`, `a_backup_is_logged_when_no_spool_has_room_for_a_question` |
+| long-shortage-keeps-nodes-out | Fixed (`log` and `backup` still get 503 then) | [long-shortage-keeps-nodes-out](bugs/long-shortage-keeps-nodes-out.md) | `more_waiting_entries_than_a_round_can_hold_keep_no_node_out_and_their_loss_is_named` |
+| unreadable-sector spool | Fixed | [unreadable-spool-is-never-collected](bugs/unreadable-spool-is-never-collected.md) | `a_sector_that_stays_unreadable_is_reported_and_counts_as_damage_and_one_that_fails_once_does_not` |
 
 ## SQL
 
@@ -144,12 +153,12 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | A rank beside an integer | Fixed | [rank-beside-integer-becomes-numeric](bugs/rank-beside-integer-becomes-numeric.md) | `a_rank_beside_an_integer_is_a_bigint` |
 | optional-limit-passes-watermark | Fixed | [optional-limit-passes-watermark](bugs/optional-limit-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 | K13: limits that constants make from data | Fixed | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | the same |
-| K13: groups, cyclic parts, neighbours, plain data | Open (documented) | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | `grouping_cyclic_parts_and_limits_from_data_are_answered` |
+| K13: groups, cyclic parts, neighbours, plain data | No promise is broken, by an independent review: such a query names nothing past W, and its rows are right at its bound | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | `grouping_cyclic_parts_and_limits_from_data_are_answered` |
 | sql-takes-fund-for-wallet | Fixed | [sql-takes-fund-for-wallet](bugs/sql-takes-fund-for-wallet.md) | `a_name_that_is_both_a_fund_and_a_wallet_is_refused` |
 | sql-refuses-period-from-before-genesis | Fixed | [sql-refuses-period-from-before-genesis](bugs/sql-refuses-period-from-before-genesis.md) | `a_period_that_starts_before_the_chain_has_all_history` |
 | many-joins-fail-when-wide | Fixed | [many-joins-fail-when-wide](bugs/many-joins-fail-when-wide.md) | `a_fragment_may_have_any_number_of_steps` |
 | sql-corners, and the cases with no script | Fixed | [sql-corners](bugs/sql-corners.md) | tests/sql/corners.rs |
-| `right(x, -2147483648)` | Open: it follows PostgreSQL's manual, and PostgreSQL 15 does not | [sql-corners](bugs/sql-corners.md) | none |
+| `right(x, -2147483648)` | No promise is broken, by an independent review: it follows PostgreSQL's manual, which PostgreSQL 15 does not | [sql-corners](bugs/sql-corners.md) | None |
 | K24 | Fixed | [recursive-step-widens-integers](bugs/recursive-step-widens-integers.md) | `a_recursive_step_gives_no_wider_numbers_than_its_first_rows_have` |
 | K31 | Fixed | [clock-answer-called-provisional](bugs/clock-answer-called-provisional.md) | `the_demo_certifies_its_chain_and_resumes` |
 | reused-parameter-typed-twice | Fixed | [reused-parameter-typed-twice](bugs/reused-parameter-typed-twice.md) | `a_parameter_has_the_type_of_its_first_use`, `random_statements_that_reuse_parameters_get_the_types_and_answers_that_postgres_gives` (81 differences on 0.3.0) |
@@ -173,10 +182,16 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | default-past-watermark-is-certified | Fixed | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 | A default that first meets other data; default-of-zero-is-refused; int-max-default-is-refused | Fixed, but for a default on a scale of the query's own | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `grouping_cyclic_parts_and_limits_from_data_are_answered` |
 | period-end-in-arithmetic-passes-watermark, listed-period-ends-pass-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
-| listed-end-passes-watermark | Open: a listed end that is added, divided by or made an epoch | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | None |
+| listed-end-passes-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `a_turn_is_refused_just_if_its_end_is_past_the_watermark_however_it_is_computed` |
 | computed-constant-key-keeps-value-in-totals | Fixed | [computed-constant-key-keeps-value-in-totals](bugs/computed-constant-key-keeps-value-in-totals.md) | `a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key` |
 | zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets, keys-of-grouping-sets-still-differ | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
-| spilled-range-join-repeats-rows, spilled-range-join-loses-unmatched-rows | Fixed, by a refusal | [spilled-range-join-repeats-rows](bugs/spilled-range-join-repeats-rows.md) | `a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row` |
+| spilled-range-join-repeats-rows, spilled-range-join-loses-unmatched-rows | Fixed, by a refusal if neither side fits in memory | [spilled-range-join-repeats-rows](bugs/spilled-range-join-repeats-rows.md) | `a_range_join_keeps_the_side_that_fits_whichever_was_guessed_to` |
+| A range join of a large table to a small one got `limit` | Fixed | [spilled-range-join-repeats-rows](bugs/spilled-range-join-repeats-rows.md) | `a_range_join_keeps_the_side_that_fits_whichever_was_guessed_to` |
+| correlated-not-in-loses-rows | Fixed | [correlated-not-in-loses-rows](bugs/correlated-not-in-loses-rows.md) | `a_null_in_the_correlated_columns_of_not_in_is_no_null_among_its_items` |
+| nullif-moves-a-skipped-time | Fixed | [nullif-moves-a-skipped-time](bugs/nullif-moves-a-skipped-time.md) | `nullif_keeps_a_time_that_the_clocks_skip` |
+| binary-numeric-loses-its-places | Fixed | [binary-numeric-loses-its-places](bugs/binary-numeric-loses-its-places.md) | `keeps_the_places_that_were_sent` |
+| null-lists-and-numeric-counts-get-internal-errors | Fixed | [null-lists-and-numeric-counts-get-internal-errors](bugs/null-lists-and-numeric-counts-get-internal-errors.md) | `a_comparison_with_no_list_is_unknown` |
+| date-is-written-at-a-skipped-midnight, far-date-with-hours-fails | Fixed | [date-is-written-at-a-skipped-midnight](bugs/date-is-written-at-a-skipped-midnight.md) | `a_date_is_written_with_the_hour_at_which_its_day_starts`, `a_far_date_is_written_with_its_hour` |
 | wide-union-loses-a-name | Fixed | [wide-union-loses-a-name](bugs/wide-union-loses-a-name.md) | `a_union_keeps_the_names_of_a_first_branch_that_has_distinct_on` |
 | old-transaction-cuts-period-short, transaction-certifies-disputed-blocks | Fixed | [old-transaction-cuts-period-short](bugs/old-transaction-cuts-period-short.md) | `a_transaction_never_certifies_more_than_its_bound_holds` |
 | signature-of-w-comes-later | Fixed | [signature-of-w-comes-later](bugs/signature-of-w-comes-later.md) | `a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answered` |
@@ -238,7 +253,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K17 | Fixed (in `check`; the background audit still samples) | [check-samples-the-locator](bugs/check-samples-the-locator.md) | `the_audit_finds_one_missing_entry_among_millions`, `the_audit_finds_a_missing_entry_in_a_run_whose_pages_are_not_the_segments` |
 | K18 | Fixed | [check-skips-parts-of-the-index](bugs/check-skips-parts-of-the-index.md) | `the_audit_finds_a_sum_whose_first_block_is_wrong` and the six others there |
 | K19 | Fixed (in `check` and the background audit; sealing is unchanged) | [decoding-is-checked-by-itself](bugs/decoding-is-checked-by-itself.md) | `the_audit_finds_a_fault_in_the_check_of_an_encoding` |
-| K20 | Open (designs weighed, none built; no fix is possible without an ABI) | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `known_issue_a_bound_abi_does_not_read_a_transfer_that_indexes_its_amount_and_not_its_recipient` |
+| K20 | Fixed with a bound ABI; no fix is possible without one | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_parties_are_warned` |
+| upgrade-skips-the-repair, clashing-abi-drops-a-bound-erc20, replay-proves-no-transfer-left-out | Fixed | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | The three in its table |
 | K21 | No fix is possible | [abi-dropped-by-0-2-0](bugs/abi-dropped-by-0-2-0.md) | none can show it |
 
 ## Overload, crashes and hangs
@@ -248,7 +264,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | shared-wallet-exhausts-ingest | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_busy_wallet_in_many_funds_is_indexed_within_the_workers_memory` |
 | shared-wallet-import-ends-the-worker | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_busy_wallet_that_is_imported_into_many_funds_fits_the_workers_memory`, `only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answered` |
 | left-out-books-never-reconcile | Fixed | [left-out-books-never-reconcile](bugs/left-out-books-never-reconcile.md) | `books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before` |
-| old-decoder-books | Open: books under an earlier decoder version do not reconcile at a moving W if one scan takes over 5 s | [left-out-books-never-reconcile](bugs/left-out-books-never-reconcile.md) | None |
+| old-decoder-books | Fixed | [left-out-books-never-reconcile](bugs/left-out-books-never-reconcile.md) | `books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_before` |
 | idle-cursor-hangs-wallets | Fixed | [idle-cursor-hangs-wallets](bugs/idle-cursor-hangs-wallets.md) | `an_idle_cursor_over_many_wallets_keeps_no_slot_of_the_index` |
 | slow-stores-are-asked-for-whole-pages | Fixed | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | `a_scan_whose_holders_are_all_slow_stays_with_them` |
 | K33, K34 | Open: the traced cause is fixed, and they were not run again at 11 billion events | [slow-stores-are-asked-for-whole-pages](bugs/slow-stores-are-asked-for-whole-pages.md) | None, needs that scale |
@@ -256,7 +272,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K54 | No fix is possible for a paused whole copy set (README's Limits; a refusal, never a wrong answer). The 1.1% was not measured again |  | None |
 | K55 | Open: needs that scale. Time-outs only |  | None |
 | K56 | Open: its fix is unconfirmed at 3 billion events. An error only |  | None |
-| K57 | Not reviewed yet, but probably no promise is broken: a clear `limit`, or a wait; one key's rows are documented. Judged by reading |  | None |
+| one-hung-disk-stops-wide-queries, K57 | Fixed. A disk that ends each step within 10 s is still waited for, and one key's rows stay on one thread | [one-hung-disk-stops-wide-queries](bugs/one-hung-disk-stops-wide-queries.md) | `the_parts_of_a_store_that_is_stuck_in_its_disk_go_to_the_others` |
+| spills-and-exports-take-the-reserve | Fixed | [spills-and-exports-take-the-reserve](bugs/spills-and-exports-take-the-reserve.md) | `each_write_asks_the_disk_for_its_room` |
+| abort-at-exit | Fixed | [abort-at-exit](bugs/abort-at-exit.md) | `no_destructor_runs_beside_the_threads_of_a_node_or_command_that_ends` |
+| crowding-user-closes-others-connections | Fixed | [crowding-user-closes-others-connections](bugs/crowding-user-closes-others-connections.md) | `a_user_who_crowds_the_node_loses_connections_before_others_and_before_those_not_yet_read` |
 | K68 | No fix is possible: a node silent for 30 s cannot be told from a dead one, which would keep every replaced file for ever. Names are never reused and reads are hash-checked, so the query gets an error, never other rows. A transaction reads the same block, or gets `40001`. Judged by reading |  | None |
 | join-never-yields, and costly filters | Fixed | [join-never-yields](bugs/join-never-yields.md) | `work_that_gives_no_rows_stops_when_its_client_has_gone`, `joins_that_pass_no_pair_keep_no_thread_from_another_user` |
 | K39 | Open: library calls that cannot be interrupted, bounded by the limits on size | [join-never-yields](bugs/join-never-yields.md) | None: their length depends on the machine |
@@ -282,7 +301,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K36 | Open: its cause is unknown and it cannot be repeated. A node now logs why it ends, unless SIGKILL or a crash signal ends it | [unwritable-log-line](bugs/unwritable-log-line.md) | None |
 | K41 | Open, not attempted | [admission](admission.md) | None: needs 41,000 requests a second |
 | K47 | Open, not attempted | [consensus](consensus.md) | None: needs 400 nodes |
-| query-log-takes-the-reserve | Fixed | [query-log-takes-the-reserve](bugs/query-log-takes-the-reserve.md) | `long_lines_are_refused_first_and_none_takes_the_last_quarter_of_the_reserve` (limits only; the script covers the wiring) |
+| query-log-takes-the-reserve | Fixed | [query-log-takes-the-reserve](bugs/query-log-takes-the-reserve.md) | `long_lines_are_refused_first_and_only_a_backups_take_from_the_last_quarter_of_the_reserve` (limits only; the script covers the wiring) |
 | cli-hangs-on-paused-node | Fixed | [cli-hangs-on-paused-node](bugs/cli-hangs-on-paused-node.md) | `an_export_whose_node_is_paused_halfway_ends_as_incomplete` |
 | commands-skip-healthy-nodes | Fixed | [commands-skip-healthy-nodes](bugs/commands-skip-healthy-nodes.md) | `a_slow_refusal_by_one_node_does_not_make_the_command_pass_over_a_healthy_one` |
 
@@ -302,15 +321,15 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | blockless-owner-keeps-tip | Fixed | [blockless-owner-keeps-tip](bugs/blockless-owner-keeps-tip.md) | `the_tip_goes_to_the_one_worker_whose_endpoint_serves_its_blocks` |
 | K30 | No fix is possible: endpoints that are all late send what a younger chain would, and no clock is trusted | [status](status.md) | None |
 | K37 | Open: seen once, and not tried again. It cost time only | [independent-check](independent-check.md) | None |
-| K53 | No fix is possible for positions with no signed evidence. Open, by choice, for the caps on the list | [gaps](gaps.md) | None |
+| K53 | No fix is possible for positions with no signed evidence. Open for the caps on the list, which an independent review holds to break the promise. Its fix is a new command, and none was built | [gaps](gaps.md) | `known_issue_a_block_with_hundreds_of_faults_has_some_with_no_position` |
 | deaf-store-stops-w | Fixed | [deaf-store-stops-w](bugs/deaf-store-stops-w.md) | `writes_go_on_without_a_store_that_sends_heartbeats_and_cannot_be_called_until_it_can` |
 | One slow disk | Fixed | [deaf-store-stops-w](bugs/deaf-store-stops-w.md) | `a_slow_disk_is_blamed_only_if_two_others_were_much_quicker` |
 | crash-loop-stops-w | Fixed | [crash-loop-stops-w](bugs/crash-loop-stops-w.md) | `writes_go_on_without_a_store_that_exits_at_every_start` |
 | held-down-node-loses-its-readers-files | Fixed | [held-down-node-loses-its-readers-files](bugs/held-down-node-loses-its-readers-files.md) | `the_reader_floor_waits_for_a_node_that_is_held_down_once_its_process_has_registered` |
 | two-slow-ranges-hold-w | Fixed | [two-slow-ranges-hold-w](bugs/two-slow-ranges-hold-w.md) | `a_straggler_that_has_the_next_range_too_is_relieved_of_the_one_that_w_waits_for` |
 | A silent standstill | Fixed | [w-stands-in-silence](bugs/w-stands-in-silence.md) | `a_w_that_stands_names_the_block_that_it_waits_for`, `StallsExplained`, `stalls_explained` |
-| K43 | Open: the wait is kept on purpose, and status now says who is waited for | [w-stands-in-silence](bugs/w-stands-in-silence.md) | `a_node_that_is_no_member_says_whom_the_members_wait_for` |
-| K44 | Open: the same | [w-stands-in-silence](bugs/w-stands-in-silence.md) | None of its own: its message takes the same way as K43's |
+| K43 | No promise is broken, by an independent review: the wait protects acknowledged data, and status says who is waited for | [w-stands-in-silence](bugs/w-stands-in-silence.md) | `a_node_that_is_no_member_says_whom_the_members_wait_for` |
+| K44 | The same | [w-stands-in-silence](bugs/w-stands-in-silence.md) | None of its own: its message takes the same way as K43's |
 | refetch-waits-for-one-worker | Fixed | [refetch-waits-for-one-worker](bugs/refetch-waits-for-one-worker.md) | `lost_blocks_are_fetched_again_whichever_worker_cannot_reach_the_chain` |
 | Decoding and the log's collection | Fixed | [refetch-waits-for-one-worker](bugs/refetch-waits-for-one-worker.md) | `decoding_is_handed_on_only_while_its_owner_gets_no_further`, `another_node_collects_if_the_collector_is_up_and_does_not` |
 | gap-probed-by-one-worker | Fixed | [gap-probed-by-one-worker](bugs/gap-probed-by-one-worker.md) | `a_gap_clears_whichever_workers_can_fill_it` |
@@ -326,12 +345,16 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | start-deletes-foreign-spill-folder | Fixed | [start-deletes-foreign-spill-folder](bugs/start-deletes-foreign-spill-folder.md) | `only_the_parts_that_nobody_uses_are_removed` |
 | unlistable-parent-stops-start | Fixed | [unlistable-parent-stops-start](bugs/unlistable-parent-stops-start.md) | `a_node_that_may_not_list_the_folder_above_its_own_starts` |
 | lost-folder-never-remade | Fixed | [lost-folder-never-remade](bugs/lost-folder-never-remade.md) | `a_store_that_loses_its_folders_makes_them_again` |
-| writes-go-on-after-failed-sync | Fixed for the ledger's sync. Open: after one of the store or the query log, the ledger is still written | [writes-go-on-after-failed-sync](bugs/writes-go-on-after-failed-sync.md) | `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed` |
+| writes-go-on-after-failed-sync | Fixed for the ledger and the query log. A store's failed sync stops only the store: an independent review found the guarantee's wording at fault there | [writes-go-on-after-failed-sync](bugs/writes-go-on-after-failed-sync.md) | `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed`, `after_a_failed_sync_a_spool_takes_no_line_and_still_gives_those_that_it_has` |
 | K45 | Fixed for the forced terms; the other two parts are Open | [nearly-full-member-forces-terms](bugs/nearly-full-member-forces-terms.md) | `a_member_with_no_room_for_an_entry_starts_again_only_once_it_would_fit` |
 | K59 | Open: three total restarts of five nodes, with no new ABI, gave no warning |  | None |
 | read-only-disk-stops-start | Fixed | [read-only-disk-stops-start](bugs/read-only-disk-stops-start.md) | `a_node_whose_disk_takes_no_writes_starts` (file modes; the read-only mount is shown only by the script) |
 | cut-from-leader-stops-w | Fixed | [cut-from-leader-stops-w](bugs/cut-from-leader-stops-w.md) | `a_mirror_that_is_cut_from_the_leader_alone_takes_part_through_any_other_member`, `a_member_that_is_cut_from_the_leader_alone_takes_part` |
-| half-cut-node-silences-healthy-ones, cut-node-ready-but-refuses | Fixed for a node that is cut from the leader. Open for other half-cut collectors | [half-cut-node-silences-healthy-ones](bugs/half-cut-node-silences-healthy-ones.md) | `a_node_that_is_cut_from_the_leader_leaves_the_collection_to_others` |
+| half-cut-node-silences-healthy-ones, cut-node-ready-but-refuses | Fixed | [half-cut-node-silences-healthy-ones](bugs/half-cut-node-silences-healthy-ones.md) | `a_node_that_is_cut_from_the_leader_leaves_the_collection_to_others`, `a_collector_that_reaches_one_other_node_collects_all_through_it_and_silences_none` |
+| stale-name-stops-ledger | Fixed | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | `members_whose_names_led_to_each_other_for_a_while_find_each_other` |
+| move-with-no-spare-voter | Fixed | [move-with-no-spare-voter](bugs/move-with-no-spare-voter.md) | `either_of_two_voters_may_move` |
+| unreadable-sector log | Fixed | [unreadable-ledger-log-never-heals](bugs/unreadable-ledger-log-never-heals.md) | `a_log_that_stays_unreadable_is_set_aside_and_one_that_fails_once_is_not` |
+| slow-name-server-source-and-cli | Fixed | [slow-name-lookup-fails-source-and-commands](bugs/slow-name-lookup-fails-source-and-commands.md) | `an_endpoint_is_reached_although_its_name_takes_longer_to_look_up_than_it_may_be_silent` |
 | cut-link-stops-repair | Fixed | [cut-link-stops-repair](bugs/cut-link-stops-repair.md) | `a_holder_that_is_cut_from_the_only_target_is_relieved_by_another`, `a_drain_ends_although_a_link_between_two_stores_is_cut` |
 | check-waits-for-frozen-nodes | Fixed | [check-waits-for-frozen-nodes](bugs/check-waits-for-frozen-nodes.md) | `an_audit_gives_up_on_a_frozen_auditor_long_before_the_limit_of_its_call`, `an_audit_does_not_read_from_nodes_that_are_down` |
 | stranded-index-file-never-remade | Fixed | [stranded-index-file-never-remade](bugs/stranded-index-file-never-remade.md) | `a_file_of_the_index_is_made_again_once_its_only_holder_has_been_down_for_a_minute` |
@@ -346,12 +369,31 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | openapi-rejects-real-replies | Fixed | [openapi-rejects-real-replies](bugs/openapi-rejects-real-replies.md) | `the_openapi_document_describes_every_response` |
 | http2-refuses-urls-over-16-kib | Fixed | [http2-refuses-urls-over-16-kib](bugs/http2-refuses-urls-over-16-kib.md) | `http_2_takes_a_url_that_http_1_takes` |
 | K65 | Fixed for the provisional mark. No fix is possible for the rows that psql has written | [quiet-client-loses-provisional-mark](bugs/quiet-client-loses-provisional-mark.md) | `every_answer_names_its_bound_and_a_transaction_has_one` |
-| K67, the rest | Open: four settings are not reported. `MOVE`, `FETCH 2 c` and some SQL are refused. `COMMIT AND CHAIN` outside a transaction opens one |  | None |
+| K67, the rest | Fixed. `MOVE` and some SQL are refused, by name | [postgres-sessions-differ](bugs/postgres-sessions-differ.md) | `only_a_transaction_can_be_chained`, `a_fetch_needs_no_from`, `move_and_listen_are_refused_by_name` |
+| openapi-lists-refused-parameters | Fixed | [openapi-lists-refused-parameters](bugs/openapi-lists-refused-parameters.md) | `calls_take_the_parameters_and_send_the_content_types_that_are_described` |
+| postgres-fdw-cannot-import-tables | Fixed | [postgres-fdw-cannot-import-tables](bugs/postgres-fdw-cannot-import-tables.md) | `catalogue_answers_as_postgres_does` |
 | lost-key-by-the-manual-leaves-one-signer | Fixed in the manual. Open: after every `wrapping.key` is lost, a rotation does not check that the new ones are equal, and a refused rotation is said to be in doubt | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | None |
-| going-back-never-finishes | Open: going back to 0.2.0 never ends unless the endpoints go back too |  | None: it needs 0.2.0's program and root |
-| K61, K64 | Open: after an upgrade some SQL is answered otherwise, and the first `log` is slow |  | None: they need an older release, or gigabytes of log |
-| K66 | Open: a stalled client on TLS or HTTP/2 may miss why its export failed |  | None: it rests on timing |
-| K69 | Open: a misspelt `--fund` in `users add` is accepted. It grants nothing until a fund has that name |  | None |
+| going-back-never-finishes | Fixed in the manual, which is all that can be done, by an independent review | [going-back-never-finishes](bugs/going-back-never-finishes.md) | None: it needs 0.2.0's program |
+| K61 | An answer that was wrong cannot stay the same, and the manual now says so. Open, by choice, for right answers that a release now refuses: none gives a false figure, and the changelog lists them |  | None: it needs an older release |
+| K64 | No promise is broken, by an independent review: no time is promised, and the wait ends. Judged by reading |  | None |
+| K66 | Open, not attempted, on TLS: a client that stalls may miss why its export failed. Over HTTP/2 it is the client that discards the reason, by an independent review | [cut-exports](cut-exports.md) | None: it rests on timing |
+| K69 | No promise is broken, by an independent review: the manual says so, and the analyst gets only the name that was typed |  | None |
+
+## The tests
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| K71 | Fixed for the ledger and ingest, on virtual time. Open for real time and elections, which only `--timed` holds | [lag-is-not-enforced-in-ci](bugs/lag-is-not-enforced-in-ci.md) | `w_is_within_1_s_of_the_settled_tip_of_a_forking_chain`, `w_is_within_10_s_of_the_settled_tip_while_the_tips_owner_fails` |
+| K74 (the rest) | Fixed | [checker-excuses-an-empty-period](bugs/checker-excuses-an-empty-period.md) | `test_a_period_with_no_block` |
+| K75 | Fixed | [three-tests-were-weakened](bugs/three-tests-were-weakened.md) | The three tests |
+| K77 | Fixed; no promise is broken by the product | [source-tests-at-another-priority](bugs/source-tests-at-another-priority.md) | All of `source` |
+| K78 | Fixed in the scenario; the outage breaks no promise | [withholding-excuses-a-sound-majority](bugs/withholding-excuses-a-sound-majority.md) | `two_struck_voters_of_five_leave_a_majority_unless_a_third_is_starting` |
+| K79 | Fixed | [checks-pass-with-nothing-asked](bugs/checks-pass-with-nothing-asked.md) | `a_right_watermark_does_not_pass_a_record_in_which_every_query_was_refused` and four more |
+| K81 | Fixed for rules and a backup's content; Open for restores, members, Parquet and a half-built index | [checker-leaves-out-rules-and-backups](bugs/checker-leaves-out-rules-and-backups.md) | `test_a_rule_that_is_ignored_or_applied_to_an_earlier_version`, `test_a_backup_that_lacks_a_change` |
+| Tests go on before a pause | Fixed in the tests | [tests-go-on-before-a-pause](bugs/tests-go-on-before-a-pause.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
+| Tests keep a log that lacks a write | Fixed in the tests | [tests-keep-a-log-that-lacks-a-write](bugs/tests-keep-a-log-that-lacks-a-write.md) | The tests themselves |
+| The checker's test lacks a long page | Fixed in the tests | [checker-test-lacks-a-long-page](bugs/checker-test-lacks-a-long-page.md) | `test_a_row_lost_or_repeated_between_pages` |
+| Tests that a stall of the tip can fail | Open: two tests of late checkpoints fail if the tip stands for 6 s, and one of the locator if merging falls behind. Each was seen only on an overloaded machine |  | None |
 
 ## Others
 
@@ -361,5 +403,5 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K29 | No promise is broken, by an independent review: such answers are marked, and the first checkpoint against the branch ends it. |
 | K49 | No promise is broken, by an independent review: theft is outside the fault model. A removed node's key stays valid until a rotation, as the manual says. |
 | K58 | No promise is broken, by an independent review: the refusal is documented. The README's limits name it. |
-| Leads that were not followed | With two voters, moving one stopped the ledger (seen once). A ledger log with an unreadable sector is not set aside. A store that drops large packets flaps between writable and not. A worker lists a gap without asking whether other workers' endpoints have the block. Beside full stores, over 256 MiB of waiting log entries may keep returning nodes out. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. |
-| K71, K72, K75, K77 to K82, and the rest of K74 | Open: tests that are weak or were not run. |
+| Leads that were not followed | A store that drops large packets flaps between writable and not. A worker lists a gap without asking whether other workers' endpoints have the block. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. After overlapping faults one node's writes failed for 16 s past its cut (seen once). During a restore `status` gives no reason for its null W. A burst of silent connections closes users' idle ones first. `keys rotate` exits 0 for an analyst whose request is lost while an admin rotates. A link that passes pings and stalls large reads is never relayed. |
+| K72, K82 | Open: they need separate machines, which this round did not have. Independent tests on one machine covered K82's upgrade, disk faults, rules, Parquet, restores, members and clocks. |

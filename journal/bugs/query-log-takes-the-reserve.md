@@ -12,5 +12,5 @@ soon as the stores were full. With one limit, a few long statements would stop s
 
 **Cost.** One `statvfs` for each line. A question that no two spools have room for gets 503, and has no entry.
 
-**Test.** `long_lines_are_refused_first_and_none_takes_the_last_quarter_of_the_reserve` checks the limits. Only the script that found it runs them on
+**Test.** `long_lines_are_refused_first_and_only_a_backups_take_from_the_last_quarter_of_the_reserve` checks the limits. Only the script that found it runs them on
 a full disk.

@@ -124,6 +124,22 @@ async fn a_wholly_broken_source_makes_a_bounded_report() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "withheld events are named")]
+async fn known_issue_a_block_with_hundreds_of_faults_has_some_with_no_position() {
+    const WITHHELD: usize = 300;
+    let rig = Rig::new(1, "block_time_ms = 3_600_000\nhistory_blocks = 64\nhistory_events = 150_000").await;
+    let block = rig.sim.blocks(Span::new(0, 64)).max_by_key(|block| block.counts.len()).unwrap();
+    let transactions = Vec::from_iter((0..).zip(&block.counts).filter(|&(_, &count)| count > 0).take(WITHHELD));
+    assert_eq!(transactions.len(), WITHHELD);
+    for (tx, _) in transactions {
+        rig.control_all("withhold", json!({"block": block.header.height, "tx_index": tx, "event_index": 0})).await;
+    }
+    rig.start();
+    let named = reported(&*rig.until("listed the block", |view| !view.log.gaps.is_empty()).await).len();
+    assert!(named == WITHHELD, "only {named} of the withheld events are named");
+}
+
+#[tokio::test]
 async fn a_window_too_large_to_hold_is_stored_in_pieces_that_stand_or_fall_together() {
     let mut rig = Rig::history(1).await;
     (rig.sizes.segment_bytes, rig.sizes.window_bytes, rig.compress) = (64 << 10, 64 << 10, Some(true));
