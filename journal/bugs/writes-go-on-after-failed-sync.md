@@ -21,3 +21,6 @@ questions get 503 until one is restarted.
 **Test.** `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed` and
 `a_store_takes_no_copy_after_a_sync_of_its_nodes_ledger_has_failed`, and for the query log
 `after_a_failed_sync_a_spool_takes_no_line_and_still_gives_those_that_it_has`.
+
+An independent test of that fix, run by a model, found that a failed sync of the spool's folder during a collection was still ignored. It now counts too. Only
+that test's script shows it, by strace.

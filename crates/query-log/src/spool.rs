@@ -106,7 +106,7 @@ impl Spool {
         }
         self.dir.parent().map(fs::metadata).transpose()?;
         self.state.lock().open = None;
-        durable::create_dir(&self.dir)
+        self.soundness.note(durable::create_dir(&self.dir))
     }
 
     fn write(&self, line: &[u8], claim: Claim) -> io::Result<Arc<SpoolFile>> {
@@ -149,7 +149,7 @@ impl Spool {
             if last.offset > 0 {
                 self.sync(&last.file)?;
             }
-            durable::sync_dir(&self.dir)?;
+            self.soundness.note(durable::sync_dir(&self.dir))?;
         }
         Ok(files)
     }
@@ -190,7 +190,7 @@ impl Spool {
             fs::rename(self.dir.join(name), self.dir.join(new_name(&mut state)))?;
         }
         for boot in boots {
-            durable::sync_dir(&self.dir)?;
+            self.soundness.note(durable::sync_dir(&self.dir))?;
             fs::remove_file(self.dir.join(format!("{MARKER_PREFIX}{boot}")))?;
         }
         Ok(())
@@ -203,7 +203,7 @@ impl Spool {
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        self.soundness.note(File::open(self.dir.join(name))?.sync_data())
+        self.soundness.note(File::open(self.dir.join(name))?.sync_data().map_err(durable::failed_sync))
     }
 
     fn names(&self) -> io::Result<Vec<String>> {

@@ -22,13 +22,13 @@ impl Soundness {
         }
     }
 
-    /// Passes on the outcome of a sync.
-    pub fn note(&self, synced: io::Result<()>) -> io::Result<()> {
-        synced.map_err(|error| {
+    /// Passes on the outcome of a step that syncs. Its other errors, such as a lack of open files, drop nothing.
+    pub fn note(&self, outcome: io::Result<()>) -> io::Result<()> {
+        if let Some(error) = outcome.as_ref().err().filter(|error| durable::is_failed_sync(error)) {
             self.has_failed.store(true, Relaxed);
             tracing::warn!(%error, "could not sync the query log");
-            durable::failed_sync(error)
-        })
+        }
+        outcome
     }
 }
 
@@ -49,7 +49,7 @@ impl SpoolFile {
     fn sync(&self) -> io::Result<()> {
         self.soundness.check()?;
         let list = |()| if self.is_listed.swap(true, Relaxed) { Ok(()) } else { self.folder.sync_all() };
-        self.soundness.note(self.file.sync_data().and_then(list))
+        self.soundness.note(self.file.sync_data().and_then(list).map_err(durable::failed_sync))
     }
 }
 
