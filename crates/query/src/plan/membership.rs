@@ -85,9 +85,12 @@ fn can_be_copied(operand: &Expr, subquery: &Subquery) -> Result<bool> {
 
 fn membership(mut test: InSubquery, place: Place, schema: &DFSchema) -> Result<Expr> {
     // DataFusion would find a column that has no table twice, as it looks for those that the test needs.
-    if let Some(item @ Expr::Column(Column { relation: None, .. })) = test.subquery.subquery.head_output_expr()? {
+    let is_computed_last = matches!(&*test.subquery.subquery, LogicalPlan::Projection(last) if !matches!(last.expr[..], [Expr::Column(_)]));
+    if let Ok([item @ Column { relation: None, .. }]) = <[_; 1]>::try_from(test.subquery.subquery.schema().columns())
+        && !is_computed_last
+    {
         let rows = LogicalPlanBuilder::from(test.subquery.subquery);
-        test.subquery.subquery = rows.project([item.alias(hidden("item", 0).value)])?.build()?.into();
+        test.subquery.subquery = rows.project([Expr::Column(item).alias(hidden("item", 0).value)])?.build()?.into();
     }
     let is_right = !test.negated && place != Place::Other;
     let columns = test.subquery.subquery.schema();

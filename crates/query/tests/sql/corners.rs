@@ -159,6 +159,24 @@ async fn a_null_in_the_correlated_columns_of_not_in_is_no_null_among_its_items()
 }
 
 #[tokio::test]
+async fn the_items_of_in_need_no_table_whatever_step_gives_them() {
+    let (outer, inner) = ("select sum(x) from (values (1), (2), (4)) a(x) where x", "from (values (1), (1), (2)) b(y)");
+    let cases = [
+        (format!("not in (select distinct y as s {inner})"), "4"),
+        (format!("not in (select distinct y + 1 {inner})"), "5"),
+        (format!("in (select distinct y + 1 {inner})"), "2"),
+        (format!("not in (select y as s {inner} except select 1)"), "5"),
+        (format!("not in (select y as s {inner} order by y limit 1)"), "6"),
+        (format!("not in (select distinct nullif(y, 2) as s {inner})"), "null"),
+        (format!("not in (select distinct y as s {inner} where y <= x)"), "4"),
+        ("in (values (1), (4))".into(), "5"),
+        ("not in (values (1), (4))".into(), "2"),
+    ];
+    let cases = cases.map(|(test, sum)| (format!("{outer} {test}"), sum));
+    expect_everywhere(&cases.each_ref().map(|(sql, sum)| (sql.as_str(), *sum))).await;
+}
+
+#[tokio::test]
 async fn a_comparison_with_no_list_is_unknown() {
     expect_everywhere(&[
         ("select not (1 > all(null)), not 1.5 = any(null), 1 <> all((null))", "null null null"),
