@@ -181,6 +181,9 @@ fn cast_counts(query: &mut Query) -> Result<(), QueryError> {
             Enter(Node::Query(_)) => invalid!(Unsupported: "LIMIT and OFFSET take no subquery: filter on row_number()"),
             _ => Ok::<_, QueryError>(()),
         })?;
+        while let Expr::Nested(inner) = count {
+            *count = std::mem::replace(inner, Expr::value(Value::Null));
+        }
         if is_quoted(count) || !matches!(count, Expr::Value(_) | Expr::Cast { data_type: DataType::BigInt(_), .. }) {
             *count = cast(count.clone(), DataType::BigInt(None));
         }

@@ -194,6 +194,7 @@ async fn a_count_of_rows_is_any_number_rounded() {
         (&total("limit 2.5 offset 0.6"), "9"),
         (&total("limit 2.5::float8"), "3"),
         (&total("limit 1 + 1"), "3"),
+        ("select (select t.block from blocks t where t.block = b.block order by 1 limit (1)) from blocks b where block = 7", "7"),
         (&total("limit true"), "!invalid"),
         (&total("limit (select 1)"), "!LIMIT and OFFSET take no subquery"),
     ])
