@@ -49,3 +49,23 @@ Both were shown by a failing test and then fixed.
 
 All 22 patches were later run in one pass, at `4d23a83`. Every named test passed unchanged and failed under its patch. It took 40
 minutes on a shared machine, with the dependencies already built.
+
+## The run after 0.3.0
+
+All 57 patches were run on the code of `f9668d8`, and each was caught: every test that a patch names passed unchanged and failed under
+it. None was left out. A model read each failure's message, to see that it fits the safeguard and is no accident of a busy machine.
+Two runs side by side took about 40 minutes each, at a load of 40 to 280 on 32 cores.
+
+- Four patches are new: `admin-overtaken`, `admin-removed`, `backup-checksum` and `sync-query-log`.
+- `index-omitted` was stale. Its filter had come to match two tests, and the script wants exactly one. It was mended before the run.
+- Of the simulation's 24 default seeds, 4 failed without fencing, 5 without either rollback, and 18 without the content checks.
+- Some catches are only a wait that runs out. On node processes those are `fencing`, `content-everywhere`, `rollback-tip` and `sync-log`,
+  whose ledger never gets a quorum again. In one process they are `mirror-lineage`, `restart-5-grace`, `restart-conflict-compare`,
+  `restart-conflict-witness`, `rollback-tip` and `sync-no-room`.
+- The three syncs of folders are now caught, in a trace of system calls.
+
+Consensus and the query log changed meanwhile, so 13 were run again on the code of `140442f`, and caught: `sync-query-log`, `read-local`, the
+three `read-voters-` patches, `restart-rule` and the numbered `restart-` patches but `restart-5-grace`.
+
+`sync-query-log` removes the sync. No patch keeps the sync and lets the answer go ahead of it, as 0.3.0 did. The other fixes since 0.3.0
+have no patch either.
