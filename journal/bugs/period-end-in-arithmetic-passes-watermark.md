@@ -8,7 +8,7 @@
 **Cause.** Only comparisons were judged, and these functions hold one.
 
 **Fix.** `least`, `greatest`, `abs` and `sign` of a position are judged by the point at which they turn. Every call carries *samples* of its value:
-the arithmetic with one item of each list, or a default, in that one's place. The columns of one `VALUES` go row by row. A sample is evaluated at W
+the arithmetic with one item of each list, or a default, in that one's place. The items of one row go together. A sample is evaluated at W
 and on the way to "no end", and the call is a limit if the comparison within it changes. Data that is added counts as zero. After any other use
 of data only the sample's zero is judged. An end that cannot be worked out, such as a recursive calendar's, counts as past W.
 
@@ -19,9 +19,9 @@ it misses a listed number of days, and refuses a listed price of 1,500. Generate
 another function, and a default was dropped where the constant before it met a position.
 
 **Cost.** Such a call needs a plain upper limit beside it, even where it is only a result. A point that means "no end", or that reads the clock, needs none.
-Lists other than one `VALUES` of up to 64 rows are combined item with item, so their starts and lengths may be refused for a pair that no row has.
+`closed-periods-are-refused` has the cost of lists.
 
-**Limit.** Those other lists are tried by their least item and their three greatest. The distance between two positions counts as data here.
+**Limit.** See `last-interval-passes-watermark`. The distance between two positions counts as data here.
 A turn that is made without these functions, as by ordering by a square, is not judged.
 
 **Test.** `a_turn_is_refused_just_if_its_end_is_past_the_watermark_however_it_is_computed` generates the arithmetic.

@@ -11,6 +11,7 @@ mod forms;
 mod origins;
 mod positions;
 mod reach;
+mod rows;
 mod samples;
 mod turns;
 
@@ -26,7 +27,7 @@ use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Distinct, Expr, Join, LogicalPlan, Operator, RecursiveQuery, TableScan};
 use origins::{Axis, Origin, Value};
 use positions::{Behind, End};
-use std::ops::Range;
+use std::{ops::Range, rc::Rc};
 
 /// The most origins that one statement may cost. Each level of nested recursion multiplies them.
 const MAX_ORIGINS: usize = 4_000_000;
@@ -46,7 +47,8 @@ impl Horizon {
 
 /// `plan` must have its final types, so that the two sides of each comparison have the same.
 pub(crate) fn check(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<()> {
-    let mut walk = Walk { horizon, state, scans: Vec::new(), working: Vec::new(), origins: 0, lists: 0 };
+    let mut walk =
+        Walk { horizon, state, scans: Vec::new(), working: Vec::new(), origins: 0, lists: 0, listed: Vec::new() };
     walk.columns(plan, &[])?;
     for nth in 0..walk.scans.len() {
         let Scan { is_closed, behind, .. } = &walk.scans[nth];
@@ -91,6 +93,8 @@ struct Walk<'a> {
     origins: usize,
     /// The steps so far whose rows come from no table.
     lists: usize,
+    /// By the numbers that choices have for them.
+    listed: Vec<rows::List>,
 }
 
 impl Walk<'_> {
@@ -104,13 +108,16 @@ impl Walk<'_> {
         }
         let (steps, first, lists) = (plan.inputs(), self.scans.len(), self.lists);
         self.lists += usize::from(steps.is_empty() || matches!(plan, LogicalPlan::Unnest(_)));
-        let inputs = steps.iter().map(|step| self.columns(step, outer)).collect::<Result<Vec<_>>>()?;
+        let mut inputs = steps.iter().map(|step| self.columns(step, outer)).collect::<Result<Vec<_>>>()?;
+        if matches!(plan, LogicalPlan::Union(_)) {
+            self.one_below_another(&mut inputs);
+        }
         let beneath = first..self.scans.len();
         let own = steps.iter().zip(&inputs).map(|(step, columns)| (step.schema().as_ref(), &columns[..]));
         let (schema, has_list) = (merge_schema(&steps), self.lists > lists);
         let scope = &Scope { inputs: own.chain(outer.iter().copied()).collect(), schema, has_list };
         let width = 0..plan.schema().fields().len();
-        let columns = match plan {
+        let mut columns = match plan {
             LogicalPlan::Filter(filter) => {
                 self.condition(&filter.predicate, Place::FILTER, scope).map(|limits| self.note(limits, beneath))?;
                 inputs.concat()
@@ -128,14 +135,11 @@ impl Walk<'_> {
                 self.values(&step.select_expr, scope)?
             }
             LogicalPlan::Values(step) => {
-                let column = |nth: usize| {
-                    let mut value = self.list(step.values.iter().map(|row| &row[nth]), scope)?;
-                    if let [Origin::Written { items, list, .. }] = &mut value[..] {
-                        *list = (items.len() == step.values.len()).then_some(lists);
-                    }
-                    Ok(value)
-                };
-                width.map(column).collect::<Result<Vec<_>>>()?
+                let column = |nth: usize| self.list(step.values.iter().map(|row| &row[nth]), scope);
+                let mut columns = width.map(column).collect::<Result<Vec<_>>>()?;
+                let is_whole = |column: &&mut Value| matches!(&column[..], [Origin::Written { items, .. }] if items.len() == step.values.len());
+                self.side_by_side(columns.iter_mut().filter(is_whole).collect());
+                columns
             }
             LogicalPlan::Union(_) => width
                 .map(|nth| self.union(&inputs.iter().map(|columns| &columns[nth]).collect::<Vec<_>>()))
@@ -154,6 +158,7 @@ impl Walk<'_> {
                 width.map(|_| beneath.clone().map(Origin::Untraced).chain([Origin::Generated]).collect()).collect()
             }
         };
+        columns.iter_mut().for_each(|column| self.settle(column));
         // Here one row bears on another, so a limit further up cannot keep later blocks out of the answer.
         if matches!(plan, LogicalPlan::Window(_) | LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::On(_))) {
             self.require_closed(first)?;
@@ -166,7 +171,9 @@ impl Walk<'_> {
         if let Some(series) = table.downcast_ref::<Series>() {
             self.lists += 1;
             let items = series.ends[..].into();
-            return Ok(vec![vec![Origin::Written { items, steps: vec![], is_series: true, list: None }]]);
+            let mut column = vec![Origin::Written { items, steps: vec![], is_series: true, choices: Rc::default() }];
+            self.settle(&mut column);
+            return Ok(vec![column]);
         } else if let Some(rows) = table.downcast_ref::<CteWorkTable>() {
             let known = self.working.iter().rfind(|(name, _)| name == rows.name());
             return Ok(known.map_or_else(|| vec![vec![Origin::Generated]; fields.len()], |(_, known)| known.clone()));
@@ -221,7 +228,8 @@ impl Walk<'_> {
 
     /// Walks the step until it adds no origin. What it computes from its own results may go on without end.
     fn recursion(&mut self, query: &RecursiveQuery, outer: &[Input]) -> Result<Vec<Value>> {
-        let (first, mut columns) = (self.scans.len(), self.columns(&query.static_term, outer)?);
+        let (first, start) = (self.scans.len(), self.columns(&query.static_term, outer)?);
+        let mut columns: Vec<_> = start.into_iter().map(rows::unlisted).collect();
         let (of_step, lists, mut is_repeat) = (self.scans.len(), self.lists, false);
         loop {
             self.scans.truncate(of_step);
@@ -230,7 +238,7 @@ impl Walk<'_> {
             let step = self.columns(&query.recursive_term, outer)?;
             let before = self.working.pop().map(|(_, columns)| columns);
             for (known, found) in columns.iter_mut().zip(step) {
-                let found = found.into_iter().filter_map(samples::repeated);
+                let found = rows::unlisted(found).into_iter().filter_map(samples::repeated);
                 let mut new: Value = found.filter(|origin| !known.contains(origin)).collect();
                 if is_repeat
                     && new

@@ -37,8 +37,19 @@ impl TableFunctionImpl for SeriesFunction {
             return invalid!("the parts of a series' step must have one sign: subtract from its values instead");
         }
         let rows = self.0.function().call_with_args(TableFunctionArgs::new(&written, args.session()))?;
-        let rows = match zone.as_ref().and_then(text_of) {
-            Some(zone) => on_calendar(&written, &Zone::new(zone)?, rows.schema())?.unwrap_or(rows),
+        let zone = zone.as_ref().and_then(text_of);
+        let times = match zone {
+            Some(zone) => on_calendar(&written, &Zone::new(zone)?)?,
+            None => on_calendar(&written, &Zone::new("UTC")?).unwrap_or(None),
+        };
+        // The last step may fall well short of the written end.
+        if let Some(&last) = times.iter().flatten().last()
+            && let Expr::Literal(ScalarValue::TimestampNanosecond(end, _), _) = &mut written[1]
+        {
+            *end = Some(last);
+        }
+        let rows = match times.filter(|_| zone.is_some()) {
+            Some(times) => table_of(times, rows.schema())?,
             None => rows,
         };
         written.truncate(2);
@@ -57,7 +68,7 @@ fn goes_both_ways(step: &Expr) -> bool {
 
 /// A series of days or months of a zone, which has at most the 213,504 days that nanoseconds span. DataFusion's would end at
 /// the first time that the clocks skip or repeat.
-fn on_calendar(args: &[Expr], zone: &Zone, schema: SchemaRef) -> Result<Option<Arc<dyn TableProvider>>> {
+fn on_calendar(args: &[Expr], zone: &Zone) -> Result<Option<Vec<i64>>> {
     use ScalarValue::{IntervalMonthDayNano as Step, TimestampNanosecond as End};
     let values: Vec<_> = args.iter().filter_map(Expr::as_literal).collect();
     let [&End(Some(first), _), &End(Some(last), _), &Step(Some(step))] = values[..] else { return Ok(None) };
@@ -73,9 +84,13 @@ fn on_calendar(args: &[Expr], zone: &Zone, schema: SchemaRef) -> Result<Option<A
             _ => return invalid!("a series cannot take this step in {}", zone.name()),
         };
     }
+    Ok(Some(times))
+}
+
+fn table_of(times: Vec<i64>, schema: SchemaRef) -> Result<Arc<dyn TableProvider>> {
     let times = TimestampNanosecondArray::from(times).with_data_type(schema.field(0).data_type().clone());
     let rows = RecordBatch::try_new(schema.clone(), vec![Arc::new(times)])?;
-    Ok(Some(Arc::new(MemTable::try_new(schema, vec![vec![rows]])?)))
+    Ok(Arc::new(MemTable::try_new(schema, vec![vec![rows]])?))
 }
 
 /// The arguments as DataFusion takes them, and the type that PostgreSQL gives to the values, if that is another.

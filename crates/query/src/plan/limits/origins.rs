@@ -2,6 +2,7 @@
 
 use super::conditions::Place;
 use super::forms::{self, Form};
+use super::rows::{Choice, unlisted};
 use super::samples::{self, Sample};
 use super::{Scope, Walk};
 use crate::plan::coercion::is_constant;
@@ -35,8 +36,8 @@ pub(super) enum Origin {
     Plain { scan: usize, axis: Axis, steps: Steps, is_of_row: bool, is_first: bool },
     /// Anything else that is computed from the block or time of this scan.
     Untraced(usize),
-    /// Constants, after some steps. Of a series they are the two ends. Those of the same `list` go together, row by row.
-    Written { items: Rc<[Expr]>, steps: Steps, is_series: bool, list: Option<usize> },
+    /// Constants, after some steps. Of a series they are the two ends. Each may have a choice, which says what it goes with.
+    Written { items: Rc<[Expr]>, steps: Steps, is_series: bool, choices: Rc<Vec<Choice>> },
     /// Values that the query counts out, by recursion for instance, and whose end is not known.
     Generated,
     /// The same, as the numbers of this scan's rows from its start. To limit them is to limit the scan.
@@ -56,7 +57,12 @@ pub(super) enum Origin {
 
 impl Origin {
     pub fn written(items: impl IntoIterator<Item = Expr>) -> Self {
-        Self::Written { items: items.into_iter().collect(), steps: Vec::new(), is_series: false, list: None }
+        Self::Written {
+            items: items.into_iter().collect(),
+            steps: Vec::new(),
+            is_series: false,
+            choices: Rc::default(),
+        }
     }
 
     pub fn scan(&self) -> Option<usize> {
@@ -144,11 +150,8 @@ pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Valu
 /// The origins of a value that is picked from among several rows or operands.
 pub(super) fn picked(mut value: Value) -> Value {
     for origin in &mut value {
-        match origin {
-            Origin::Plain { is_of_row, .. } => *is_of_row = false,
-            Origin::Written { list, .. } => *list = None,
-            Origin::Sample(sample) => Rc::make_mut(sample).choice.forget_rows(),
-            _ => {}
+        if let Origin::Plain { is_of_row, .. } = origin {
+            *is_of_row = false;
         }
     }
     value.dedup();
@@ -188,7 +191,10 @@ impl Walk<'_> {
                 self.note(limits, 0..0);
                 vec![Origin::Derived]
             }
-            Expr::ScalarSubquery(rows) => picked(self.columns(&rows.subquery, &scope.inputs)?.concat()),
+            Expr::ScalarSubquery(rows) => {
+                let value = self.columns(&rows.subquery, &scope.inputs)?.concat();
+                self.of_subquery(expr, value)
+            }
             Expr::Exists(test) => self.columns(&test.subquery.subquery, &scope.inputs).map(|_| vec![Origin::Data])?,
             // It is planned in another way wherever it is supported.
             Expr::SetComparison(_) => return crate::error::invalid!("{}", crate::error::UNSUPPORTED_SUBQUERY),
@@ -285,11 +291,14 @@ impl Walk<'_> {
         Ok(match name {
             "count" if scope.has_list => vec![Origin::Data, Origin::Raised],
             "count" => vec![Origin::Data],
-            "lag" | "lead" => self.first_known(operands.into_iter().step_by(2).collect()),
-            _ if forms::PICKERS.contains(&name) && !operands.is_empty() => picked(operands.swap_remove(0)),
+            "lag" | "lead" => {
+                let mut choices = operands.into_iter().step_by(2);
+                self.first_known(choices.next().map(unlisted).into_iter().chain(choices).collect())
+            }
+            _ if forms::PICKERS.contains(&name) && !operands.is_empty() => picked(unlisted(operands.swap_remove(0))),
             _ => {
-                let mean = result.filter(|_| matches!(name, "avg" | "percentile_cont"));
-                [blended(&operands), operands.first().map_or(Vec::new(), |first| self.totalled(first, mean))].concat()
+                let totals = operands.first().map_or(Vec::new(), |first| self.totalled(name, first, result));
+                [blended(&operands), totals].concat()
             }
         })
     }
@@ -347,7 +356,11 @@ impl Walk<'_> {
             self.search(&operands[0], &operands[1]);
         }
         self.judge_turns(name, &operands);
+        if forms::is_difference(expr) {
+            self.judge_last_interval(&operands);
+        }
         let picks = forms::is_wrapper(expr) || is_choice && matches!(name, "coalesce" | "least" | "greatest");
+        let mut parts = Vec::new();
         let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),
             ("coalesce", _) if is_choice => self.first_known(operands.clone()),
@@ -366,6 +379,9 @@ impl Walk<'_> {
             (_, &[nth]) if operands[nth].len() <= MAX_FOLLOWED => {
                 let form = args[nth].get_type(&scope.schema).map_or(Form::Other, |from| forms::of(expr, nth, &from));
                 let step = Rc::new(with_constants()?);
+                if matches!((name, form), ("date_part", Form::Cyclic)) {
+                    parts = self.cyclic_parts(&operands[nth], &step);
+                }
                 operands[nth].iter().map(|origin| origin.through(form, &step)).collect()
             }
             // The distance between two positions of one scan, both of which are within the bound.
@@ -383,12 +399,14 @@ impl Walk<'_> {
             let has_aside = operands.iter().flatten().any(Origin::is_aside);
             let says_less = |origin: &Origin| match origin {
                 Origin::Plain { .. } => has_aside,
+                Origin::Derived => has_aside && !has_position,
                 _ => matches!(origin, Origin::Untraced(_) | Origin::Raised | Origin::Generated),
             };
             if value.iter().any(says_less) {
                 value.extend(self.sampled(expr, &args, &operands, scope)?);
             }
         }
+        value.extend(parts);
         Ok(value)
     }
 }

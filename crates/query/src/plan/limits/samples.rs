@@ -2,26 +2,24 @@
 
 use super::defaults::reads_clock;
 use super::origins::{Axis, OPERAND, Origin, Steps, Value};
+use super::reach::points;
+use super::rows::{Choice, unlisted};
 use super::{Scope, Walk, forms};
 use crate::exact::{NUMERIC, function::Exact};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, col, lit};
-use std::{cmp::Ordering, collections::BTreeMap, rc::Rc};
+use std::rc::Rc;
 
-/// The columns of a `VALUES` of up to so many rows are taken row by row.
-const MAX_ROWS: usize = 64;
-/// Other lists are taken by their least item and so many of the greatest, of which some may mean "no end".
-const GREATEST: usize = 3;
-/// The most ways to combine the operands of one call that are followed.
+/// The most ways to combine the operands of one call that are followed. Of more, those of outer rows are.
 const MAX_SAMPLES: usize = 512;
 
 /// What a value is for one choice of listed items.
 #[derive(Clone, PartialEq)]
 pub(super) struct Sample {
-    pub shape: Shape,
     pub choice: Choice,
+    pub shape: Shape,
 }
 
 #[derive(Clone, PartialEq)]
@@ -34,27 +32,6 @@ pub(super) enum Shape {
     Data,
     /// It may end anywhere.
     Unknown,
-}
-
-#[derive(Clone, Default, PartialEq)]
-pub(super) struct Choice {
-    /// The row that is taken of each `VALUES`.
-    rows: BTreeMap<usize, usize>,
-    /// It has the end of a series, which stands for all the items before it.
-    pub has_series: bool,
-}
-
-impl Choice {
-    pub fn forget_rows(&mut self) {
-        self.rows.clear();
-    }
-
-    /// `None` if they take different rows of one list.
-    pub fn and(&self, other: &Self) -> Option<Self> {
-        let mut rows = self.rows.clone();
-        let agrees = other.rows.iter().all(|(list, row)| rows.entry(*list).or_insert(*row) == row);
-        agrees.then_some(Self { rows, has_series: self.has_series || other.has_series })
-    }
 }
 
 impl From<Shape> for Sample {
@@ -77,8 +54,16 @@ impl Sample {
 
 impl Walk<'_> {
     pub(super) fn samples(&self, value: &Value) -> Vec<Sample> {
+        let mut samples = self.all_samples(value);
+        if samples.len() > MAX_SAMPLES {
+            samples.retain(|sample| self.is_outer(sample));
+        }
+        distinct(samples)
+    }
+
+    pub(super) fn all_samples(&self, value: &Value) -> Vec<Sample> {
         let is_sampled = value.iter().any(Origin::is_sample);
-        let (mut samples, mut items) = (Vec::new(), [Vec::new(), Vec::new()]);
+        let mut samples = Vec::new();
         for origin in value {
             match if let Origin::Default { written, .. } = origin { written } else { origin } {
                 Origin::Sample(sample) => samples.push(Sample::clone(sample)),
@@ -89,35 +74,26 @@ impl Walk<'_> {
                 Origin::Written { items, steps, .. } if value.len() == 1 && items.len() == 1 && steps.is_empty() => {
                     samples.push(Shape::Constant(items[0].clone()).into());
                 }
-                Origin::Written { items: written, steps, is_series, list } => {
-                    match (self.written(written, steps).ok().flatten(), list) {
-                        (None, _) => samples.push(Shape::Unknown.into()),
-                        (Some(rows), Some(list)) if rows.len() <= MAX_ROWS => {
-                            samples.extend(rows.into_iter().enumerate().map(|(row, item)| Sample {
-                                shape: Shape::Constant(lit(item)),
-                                choice: Choice { rows: [(*list, row)].into(), has_series: false },
-                            }));
-                        }
-                        (Some(rows), _) => items[usize::from(*is_series)].extend(rows),
-                    }
-                }
+                Origin::Written { items, steps, choices, .. } => match self.written(items, steps).ok().flatten() {
+                    None => samples.push(Shape::Unknown.into()),
+                    Some(items) => samples.extend(items.into_iter().enumerate().map(|(nth, item)| Sample {
+                        choice: choices.get(nth).cloned().unwrap_or_default(),
+                        shape: Shape::Constant(lit(item)),
+                    })),
+                },
                 Origin::Generated if !is_sampled => samples.push(Shape::Unknown.into()),
-                Origin::Data | Origin::Derived => samples.push(Shape::Data.into()),
+                Origin::Derived if !is_sampled => samples.push(Shape::Data.into()),
+                Origin::Data => samples.push(Shape::Data.into()),
                 _ => {}
             }
         }
-        for (items, has_series) in items.into_iter().zip([false, true]) {
-            let choice = Choice { has_series, ..Choice::default() };
-            samples
-                .extend(outermost(items).map(|it| Sample { shape: Shape::Constant(lit(it)), choice: choice.clone() }));
-        }
         samples.extend(samples.is_empty().then(|| Shape::Data.into()));
-        distinct(samples)
+        samples
     }
 
     /// The samples of `call`, whose operands are `args`.
     pub(super) fn sampled(&self, call: &Expr, args: &[&Expr], operands: &[Value], scope: &Scope) -> Result<Value> {
-        let mut ways = vec![(Vec::new(), Choice::default())];
+        let mut sides = Vec::new();
         for (arg, operand) in args.iter().zip(operands) {
             let mut samples = self.samples(operand);
             // Data that is added is taken to move nothing.
@@ -125,17 +101,14 @@ impl Walk<'_> {
                 let zero = arg.get_type(&scope.schema).ok().and_then(|data_type| self.zero(&data_type));
                 sample.shape = zero.map_or(Shape::Data, |zero| Shape::Constant(lit(zero)));
             }
-            let longer = ways.iter().flat_map(|(shapes, choice): &(Vec<Shape>, Choice)| {
-                samples.iter().filter_map(move |next| {
-                    let choice = choice.and(&next.choice)?;
-                    Some(([shapes, std::slice::from_ref(&next.shape)].concat(), choice))
-                })
-            });
-            ways = longer.take(MAX_SAMPLES + 1).collect();
-            if ways.len() > MAX_SAMPLES {
-                return Ok(vec![unknown()]);
-            }
+            sides.push(samples);
         }
+        let Some(ways) = ways(&sides).or_else(|| {
+            sides.iter_mut().for_each(|side| side.retain(|sample| self.is_outer(sample)));
+            ways(&sides)
+        }) else {
+            return Ok(vec![unknown()]);
+        };
         let mut samples = Vec::new();
         for (shapes, choice) in ways {
             let mut constants =
@@ -158,18 +131,53 @@ impl Walk<'_> {
         Ok(origins(distinct(samples)))
     }
 
-    /// The samples of an aggregate of `operand`. A `mean`, of that type, lies among the values.
-    pub(super) fn totalled(&self, operand: &Value, mean: Option<DataType>) -> Value {
-        let samples = self.samples(operand).into_iter().filter_map(|mut sample| match (&mut sample.shape, &mean) {
-            (Shape::Form(_, steps), Some(to)) => {
-                steps.extend((!to.is_temporal()).then(|| Rc::new(Exact::Cast(to.clone()).call(vec![col(OPERAND)]))));
-                Some(sample)
+    /// The samples of a `part` such as the month. It counts as what it is at the horizon, so `year * 12 + month` does too.
+    pub(super) fn cyclic_parts(&self, operand: &Value, part: &Rc<Expr>) -> Value {
+        let at_horizon = |origin: &Origin| {
+            let Origin::Plain { axis, steps, .. } = origin else { return None };
+            let steps = [steps, std::slice::from_ref(part)].concat();
+            self.apply(&steps, points(*axis, vec![self.horizon.on(*axis)]))?.pop()
+        };
+        origins(operand.iter().filter_map(at_horizon).map(|value| Shape::Constant(lit(value)).into()))
+    }
+
+    /// The samples of the aggregate `name` of `operand`, whose type is `result`.
+    pub(super) fn totalled(&self, name: &str, operand: &Value, result: Option<DataType>) -> Value {
+        // It lies among the values.
+        let is_mean = matches!(name, "avg" | "percentile_cont");
+        let (mut samples, mut items) = (Vec::new(), Vec::new());
+        for mut sample in self.samples(operand) {
+            match (&mut sample.shape, &result) {
+                (Shape::Form(_, steps), Some(to)) if is_mean => {
+                    steps.extend(conversion(to));
+                    samples.push(sample);
+                }
+                (Shape::Constant(item), _) if sample.choice.is_listed() => items.push(item.clone()),
+                _ => samples.extend(sample.scaled()),
             }
-            // The lengths of listed periods add up to their ends.
-            (Shape::Constant(_), _) if !sample.choice.rows.is_empty() => Some(Shape::Unknown.into()),
-            _ => sample.scaled(),
-        });
-        [origins(distinct(samples.collect())), vec![data()]].concat()
+        }
+        if !items.is_empty() && (is_mean || name == "sum") {
+            match result.and_then(|to| self.totals(&items, &to, !is_mean)) {
+                Some(totals) => samples.extend(totals.into_iter().map(|total| Shape::Constant(lit(total)).into())),
+                None => samples.push(Shape::Unknown.into()),
+            }
+        }
+        [unlisted(origins(distinct(samples))), vec![data()]].concat()
+    }
+
+    /// `items` as values of a type. If it `adds` them, their running totals too: the lengths of periods add up to their ends.
+    fn totals(&self, items: &[Expr], to: &DataType, adds: bool) -> Option<Vec<ScalarValue>> {
+        let converted = |items: &[Expr], to| self.written(items, &Vec::from_iter(conversion(to))).ok().flatten();
+        let addable = if to.is_temporal() { to } else { &DataType::Float64 };
+        let mut totals: Vec<ScalarValue> = Vec::new();
+        let mut items = converted(items, addable)?;
+        items.retain(|item| !item.is_null());
+        for item in items.iter().filter(|_| adds) {
+            totals.push(totals.last().map_or(Ok(item.clone()), |total| total.add_checked(item)).ok()?);
+        }
+        // Only so many are followed, and the last totals are the latest ends.
+        let all: Vec<_> = items.into_iter().chain(totals).rev().take(MAX_SAMPLES / 2).map(lit).collect();
+        if all.is_empty() { Some(Vec::new()) } else { converted(&all, to) }
     }
 
     pub(super) fn zero(&self, data_type: &DataType) -> Option<ScalarValue> {
@@ -179,6 +187,24 @@ impl Walk<'_> {
             _ => ScalarValue::new_zero(data_type).ok(),
         }
     }
+}
+
+/// The step that makes a number one of this type.
+fn conversion(to: &DataType) -> Option<Rc<Expr>> {
+    (!to.is_temporal()).then(|| Rc::new(Exact::Cast(to.clone()).call(vec![col(OPERAND)])))
+}
+
+/// Each way to take one sample of each side, unless there are too many.
+fn ways(sides: &[Vec<Sample>]) -> Option<Vec<(Vec<Shape>, Choice)>> {
+    sides.iter().try_fold(vec![(Vec::new(), Choice::default())], |ways, samples| {
+        let longer = ways.iter().flat_map(|(shapes, choice)| {
+            samples.iter().filter_map(move |next| {
+                let choice = choice.and(&next.choice)?;
+                Some(([shapes, std::slice::from_ref(&next.shape)].concat(), choice))
+            })
+        });
+        Some(longer.take(MAX_SAMPLES + 1).collect::<Vec<_>>()).filter(|ways| ways.len() <= MAX_SAMPLES)
+    })
 }
 
 fn origins(samples: impl IntoIterator<Item = Sample>) -> Value {
@@ -211,17 +237,4 @@ fn distinct(samples: Vec<Sample>) -> Vec<Sample> {
         kept.extend((!kept.contains(&sample)).then_some(sample));
     }
     kept
-}
-
-fn outermost(mut items: Vec<ScalarValue>) -> impl Iterator<Item = ScalarValue> {
-    items.retain(|item| !item.is_null());
-    let data_type = items.first().map(ScalarValue::data_type);
-    if items.iter().all(|item| Some(item.data_type()) == data_type) {
-        items.sort_by(|a, b| a.partial_cmp(b).unwrap_or(Ordering::Equal));
-        items.dedup();
-        if items.len() > GREATEST {
-            items.drain(1..items.len() - GREATEST);
-        }
-    }
-    items.into_iter()
 }

@@ -1,5 +1,5 @@
 //! `least`, `greatest`, `abs` and `sign` hold a comparison. One whose outcome changes past the horizon is a limit, as
-//! it would be in a `CASE`, unless that is so far as to be no end.
+//! it would be in a `CASE`, unless that is so far as to be no end. So is the written end of a last interval.
 
 use super::origins::{Axis, Origin, Steps, Value};
 use super::reach::points;
@@ -25,27 +25,47 @@ impl Walk<'_> {
         sides.extend(operands.iter().map(|operand| self.samples(operand)));
         let turns = |(nth, side): (usize, &Vec<Sample>)| {
             let others = || sides[..nth].iter().chain(&sides[nth + 1..]).flatten();
-            side.iter().any(|sample| self.turns_later(sample, others()))
+            side.iter().any(|sample| self.turns_later(sample, others(), 0))
         };
         if sides.iter().enumerate().any(turns) {
             scans.into_iter().for_each(|scan| self.scans[scan].is_open = true);
         }
     }
 
-    /// Whether `sample` has still to reach one of `others`. Data is taken for zero.
-    fn turns_later<'a>(&self, sample: &Sample, mut others: impl Iterator<Item = &'a Sample>) -> bool {
+    /// Judges a difference such as `coalesce(next, 600) - block`, which says that there is no row before that end.
+    pub(super) fn judge_last_interval(&mut self, operands: &[Value]) {
+        let [left, right] = operands else { return };
+        let is_end = |it: &Origin| it.is_listed() || it.is_aside();
+        for (end, start) in [(left, right), (right, left)] {
+            if !end.iter().any(|it| it.axis().is_some()) || !end.iter().any(is_end) {
+                continue;
+            }
+            let mut ends = self.samples(end);
+            ends.retain(|end| matches!(end.shape, Shape::Constant(_)));
+            // The interval leaves its end out, so that may be the first position after the horizon.
+            let is_past = |it: &Sample| matches!(it.shape, Shape::Form(..)) && self.turns_later(it, ends.iter(), 1);
+            if self.samples(start).iter().any(is_past) {
+                end.iter().chain(start).filter_map(Origin::scan).for_each(|scan| self.scans[scan].is_open = true);
+            }
+        }
+    }
+
+    /// Whether `sample` has still to reach one of `others`, so long `after` the horizon. Data is taken for zero.
+    fn turns_later<'a>(&self, sample: &Sample, mut others: impl Iterator<Item = &'a Sample>, after: i64) -> bool {
         let (Shape::Form(axis, steps) | Shape::Scaled(axis, steps)) = &sample.shape else {
             return sample.shape == Shape::Unknown;
         };
-        let Some((last, later)) = self.course(*axis, steps) else { return false };
+        let Some((last, later)) = self.course(*axis, steps, after) else { return false };
         let (zero, far) = (self.zero(&last.data_type()), std::cell::OnceCell::new());
         others.any(|other| {
+            let Some(choice) = sample.choice.and(&other.choice) else { return false };
             let point = match (&sample.shape, &other.shape) {
                 (Shape::Scaled(..), _) | (_, Shape::Data | Shape::Scaled(..)) => zero.clone(),
                 (_, Shape::Constant(point)) => self.fold(point).ok().filter(|point| !point.is_null()),
+                (_, Shape::Form(on, steps)) if on == axis => return self.meets_later(&last, &later, *axis, steps),
                 _ => None,
             };
-            let Some((point, choice)) = point.zip(sample.choice.and(&other.choice)) else { return false };
+            let Some(point) = point else { return false };
             let Some(side) = last.partial_cmp(&point).filter(|side| side.is_ne()) else { return false };
             let at_last = || self.apply(steps, points(*axis, vec![LAST.on(*axis)])).unwrap_or_default();
             let far = if choice.has_series { &far.get_or_init(at_last)[..] } else { &[] };
@@ -53,9 +73,17 @@ impl Walk<'_> {
         })
     }
 
-    /// A form's value at the horizon, and some that it takes before "no end".
-    fn course(&self, axis: Axis, steps: &Steps) -> Option<(ScalarValue, Vec<ScalarValue>)> {
-        let (from, to) = (self.horizon.on(axis), self.endless().on(axis));
+    /// Whether a form with this course falls, and has still to meet another that rises.
+    fn meets_later(&self, last: &ScalarValue, later: &[ScalarValue], axis: Axis, other: &Steps) -> bool {
+        later.last().is_some_and(|end| end < last)
+            && self.course(axis, other, 0).is_some_and(|(start, rest)| {
+                start < *last && later.iter().zip(&rest).any(|(own, it)| !own.is_null() && *it > start && it >= own)
+            })
+    }
+
+    /// A form's value so long `after` the horizon, and some that it takes before "no end".
+    fn course(&self, axis: Axis, steps: &Steps, after: i64) -> Option<(ScalarValue, Vec<ScalarValue>)> {
+        let (from, to) = (self.horizon.on(axis) + after, self.endless().on(axis));
         let way = HUNDREDTHS.map(|part| from + (to - from).max(0) * part / 100);
         let at = |way: &[i64]| self.apply(steps, points(axis, way.to_vec()));
         let mut values = at(&way).unwrap_or_else(|| way.chunks(1).map_while(at).flatten().collect());
