@@ -183,6 +183,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | A default that first meets other data; default-of-zero-is-refused; int-max-default-is-refused | Fixed, but for a default on a scale of the query's own | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `grouping_cyclic_parts_and_limits_from_data_are_answered` |
 | period-end-in-arithmetic-passes-watermark, listed-period-ends-pass-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 | listed-end-passes-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `a_turn_is_refused_just_if_its_end_is_past_the_watermark_however_it_is_computed` |
+| Closed periods are refused | Fixed | [closed-periods-are-refused](bugs/closed-periods-are-refused.md) | `a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed` |
+| A last interval, two opposite forms or a listed sum ends past W | Fixed | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `lengths_totals_rates_and_last_intervals_are_judged_by_the_end_that_they_give` |
+| An end that is multiplied by data or counted by row numbers passes W | Open | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `known_issue_an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused` |
+| in-subquery-gets-planner-errors | Fixed | [in-subquery-gets-planner-errors](bugs/in-subquery-gets-planner-errors.md) | `the_items_of_in_need_no_table_whatever_step_gives_them` |
 | computed-constant-key-keeps-value-in-totals | Fixed | [computed-constant-key-keeps-value-in-totals](bugs/computed-constant-key-keeps-value-in-totals.md) | `a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key` |
 | zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets, keys-of-grouping-sets-still-differ | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
 | spilled-range-join-repeats-rows, spilled-range-join-loses-unmatched-rows | Fixed, by a refusal if neither side fits in memory | [spilled-range-join-repeats-rows](bugs/spilled-range-join-repeats-rows.md) | `a_range_join_keeps_the_side_that_fits_whichever_was_guessed_to` |
@@ -403,5 +407,5 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K29 | No promise is broken, by an independent review: such answers are marked, and the first checkpoint against the branch ends it. |
 | K49 | No promise is broken, by an independent review: theft is outside the fault model. A removed node's key stays valid until a rotation, as the manual says. |
 | K58 | No promise is broken, by an independent review: the refusal is documented. The README's limits name it. |
-| Leads that were not followed | A store that drops large packets flaps between writable and not. A worker lists a gap without asking whether other workers' endpoints have the block. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. After overlapping faults one node's writes failed for 16 s past its cut (seen once). During a restore `status` gives no reason for its null W. A burst of silent connections closes users' idle ones first. `keys rotate` exits 0 for an analyst whose request is lost while an admin rotates. A link that passes pings and stalls large reads is never relayed. |
+| Leads that were not followed | A store that drops large packets flaps between writable and not. A worker lists a gap without asking whether other workers' endpoints have the block. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. After overlapping faults one node's writes failed for 16 s past its cut (seen once). During a restore `status` gives no reason for its null W. A burst of silent connections closes users' idle ones first. `keys rotate` exits 0 for an analyst whose request is lost while an admin rotates. A link that passes pings and stalls large reads is never relayed. `block - 2000 < 2000 - block` is answered past W. Through `postgres_fdw`, `md5` and `octet_length` of a hex column see bytes. Nested joins with no equality may swap their sides many times. An `accepted-loss` mark that is left by `--keep` and then `--discard` may name a false loss. |
 | K72, K82 | Open: they need separate machines, which this round did not have. Independent tests on one machine covered K82's upgrade, disk faults, rules, Parquet, restores, members and clocks. |
