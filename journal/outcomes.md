@@ -196,6 +196,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | binary-numeric-loses-its-places | Fixed | [binary-numeric-loses-its-places](bugs/binary-numeric-loses-its-places.md) | `keeps_the_places_that_were_sent` |
 | null-lists-and-numeric-counts-get-internal-errors | Fixed | [null-lists-and-numeric-counts-get-internal-errors](bugs/null-lists-and-numeric-counts-get-internal-errors.md) | `a_comparison_with_no_list_is_unknown` |
 | date-is-written-at-a-skipped-midnight, far-date-with-hours-fails | Fixed | [date-is-written-at-a-skipped-midnight](bugs/date-is-written-at-a-skipped-midnight.md) | `a_date_is_written_with_the_hour_at_which_its_day_starts`, `a_far_date_is_written_with_its_hour` |
+| Two corners of dates | Open, not attempted: `extract(year ...)` of the first hours of year 1, west of UTC, is 0 and not -1; `to_char` of a whole day that a zone skipped, with no hours, gives that day and not the next |  | None |
 | wide-union-loses-a-name | Fixed | [wide-union-loses-a-name](bugs/wide-union-loses-a-name.md) | `a_union_keeps_the_names_of_a_first_branch_that_has_distinct_on` |
 | old-transaction-cuts-period-short, transaction-certifies-disputed-blocks | Fixed | [old-transaction-cuts-period-short](bugs/old-transaction-cuts-period-short.md) | `a_transaction_never_certifies_more_than_its_bound_holds` |
 | signature-of-w-comes-later | Fixed | [signature-of-w-comes-later](bugs/signature-of-w-comes-later.md) | `a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answered` |
@@ -259,6 +260,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K19 | Fixed (in `check` and the background audit; sealing is unchanged) | [decoding-is-checked-by-itself](bugs/decoding-is-checked-by-itself.md) | `the_audit_finds_a_fault_in_the_check_of_an_encoding` |
 | K20 | Fixed with a bound ABI; no fix is possible without one | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_parties_are_warned` |
 | upgrade-skips-the-repair, clashing-abi-drops-a-bound-erc20, replay-proves-no-transfer-left-out | Fixed | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | The three in its table |
+| erc20-abi-that-adds-nothing-guards-nothing | Open, by choice: an ABI that changes nothing is not registered, so it does not keep a clashing one from being bound later. Registering it would have all of history decoded again | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | None |
 | K21 | No fix is possible | [abi-dropped-by-0-2-0](bugs/abi-dropped-by-0-2-0.md) | none can show it |
 
 ## Overload, crashes and hangs
@@ -393,6 +395,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K77 | Fixed; no promise is broken by the product | [source-tests-at-another-priority](bugs/source-tests-at-another-priority.md) | All of `source` |
 | K78 | Fixed in the scenario; the outage breaks no promise | [withholding-excuses-a-sound-majority](bugs/withholding-excuses-a-sound-majority.md) | `two_struck_voters_of_five_leave_a_majority_unless_a_third_is_starting` |
 | K79 | Fixed | [checks-pass-with-nothing-asked](bugs/checks-pass-with-nothing-asked.md) | `a_right_watermark_does_not_pass_a_record_in_which_every_query_was_refused` and four more |
+| K80 | Fixed for the mutations: all 57 were run, and each was caught. Issue 11's tests were not run against the old code | [mutations](mutations.md) | `mutations/run` runs them |
 | K81 | Fixed for rules and a backup's content; Open for restores, members, Parquet and a half-built index | [checker-leaves-out-rules-and-backups](bugs/checker-leaves-out-rules-and-backups.md) | `test_a_rule_that_is_ignored_or_applied_to_an_earlier_version`, `test_a_backup_that_lacks_a_change` |
 | Tests go on before a pause | Fixed in the tests | [tests-go-on-before-a-pause](bugs/tests-go-on-before-a-pause.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
 | Tests keep a log that lacks a write | Fixed in the tests | [tests-keep-a-log-that-lacks-a-write](bugs/tests-keep-a-log-that-lacks-a-write.md) | The tests themselves |

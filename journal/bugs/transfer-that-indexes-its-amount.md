@@ -35,4 +35,5 @@ An independent test of it, run by a model, found three faults.
 | clashing-abi-drops-a-bound-erc20 | A contract that was bound to the true ERC-20 ABI took the other too, and its token left every balance for good | An event that equals a built-in one was skipped before its contracts were noted. The pair is now refused, like any other that clashes | `erc_20s_transfer_and_one_that_is_indexed_otherwise_cannot_both_be_bound_to_a_contract` |
 | replay-proves-no-transfer-left-out | `verify --replay` "proved" that no ERC-20 transfer was left out, and gave the rule as the token list's | The verdict's words were not changed with the rule. That claim now names the tokens that it excepts | `a_token_that_is_left_out_is_named_where_the_rows_are_called_complete` |
 
-An ABI that has only built-in events changes nothing and is not registered, so it guards no contract against a later one.
+An ABI that adds only built-in events changes nothing and is not registered, so it guards no contract against a later one. A second independent test, run by
+a model, showed that with a real cluster (`erc20-abi-that-adds-nothing-guards-nothing`). Registering it would have all of history decoded again, so I left it.
