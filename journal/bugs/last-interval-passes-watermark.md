@@ -15,7 +15,10 @@ is followed until it meets one that rises. The fix of `closed-periods-are-refuse
 
 **Open.** An end passes if both sides are multiplied by data, as in `greatest(0, amount - amount * block / 600)`: samples do not know that two mentions
 of data are one value. So does an end that is counted out by `row_number()`, summed from a series or put at a distance from `max(block)`.
+A later independent test, run by a model, found more. Only "end minus start" is judged, so `coalesce(next - block, END - block)`, the same as a `CASE`,
+and `-block + coalesce(next, END)` pass. So does a sum of listed lengths that a join repeats, that has 600 items, or that runs in another order than the list's.
 Of these I tried to mend none.
 
 **Test.** `lengths_totals_rates_and_last_intervals_are_judged_by_the_end_that_they_give`. What is open:
-`known_issue_an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused`.
+`known_issue_an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused` and
+`known_issue_a_last_interval_is_refused_however_its_length_is_written`. The sums have no test.

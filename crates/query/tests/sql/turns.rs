@@ -117,6 +117,7 @@ async fn a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed() 
         "select m::date, (m + interval '1 month')::date from generate_series(date '2025-01-01', @ - 1, interval '1 month') g(m)".into(),
         weeks(6, |row| format!("select {row}").replacen(',', " as s,", 1) + " as e", " union all "),
         format!("select d, lead(d) over (order by d) from {dates}"),
+        "select d, coalesce(lead(d) over (order by d), @) from (values (date '2024-01-01'), (date '2025-01-01'), (date '2025-07-01')) v(d)".into(),
         format!("select lag(d) over (order by d), d from {dates}"),
         format!("select min(d) - 1, max(d) from {dates}"),
         "select d - 30, d from unnest(array[date '2024-01-01', @]) v(d)".into(),
@@ -173,4 +174,43 @@ async fn known_issue_an_end_that_is_multiplied_by_data_or_counted_out_by_row_num
         "select sum(greatest(0, e - block)) from blocks, (select 300 * row_number() over (order by k) as e from (values (1), (2)) v(k)) p",
     ];
     assert_judged(queries.map(|sql| (sql.into(), true))).await;
+}
+
+const HELD: &str = "(select block, time::date as day, lead(block) over w as next, lead(time::date) over w as next_day \
+                    from blocks window w as (order by block)) b";
+
+#[tokio::test]
+async fn a_clamp_is_no_last_interval_and_hides_a_default_beyond_it() {
+    let weights = [
+        (
+            "greatest(0, least(coalesce(next_day, date '2030-12-31'), date '2025-12-01') - greatest(day, date '2025-09-01'))",
+            false,
+        ),
+        (
+            "greatest(0, least(coalesce(next_day, date '2030-12-31'), date '2026-04-01') - greatest(day, date '2025-09-01'))",
+            true,
+        ),
+        ("least(greatest(day - date '2024-01-01', 0), 366) - least(greatest(day - date '2025-07-01', 0), 92)", false),
+        ("least(greatest(day - date '2024-01-01', 0), 366) - least(greatest(day - date '2025-07-01', 0), 300)", true),
+        ("least(coalesce(next, 999), 400) - least(block, 400)", false),
+        ("least(coalesce(next, 999), 600) - block", true),
+        ("least(coalesce(next, 600), 999999999) - block", true),
+        ("least(coalesce(next, 600), null) - block", true),
+        ("greatest(coalesce(next, 600), 400) - block", true),
+    ];
+    assert_judged(weights.map(|(weight, is_past)| (format!("select sum({weight}) from {HELD}"), is_past))).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "judged wrongly")]
+async fn known_issue_a_last_interval_is_refused_however_its_length_is_written() {
+    let lengths = ["coalesce(next - block, 600 - block)", "-block + coalesce(next, 600)"];
+    assert_judged(lengths.map(|length| (format!("select sum({length}) from {HELD}"), true))).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "judged wrongly")]
+async fn known_issue_a_default_beyond_a_listed_clamp_is_answered() {
+    let length = "least(coalesce(next, 999), e) - least(block, e)";
+    assert_judged([(format!("select sum({length}) from {HELD}, (values (300), (400)) p(e)"), false)]).await;
 }

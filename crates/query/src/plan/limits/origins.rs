@@ -364,7 +364,7 @@ impl Walk<'_> {
         let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),
             ("coalesce", _) if is_choice => self.first_known(operands.clone()),
-            ("least" | "greatest", _) if is_choice => picked(operands.concat()),
+            ("least" | "greatest", _) if is_choice => picked(self.clamped(name, &args, operands.clone())),
             (_, []) => {
                 let mut value = vec![Origin::written([with_constants()?])];
                 for (nth, operand) in operands.iter().enumerate().filter(|(_, it)| it.iter().any(Origin::is_default)) {

@@ -17,6 +17,8 @@ pub(super) struct Choice {
     rows: BTreeMap<usize, usize>,
     /// It has the end of a series, which stands for all the items before it.
     pub has_series: bool,
+    /// It has a bound that `least` or `greatest` sets to a position, and that is judged there.
+    pub has_clamp: bool,
 }
 
 impl Choice {
@@ -30,6 +32,7 @@ impl Choice {
         agrees.then(|| Self {
             rows: self.rows.iter().chain(&other.rows).map(|(list, row)| (*list, *row)).collect(),
             has_series: self.has_series || other.has_series,
+            has_clamp: self.has_clamp || other.has_clamp,
         })
     }
 }
@@ -45,7 +48,7 @@ pub(super) struct List {
 }
 
 /// Visits the choice of each item and each sample.
-fn each_choice(value: &mut [Origin], mut visit: impl FnMut(&mut Choice)) {
+pub(super) fn each_choice(value: &mut [Origin], mut visit: impl FnMut(&mut Choice)) {
     for origin in value {
         match origin {
             Origin::Written { items, is_series, choices, .. } => {
@@ -56,6 +59,14 @@ fn each_choice(value: &mut [Origin], mut visit: impl FnMut(&mut Choice)) {
             Origin::Sample(sample) if sample.shape != Shape::Data => visit(&mut Rc::make_mut(sample).choice),
             _ => {}
         }
+    }
+}
+
+/// Visits the choices of defaults too.
+fn with_defaults(value: &mut Value, mut visit: impl FnMut(&mut Choice)) {
+    for origin in value {
+        let origin = if let Origin::Default { written, .. } = origin { &mut **written } else { origin };
+        each_choice(std::slice::from_mut(origin), &mut visit);
     }
 }
 
@@ -71,7 +82,7 @@ fn number(value: &mut Value, list: usize) {
 
 /// The origins of a value of some other row, which goes with any of this one.
 pub(super) fn unlisted(mut value: Value) -> Value {
-    each_choice(&mut value, |choice| choice.rows.clear());
+    with_defaults(&mut value, |choice| choice.rows.clear());
     value
 }
 
@@ -89,8 +100,15 @@ impl Walk<'_> {
             Origin::Sample(sample) => usize::from(sample.shape != Shape::Data && !sample.choice.is_listed()),
             _ => 0,
         };
+        let has_rows = |origin: &Origin| matches!(origin, Origin::Written { choices, .. } if choices.iter().any(Choice::is_listed));
+        let is_loose = |it: &Origin| loose(if let Origin::Default { written, .. } = it { written } else { it }) > 0;
         if column.iter().map(loose).sum::<usize>() > 1 {
             self.side_by_side(vec![column]);
+        } else if column.iter().any(has_rows) && column.iter().any(is_loose) {
+            // It is either a listed item or the other one, as in `coalesce(lead(start) over ..., end)`.
+            let list = self.listed.len();
+            with_defaults(column, |choice| _ = choice.rows.insert(list, usize::from(choice.is_listed())));
+            self.listed.push(List::default());
         }
     }
 

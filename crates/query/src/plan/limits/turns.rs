@@ -3,9 +3,13 @@
 
 use super::origins::{Axis, Origin, Steps, Value};
 use super::reach::points;
+use super::rows::each_choice;
 use super::samples::{Sample, Shape};
 use super::{Horizon, Walk};
+use crate::plan::coercion::is_constant;
 use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Expr;
+use std::cmp::Ordering;
 
 /// A form is evaluated at these hundredths of the way to "no end", since it may overflow or turn back before that.
 const HUNDREDTHS: [i64; 6] = [0, 1, 3, 10, 50, 100];
@@ -32,6 +36,24 @@ impl Walk<'_> {
         }
     }
 
+    /// The origins of `least` or `greatest`, without the defaults that always lose to a constant among `args`.
+    pub(super) fn clamped(&self, name: &str, args: &[&Expr], mut operands: Vec<Value>) -> Value {
+        if operands.iter().flatten().any(|it| it.axis().is_some()) {
+            let bounds = operands.iter_mut().filter(|operand| operand.iter().all(|it| it.scan().is_none()));
+            bounds.for_each(|bound| each_choice(bound, |choice| choice.has_clamp = true));
+        }
+        let known = |constant: &Expr| self.fold(constant).ok().filter(|value| !value.is_null());
+        let bounds: Vec<_> = args.iter().filter(|arg| is_constant(arg)).filter_map(|arg| known(arg)).collect();
+        let losing = Some(if name == "least" { Ordering::Greater } else { Ordering::Less });
+        let loses = |sample: &Sample| {
+            matches!(&sample.shape, Shape::Constant(item)
+                if known(item).is_some_and(|item| bounds.iter().any(|bound| item.partial_cmp(bound) == losing)))
+        };
+        let mut value = operands.concat();
+        value.retain(|it| !it.is_default() || !self.all_samples(&vec![it.clone()]).iter().all(loses));
+        value
+    }
+
     /// Judges a difference such as `coalesce(next, 600) - block`, which says that there is no row before that end.
     pub(super) fn judge_last_interval(&mut self, operands: &[Value]) {
         let [left, right] = operands else { return };
@@ -41,7 +63,7 @@ impl Walk<'_> {
                 continue;
             }
             let mut ends = self.samples(end);
-            ends.retain(|end| matches!(end.shape, Shape::Constant(_)));
+            ends.retain(|end| matches!(end.shape, Shape::Constant(_)) && !end.choice.has_clamp);
             // The interval leaves its end out, so that may be the first position after the horizon.
             let is_past = |it: &Sample| matches!(it.shape, Shape::Form(..)) && self.turns_later(it, ends.iter(), 1);
             if self.samples(start).iter().any(is_past) {
