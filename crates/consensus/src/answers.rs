@@ -1,7 +1,6 @@
 //! What a starting member concludes from the answers to its announcement. `restart` states the rule.
 
 use crate::history::History;
-use crate::membership::is_majority;
 use crate::types::{Ballot, LogId, MemberId, Membership, Vote};
 use crate::witness::Testimony;
 use ledger::NodeName;
@@ -133,17 +132,14 @@ impl Answers {
         self.meets_every_quorum(|member| member.is_caught_up)
     }
 
-    /// Whether the others can do without this node's earlier log: they have every commit, and either most voters have
-    /// caught up or all the others answer. With two logs gone, those that are starting would wait for ever.
+    /// Whether the others can do without this node's earlier log: they have every commit, and every other voter answers
+    /// with its own log. With two logs gone, a member that starts would wait for ever.
     pub fn can_spare_own(&self) -> bool {
         let membership = self.membership();
-        let answer = |id: &MemberId| self.answers.values().find(|answer| answer.id == *id);
+        let has_log = |id: &MemberId| self.answers.values().any(|answer| answer.id == *id);
         let is_own = |id: &MemberId| membership.get_node(id).is_some_and(|info| info.name == self.own.name);
-        let goes_on = |voters: &BTreeSet<MemberId>| {
-            is_majority(voters, |id| answer(id).is_some_and(|answer| answer.is_caught_up))
-                || voters.iter().all(|id| is_own(id) || answer(id).is_some())
-        };
-        self.longest().last.is_some() && !self.may_lack_a_commit() && membership.get_joint_config().iter().all(goes_on)
+        let is_only_loss = membership.voter_ids().all(|id| is_own(&id) || has_log(&id));
+        self.longest().last.is_some() && !self.may_lack_a_commit() && is_only_loss
     }
 
     /// Whether there is a sign that entries were committed which no member at hand has.

@@ -98,3 +98,22 @@ fn unreadable_logs_are_kept_while_they_may_be_the_only_ones_with_an_entry() {
 fn unreadable_logs_are_kept_while_the_others_could_not_start_without_them() {
     share_an_error(5);
 }
+
+#[test]
+fn unreadable_logs_are_kept_while_the_others_could_not_bear_a_restart_without_them() {
+    let mut cluster = Cluster::running(5);
+    (0..5).for_each(|n| cluster.await_own_vote(n));
+    let (mark, failing) = (cluster.write(0), [3, 4]);
+    failing.into_iter().for_each(|n| cluster.kill(n));
+    failing.into_iter().for_each(|n| fail_reads(&cluster, n, usize::MAX));
+    failing.into_iter().for_each(|n| cluster.start(n));
+    let has_tried = |n| failed_reads(&cluster, n) > 10 || is_set_aside(&cluster, n);
+    eventually("many tries", || failing.into_iter().all(has_tried).then_some(()));
+    assert_eq!(failing.map(|n| is_set_aside(&cluster, n)), [false; 2]);
+
+    cluster.kill(2);
+    failing.into_iter().for_each(|n| fail_reads(&cluster, n, 0));
+    cluster.start(2);
+    (0..5).for_each(|n| cluster.await_voters(n, &[0, 1, 2, 3, 4]));
+    cluster.assert_holds(2, &[mark]);
+}
