@@ -19,6 +19,8 @@ const OPENING_GRACE: Duration = Duration::from_secs(15);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MemberState {
     pub id: MemberId,
+    /// The random number of its present start.
+    pub start: u64,
     pub name: NodeName,
     /// Where it runs, which `membership` may not say yet.
     pub address: String,
@@ -84,6 +86,16 @@ impl Answers {
             _ => drop(self.reached.remove(address)),
         }
         self.time_grace();
+    }
+
+    /// Counts every node as silent until it answers again.
+    pub fn ask_anew(&mut self) {
+        self.reached.clear();
+    }
+
+    /// Whether no quorum is left in which none of the others still answers.
+    pub fn is_heard(&self) -> bool {
+        self.awaited().is_empty() || self.meets_every_quorum(|member| member.id != self.own.id)
     }
 
     fn time_grace(&mut self) {
@@ -238,6 +250,7 @@ mod tests {
         let (name, vote, committed) = (info(id).name, Vote::new(1, 0), History::from_iter([at(5)]));
         MemberState {
             id,
+            start: 0,
             name,
             address: id.to_string(),
             vote,

@@ -2,7 +2,7 @@
 
 use crate::detour::ForwardedBeats;
 use crate::leader::{Answer, Ask, Question, encode};
-use crate::{Consensus, transport::timeout_for};
+use crate::{Consensus, local::Phase, transport::timeout_for};
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Revision, View, Vitals};
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
@@ -198,7 +198,7 @@ impl Consensus {
     /// Registers this process, and again if a late request of an earlier one displaces it.
     pub(crate) async fn stay_registered(self: Arc<Self>) {
         let (node, vitals) = (&self.local.node, &self.local.vitals);
-        loop {
+        while !matches!(*self.local.phase.lock(), Phase::Replaced) {
             match self.submit(Command::Register(node.clone())).await {
                 Ok(Outcome::Registered(incarnation)) => vitals.set_incarnation(incarnation),
                 Err(LedgerError::Refused(refusal)) => return tracing::error!(%refusal, "this node takes no part"),
@@ -216,7 +216,7 @@ impl Consensus {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::local::{LocalNode, Phase};
+    use crate::local::LocalNode;
     use crate::replica::Replica;
     use futures::FutureExt;
     use ledger::{NodeInfo, Request, Roles, State};

@@ -109,7 +109,7 @@ impl StoppedMember {
         let (folder, replica) = (Folder::open_used(dir)?, Arc::new(Replica::new(false)));
         let opened = recovery::open(&folder, &node.name, &[], &replica).await;
         let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
-        let member = LocalMember::new(log, &machine, node, Alarm::default(), folder.is_copy());
+        let member = LocalMember::new(log, &machine, node, Alarm::default(), folder.is_copy(), rand::random());
         let info = MemberInfo { name: node.name.clone(), address: node.address.clone() };
         Ok(Self { dir: dir.into(), folder, info, member, machine, replica })
     }

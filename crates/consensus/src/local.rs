@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::{sync::SetOnce, time::Instant};
 
 /// Silence of the leader after which a member may be behind, and stops feeding mirrors.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(600);
@@ -41,11 +41,17 @@ pub enum Phase {
     Closed,
     Open(Arc<LocalMember>),
     Failed,
+    /// The member has started elsewhere, so this process never runs it again.
+    Replaced,
 }
 
 /// One start of this node's member.
 pub struct LocalMember {
     pub id: MemberId,
+    /// The random number of this start.
+    pub start: u64,
+    /// Set once it hears that a later start has ended this one: see `restart`.
+    pub replaced: SetOnce<()>,
     pub address: String,
     pub whereabouts: Whereabouts,
     pub log: Log,
@@ -67,9 +73,11 @@ pub struct LocalMember {
 }
 
 impl LocalMember {
-    pub fn new(log: Log, machine: &Machine, node: &NodeInfo, alarm: Alarm, is_copy: bool) -> Self {
+    pub fn new(log: Log, machine: &Machine, node: &NodeInfo, alarm: Alarm, is_copy: bool, start: u64) -> Self {
         Self {
             id: log.header().id,
+            start,
+            replaced: SetOnce::new(),
             address: node.address.clone(),
             whereabouts: Whereabouts::default(),
             log,
@@ -139,7 +147,7 @@ impl LocalNode {
         match &*self.phase.lock() {
             Phase::Closed => false,
             Phase::Open(member) => member.contact.lock().elapsed() >= CONTACT_TIMEOUT,
-            Phase::Failed => true,
+            Phase::Failed | Phase::Replaced => true,
         }
     }
 }

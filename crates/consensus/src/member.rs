@@ -13,7 +13,7 @@ use net::on_disk::waiting;
 use openraft::SnapshotPolicy;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{task::spawn_blocking, time::Instant};
 
 /// Raft's timers, in milliseconds. A follower campaigns after the longer timeout plus a random time between the two,
@@ -45,6 +45,8 @@ const COMMIT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How often a running member renews its anchor, which takes four small syncs: see `origin`.
 const ADOPT_INTERVAL: Duration = Duration::from_secs(5);
+
+const REPLACED: &str = "it has started elsewhere, from a copy of its folder; stop this process";
 
 impl LocalNode {
     pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) -> Result<(), StartError> {
@@ -86,12 +88,18 @@ impl LocalNode {
         std::future::pending().await
     }
 
-    /// Returns once the disk is not to be trusted again.
+    /// Returns once the disk is not to be trusted again, or the member has started elsewhere.
     async fn keep_running(self: &Arc<Self>, folder: &Folder) {
         loop {
             let Err(error) = self.run(folder).await;
             let member = self.stop().await;
             tracing::error!(%error, "this node's ledger member has stopped");
+            if member.as_ref().is_some_and(|member| member.replaced.initialized()) {
+                *self.phase.lock() = Phase::Replaced;
+                return self
+                    .vitals
+                    .set_problem(PROBLEM_KEY, Some(format!("its ledger member has stopped: {REPLACED}")));
+            }
             let write_failure = member.as_ref().and_then(|member| member.log.disk().failure());
             let cause = write_failure.unwrap_or(&error);
             let why = if unreadable::is_failed_read(cause) { cause.to_string() } else { cause.kind().to_string() };
@@ -132,8 +140,21 @@ impl LocalNode {
         member
     }
 
-    async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<std::convert::Infallible> {
+    async fn run(self: &Arc<Self>, folder: &Folder) -> io::Result<Infallible> {
         let (member, machine) = self.open(folder).await?;
+        tokio::select! {
+            biased;
+            _ = member.replaced.wait() => Err(io::Error::other(REPLACED)),
+            stopped = self.take_part(folder, member.clone(), machine) => stopped,
+        }
+    }
+
+    async fn take_part(
+        self: &Arc<Self>,
+        folder: &Folder,
+        member: Arc<LocalMember>,
+        machine: Machine,
+    ) -> io::Result<Infallible> {
         member.hear_of(Testimony::of(&self.node.name, self.remembered.max(*self.witnessed.lock())));
         *self.phase.lock() = Phase::Open(member.clone());
         let mut answers = Answers::new(member.state());
@@ -220,17 +241,26 @@ impl LocalNode {
     async fn await_answers(&self, folder: &Folder, member: &Arc<LocalMember>, answers: &mut Answers) -> io::Result<()> {
         let quiet_until = Instant::now() + QUIET_WAIT;
         let mut next_warning = quiet_until;
-        let is_enough = |answers: &Answers| {
+        let mut is_enough = |answers: &Answers, is_repeat: bool| {
             let silent = answers.awaited().join(", ");
             if Instant::now() > next_warning && !silent.is_empty() {
                 tracing::warn!(silent, "the ledger waits for more members to confirm that this disk is not an old one");
                 self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member is waiting for {silent}")));
                 next_warning += QUIET_WAIT * 5;
             }
-            answers.is_complete() || (Instant::now() > quiet_until && waiting(|| folder.is_trusted()))
+            (answers.is_complete() && (!is_repeat || answers.is_heard()))
+                || (Instant::now() > quiet_until && waiting(|| folder.is_trusted()))
+        };
+        let announce = async {
+            member.announce_until(self, answers, |answers| is_enough(answers, false)).await;
+            while member.end_forgotten_starts().await? && answers.is_complete() {
+                answers.ask_anew();
+                member.announce_until(self, answers, |answers| is_enough(answers, true)).await;
+            }
+            waiting(|| folder.unmark_trusted())
         };
         tokio::select! {
-            () = member.announce_until(self, answers, is_enough) => waiting(|| folder.unmark_trusted()),
+            announced = announce => announced,
             error = member.log.disk().failed() => Err(error),
         }
     }
@@ -243,14 +273,15 @@ impl LocalNode {
             }
             opened => opened?,
         };
-        log.amend(|header| header.starts.insert(rand::random())).await?;
+        let start = rand::random();
+        log.amend(|header| header.starts.begin(header.id, start)).await?;
         let is_copy = waiting(|| folder.unmark_founder().map(|()| folder.is_copy()))?;
         if is_copy {
             tracing::warn!("this node's ledger files are a copy, and may lack what it has acknowledged");
         } else {
             adopt(folder).await?;
         }
-        Ok((Arc::new(LocalMember::new(log, &machine, &self.node, self.alarm.clone(), is_copy)), machine))
+        Ok((Arc::new(LocalMember::new(log, &machine, &self.node, self.alarm.clone(), is_copy, start)), machine))
     }
 }
 

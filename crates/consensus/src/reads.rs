@@ -5,7 +5,8 @@
 //! member's state has every committed entry, whoever leads. Time decides only whom to ask.
 //!
 //! A member says nothing until it has caught up since its start, as its disk may have lost what it acknowledged. Nor does
-//! one whose log lacks a commit that it was told of meanwhile.
+//! one whose log lacks a commit that it was told of meanwhile. The majority must know of the same starts, which keeps a
+//! process out of it whose member has started elsewhere.
 
 use crate::leader::{Answer, Ask};
 use crate::local::LocalMember;
@@ -31,6 +32,8 @@ pub type Readers = mpsc::UnboundedSender<oneshot::Sender<Revision>>;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Position {
     pub id: MemberId,
+    /// The digest of the starts that it knows of.
+    pub starts: u64,
     /// The index of the last entry in its log.
     pub last: Option<u64>,
     pub applied: AppliedState,
@@ -51,7 +54,12 @@ impl LocalMember {
         }
         // The log first: a snapshot in between then only moves entries from the one to the other.
         let last = self.log.last().map(|id| id.index);
-        Some(Position { id: self.id, last, applied: self.applied.lock().clone() })
+        Some(Position {
+            id: self.id,
+            starts: self.log.header().starts.digest(),
+            last,
+            applied: self.applied.lock().clone(),
+        })
     }
 }
 
@@ -107,7 +115,8 @@ impl Consensus {
 
     async fn confirm_with_voters(self: &Arc<Self>, calls: &mut BTreeMap<String, JoinHandle<()>>) -> Revision {
         let (node, witnessed) = (&self.local.node, *self.local.witnessed.lock());
-        let ((answered, mut answers), mut positions, mut pause) = (mpsc::unbounded_channel(), Vec::new(), FIRST_PAUSE);
+        let ((answered, mut answers), mut positions, mut pause) =
+            (mpsc::unbounded_channel(), BTreeMap::new(), FIRST_PAUSE);
         loop {
             calls.retain(|_, call| !call.is_finished());
             for address in self.member_addresses().into_iter().chain(node.roles.ledger.then(|| node.callee())) {
@@ -123,8 +132,9 @@ impl Consensus {
             }
             let again = Instant::now() + pause;
             while let Ok(Some(position)) = timeout_at(again, answers.recv()).await {
-                positions.push(position);
-                if let Some(revision) = confirmed_by(&positions, witnessed) {
+                let alike: &mut Vec<_> = positions.entry(position.starts).or_default();
+                alike.push(position);
+                if let Some(revision) = confirmed_by(alike, witnessed) {
                     return revision;
                 }
             }
@@ -149,6 +159,7 @@ mod tests {
         let membership = Membership::new(configs, nodes.collect::<BTreeMap<_, _>>()).unwrap();
         let position = |&(id, last, applied): &(MemberId, u64, u64)| Position {
             id,
+            starts: 0,
             last: Some(last),
             applied: AppliedState { entry: at(applied), membership: membership.clone(), revision: Revision(applied) },
         };

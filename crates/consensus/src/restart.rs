@@ -19,12 +19,16 @@
 //!    Entries that were lost in spite of 5 can then be told from their replacements by ID alone: see `conflict`.
 //! 7. If there is a sign that a whole quorum may have forgotten something, it waits for every member, however long.
 //!
+//! The member's earlier process may live on, if its folder was copied. So a start also announces the *end* of each earlier
+//! start of its member, as one more number. A process stops rather than learn of its own end, so by 1 it stays refused.
+//! Only a process that has seen a start's number can end it, so no dead process or older disk can end a later start.
+//!
 //! `tests/model` checks the rule, and that each part is needed. `transport::tests` checks each part of this code.
 
 use crate::answers::{Answers, Hearsay, MemberState, Reply};
 use crate::local::{LocalMember, LocalNode, Phase};
 use crate::transport::Declined;
-use crate::types::{LogId, NOBODY, Vote};
+use crate::types::{LogId, MemberId, NOBODY, Vote};
 use futures::stream::{FuturesUnordered, StreamExt};
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
@@ -58,6 +62,34 @@ impl Starts {
             self.digest ^= number;
         }
     }
+
+    /// Adds a new start of the member `id`, with a number that marks it as that member's, and ends its earlier ones.
+    pub fn begin(&mut self, id: MemberId, start: u64) {
+        self.insert(start);
+        self.insert(mark(id, start));
+        self.end_others(id, start);
+    }
+
+    fn end_others(&mut self, id: MemberId, start: u64) {
+        for other in Vec::from_iter(self.unended_others(id, start)) {
+            self.insert(mark(NOBODY, other));
+        }
+    }
+
+    fn unended_others(&self, id: MemberId, start: u64) -> impl Iterator<Item = u64> {
+        let is_own = move |number: &u64| *number != start && self.numbers.contains(&mark(id, *number));
+        self.numbers.iter().copied().filter(is_own).filter(|&other| !self.has_ended(other))
+    }
+
+    fn has_ended(&self, start: u64) -> bool {
+        self.numbers.contains(&mark(NOBODY, start))
+    }
+}
+
+/// The number which says that `start` is of the member `id` or, with [`NOBODY`], that it has ended.
+fn mark(id: MemberId, start: u64) -> u64 {
+    let hash = blake3::hash([id.to_le_bytes(), start.to_le_bytes()].as_flattened());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 /// Part 6.
@@ -81,7 +113,7 @@ impl LocalNode {
         match &*self.phase.lock() {
             Phase::Closed => Err(Declined::Opening),
             Phase::Open(member) => Ok(member.clone()),
-            Phase::Failed => Err(Declined::Absent),
+            Phase::Failed | Phase::Replaced => Err(Declined::Absent),
         }
     }
 }
@@ -100,6 +132,7 @@ impl LocalMember {
         };
         MemberState {
             id: header.id,
+            start: self.start,
             name: header.name,
             address: self.address.clone(),
             vote: header.vote,
@@ -113,8 +146,11 @@ impl LocalMember {
     }
 
     pub async fn answer(self: &Arc<Self>, announce: Announce) -> Result<Announce, Declined> {
-        let caller = self.take_in(announce).await?;
-        self.callers.lock().insert(caller.name.clone(), caller);
+        // A process that has been replaced is only told so. Its address is no longer its member's.
+        if !self.log.header().starts.has_ended(announce.1.start) {
+            let caller = self.take_in(announce).await?;
+            self.callers.lock().insert(caller.name.clone(), caller);
+        }
         Ok(self.announcement())
     }
 
@@ -129,11 +165,24 @@ impl LocalMember {
     }
 
     async fn take_in(self: &Arc<Self>, Announce(starts, state): Announce) -> Result<MemberState, Declined> {
+        if starts.has_ended(self.start) {
+            self.replaced.set(()).ok();
+            return Err(Declined::Absent);
+        }
         self.compare(&state.name, state.committed.ids())?;
         self.hear_of(state.heard.clone());
         self.learn_to_the_end(starts).await.ok_or(Declined::Absent)?;
         self.whereabouts.note(&state);
         Ok(state)
+    }
+
+    /// Ends the starts of this member that its disk did not know of. Returns whether there were any.
+    pub async fn end_forgotten_starts(&self) -> io::Result<bool> {
+        let _one_at_a_time = self.learning.lock().await;
+        if self.log.header().starts.unended_others(self.id, self.start).next().is_none() {
+            return Ok(false);
+        }
+        self.log.amend(|header| header.starts.end_others(self.id, self.start)).await.map(|()| true)
     }
 
     /// Stops if another member has.
@@ -150,7 +199,7 @@ impl LocalMember {
         tokio::spawn(async move { this.learn(&starts).await }).await.ok()?.ok()
     }
 
-    /// Parts 1 and 2. A ballot begun after the resignation is safe: the process that forgot had ended by then.
+    /// Parts 1 and 2. A ballot begun after the resignation is safe: the process that forgot is dead or refused by then.
     async fn learn(&self, starts: &Starts) -> io::Result<()> {
         let _one_at_a_time = self.learning.lock().await;
         if !starts.numbers.is_subset(&self.log.header().starts.numbers) {

@@ -61,6 +61,7 @@ impl LocalNode {
     async fn can_be_spared(&self) -> bool {
         let mut answers = Answers::new(MemberState {
             id: NOBODY,
+            start: 0,
             name: self.node.name.clone(),
             address: self.node.address.clone(),
             vote: Vote::new(0, 0),

@@ -74,3 +74,39 @@ fn a_voter_that_moves_while_the_only_other_is_down_is_found_by_that_one() {
     (0..2).for_each(|n| cluster.await_voters(n, &[0, 1]));
     cluster.assert_holds(1, &[mark, cluster.write(0)]);
 }
+
+/// Member 2 starts on another machine, from a copy that may predate its last start, and its old process lives on.
+fn move_and_leave_running(is_copy_older: bool) {
+    let (mut cluster, all) = (Cluster::running(3), [0, 1, 2]);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    cluster.kill(2);
+    let older = cluster.back_up(2);
+    cluster.start(2);
+    cluster.await_own_vote(2);
+    let copy = if is_copy_older { older } else { cluster.back_up_paused(2) };
+    let twin = cluster.add_twin(2, copy);
+    cluster.start(twin);
+    let problem = || cluster.node(2).ledger.vitals().problem("ledger");
+    eventually("the old process to stop", || problem().filter(|it| it.contains("started elsewhere")));
+    cluster.await_voters(twin, &all);
+    let mark = cluster.write(twin);
+
+    [0, twin].into_iter().for_each(|n| cluster.kill(n));
+    assert!(cluster.try_read(1).is_none(), "the old process made a quorum");
+
+    // The old folder is no worse than any older disk.
+    cluster.kill(2);
+    [0, 2].into_iter().for_each(|n| cluster.start(n));
+    cluster.await_voters(2, &all);
+    cluster.assert_holds(2, &[mark, cluster.write(2)]);
+}
+
+#[test]
+fn a_member_stops_once_a_copy_of_it_has_started() {
+    move_and_leave_running(false);
+}
+
+#[test]
+fn a_member_stops_once_a_copy_from_before_its_start_has_started() {
+    move_and_leave_running(true);
+}

@@ -25,6 +25,7 @@ pub struct Running {
 
 struct Node {
     info: NodeInfo,
+    dir: PathBuf,
     /// Bound and never listening, so that no other test takes the port while the node is down.
     reservation: TcpSocket,
     running: Option<Running>,
@@ -86,8 +87,16 @@ impl Cluster {
         let name = format!("n{}", self.nodes.len()).as_str().into();
         let address = reservation.local_addr().unwrap().to_string();
         let info = NodeInfo { name, address, zone: None, roles: Roles { ledger, ..Roles::ALL } };
-        self.nodes.push(Node { info, reservation, running: None });
+        let dir = self.root.path().join(info.name.as_str());
+        self.nodes.push(Node { info, dir, reservation, running: None });
         self.nodes.len() - 1
+    }
+
+    /// Another machine for node `n`, with a copy of its folder.
+    pub fn add_twin(&mut self, n: usize, copy: PathBuf) -> usize {
+        let twin = self.add(true);
+        (self.nodes[twin].info.name, self.nodes[twin].dir) = (self.name(n), copy);
+        twin
     }
 
     pub fn name(&self, n: usize) -> NodeName {
@@ -95,7 +104,7 @@ impl Cluster {
     }
 
     pub fn dir(&self, n: usize) -> PathBuf {
-        self.root.path().join(self.name(n).as_str())
+        self.nodes[n].dir.clone()
     }
 
     pub fn address(&self, n: usize) -> String {
@@ -176,6 +185,13 @@ impl Cluster {
         let copy = self.dir(n).with_extension(rand::random::<u64>().to_string());
         copy_dir(&self.dir(n), &copy);
         copy
+    }
+
+    /// Copies a running node's folder. Its disk may finish a write during the pause, which would tear the copy.
+    pub fn back_up_paused(&self, n: usize) -> PathBuf {
+        let log = |dir: &Path| std::fs::read(dir.join("raft/log.redb")).unwrap();
+        let whole_copy = || Some(self.back_up(n)).filter(|copy| log(copy) == log(&self.dir(n)));
+        self.while_paused(n, || eventually("a whole copy", whole_copy))
     }
 
     pub fn put_back(&mut self, n: usize, copy: &Path) {
@@ -294,8 +310,8 @@ fn copy_dir(from: &Path, to: &Path) {
     for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
         if entry.path().is_dir() {
             copy_dir(&entry.path(), &to.join(entry.file_name()));
-        } else {
-            std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+        } else if let Err(error) = std::fs::copy(entry.path(), to.join(entry.file_name())) {
+            assert_eq!(error.kind(), std::io::ErrorKind::NotFound, "only a file that was just renamed may be missed");
         }
     }
 }
