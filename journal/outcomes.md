@@ -359,6 +359,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | half-cut-node-silences-healthy-ones, cut-node-ready-but-refuses | Fixed | [half-cut-node-silences-healthy-ones](bugs/half-cut-node-silences-healthy-ones.md) | `a_node_that_is_cut_from_the_leader_leaves_the_collection_to_others`, `a_collector_that_reaches_one_other_node_collects_all_through_it_and_silences_none` |
 | stale-name-stops-ledger | Fixed | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | `members_whose_names_led_to_each_other_for_a_while_find_each_other` |
 | move-with-no-spare-voter | Fixed | [move-with-no-spare-voter](bugs/move-with-no-spare-voter.md) | `either_of_two_voters_may_move` |
+| moved-member-twin | Fixed. The model of the restart rule does not cover it | [moved-member-twin](bugs/moved-member-twin.md) | `a_member_stops_once_a_copy_of_it_has_started`, `a_member_stops_once_a_copy_from_before_its_start_has_started` |
+| two-logs-given-up | Fixed | [two-unreadable-logs-given-up](bugs/two-unreadable-logs-given-up.md) | `unreadable_logs_are_kept_while_the_others_could_not_bear_a_restart_without_them` |
+| outdated-names-moved-node | The cost of naming callees: a node whose `ledger` list has wrong names may not join. It is an upgrade step | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | None |
 | unreadable-sector log | Fixed | [unreadable-ledger-log-never-heals](bugs/unreadable-ledger-log-never-heals.md) | `a_log_that_stays_unreadable_is_set_aside_and_one_that_fails_once_is_not` |
 | slow-name-server-source-and-cli | Fixed | [slow-name-lookup-fails-source-and-commands](bugs/slow-name-lookup-fails-source-and-commands.md) | `an_endpoint_is_reached_although_its_name_takes_longer_to_look_up_than_it_may_be_silent` |
 | cut-link-stops-repair | Fixed | [cut-link-stops-repair](bugs/cut-link-stops-repair.md) | `a_holder_that_is_cut_from_the_only_target_is_relieved_by_another`, `a_drain_ends_although_a_link_between_two_stores_is_cut` |
