@@ -186,6 +186,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Closed periods are refused | Fixed | [closed-periods-are-refused](bugs/closed-periods-are-refused.md) | `a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed` |
 | A last interval, two opposite forms or a listed sum ends past W | Fixed | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `lengths_totals_rates_and_last_intervals_are_judged_by_the_end_that_they_give` |
 | An end that is multiplied by data or counted by row numbers passes W | Open | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `known_issue_an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused` |
+| clamped-default-is-refused, coalesce-of-lead-is-refused | Fixed. Open for a clamp that comes from a list or a subquery, a false refusal that 0.3.0 probably did not give | [clamped-periods-are-refused](bugs/clamped-periods-are-refused.md) | `a_clamp_is_no_last_interval_and_hides_a_default_beyond_it`, `known_issue_a_default_beyond_a_listed_clamp_is_answered` |
+| last-interval-still-passes | Open, not attempted | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `known_issue_a_last_interval_is_refused_however_its_length_is_written` |
 | in-subquery-gets-planner-errors | Fixed | [in-subquery-gets-planner-errors](bugs/in-subquery-gets-planner-errors.md) | `the_items_of_in_need_no_table_whatever_step_gives_them` |
 | computed-constant-key-keeps-value-in-totals | Fixed | [computed-constant-key-keeps-value-in-totals](bugs/computed-constant-key-keeps-value-in-totals.md) | `a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key` |
 | zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets, keys-of-grouping-sets-still-differ | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
@@ -360,6 +362,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | stale-name-stops-ledger | Fixed | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | `members_whose_names_led_to_each_other_for_a_while_find_each_other` |
 | move-with-no-spare-voter | Fixed | [move-with-no-spare-voter](bugs/move-with-no-spare-voter.md) | `either_of_two_voters_may_move` |
 | moved-member-twin | Fixed. The model of the restart rule does not cover it | [moved-member-twin](bugs/moved-member-twin.md) | `a_member_stops_once_a_copy_of_it_has_started`, `a_member_stops_once_a_copy_from_before_its_start_has_started` |
+| twin-vouches | Open, not attempted: a replaced process's answer still counts in another member's start | [moved-member-twin](bugs/moved-member-twin.md) | None |
 | two-logs-given-up | Fixed | [two-unreadable-logs-given-up](bugs/two-unreadable-logs-given-up.md) | `unreadable_logs_are_kept_while_the_others_could_not_bear_a_restart_without_them` |
 | outdated-names-moved-node | The cost of naming callees: a node whose `ledger` list has wrong names may not join. It is an upgrade step | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | None |
 | unreadable-sector log | Fixed | [unreadable-ledger-log-never-heals](bugs/unreadable-ledger-log-never-heals.md) | `a_log_that_stays_unreadable_is_set_aside_and_one_that_fails_once_is_not` |

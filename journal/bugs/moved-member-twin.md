@@ -20,3 +20,7 @@ a second term. Voters confirm no read together until they have told each other o
 its successor's start, so it does not check this part.
 
 **Test.** `a_member_stops_once_a_copy_of_it_has_started` and `a_member_stops_once_a_copy_from_before_its_start_has_started`.
+Two tests of full disks count the saved numbers, to show that a member restarted just once. They now expect nine for that, where they expected four.
+
+**Still open** (`twin-vouches`, found by an independent test of this fix, run by a model; it is no regression). A replaced process's answer still counts in
+another member's start, since `Answers` never checks its start against those that have ended. With one older disk, an acknowledged revocation was undone.

@@ -175,8 +175,11 @@ fn a_failed_sync_beside_the_log_stops_a_member_too() {
     cluster.assert_holds(2, &[cluster.write(0)]);
 }
 
-/// How many starts a stopped member has noted. Each costs the ledger a term.
-fn starts_noted(cluster: &rig::Cluster, n: usize) -> usize {
+/// The numbers that three first starts and one restart leave. Each has its own and its mark, and a restart also an end.
+const OF_ONE_RESTART: usize = 3 * 2 + 3;
+
+/// How many numbers of starts a stopped member has noted. Each start costs the ledger a term.
+fn numbers_noted(cluster: &rig::Cluster, n: usize) -> usize {
     /// The ID, name, vote, last purged entry and starts.
     type Header = (u64, String, (u64, u64, bool), Option<(u64, u64, u64)>, Vec<u64>);
     let log = Database::open(cluster.dir(n).join("raft/log.redb")).unwrap();
@@ -205,7 +208,7 @@ fn a_member_with_no_room_for_a_snapshot_starts_again_only_once_it_is_saved() {
     cluster.await_own_vote(cramped);
     assert!(cluster.dir(cramped).join("raft/snapshot").exists());
     cluster.kill(healthy);
-    assert_eq!(starts_noted(&cluster, healthy), 3 + 1);
+    assert_eq!(numbers_noted(&cluster, healthy), OF_ONE_RESTART);
     cluster.assert_holds(cramped, &[mark, cluster.write(cramped)]);
 }
 
@@ -224,5 +227,5 @@ fn a_member_with_no_room_for_an_entry_starts_again_only_once_it_would_fit() {
     *NEARLY_FULL.lock() = None;
     cluster.await_own_vote(cramped);
     cluster.kill(healthy);
-    assert_eq!(starts_noted(&cluster, healthy), 3 + 1);
+    assert_eq!(numbers_noted(&cluster, healthy), OF_ONE_RESTART);
 }
