@@ -95,6 +95,7 @@ found it, its cause, the fix and the wrong guesses.
 - [build-size](build-size.md): making the binary smaller and its build shorter, without slowing a benchmark
 - [baseline](baseline.md): against the first version that ran end to end
 - [against-0.1.0](against-0.1.0.md): against the first release, on shapes that were not tuned on
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 0.3.0 cost in speed
 - [many-machines](many-machines.md): faults on separate machines, scaling, and the full chain
 - [full-chain](full-chain.md): 11 billion events on 400 cores, and the curve from 8 nodes to 100
 - [eleven-billion-with-indexes](eleven-billion-with-indexes.md): the full chain again, with the locator and a million contracts, and why the speed goal is missed

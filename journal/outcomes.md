@@ -363,6 +363,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | move-with-no-spare-voter | Fixed | [move-with-no-spare-voter](bugs/move-with-no-spare-voter.md) | `either_of_two_voters_may_move` |
 | moved-member-twin | Fixed. The model of the restart rule does not cover it | [moved-member-twin](bugs/moved-member-twin.md) | `a_member_stops_once_a_copy_of_it_has_started`, `a_member_stops_once_a_copy_from_before_its_start_has_started` |
 | twin-vouches | Open, not attempted: a replaced process's answer still counts in another member's start | [moved-member-twin](bugs/moved-member-twin.md) | None |
+| earlier-start-wins | Open, not attempted, and new with that fix: an old process that is still in its start can stop its later copy. A restart of the copy cures it | [moved-member-twin](bugs/moved-member-twin.md) | None |
 | two-logs-given-up | Fixed | [two-unreadable-logs-given-up](bugs/two-unreadable-logs-given-up.md) | `unreadable_logs_are_kept_while_the_others_could_not_bear_a_restart_without_them` |
 | outdated-names-moved-node | The cost of naming callees: a node whose `ledger` list has wrong names may not join. It is an upgrade step | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | None |
 | unreadable-sector log | Fixed | [unreadable-ledger-log-never-heals](bugs/unreadable-ledger-log-never-heals.md) | `a_log_that_stays_unreadable_is_set_aside_and_one_that_fails_once_is_not` |
@@ -416,5 +417,5 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K29 | No promise is broken, by an independent review: such answers are marked, and the first checkpoint against the branch ends it. |
 | K49 | No promise is broken, by an independent review: theft is outside the fault model. A removed node's key stays valid until a rotation, as the manual says. |
 | K58 | No promise is broken, by an independent review: the refusal is documented. The README's limits name it. |
-| Leads that were not followed | A store that drops large packets flaps between writable and not. A worker lists a gap without asking whether other workers' endpoints have the block. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. After overlapping faults one node's writes failed for 16 s past its cut (seen once). During a restore `status` gives no reason for its null W. A burst of silent connections closes users' idle ones first. `keys rotate` exits 0 for an analyst whose request is lost while an admin rotates. A link that passes pings and stalls large reads is never relayed. `block - 2000 < 2000 - block` is answered past W. Through `postgres_fdw`, `md5` and `octet_length` of a hex column see bytes. Nested joins with no equality may swap their sides many times. An `accepted-loss` mark that is left by `--keep` and then `--discard` may name a false loss. |
+| Leads that were not followed | A store that drops large packets flaps between writable and not. A worker lists a gap without asking whether other workers' endpoints have the block. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. After overlapping faults one node's writes failed for 16 s past its cut (seen once). During a restore `status` gives no reason for its null W. A burst of silent connections closes users' idle ones first. `keys rotate` exits 0 for an analyst whose request is lost while an admin rotates. A link that passes pings and stalls large reads is never relayed. `block - 2000 < 2000 - block` is answered past W. Through `postgres_fdw`, `md5` and `octet_length` of a hex column see bytes. Nested joins with no equality may swap their sides many times. An `accepted-loss` mark that is left by `--keep` and then `--discard` may name a false loss. A member that had just answered 503 for a conflict was once stopped with no mark of it in its folder. |
 | K72, K82 | Open: they need separate machines, which this round did not have. Independent tests on one machine covered K82's upgrade, disk faults, rules, Parquet, restores, members and clocks. |

@@ -24,3 +24,7 @@ Two tests of full disks count the saved numbers, to show that a member restarted
 
 **Still open** (`twin-vouches`, found by an independent test of this fix, run by a model; it is no regression). A replaced process's answer still counts in
 another member's start, since `Answers` never checks its start against those that have ended. With one older disk, an acknowledged revocation was undone.
+Dropping such answers should close it for three and five voters. With four, nobody at hand may know of the end.
+
+The same test found a small fault of the fix (`earlier-start-wins`, open). A start ends every other start of its member that it hears of, so an old process
+that is still in its own start can stop its later copy.
