@@ -147,23 +147,26 @@ impl Consensus {
 mod tests {
     use super::*;
     use crate::types::{MemberInfo, Vote};
+    use crate::{Config, leader::Question};
+    use ledger::{NodeInfo, Roles};
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
     fn at(index: u64) -> Option<LogId> {
         Some(LogId::new(Vote::new(1, 0).leader_id, index))
     }
 
-    /// What members confirm that answer with their ID, their log's end and their last entry applied.
-    fn confirmed(voters: &[&[MemberId]], answers: &[(MemberId, u64, u64)], witnessed: u64) -> Option<u64> {
+    /// That of a member with this ID, this end of its log and this last entry applied.
+    fn position(voters: &[&[MemberId]], (id, last, applied): (MemberId, u64, u64)) -> Position {
         let nodes = (0..9).map(|id| (id, MemberInfo { name: "n".into(), address: String::new() }));
         let configs = voters.iter().map(|voters| voters.iter().copied().collect()).collect();
         let membership = Membership::new(configs, nodes.collect::<BTreeMap<_, _>>()).unwrap();
-        let position = |&(id, last, applied): &(MemberId, u64, u64)| Position {
-            id,
-            starts: 0,
-            last: Some(last),
-            applied: AppliedState { entry: at(applied), membership: membership.clone(), revision: Revision(applied) },
-        };
-        confirmed_by(&answers.iter().map(position).collect::<Vec<_>>(), at(witnessed)).map(|revision| revision.0)
+        let applied = AppliedState { entry: at(applied), membership, revision: Revision(applied) };
+        Position { id, starts: 0, last: Some(last), applied }
+    }
+
+    fn confirmed(voters: &[&[MemberId]], answers: &[(MemberId, u64, u64)], witnessed: u64) -> Option<u64> {
+        let positions = Vec::from_iter(answers.iter().map(|&answer| position(voters, answer)));
+        confirmed_by(&positions, at(witnessed)).map(|revision| revision.0)
     }
 
     const FIVE: &[&[MemberId]] = &[&[0, 1, 2, 3, 4]];
@@ -186,5 +189,34 @@ mod tests {
     #[test]
     fn voters_that_have_forgotten_what_the_reader_has_seen_confirm_nothing() {
         assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 7), (2, 7, 7)], 8), None);
+    }
+
+    /// Member 0 is a process that has been replaced. Its twin has committed entry 8 with member 2, which answers late.
+    #[tokio::test]
+    async fn voters_that_know_of_different_starts_confirm_no_read_together() {
+        let (credentials, dir) = (net::testing::credentials(), tempfile::tempdir().unwrap());
+        let (asked, mut founders) = (Arc::new([0; 3].map(AtomicUsize::new)), Vec::new());
+        for (id, starts, last) in [(0, 1, 7), (1, 2, 7), (2, 2, 8)] {
+            let position = Position { starts, ..position(&[&[0, 1, 2]], (id, last, last)) };
+            let (asked, mut routes) = (asked.clone(), net::Routes::default());
+            routes.handle(move |Question { ask, .. }| {
+                let is_ready = id < 2 || asked[..2].iter().all(|times| times.load(SeqCst) > 2);
+                let answer = if matches!(ask, Ask::Position) && is_ready {
+                    asked[id as usize].fetch_add(1, SeqCst);
+                    Answer::Position(position.clone().into())
+                } else {
+                    Answer::Elsewhere(None)
+                };
+                std::future::ready(Ok((answer, None)))
+            });
+            let (listener, address) = net::testing::listener().await;
+            routes.serve(listener, &credentials).unwrap();
+            founders.push((id.to_string().as_str().into(), address));
+        }
+        let roles = Roles { ledger: false, ..Roles::ALL };
+        let node = NodeInfo { name: "mirror".into(), address: String::new(), zone: None, roles };
+        let config = Config { dir: dir.path().into(), witness: dir.path().join("witness"), node, founders };
+        let mirror = crate::start(config, net::Peers::new(&credentials).unwrap(), &mut net::Routes::default()).unwrap();
+        assert_eq!(timeout(Duration::from_secs(120), mirror.confirmed_revision()).await, Ok(Some(Revision(8))));
     }
 }
