@@ -19,12 +19,16 @@ a start's number can end it. An older disk ends the starts that the answers tell
 a second term. Voters confirm no read together until they have told each other of a start. `tests/model` has no process that outlives
 its successor's start, so it does not check this part.
 
-**Test.** `a_member_stops_once_a_copy_of_it_has_started` and `a_member_stops_once_a_copy_from_before_its_start_has_started`.
+**Test.** `voters_that_know_of_different_starts_confirm_no_read_together`, `a_member_stops_once_a_copy_of_it_has_started` and
+`a_member_stops_once_a_copy_from_before_its_start_has_started`.
 Two tests of full disks count the saved numbers, to show that a member restarted just once. They now expect nine for that, where they expected four.
 
-**Still open** (`twin-vouches`, found by an independent test of this fix, run by a model; it is no regression). A replaced process's answer still counts in
-another member's start, since `Answers` never checks its start against those that have ended. With one older disk, an acknowledged revocation was undone.
-Dropping such answers should close it for three and five voters. With four, nobody at hand may know of the end.
+An independent test of this fix, run by a model, found [twin-vouches](twin-vouches.md) and the following.
 
-The same test found a small fault of the fix (`earlier-start-wins`, open). A start ends every other start of its member that it hears of, so an old process
-that is still in its own start can stop its later copy.
+**Still open** (`earlier-start-wins`). A start ends every other start of its member that it hears of, so an old process that is still in
+its own start can stop its later copy. It takes a copy from before that start. The old process then counts as an older disk, and a restart of the copy cures it.
+
+If nobody had heard of the old start, no fix is possible without clocks: the members get the very messages of a restart on the old folder,
+which has to win. If both starts are under way at once, the order in which others heard of them could decide. That was not tried, since a
+mistake there leaves two processes running, where today both may stop.
+`known_issue_a_process_that_was_frozen_in_its_start_stops_a_later_copy_of_its_member` shows it.

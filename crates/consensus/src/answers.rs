@@ -59,13 +59,15 @@ pub struct Answers {
     /// The outcome of the latest call to each address that is up: who answered, or nobody if it is reading its disk.
     reached: BTreeMap<String, Option<NodeName>>,
     hearsay: Hearsay,
+    /// Those whose last answer was from a start that has ended since.
+    restarted: BTreeSet<NodeName>,
     enough_since: Option<Instant>,
 }
 
 impl Answers {
     pub fn new(own: MemberState) -> Self {
-        let (answers, reached, hearsay, enough_since) = Default::default();
-        let mut answers = Self { own, answers, reached, hearsay, enough_since };
+        let (answers, reached, hearsay, restarted, enough_since) = Default::default();
+        let mut answers = Self { own, answers, reached, hearsay, restarted, enough_since };
         answers.time_grace();
         answers
     }
@@ -80,12 +82,22 @@ impl Answers {
         match reply {
             Reply::Answer(answer) if answer.name != self.own.name => {
                 self.reached.insert(address.into(), Some(answer.name.clone()));
+                self.restarted.remove(&answer.name);
                 self.answers.insert(answer.name.clone(), *answer);
             }
             Reply::Opening => drop(self.reached.insert(address.into(), None)),
             _ => drop(self.reached.remove(address)),
         }
         self.time_grace();
+    }
+
+    /// Takes the answers of starts that have ended for mere calls: a later start may have promised more.
+    pub fn discount(&mut self, has_ended: impl Fn(u64) -> bool) {
+        for (name, answer) in self.answers.extract_if(.., |_, answer| has_ended(answer.start)) {
+            self.reached.retain(|_, reached| reached.as_ref() != Some(&name));
+            self.hearsay.callers.entry(name.clone()).or_insert(answer);
+            self.restarted.insert(name);
+        }
     }
 
     /// Counts every node as silent until it answers again.
@@ -98,8 +110,13 @@ impl Answers {
         self.awaited().is_empty() || self.meets_every_quorum(|member| member.id != self.own.id)
     }
 
+    /// It runs on while a member restarts, or one that does so every few seconds would hold up the others for ever.
     fn time_grace(&mut self) {
-        self.enough_since = self.floor().map(|_| self.enough_since.unwrap_or_else(Instant::now));
+        if self.floor().is_some() {
+            self.enough_since.get_or_insert_with(Instant::now);
+        } else if self.restarted.is_empty() {
+            self.enough_since = None;
+        }
     }
 
     /// What each other node has said. A call stands in for an answer, but is none: it may be older than this start.
@@ -133,10 +150,18 @@ impl Answers {
     /// Whether enough have answered, and no more are worth waiting for.
     pub fn is_complete(&self) -> bool {
         let grace = if self.reached.values().any(Option::is_none) { OPENING_GRACE } else { GRACE };
-        let Some(since) = self.enough_since else { return false };
+        let is_enough = self.floor().is_some() && (self.awaited().is_empty() || !self.is_copy_among_four());
+        let Some(since) = self.enough_since.filter(|_| is_enough) else { return false };
         let is_founding = self.longest().last.is_some_and(|last| last.index == 0);
         let has_waited = since.elapsed() > grace || (is_founding && self.awaited().is_empty());
         self.is_vouched_for() || (has_waited && (self.awaited().is_empty() || !self.is_in_doubt()))
+    }
+
+    /// Of four voters, two answers are too few for a copy. If it is a moved member's, one of those two may forget the move,
+    /// and start again with the other two. If it is that forgetful one's, the two may be a replaced process and one unaware.
+    fn is_copy_among_four(&self) -> bool {
+        let is_among_four = |voters: &BTreeSet<MemberId>| voters.len() == 4 && voters.contains(&self.own.id);
+        self.own.is_copy && self.membership().get_joint_config().iter().any(is_among_four)
     }
 
     /// Whether every quorum has a member that still answers, with a disk that is known not to be old.
@@ -317,6 +342,20 @@ mod tests {
         advance(GRACE + SECOND).await;
         assert!(answers.is_complete());
         answers.note("4", Reply::Silence);
+        assert_eq!(answers.floor(), Some(Some(at(15))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_that_restarts_must_answer_again_but_does_not_prolong_the_grace() {
+        let mut answers = four_of_five();
+        hear(&mut answers, MemberState { start: 1, committed: History::from_iter([at(15)]), ..voter(3, 20) });
+        advance(GRACE + SECOND).await;
+        answers.discount(|start| start == 1);
+        answers.note("4", Reply::Silence);
+        assert!(!answers.is_complete());
+        assert_eq!(answers.awaited(), ["3", "4"]);
+        hear(&mut answers, voter(4, 10));
+        assert!(answers.is_complete());
         assert_eq!(answers.floor(), Some(Some(at(15))));
     }
 

@@ -220,7 +220,7 @@ impl LocalNode {
     async fn catch_up(&self, member: &Arc<LocalMember>, answers: &mut Answers) -> io::Result<()> {
         let quiet_until = Instant::now() + QUIET_WAIT;
         let seat = |answers: &Answers| answers.own_seat_of_two().filter(|_| member.log.last().is_none());
-        let is_above_floor = |answers: &Answers| {
+        let is_above_floor = |answers: &mut Answers| {
             let (best, mut floor) = (answers.best_log(), member.floor.lock());
             // That member may have been the reason not to wait for the others, who may have its entries too.
             if answers.is_complete() || answers.floor().is_none() {
@@ -241,7 +241,10 @@ impl LocalNode {
     async fn await_answers(&self, folder: &Folder, member: &Arc<LocalMember>, answers: &mut Answers) -> io::Result<()> {
         let quiet_until = Instant::now() + QUIET_WAIT;
         let mut next_warning = quiet_until;
-        let mut is_enough = |answers: &Answers, is_repeat: bool| {
+        let mut is_enough = |answers: &mut Answers, is_repeat: bool| {
+            // Only until the floor is set. After that, fewer answers would lower it.
+            let starts = member.log.header().starts;
+            answers.discount(|start| starts.has_ended(start));
             let silent = answers.awaited().join(", ");
             if Instant::now() > next_warning && !silent.is_empty() {
                 tracing::warn!(silent, "the ledger waits for more members to confirm that this disk is not an old one");

@@ -22,6 +22,7 @@
 //! The member's earlier process may live on, if its folder was copied. So a start also announces the *end* of each earlier
 //! start of its member, as one more number. A process stops rather than learn of its own end, so by 1 it stays refused.
 //! Only a process that has seen a start's number can end it, so no dead process or older disk can end a later start.
+//! Nor does its answer count in another member's start, once that member has heard of the end from any other answer.
 //!
 //! `tests/model` checks the rule, and that each part is needed. `transport::tests` checks each part of this code.
 
@@ -81,7 +82,7 @@ impl Starts {
         self.numbers.iter().copied().filter(is_own).filter(|&other| !self.has_ended(other))
     }
 
-    fn has_ended(&self, start: u64) -> bool {
+    pub fn has_ended(&self, start: u64) -> bool {
         self.numbers.contains(&mark(NOBODY, start))
     }
 }
@@ -234,7 +235,7 @@ impl LocalMember {
         self: &Arc<Self>,
         local: &LocalNode,
         answers: &mut Answers,
-        mut is_done: impl FnMut(&Answers) -> bool,
+        mut is_done: impl FnMut(&mut Answers) -> bool,
     ) {
         let (mut asked, mut asking) = (BTreeSet::from([local.node.callee()]), FuturesUnordered::new());
         let ask = |address: String, pause| async move {

@@ -24,9 +24,7 @@ impl Mesh {
 
     fn start(&mut self, n: usize, cut_from: Option<usize>) {
         let trusted = self.authorities.iter().enumerate().filter(|(other, _)| Some(*other) != cut_from);
-        self.cluster.credentials = self.authorities[n].issue("test", &[]).unwrap();
-        self.cluster.credentials.authorities = trusted.map(|(_, authority)| authority.certificate()).collect();
-        self.cluster.start(n);
+        self.cluster.start_trusting(n, &self.authorities[n], trusted.map(|(_, authority)| authority));
     }
 
     /// Node `n` commits, reads what others commit, and has its heartbeats heard.

@@ -11,3 +11,4 @@ mod rejoining;
 mod replication;
 mod restarts;
 mod rig;
+mod twins;

@@ -9,7 +9,7 @@ use std::time::Duration;
 /// Longer than a start waits for silent members when nothing is in doubt.
 const PAST_THE_GRACE: Duration = Duration::from_secs(9);
 
-fn assert_waiting_for(cluster: &Cluster, n: usize, awaited: usize) {
+pub fn assert_waiting_for(cluster: &Cluster, n: usize, awaited: usize) {
     let problems = || cluster.node(n).ledger.vitals().heartbeat(Revision(0)).problems.concat();
     std::thread::sleep(PAST_THE_GRACE);
     assert!(cluster.try_read(n).is_none(), "it went on");

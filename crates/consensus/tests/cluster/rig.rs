@@ -2,15 +2,16 @@
 
 use consensus::{Config, Consensus, StoppedMember};
 use ledger::{Command, Ledger, NodeInfo, NodeName, Revision, Roles, View};
+use net::Authority;
 use redb::{DatabaseError, ReadOnlyDatabase};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
 
-const DEADLINE: Duration = Duration::from_secs(120);
+pub const DEADLINE: Duration = Duration::from_secs(120);
 
 /// Marks are long enough not to turn up in a file by chance.
 const FIRST_MARK: u64 = 7_000_000_000_000;
@@ -19,8 +20,6 @@ pub struct Running {
     pub ledger: Arc<Consensus>,
     runtime: Runtime,
     server: Option<net::Server>,
-    /// Holding it for writing stops the node's only async thread.
-    gate: Arc<RwLock<()>>,
 }
 
 struct Node {
@@ -140,6 +139,18 @@ impl Cluster {
         self.nodes[n].info.address = address;
     }
 
+    /// Starts the node with a certificate from `issuer`. It talks only to nodes whose own are from one of `trusted`.
+    pub fn start_trusting<'a>(
+        &mut self,
+        n: usize,
+        issuer: &Authority,
+        trusted: impl IntoIterator<Item = &'a Authority>,
+    ) {
+        self.credentials = issuer.issue("test", &[]).unwrap();
+        self.credentials.authorities = trusted.into_iter().map(Authority::certificate).collect();
+        self.start(n);
+    }
+
     pub fn start(&mut self, n: usize) {
         let node = self.nodes[n].info.clone();
         std::fs::create_dir_all(self.dir(n)).unwrap();
@@ -152,7 +163,7 @@ impl Cluster {
         let config = Config { dir: self.dir(n), witness: self.witness(n), node, founders: self.founders.clone() };
         let ledger = consensus::start(config, net::Peers::new(&self.credentials).unwrap(), &mut routes).unwrap();
         let server = Some(routes.serve(listener, &self.credentials).unwrap());
-        self.nodes[n].running = Some(Running { ledger, runtime, server, gate: Arc::default() });
+        self.nodes[n].running = Some(Running { ledger, runtime, server });
     }
 
     pub fn kill(&mut self, n: usize) {
@@ -202,7 +213,7 @@ impl Cluster {
     /// The same as an image of the whole disk would do it, leaving no sign that the files are copies.
     pub fn roll_back_disk(&mut self, n: usize, copy: &Path) {
         self.put_back(n, copy);
-        std::fs::remove_file(self.dir(n).join("raft/origin")).unwrap();
+        make_image(&self.dir(n));
     }
 
     /// From now on the node can call others and cannot be called.
@@ -211,16 +222,19 @@ impl Cluster {
         running.runtime.block_on(running.server.take().unwrap().stop());
     }
 
-    /// Runs `meanwhile` with the node frozen: its connections stay open and silent.
-    pub fn while_paused<T>(&self, n: usize, meanwhile: impl FnOnce() -> T) -> T {
-        let running = self.node(n);
-        let _closed = running.gate.write().unwrap();
-        let (gate, (stopping, stopped)) = (running.gate.clone(), std::sync::mpsc::channel());
-        running.runtime.spawn(async move {
+    /// Freezes the node's only async thread until the result is dropped. Its connections stay open and silent.
+    pub fn pause(&self, n: usize) -> mpsc::Sender<()> {
+        let ((stopping, stopped), (pause, resumed)) = (mpsc::channel(), mpsc::channel());
+        self.node(n).runtime.spawn(async move {
             stopping.send(()).unwrap();
-            drop(gate.read());
+            resumed.recv().ok();
         });
         stopped.recv().unwrap();
+        pause
+    }
+
+    pub fn while_paused<T>(&self, n: usize, meanwhile: impl FnOnce() -> T) -> T {
+        let _pause = self.pause(n);
         meanwhile()
     }
 
@@ -303,6 +317,11 @@ impl Running {
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         self.runtime.block_on(future)
     }
+}
+
+/// Takes from a copy of a folder the sign that it is one.
+pub fn make_image(copy: &Path) {
+    std::fs::remove_file(copy.join("raft/origin")).unwrap();
 }
 
 fn copy_dir(from: &Path, to: &Path) {
