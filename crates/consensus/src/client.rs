@@ -61,7 +61,10 @@ impl Ledger for Consensus {
             async { Some(self.local.replica.demand(self.confirmed_revision().await?.max(Revision(1))).await) };
         let confirmed = tokio::select! {
             biased;
-            _ = self.local.alarm.raised() => None,
+            _ = self.local.alarm.raised() => {
+                timeout(READ_PATIENCE, self.local.alarm.until_published()).await.ok();
+                None
+            }
             confirmed = timeout(READ_PATIENCE, confirmed) => confirmed.ok().flatten(),
         };
         confirmed.ok_or_else(|| self.unavailable())

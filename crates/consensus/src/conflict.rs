@@ -35,26 +35,39 @@ pub struct Conflict {
 
 /// The first conflict that this node has found or been told of.
 #[derive(Clone, Default)]
-pub struct Alarm(Arc<SetOnce<Conflict>>);
+pub struct Alarm {
+    conflict: Arc<SetOnce<Conflict>>,
+    published: Arc<SetOnce<()>>,
+}
 
 impl Alarm {
     pub fn raise(&self, conflict: Conflict) -> Conflict {
-        if self.0.set(conflict.clone()).is_ok() {
+        if self.conflict.set(conflict.clone()).is_ok() {
             tracing::error!(%conflict, "the ledger has stopped");
         }
         conflict
     }
 
-    pub fn get(&self) -> Option<&Conflict> {
-        self.0.get()
-    }
-
     pub fn check(&self) -> Result<(), Conflict> {
-        self.get().cloned().map_or(Ok(()), Err)
+        self.conflict.get().cloned().map_or(Ok(()), Err)
     }
 
     pub async fn raised(&self) -> &Conflict {
-        self.0.wait().await
+        self.conflict.wait().await
+    }
+
+    /// Lets clients be told why the node has stopped. An operator who is told stops the process, so a member first notes
+    /// the conflict in its folder, or tries to.
+    pub fn publish(&self) {
+        self.published.set(()).ok();
+    }
+
+    pub fn published(&self) -> Option<&Conflict> {
+        self.published.get().and(self.conflict.get())
+    }
+
+    pub async fn until_published(&self) {
+        tokio::join!(self.raised(), self.published.wait());
     }
 }
 
@@ -152,7 +165,12 @@ impl StoppedMember {
 
     /// Moves this member's log and snapshot aside, so that it joins as an empty member. Returns where they are.
     pub fn discard(self) -> Result<PathBuf, StartError> {
-        let moved = self.folder.set_aside("discarded").and_then(|to| self.folder.unmark_conflict().map(|()| to));
+        let moved = self.folder.set_aside("discarded").and_then(|to| {
+            // An operator's word was about the log that is gone.
+            self.folder.unmark_trusted()?;
+            self.folder.unmark_accepted_loss()?;
+            self.folder.unmark_conflict().map(|()| to)
+        });
         moved.map_err(|cause| StartError::Io { dir: self.dir, cause })
     }
 }

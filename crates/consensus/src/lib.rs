@@ -106,8 +106,9 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         peers,
     });
     let folder = local.node.roles.ledger.then(|| folder::Folder::open(&dir)).transpose()?;
-    if let Some(folder) = &folder {
-        local.start_member(folder.clone(), routes)?;
+    match &folder {
+        Some(folder) => local.start_member(folder.clone(), routes)?,
+        None => local.alarm.publish(),
     }
     feed::serve(local.clone(), routes);
     hail::start(local.clone(), routes);
@@ -140,7 +141,7 @@ impl Consensus {
 
     /// Why this node confirms nothing, if nodes disagree on what was committed.
     pub fn conflict(&self) -> Option<&Conflict> {
-        self.local.alarm.get()
+        self.local.alarm.published()
     }
 
     /// Whether its member has caught up and taken its place since the node started, or it has no ledger role.

@@ -52,6 +52,7 @@ impl LocalNode {
     pub fn start_member(self: &Arc<Self>, folder: Folder, routes: &mut net::Routes) -> Result<(), StartError> {
         if let Some(conflict) = folder.conflict()? {
             self.alarm.raise(conflict);
+            self.alarm.publish();
         }
         transport::serve(self, routes);
         unreadable::serve(self.clone(), routes);
@@ -79,6 +80,7 @@ impl LocalNode {
         let _log = loop {
             let (marked, conflict) = (folder.clone(), conflict.clone());
             let noted = spawn_blocking(move || marked.mark_conflict(&conflict)).await.unwrap_or(Ok(()));
+            self.alarm.publish();
             match noted.and(self.read_committed(&folder).await) {
                 Ok(log) => break log,
                 Err(error) => tracing::warn!(%error, "cannot note the conflict or read the ledger yet"),

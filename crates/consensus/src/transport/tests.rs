@@ -155,6 +155,7 @@ async fn a_member_confirms_no_read_before_it_has_caught_up_and_then_tells_of_unc
     assert!(matches!(scene.send(&scene.starts(), append).await, Ok(Ok(_))));
     let position = eventually(|| scene.member.position()).await;
     assert_eq!((position.last, position.applied.entry), (Some(LAST_INDEX), None));
+    assert_eq!(position.starts, scene.starts().digest());
 }
 
 #[tokio::test]
@@ -185,9 +186,9 @@ async fn overrule_entry_2(committed: u64) -> (Scene, Result<Result<Option<LogId>
 #[tokio::test]
 async fn a_leader_may_overrule_uncommitted_entries_only() {
     let (scene, reply) = overrule_entry_2(1).await;
-    assert!(matches!(reply, Ok(Ok(_))) && scene.consensus.conflict().is_none());
+    assert!(matches!(reply, Ok(Ok(_))) && scene.member.alarm.check().is_ok());
     let (scene, reply) = overrule_entry_2(2).await;
-    assert!(matches!(reply, Err(Declined::Conflict(_))) && scene.consensus.conflict().is_some());
+    assert!(matches!(reply, Err(Declined::Conflict(_))) && scene.member.alarm.check().is_err());
     assert_eq!(scene.member.log.last(), Some(log_id(scene.others[0], 3)));
 }
 

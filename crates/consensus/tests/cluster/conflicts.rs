@@ -1,7 +1,7 @@
 //! Several older disks at once: nothing is lost, or else the cluster stops until an operator chooses a log.
 
 use crate::replication::outrun_the_log;
-use crate::rig::{Cluster, eventually};
+use crate::rig::{Cluster, DEADLINE, eventually};
 use consensus::{Keeping, StartError};
 use ledger::{Command, Ledger, LedgerError, View};
 use std::{path::Path, time::Duration};
@@ -33,14 +33,9 @@ pub fn await_all_stopped(cluster: &Cluster) {
     }
 }
 
-fn await_marked(cluster: &Cluster, members: std::ops::Range<usize>) {
-    members.for_each(|n| eventually("the mark", || cluster.dir(n).join("conflict").exists().then_some(())));
-}
-
 /// Stops every node, keeps one member's log, and starts them all.
 fn resolve(cluster: &mut Cluster, kept: usize) {
     let nodes = cluster.up();
-    await_marked(cluster, 0..5);
     nodes.iter().for_each(|&n| cluster.kill(n));
     for n in (0..5).filter(|&n| n != kept) {
         let moved = cluster.stopped(n, async |member| member.discard()).unwrap();
@@ -71,7 +66,6 @@ fn a_member_that_brings_lost_entries_too_late_stops_every_node_until_its_log_is_
     await_all_stopped(&cluster);
 
     // A restart does not make it go away, even without the member that found it.
-    await_marked(&cluster, 0..5);
     (0..6).for_each(|n| cluster.kill(n));
     for (n, holds) in [(2, [true, false]), (0, [false, true])] {
         let state = cluster.stopped(n, async |mut member| member.state().await).unwrap();
@@ -160,4 +154,40 @@ fn an_uncommitted_tail_is_overwritten_without_an_alarm_and_blocks_no_election() 
     cluster.await_own_vote(leader);
     (0..5).for_each(|n| cluster.assert_holds(n, &[first, second]));
     assert!(!has(&cluster.read(leader), 7));
+}
+
+#[test]
+fn a_member_tells_of_a_conflict_only_once_that_would_outlive_a_crash() {
+    let mut cluster = Cluster::running(1);
+    let mirror = cluster.add(false);
+    cluster.kill(0);
+    let older = cluster.back_up(0);
+    [0, mirror].into_iter().for_each(|n| cluster.start(n));
+    cluster.write(mirror);
+    cluster.put_back(0, &older);
+    cluster.start(0);
+    let (node, mark) = (cluster.node(0), cluster.dir(0).join("conflict"));
+    // On the node's own thread, so that it has no time to catch up.
+    let ledger = node.ledger.clone();
+    let watch = async move {
+        while ledger.conflict().is_none() {
+            tokio::task::yield_now().await;
+        }
+        mark.exists()
+    };
+    let is_marked = node.block_on(async { tokio::time::timeout(DEADLINE, tokio::spawn(watch)).await });
+    assert!(is_marked.unwrap().unwrap(), "its folder has no mark");
+}
+
+#[test]
+fn a_ledger_that_is_kept_by_mistake_and_then_discarded_names_no_loss() {
+    let mut cluster = Cluster::running(3);
+    cluster.kill(2);
+    let keeping = Keeping { accept_loss: true, ..Keeping::default() };
+    cluster.stopped(2, async |member| member.keep(keeping).await).unwrap();
+    cluster.stopped(2, async |member| member.discard()).unwrap();
+    cluster.start(2);
+    cluster.await_own_vote(2);
+    eventually("any report", || (!cluster.dir(2).join("accepted-loss").exists()).then_some(()));
+    assert_eq!(cluster.read(2).accepted_losses.last_epoch.0, 0);
 }

@@ -113,7 +113,6 @@ fn a_restarted_node_stops_a_ledger_that_has_gone_back_until_an_operator_keeps_th
     // A store neither writes nor deletes before its node has registered.
     assert_eq!(cluster.node(mirror).ledger.vitals().incarnation().0, 0);
 
-    eventually("the mark", || cluster.dir(0).join("conflict").exists().then_some(()));
     (0..4).for_each(|n| cluster.kill(n));
     (1..3).for_each(|n| drop(cluster.stopped(n, async |member| member.discard()).unwrap()));
     cluster.stopped(0, async |member| member.keep(Keeping::default()).await).unwrap();
@@ -194,7 +193,6 @@ fn a_ledger_from_before_an_earlier_choice_can_be_kept_too() {
         cluster.put_back(0, &older);
         (0..2).for_each(|n| cluster.start(n));
         await_all_stopped(&cluster);
-        eventually("the mark", || cluster.dir(0).join("conflict").exists().then_some(()));
         (0..2).for_each(|n| cluster.kill(n));
         cluster.stopped(0, async |member| member.keep(Keeping::default()).await).unwrap();
         (0..2).for_each(|n| cluster.start(n));
