@@ -15,3 +15,6 @@
 **A fault of this fix** (`far-date-with-hours-fails`, found by an independent test of it, run by a model). `to_char(date '9999-12-31', 'HH24')` became an error,
 since DataFusion writes an instant in nanoseconds. The instant is now turned back into the zone's wall time first. `to_char` of a `timestamptz` outside 1677 to
 2262 still gets an error, as before. The test is `a_far_date_is_written_with_its_hour`.
+
+**What this fix left.** It was wrong to think that only hours and minutes can differ. Apia skipped all of 2011-12-30, so PostgreSQL writes that date as
+the 31st in any format. Every date now takes the conversion. The test is `a_day_that_the_zone_skipped_is_written_as_the_next`.

@@ -159,7 +159,10 @@ impl Clock {
             }
             Self::CommonEra => return in_common_era(values).cloned(),
             Self::Text => return Ok(Arc::new(texts(in_common_era(values)?, &Zone::default())?)),
-            Self::TextIn(zone) => return Ok(Arc::new(texts(in_common_era(values)?, &Zone::new(zone)?)?)),
+            Self::TextIn(zone) => {
+                in_common_era(&Self::ToWall(zone.clone()).apply(args)?)?;
+                return Ok(Arc::new(texts(values, &Zone::new(zone)?)?));
+            }
         };
         strict_cast(&micros, &self.result_type(values.data_type()))
     }

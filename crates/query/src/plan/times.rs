@@ -191,11 +191,10 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
         ("to_char", _) => match (args.get(1).and_then(text_of), types) {
             (Some(format), [from @ (Timestamp(..) | Date32), _]) => {
                 let format = formats::to_write(format)?;
-                // A zone's day may start after midnight.
-                let has_clock = ["%H", "%I", "%M"].iter().any(|field| format.contains(field));
-                // DataFusion would take an instant in nanoseconds, which end in 2262.
+                // A zone's day may start after midnight, or be skipped. DataFusion would take the instant itself in
+                // nanoseconds, which end in 2262.
                 let start_of_day = || as_type(0, &instant_type()).map(|instant| cast(instant, WALL_TIME));
-                let time = if has_clock && *from == Date32 { start_of_day()? } else { args[0].clone() };
+                let time = if *from == Date32 { start_of_day()? } else { args[0].clone() };
                 function.call(vec![clock(Clock::CommonEra, time), lit(format)])
             }
             _ => return invalid!("to_char takes a time or a date, and a literal format"),

@@ -66,6 +66,9 @@ fn localized(expr: &Expr, zone: &str, schema: &DFSchema) -> Result<Option<Expr>>
         (_, Some((Exact::Time(Clock::Text), [time]))) if is_instant(time) => {
             clock(Clock::TextIn(zone.into()), time.clone())
         }
+        (_, Some((Exact::Time(Clock::CommonEra), [time]))) if is_instant(time) => {
+            clock(Clock::CommonEra, wall(time, zone))
+        }
         (_, Some(_)) => return Ok(None),
         (Expr::Cast(Cast { expr, field }), _) => match (&expr.get_type(schema)?, field.data_type()) {
             (from, to) if has_zone(from) == has_zone(to) => return Ok(None),
@@ -107,7 +110,6 @@ fn wall(time: &Expr, zone: &str) -> Expr {
 fn localized_call(call: &ScalarFunction, zone: &str) -> Result<Option<Expr>> {
     Ok(Some(match (call.name(), &call.args[..]) {
         ("date_part", [unit, time]) => call.func.call(vec![unit.clone(), wall(time, zone)]),
-        ("to_char", [time, format]) => call.func.call(vec![wall(time, zone), format.clone()]),
         ("date_trunc", [unit, time]) => {
             let within_day = |micros| clock(Clock::Truncate { zone: zone.into(), micros }, time.clone());
             match unit_of(unit).as_deref() {

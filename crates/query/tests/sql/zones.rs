@@ -188,3 +188,26 @@ async fn a_far_date_is_written_with_its_hour() {
         assert_eq!(rows_in(&cluster, zone, sql).await.unwrap(), ["1600-01-01 00:00", "9999-12-31 00:00"]);
     }
 }
+
+#[tokio::test]
+async fn a_day_that_the_zone_skipped_is_written_as_the_next() {
+    let sql = "select to_char(d, 'YYYY-MM-DD'), to_char(d, 'Dy'), extract(day from d)
+        from (values (date '2011-12-29'), (date '2011-12-30')) days(d) order by d";
+    let rows = rows_in(&Cluster::new().await, "Pacific/Apia", sql).await.unwrap();
+    assert_eq!(rows, ["2011-12-29|Thu|29", "2011-12-31|Sat|30"]);
+}
+
+#[tokio::test]
+async fn the_years_1_to_9999_are_those_of_the_zone() {
+    let cluster = Cluster::new().await;
+    let years = ["extract(year from t)", "extract(isoyear from t)", "to_char(t, 'YYYY')::int", "left(t::text, 4)::int"];
+    for value in years {
+        let at = |time| format!("select {value} from (values (timestamptz '0001-01-01 00:00Z' + {time})) times(t)");
+        let error = rows_in(&cluster, "America/New_York", &at("interval '2 hours'")).await.unwrap_err();
+        assert!(error.to_string().contains("year before 1"), "{value}: {error}");
+        assert_eq!(rows_in(&cluster, "Asia/Tokyo", &at("interval '-2 hours'")).await.unwrap(), ["1"], "{value}");
+        let last = format!("select {value} from (values (timestamptz '9999-12-31 20:00Z')) times(t)");
+        let error = rows_in(&cluster, "Asia/Tokyo", &last).await.unwrap_err();
+        assert!(error.to_string().contains("after 9999"), "{value}: {error}");
+    }
+}
