@@ -33,8 +33,8 @@ the connection breaks, since its output is usually redirected to a file that out
 ## Details that mattered
 
 - hyper drops what it has buffered when a body fails. So the error is held back until hyper has let go of the line's bytes,
-  and for a second more, for the buffers of TLS and HTTP/2. A client that stalls for longer than that over those two may miss the
-  reason, though not the failure. The query log has it in any case.
+  and for a second more, for clients that discard what they hold. What TLS still has is
+  [flushed after the error](bugs/stalled-client-misses-why-export-failed.md). The query log has the reason in any case.
 - hyper stops reading a body at its promised length, so the end of such a file is logged with its last part, not after it.
 - A reply's body is not polled while its client reads nothing, so a time limit inside it never fires. A task sends the file.
 

@@ -2,6 +2,7 @@
 
 use super::Service;
 use super::arrival::{Arrived, Pulse, TimedSocket};
+use super::flushing::flushed_after;
 use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -208,7 +209,7 @@ async fn converse(
         request.extensions_mut().insert(*arrived.lock());
         service.call(request, &connection)
     });
-    builder.serve_connection(TokioIo::new(socket), answer).await
+    flushed_after(socket, |socket| builder.serve_connection(TokioIo::new(socket), answer)).await
 }
 
 #[cfg(test)]

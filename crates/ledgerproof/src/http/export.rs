@@ -24,7 +24,8 @@ use tokio::sync::oneshot;
 /// A reply begins only once this much of the file is made, so most failures get an error status.
 const HELD_BYTES: usize = 1 << 20;
 
-/// Breaking a transfer off drops whatever TLS or HTTP/2 has not yet sent. They get this long for the last line.
+/// A browser or an HTTP/2 client discards what it has not yet passed on when a transfer is broken off. It gets this
+/// long for the last line.
 const LINGER: Duration = Duration::from_secs(1);
 
 /// Its quote is never closed, which makes a CSV file malformed. No whole file has this after its last quote.

@@ -13,6 +13,7 @@ mod error;
 mod evidence;
 pub mod export;
 mod files;
+mod flushing;
 mod log;
 mod logging;
 mod metrics;
