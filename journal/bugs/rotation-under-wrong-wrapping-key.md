@@ -14,5 +14,9 @@ answer. It cannot simply refuse, because rotating under a new key is how a clust
 
 **Test.** `another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one`.
 
-**Still open.** An independent test of the fix followed the manual after losing every `wrapping.key`, wrote other digits on each node, and was left with
-one node that could sign. The manual now says that they must be the same. The rotation does not check that.
+**Two faults of this fix.** An independent test of it, run by a model, followed the manual after losing every `wrapping.key`, wrote other digits on each node, and
+was left with one node that could sign. Such a rotation now also asks every query node whether its key opens the new secret, with the same call.
+
+The refusal was a bare 503, which may follow a change that was made, so the command said that the rotation was in doubt. It now has `Retry-After`, which
+says that nothing was done. Its 300 s are more than the command waits, so that gives up after some seconds, once it has tried its other nodes. A 400 would have kept it from trying
+those. The same test shows both.

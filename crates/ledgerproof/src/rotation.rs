@@ -3,8 +3,8 @@
 use crate::node::Node;
 use crate::setup::wrapping;
 use anyhow::{Result, bail};
-use futures::future::try_join_all;
-use ledger::{NodeInfo, SigningSecret, State};
+use futures::future::join_all;
+use ledger::{NodeInfo, NodeName, SigningSecret, State};
 use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, time::Duration};
 
@@ -28,17 +28,39 @@ pub fn serve(keys: PathBuf, routes: &mut net::Routes) {
 }
 
 /// Fails if this node's key does not open the present secret, unless no query node's does: then the key is lost, and
-/// this one replaces it.
-pub async fn check(node: &Node, view: &State) -> Result<()> {
+/// this one replaces it, provided that every query node's opens the `new` secret.
+pub async fn check(node: &Node, view: &State, new: &SigningSecret) -> Result<()> {
     let Err(error) = node.signing_secret(view) else { return Ok(()) };
-    let (error, call) = (&error.to_string(), &Opens(view.access.signing_key.clone()));
+    let error = &error.to_string();
+    if let Some(name) = first_that_answers(true, node, view, &view.access.signing_key, error).await? {
+        bail!("{error}, and that of {name} does: copy it from there");
+    }
+    if let Some(name) = first_that_answers(false, node, view, new, error).await? {
+        bail!("the new {} must be the same on every query node, and that of {name} is not", wrapping::FILE);
+    }
+    Ok(())
+}
+
+/// Asks every query node whether its key opens `secret`. `error` is why they must all answer.
+async fn first_that_answers(
+    opens: bool,
+    node: &Node,
+    view: &State,
+    secret: &SigningSecret,
+    error: &str,
+) -> Result<Option<NodeName>> {
+    let call = &Opens(secret.clone());
     let ask = |other: NodeInfo| async move {
         match node.peers.call(&other.callee(), call, CALL_TIMEOUT).await {
-            Ok(false) => Ok(()),
-            Ok(true) => bail!("{error}, and that of {} does: copy it from there", other.name),
+            Ok(answer) => Ok((answer == opens).then_some(other.name)),
             Err(_) => bail!("{error}, and that of {} may: first start or remove that node", other.name),
         }
     };
     let asked: Vec<NodeInfo> = view.nodes.iter().filter(|it| it.info.roles.query).map(|it| it.info.clone()).collect();
-    try_join_all(asked.into_iter().map(ask)).await.map(drop)
+    join_all(asked.into_iter().map(ask))
+        .await
+        .into_iter()
+        .filter_map(Result::transpose)
+        .min_by_key(Result::is_err)
+        .transpose()
 }

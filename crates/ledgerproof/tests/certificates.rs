@@ -209,17 +209,24 @@ async fn only_a_node_with_the_wrapping_key_can_sign_and_no_data_folder_has_the_s
 #[tokio::test(flavor = "multi_thread")]
 async fn another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one() -> Result<()> {
     let world = World::start().await?;
-    let replace_key = |nth: usize| {
+    let replace_key = |nth: usize, digits: &str| {
         let keys = world.site.dir.join(format!("cluster/{}.keys", world.cluster.nodes[nth].name));
-        std::fs::write(keys.join("wrapping.key"), "11".repeat(32))
+        std::fs::write(keys.join("wrapping.key"), digits.repeat(32))
+    };
+    let refuses = |reason: &str| {
+        let printed = world.run(2, "keys rotate")?;
+        ensure!(printed.contains(reason) && !printed.contains("may have made the change"), "{printed}");
+        Ok(())
     };
     let before = world.run(0, "keys list")?;
     for nth in 0..2 {
-        replace_key(nth)?;
-        world.says(2, "keys rotate", "copy it from there")?;
+        replace_key(nth, "11")?;
+        refuses("copy it from there")?;
     }
+    replace_key(2, "22")?;
+    refuses("must be the same on every query node")?;
     assert_eq!(world.run(0, "keys list")?, before);
-    replace_key(2)?;
+    replace_key(2, "11")?;
     world.run(0, "keys rotate")?;
     world.run(0, "certify fund-0003 --out signed.json").map(drop)
 }

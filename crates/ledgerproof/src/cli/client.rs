@@ -171,7 +171,7 @@ impl Client {
     }
 
     /// Makes a change whose repeat is refused. If its reply is lost, `listing` stands in for it, provided that `is_made`
-    /// finds the change in what that gave before and gives now.
+    /// finds the change in what that gave before and gives now, and that the caller is an admin, who can have made it.
     pub async fn confirm(
         &self,
         call: &Call,
@@ -183,7 +183,8 @@ impl Client {
             Err(error) if !error.is::<Refused>() => error,
             answered => return answered,
         };
-        let Ok(before) = before else { return Err(error) };
+        let is_admin = self.json::<Value>(&Call::get("me")).await.is_ok_and(|me| me["role"] == "admin");
+        let (Ok(before), true) = (before, is_admin) else { return Err(error) };
         match self.json(listing).await {
             Ok(now) if is_made(&before, &now) => Ok(now.to_string().into()),
             _ => Err(error),
@@ -237,9 +238,9 @@ impl Client {
                     }
                     Err(Failure::Busy(error, retry_after)) => {
                         errors.push(format!("{}: {error}", url.authority()));
-                        let can_win = call.is_change && in_doubt.is_none();
+                        let can_win = call.is_change && in_doubt.is_none() && retry_after < CONTENTION_PATIENCE;
                         patience = patience.max(if can_win { CONTENTION_PATIENCE } else { UNAVAILABLE_PATIENCE });
-                        pause = pause.max(retry_after.mul_f64(rand::random_range(1.0..2.0)));
+                        pause = pause.max(retry_after.min(UNAVAILABLE_PATIENCE).mul_f64(rand::random_range(1.0..2.0)));
                     }
                 }
             }
@@ -324,7 +325,7 @@ impl Client {
         Err(match (status, code) {
             (_, Some("not_ready")) => Failure::Passing(error, NOT_READY_PATIENCE),
             (StatusCode::SERVICE_UNAVAILABLE, _) if let Some(seconds) = retry_after => {
-                Failure::Busy(error, Duration::from_secs(seconds).min(UNAVAILABLE_PATIENCE))
+                Failure::Busy(error, Duration::from_secs(seconds))
             }
             (StatusCode::SERVICE_UNAVAILABLE, _) => Failure::Passing(error, UNAVAILABLE_PATIENCE),
             // With no code it is a proxy's, and leaves it open what its node did.

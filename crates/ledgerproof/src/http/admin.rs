@@ -181,8 +181,8 @@ async fn list_keys(caller: Caller, _: Params<NoParams>) -> Json<Keys> {
 #[utoipa::path(post, path = "/v1/keys", responses((status = OK, body = Keys), ApiError))]
 async fn rotate_key(State(node): App, change: Change, _: Params<NoParams>) -> Result<Json<Keys>> {
     let (secret, public) =
-        WrappingKey::load(&node.keys).map_err(ApiError::unavailable)?.wrap(&B256::new(rand::random()));
-    crate::rotation::check(&node, &change.view).await.map_err(ApiError::unavailable)?;
+        WrappingKey::load(&node.keys).map_err(ApiError::needs_operator)?.wrap(&B256::new(rand::random()));
+    crate::rotation::check(&node, &change.view, &secret).await.map_err(ApiError::needs_operator)?;
     let command = Command::RotateSigningKey { secret, public };
     change.make(&node, "rotate the signing key".into(), vec![Subject::SigningKey], command).await?;
     Ok(Keys::of(&node.ledger.view()))

@@ -16,7 +16,9 @@ use utoipa::openapi::{Content, RefOr, ResponseBuilder};
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
 /// A full queue holds about a second of work, so it has room again within this.
-const RETRY_SECONDS: &str = "1";
+const BUSY_SECONDS: u32 = 1;
+/// An operator takes longer than a client should wait.
+const OPERATOR_SECONDS: u32 = 300;
 
 pub type Result<T> = std::result::Result<T, ApiError>;
 
@@ -24,9 +26,9 @@ pub type Result<T> = std::result::Result<T, ApiError>;
 pub struct ApiError {
     #[serde(skip)]
     status: StatusCode,
-    /// Whether nothing is wrong but the load, or another request at the same time.
+    /// The seconds after which to ask again, if it is certain that nothing was done.
     #[serde(skip)]
-    is_busy: bool,
+    retry_after: Option<u32>,
     /// A stable name for programs to match on.
     pub code: &'static str,
     pub message: String,
@@ -46,7 +48,7 @@ impl ApiError {
                 .map(|at| message.floor_char_boundary(at));
             message = format!("{} [...] {}", &message[..start], &message[end..]);
         }
-        Self { status, is_busy: false, code, message }
+        Self { status, retry_after: None, code, message }
     }
 
     pub fn invalid(message: impl Display) -> Self {
@@ -80,11 +82,16 @@ impl ApiError {
     pub fn unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
     }
+
+    /// Nothing was done, and this node can do nothing until its operator has acted.
+    pub fn needs_operator(message: impl Display) -> Self {
+        Self { retry_after: Some(OPERATOR_SECONDS), ..Self::unavailable(message) }
+    }
 }
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.status, self.is_busy.then_some([(RETRY_AFTER, RETRY_SECONDS)]), Json(ErrorBody { error: self }))
+        (self.status, self.retry_after.map(|seconds| [(RETRY_AFTER, seconds)]), Json(ErrorBody { error: self }))
             .into_response()
     }
 }
@@ -102,7 +109,9 @@ impl utoipa::IntoResponses for ApiError {
 impl From<LedgerError> for ApiError {
     fn from(error: LedgerError) -> Self {
         match error {
-            LedgerError::Refused(Refusal::Overtaken(_)) => Self { is_busy: true, ..Self::unavailable(error) },
+            LedgerError::Refused(Refusal::Overtaken(_)) => {
+                Self { retry_after: Some(BUSY_SECONDS), ..Self::unavailable(error) }
+            }
             LedgerError::Refused(Refusal::TooLarge { most, .. }) => Self::too_large("a change, as it is stored,", most),
             LedgerError::Refused(refusal) => Self::invalid(refusal),
             LedgerError::Unavailable(_) => Self::unavailable(error),
@@ -113,7 +122,8 @@ impl From<LedgerError> for ApiError {
 impl From<query::QueryError> for ApiError {
     fn from(error: query::QueryError) -> Self {
         let (status, is_busy) = (error.http_status(), matches!(error, query::QueryError::Busy(_)));
-        Self { is_busy, ..Self::new(StatusCode::from_u16(status).expect("a status code"), error.code(), error) }
+        let retry_after = is_busy.then_some(BUSY_SECONDS);
+        Self { retry_after, ..Self::new(StatusCode::from_u16(status).expect("a status code"), error.code(), error) }
     }
 }
 

@@ -39,6 +39,15 @@ async fn relayed(
     arguments: &[&str],
     loss: Option<BoxFuture<'static, ()>>,
 ) -> Result<(Output, Vec<u8>)> {
+    relayed_as(&world.cluster.manifest.token, node, arguments, loss).await
+}
+
+async fn relayed_as(
+    token: &str,
+    node: &str,
+    arguments: &[&str],
+    loss: Option<BoxFuture<'static, ()>>,
+) -> Result<(Output, Vec<u8>)> {
     let loss = Arc::new(Mutex::new(loss));
     let (listener, sent) = (TcpListener::bind("127.0.0.1:0").await?, Arc::new(Mutex::new(Vec::new())));
     let (url, node, heard) = (format!("http://{}", listener.local_addr()?), node.to_owned(), sent.clone());
@@ -76,7 +85,7 @@ async fn relayed(
             });
         }
     });
-    let output = command_at(&format!("{url},{url}"), &world.cluster.manifest.token, arguments).await?;
+    let output = command_at(&format!("{url},{url}"), token, arguments).await?;
     relay.abort();
     Ok((output, std::mem::take(&mut sent.lock().unwrap())))
 }
@@ -158,6 +167,19 @@ async fn a_removal_or_a_rotation_whose_reply_is_lost_succeeds_if_it_was_made() -
     let shown: Value = serde_json::from_slice(&output.stdout).with_context(|| format!("{output:?}"))?;
     assert_eq!(shown["cluster_keys"].as_array().map(Vec::len), Some(2));
     assert_eq!(shown, cli(admin, &["keys", "list"]).await?);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_admins_rotation_does_not_pass_for_that_of_an_analyst_whose_reply_is_lost() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (admin, client) = (&world.cluster.manifest, world.client().clone());
+    let ann = cli(admin, &["users", "add", "ann"]).await?;
+    let (node, token) = (world.client().url().trim_start_matches("http://"), ann["token"].as_str().context("a token")?);
+    let meanwhile = async move { assert_eq!(client.upload("/v1/keys", &[], Vec::new()).await.unwrap().status, 200) };
+    let (output, _) = relayed_as(token, node, &["keys", "rotate"], Some(Box::pin(meanwhile))).await?;
+    assert_eq!(cli(admin, &["keys", "list"]).await?["cluster_keys"].as_array().map(Vec::len), Some(2));
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("forbidden"), "{output:?}");
     Ok(())
 }
 
