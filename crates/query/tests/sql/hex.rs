@@ -56,3 +56,15 @@ async fn addresses_and_hashes_read_as_hex_everywhere() {
     Cluster::new().await.expect(&cases).await;
     Cluster::wide().await.expect(&cases).await;
 }
+
+/// `postgres_fdw` imports the column as `text`, and leaves such a condition to this side.
+#[tokio::test]
+#[should_panic(expected = "an address is not measured as its text")]
+async fn known_issue_an_address_that_clients_get_as_text_is_measured_as_bytes() {
+    let sql = "select count(*) from transfers where octet_length(sender) <> octet_length(sender::text)";
+    assert_eq!(
+        joined(Cluster::new().await.rows(sql).await[0].as_array().unwrap(), ""),
+        "0",
+        "an address is not measured as its text"
+    );
+}
