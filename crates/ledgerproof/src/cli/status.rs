@@ -43,6 +43,7 @@ fn summary(status: &Status) -> Vec<String> {
         Some(_) => "No block is certified yet.".into(),
         None => "The cluster is being restored, and has no W yet.".into(),
     }];
+    lines.extend(status.restoring.iter().map(|goal| format!("Restore      {goal}")));
     lines.extend(status.stalled.iter().map(|reason| format!("STALLED      {reason}")));
     let lag = status.lag_blocks.map_or("unknown: the chain's tip cannot be confirmed".into(), |lag| {
         format!("{} blocks behind the settled tip", HumanCount(lag))

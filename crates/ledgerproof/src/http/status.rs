@@ -64,6 +64,9 @@ pub struct Status {
     pub stalled: Option<String>,
     /// Null while the cluster is being restored.
     pub watermark: Option<Watermark>,
+    /// Present while `watermark` is null: what the restore waits for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restoring: Option<String>,
     /// Blocks from W to the settled tip. Null if no endpoint confirms that tip, since the chain may be far past it.
     pub lag_blocks: Option<u64>,
     /// The last block that a provisional answer can use.
@@ -208,6 +211,7 @@ impl Status {
             tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
             stalled: stall(&view, certified_losses, standstill),
             watermark: Watermark::of(&view).ok(),
+            restoring: check_restored(&view).err().map(|refusal| refusal.message),
             lag_blocks: lag(&view),
             provisional_tip: log.linked_end().checked_sub(1),
             under_replicated,

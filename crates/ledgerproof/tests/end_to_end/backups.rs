@@ -192,6 +192,8 @@ async fn a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_all
         require(goal >= Some(shown) && said.contains("--allow-lower-watermark"), said)
     };
     until("the refusal to name the block that is awaited", names_the_way_on).await?;
+    let status = run(Command::new(&site.binary).args(["status", "--url", client.url(), "--token", &patient.token]))?;
+    assert!(status.contains("restored to block ") && status.contains("--allow-lower-watermark"), "{status}");
     world.chain.control("release", &json!({})).await?;
     assert!(until("the first W", || client.watermark()).await? >= Some(shown));
     Ok(())
