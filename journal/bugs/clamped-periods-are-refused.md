@@ -13,10 +13,17 @@ A column is either its single item or one of the listed ones, wherever it is nam
 
 **Cost.** None is known.
 
-**Open.** A default past W and short of "no end" is still refused behind a bound that comes from a list or a subquery. Such a bound may be NULL, and
-then the default wins. A plain upper limit gets the query answered.
+**A bound from a list.** `least(coalesce(next, 999), e) - least(block, e)` was still refused if `e` was listed. Release 0.3.0 answers it.
+Such a bound may be NULL, and then the default wins. Now the bound is followed down the plan, and drops the default if every item beats it and
+nothing on the way can put NULL in its place: no outer join, `lead`, grouping set or subquery that may have no row. The planner's own flag for NULL
+would not do, since it is set for nearly every function's result.
 
-**Test.** `a_clamp_is_no_last_interval_and_hides_a_default_beyond_it` and `a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed`.
-What is open: `known_issue_a_default_beyond_a_listed_clamp_is_answered`.
+**Open.** A bound such as `(select e from periods where name = 'Q3')` is still refused, though 0.3.0 answers it. With a name that no row has,
+the same query ends at the default, past W, and only running the subquery tells the two apart. A join with `periods`, or a plain upper limit,
+gets it answered.
+
+**Test.** `a_clamp_is_no_last_interval_and_hides_a_default_beyond_it`, `a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed` and
+`a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_null`.
+What is open: `known_issue_a_default_beyond_a_clamp_that_a_filtered_subquery_gives_is_answered`.
 
 **What I first got wrong.** I took END for a listed item. It is kept as a default, and defaults never had rows.

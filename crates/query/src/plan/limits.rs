@@ -7,7 +7,10 @@
 
 mod conditions;
 mod defaults;
+mod factors;
 mod forms;
+mod intervals;
+mod nulls;
 mod origins;
 mod positions;
 mod reach;
@@ -47,8 +50,9 @@ impl Horizon {
 
 /// `plan` must have its final types, so that the two sides of each comparison have the same.
 pub(crate) fn check(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<()> {
+    let (scans, working, listed) = Default::default();
     let mut walk =
-        Walk { horizon, state, scans: Vec::new(), working: Vec::new(), origins: 0, lists: 0, listed: Vec::new() };
+        Walk { horizon, state, scans, working, origins: 0, lists: 0, listed, factors: 0, is_conditional: false };
     walk.columns(plan, &[])?;
     for nth in 0..walk.scans.len() {
         let Scan { is_closed, behind, .. } = &walk.scans[nth];
@@ -78,6 +82,8 @@ type Input<'a> = (&'a DFSchema, &'a [Value]);
 struct Scope<'a> {
     /// The step's own come first, and then those of the enclosing queries.
     inputs: Vec<Input<'a>>,
+    /// The steps that give its own inputs.
+    steps: Vec<&'a LogicalPlan>,
     schema: DFSchema,
     /// The query writes some of the rows out, and so can choose how many there are.
     has_list: bool,
@@ -95,11 +101,21 @@ struct Walk<'a> {
     lists: usize,
     /// By the numbers that choices have for them.
     listed: Vec<rows::List>,
+    /// The numbers that columns have been given as factors.
+    factors: usize,
+    /// The walk is within a result of a `CASE`, or a total with a `FILTER`.
+    is_conditional: bool,
 }
 
 impl Walk<'_> {
     /// Judges the comparisons of `plan`, and gives the origins of its columns.
     fn columns(&mut self, plan: &LogicalPlan, outer: &[Input]) -> Result<Vec<Value>> {
+        let mut columns = self.step(plan, outer)?;
+        columns.iter_mut().for_each(|column| self.name_factor(column));
+        Ok(columns)
+    }
+
+    fn step(&mut self, plan: &LogicalPlan, outer: &[Input]) -> Result<Vec<Value>> {
         match plan {
             LogicalPlan::TableScan(scan) => return self.table(scan),
             LogicalPlan::RecursiveQuery(query) => return self.recursion(query, outer),
@@ -115,7 +131,8 @@ impl Walk<'_> {
         let beneath = first..self.scans.len();
         let own = steps.iter().zip(&inputs).map(|(step, columns)| (step.schema().as_ref(), &columns[..]));
         let (schema, has_list) = (merge_schema(&steps), self.lists > lists);
-        let scope = &Scope { inputs: own.chain(outer.iter().copied()).collect(), schema, has_list };
+        let scope =
+            &Scope { inputs: own.chain(outer.iter().copied()).collect(), steps: steps.clone(), schema, has_list };
         let width = 0..plan.schema().fields().len();
         let mut columns = match plan {
             LogicalPlan::Filter(filter) => {
@@ -208,8 +225,12 @@ impl Walk<'_> {
         };
         let schema = merge_schema(&[&join.left, &join.right]);
         // The sides of a set operation may have the same names.
-        let [of_left, of_both] =
-            [beside, within].map(|inputs| Scope { inputs, schema: schema.clone(), has_list: false });
+        let [of_left, of_both] = [beside, within].map(|inputs| Scope {
+            inputs,
+            steps: vec![&join.left, &join.right],
+            schema: schema.clone(),
+            has_list: false,
+        });
         for (left, right) in &join.on {
             let (left, right) = (self.value(left, &of_left)?, self.value(right, &of_both)?);
             self.compare(&left, Operator::Eq, &right, Place::FILTER).map(|it| self.note(it, filtered.clone()))?;

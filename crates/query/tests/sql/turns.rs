@@ -165,18 +165,61 @@ async fn lengths_totals_rates_and_last_intervals_are_judged_by_the_end_that_they
     assert_judged(cases.chain(by_block)).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "judged wrongly")]
-async fn known_issue_an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused() {
-    let queries = [
-        "select sum(greatest(0, amount - amount * block / 600)) from transfers",
-        "select sum(greatest(0, amount * 600 - amount * block)) from transfers",
-        "select sum(greatest(0, e - block)) from blocks, (select 300 * row_number() over (order by k) as e from (values (1), (2)) v(k)) p",
-    ];
-    assert_judged(queries.map(|sql| (sql.into(), true))).await;
+/// Each query with an end that is over, and with one that is not.
+fn with_both_ends(queries: impl IntoIterator<Item = String>) -> impl Iterator<Item = (String, bool)> {
+    queries.into_iter().flat_map(|sql| [(sql.replace('@', "400"), false), (sql.replace('@', "600"), true)])
 }
 
-const HELD: &str = "(select block, time::date as day, lead(block) over w as next, lead(time::date) over w as next_day \
+#[tokio::test]
+async fn an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused() {
+    let queries = [
+        "select count(greatest(0, amount - amount * block / @)) from transfers",
+        "select count(greatest(0, amount * @ - amount * block)) from transfers",
+        "select count(abs(tx_index * block - @ * tx_index)) from transfers",
+        "select count(least(amount / 1000, round(amount / 1000 * block / @, 2))) from transfers",
+        "select count(least(amount * tx_index, tx_index * amount * greatest(0, block - 100) / (@ - 100))) from transfers",
+        "select count(least(amount, vested)) from (select amount, block * amount / @ as vested from transfers) t",
+        "select count(least(amount, amount * block / e)) from transfers, (values (100), (@)) p(e)",
+        "select sum(greatest(0, e - block)) from blocks, (select @ / 2 * row_number() over (order by k) as e from (values (1), (2)) v(k)) p",
+    ];
+    assert_judged(with_both_ends(queries.map(String::from))).await;
+}
+
+#[tokio::test]
+async fn data_sets_no_end_if_it_differs_or_if_the_position_stops_in_time() {
+    let queries = [
+        "select count(least(amount, tx_index * block / 600)) from transfers",
+        "select count(least(before, amount * block / 600)) from (select amount, block, lag(amount) over (order by block) as before from transfers) t",
+        "select count(least(amount, amount * least(block, 400) / 600)) from transfers",
+        "select count(least(amount * 600, least(amount * block, amount * 400))) from transfers",
+        "select count(least(amount, amount * case when block < 400 then block else 400 end / 600)) from transfers",
+        "select count(case when block < 400 then least(amount, amount * block / 600) end) from transfers",
+        "select count(least(amount, amount * block / 600)) filter (where block < 400) from transfers",
+        "select count(nullif(amount * (600 - block), 0)) from transfers where block < 400",
+    ];
+    assert_judged(queries.map(|sql| (sql.into(), false))).await;
+}
+
+#[tokio::test]
+async fn a_comparison_of_two_forms_of_a_position_ends_where_they_meet() {
+    let conditions = [
+        ("block - 2000 < 2000 - block", true),
+        ("block < 1024 - block", false),
+        ("block <= 1024 - block", true),
+        ("block >= 1022 - block", false),
+        ("block > 1022 - block", true),
+        ("2 * block < block + 600", true),
+        ("2 * block < block + 400", false),
+        ("date '2026-04-01' - time::date > time::date - date '2025-12-01'", true),
+        ("date '2025-12-25' - time::date > time::date - date '2025-12-01'", false),
+        ("block < block / 100 * 100 + 50", false),
+        ("time < date_trunc('month', time) + interval '29 days'", false),
+    ];
+    assert_judged(conditions.map(|(test, is_past)| (format!("select count(*) from blocks where {test}"), is_past)))
+        .await;
+}
+
+const HELD: &str = "(select block, tx_count, time::date as day, lead(block) over w as next, lead(time::date) over w as next_day \
                     from blocks window w as (order by block)) b";
 
 #[tokio::test]
@@ -202,15 +245,74 @@ async fn a_clamp_is_no_last_interval_and_hides_a_default_beyond_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "judged wrongly")]
-async fn known_issue_a_last_interval_is_refused_however_its_length_is_written() {
-    let lengths = ["coalesce(next - block, 600 - block)", "-block + coalesce(next, 600)"];
-    assert_judged(lengths.map(|length| (format!("select sum({length}) from {HELD}"), true))).await;
+async fn a_last_interval_is_refused_however_its_length_is_written() {
+    let lengths = [
+        "coalesce(next - block, @ - block)",
+        "-block + coalesce(next, @)",
+        "case when next is null then @ - block else next - block end",
+        "coalesce(block - next, block - @)",
+        "coalesce((next - block + 1) * 12, (@ - block + 1) * 12)",
+        "coalesce(next - block + 1000, @ + 1000 - block)",
+        "coalesce(tx_count * (next - block), tx_count * (@ - block))",
+        "tx_count * coalesce(next, @) - tx_count * block",
+    ];
+    let no_intervals = [
+        "coalesce(next - block, 600)",
+        "coalesce(tx_count, 600 - block)",
+        "coalesce(next - 100, 0) + (600 - block)",
+        "coalesce(next - block, 0) * (600 - block)",
+        "case when tx_count = 1 then next - block else 600 - block end",
+    ];
+    let total = |length| format!("select sum({length}) from {HELD}");
+    assert_judged(with_both_ends(lengths.map(total)).chain(no_intervals.map(|it| (total(it), false)))).await;
+}
+
+/// The length of intervals that end at `e`, which comes from these `bounds`.
+fn clamped(bounds: &str) -> String {
+    format!("select sum(least(coalesce(next, 999), e) - least(block, e)) from {HELD} {bounds}")
+}
+
+#[tokio::test]
+async fn a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_null() {
+    let list = "(values (300), (400)) v(d)";
+    let bounds = [
+        (", (values (300), (400)) p(e)".into(), false),
+        (", generate_series(100, 400, 100) p(e)".into(), false),
+        (format!(", (select d + 1 as e from {list} where d > 300) p"), false),
+        (format!(", (select (select max(d) from {list}) as e) p"), false),
+        (format!(", (select coalesce(lead(d) over (order by d), 500) as e from {list}) p"), false),
+        (", (values (300), (null)) p(e)".into(), true),
+        (", (values (300), (999999999)) p(e)".into(), true),
+        ("left join (values (300), (400)) p(e) on tx_count = 1".into(), true),
+        (format!(", (select lead(d) over (order by d) as e from {list}) p"), true),
+        (format!(", (select nullif(d, 300) as e from {list}) p"), true),
+        (format!(", (select d as e from {list} group by rollup (d)) p"), true),
+        (format!(", (select (select d from {list} where d = 0) as e) p"), true),
+    ];
+    assert_judged(bounds.map(|(bounds, is_past): (String, _)| (clamped(&bounds), is_past))).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "judged wrongly")]
-async fn known_issue_a_default_beyond_a_listed_clamp_is_answered() {
-    let length = "least(coalesce(next, 999), e) - least(block, e)";
-    assert_judged([(format!("select sum({length}) from {HELD}, (values (300), (400)) p(e)"), false)]).await;
+async fn known_issue_a_default_beyond_a_clamp_that_a_filtered_subquery_gives_is_answered() {
+    let bound = ", (select (select d from (values (300), (400)) v(d) where d = 400) as e) p";
+    assert_judged([(clamped(bound), false)]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "judged wrongly")]
+async fn known_issue_an_end_is_refused_where_only_the_rows_show_that_it_is_one() {
+    let queries = [
+        format!("select sum(case when next is null then 600 - block end) from {HELD}"),
+        "select sum(case when n = 1 then 600 - block else next - block end) from (select block, lag(block) over w as next, row_number() over w as n from blocks window w as (order by block desc)) b".into(),
+        "select count(case when tx_index = 0 then least(amount, amount * block / 600) end) from transfers".into(),
+        "select sum(greatest(0, e - block)) from blocks, (select 300 * row_number() over (order by k) as e from (values (1), (2), (3)) v(k) where k < 3) p".into(),
+    ];
+    assert_judged(queries.map(|sql| (sql, true))).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "judged wrongly")]
+async fn known_issue_a_difference_of_opposite_forms_of_a_position_is_refused() {
+    assert_judged([("select count(*) from blocks where (block - 2000) - (2000 - block) < 0".into(), true)]).await;
 }

@@ -145,7 +145,7 @@ impl Walk<'_> {
             if limit.iter().any(Origin::is_listed) {
                 limits.open.extend(column.iter().filter_map(Origin::numbered_scan));
             }
-            self.compare_positions(column, limit, &mut limits);
+            self.compare_positions(column, operator, limit, &mut limits);
             if column.iter().all(|origin| origin.scan().is_none()) || limit.iter().all(Origin::is_read) {
                 continue;
             }

@@ -28,14 +28,14 @@ enum Reading {
 impl Walk<'_> {
     /// The origins of the first of `choices` that is not NULL. Those after a constant count too, since it may come from a
     /// subquery that has no row.
-    pub(super) fn first_known(&self, mut choices: Vec<Value>) -> Value {
+    pub(super) fn first_known(&mut self, mut choices: Vec<Value>) -> Value {
         choices.retain(|choice| !constant(choice).is_some_and(|it| self.fold(it).is_ok_and(|value| value.is_null())));
         let first_read = choices.iter().position(|choice| choice.iter().any(Origin::is_read));
         self.with_defaults(choices, |nth| first_read.is_some_and(|first| nth > first))
     }
 
     /// The origins of a `CASE` that tests only for NULL, from those of its results.
-    pub(super) fn by_nulls(&self, case: &Case, results: Vec<Value>) -> Value {
+    pub(super) fn by_nulls(&mut self, case: &Case, results: Vec<Value>) -> Value {
         let tests = &case.when_then_expr;
         let has_read = results.iter().flatten().any(Origin::is_read);
         let is_for_null = |nth: usize| match tests.get(nth) {
@@ -45,7 +45,8 @@ impl Walk<'_> {
         self.with_defaults(results, |nth| has_read && is_for_null(nth))
     }
 
-    fn with_defaults(&self, choices: Vec<Value>, is_default: impl Fn(usize) -> bool) -> Value {
+    fn with_defaults(&mut self, choices: Vec<Value>, is_default: impl Fn(usize) -> bool) -> Value {
+        self.judge_lengths(&choices);
         let origins = |(nth, choice): (usize, Value)| match constant(&choice).filter(|_| is_default(nth)) {
             Some(default) => self.default(default),
             None => choice,

@@ -3,7 +3,10 @@
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, regex::Search, time::Clock};
 use crate::plan::times::{text_of, unit_of};
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{ScalarValue, tree_node::TreeNode};
+use datafusion::common::{
+    ScalarValue,
+    tree_node::{TreeNode, TreeNodeRecursion},
+};
 use datafusion::logical_expr::{Cast, Expr, Operator, lit};
 
 /// Aggregates that give values of their first argument. A correlated lookup is planned as one of the last two.
@@ -109,6 +112,15 @@ fn of_format(format: &str) -> Form {
     }
 }
 
+pub(super) fn operands(call: &Expr) -> Vec<&Expr> {
+    let mut args = Vec::new();
+    _ = call.apply_children(|arg| {
+        args.push(arg);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    args
+}
+
 /// Whether the planner put this call around a value, which it leaves as it is.
 pub(super) fn is_wrapper(call: &Expr) -> bool {
     use Exact::*;
@@ -140,6 +152,22 @@ pub(super) fn is_difference(call: &Expr) -> bool {
 
 pub(super) fn is_additive(call: &Expr) -> bool {
     matches!(arithmetic(call), Some((Operation::Add | Operation::Subtract, _)))
+}
+
+/// Whether a factor of all its operands is one of its result.
+pub(super) fn shares_factors(call: &Expr) -> bool {
+    let picks = |name| matches!(name, "coalesce" | "least" | "greatest" | "abs" | "sign" | "signum");
+    is_additive(call)
+        || is_wrapper(call)
+        || matches!(call, Expr::Case(_) | Expr::Negative(_))
+        || matches!(call, Expr::ScalarFunction(call) if picks(call.name()))
+}
+
+/// Whether a plain step of a number keeps equal distances equal, unlike a rounding.
+pub(super) fn is_linear(step: &Expr) -> bool {
+    let is_wide = |to: &DataType| to.is_floating() || *to == NUMERIC;
+    matches!(arithmetic(step), Some((Operation::Add | Operation::Subtract | Operation::Multiply, _)))
+        || matches!(Exact::of(step), Some((Exact::Cast(to), _)) if is_wide(to))
 }
 
 /// Whether it is arithmetic that is not plainly a step down, nor the change of unit in `to_timestamp`.

@@ -1,14 +1,16 @@
 //! Where the value of an expression may come from.
 
 use super::conditions::Place;
+use super::factors::Multiple;
 use super::forms::{self, Form};
+use super::nulls::fewest_rows;
 use super::rows::{Choice, unlisted};
 use super::samples::{self, Sample};
 use super::{Scope, Walk};
 use crate::plan::coercion::is_constant;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator, col, expr::WindowFunction};
 use std::{collections::BTreeSet, rc::Rc};
 
@@ -44,6 +46,12 @@ pub(super) enum Origin {
     Numbered(usize),
     /// One thing that the value may be, where its other origins no longer say.
     Sample(Rc<Sample>),
+    /// It is computed from the distance between two positions, and is this written value if they are the same.
+    Length(Box<Origin>),
+    /// What it is a multiple of.
+    Multiple(Rc<Multiple>),
+    /// A clamp or a `CASE` may keep it from following its position past the horizon.
+    Capped,
     /// Something that is read, and that constants may have raised.
     Raised,
     /// A written value that stands in where another is missing. Only a comparison shows whether it ends a period.
@@ -83,7 +91,7 @@ impl Origin {
 
     /// Whether it only says more of a value that has other origins.
     pub fn is_aside(&self) -> bool {
-        self.is_default() || self.is_sample()
+        matches!(self, Self::Default { .. } | Self::Sample(_) | Self::Length(_) | Self::Multiple(_) | Self::Capped)
     }
 
     pub fn is_listed(&self) -> bool {
@@ -108,7 +116,8 @@ impl Origin {
         let mut next = self.clone();
         match (&mut next, form) {
             (Self::Generated | Self::Numbered(_) | Self::Sample(_) | Self::Raised | Self::Derived | Self::Data, _) => {}
-            (Self::Default { written, .. }, _) => **written = written.through(form, step),
+            (Self::Multiple(_) | Self::Capped, _) => {}
+            (Self::Default { written, .. } | Self::Length(written), _) => **written = written.through(form, step),
             (Self::Written { steps, is_series: false, .. }, _)
             | (Self::Written { steps, .. } | Self::Plain { steps, .. }, Form::Ordered) => steps.push(step.clone()),
             (Self::Written { .. }, _) => return Self::Generated,
@@ -143,6 +152,7 @@ pub(super) fn blended<'a>(operands: impl IntoIterator<Item = &'a Value>) -> Valu
         value.push(if origins.iter().any(|origin| origin.is_listed()) { Origin::Raised } else { Origin::Derived });
     }
     value.extend(numbered.into_iter().map(Origin::Numbered));
+    value.extend(origins.contains(&&Origin::Capped).then_some(Origin::Capped));
     value.extend((origins.iter().any(is_raised) && !value.contains(&Origin::Raised)).then_some(Origin::Raised));
     value
 }
@@ -204,7 +214,7 @@ impl Walk<'_> {
                 value.retain(|it| matches!((it, &**inner), (Origin::Untraced(_), Expr::ScalarFunction(_))));
                 blended([&value])
             }
-            Expr::Case(case) => self.case(case, scope)?,
+            Expr::Case(case) => self.case(expr, case, scope)?,
             Expr::AggregateFunction(call) => {
                 self.values(call.params.order_by.iter().map(|key| &key.expr), scope)?;
                 let result = expr.get_type(&scope.schema).ok();
@@ -225,7 +235,7 @@ impl Walk<'_> {
         Ok(value)
     }
 
-    fn case(&mut self, case: &Case, scope: &Scope) -> Result<Value> {
+    fn case(&mut self, expr: &Expr, case: &Case, scope: &Scope) -> Result<Value> {
         let whens = case.when_then_expr.iter().map(|(when, _)| &**when);
         if let Some(subject) = &case.expr {
             let (subject, whens) = (self.value(subject, scope)?, self.list(whens.clone(), scope)?);
@@ -237,18 +247,26 @@ impl Walk<'_> {
         }
         let results = case.when_then_expr.iter().map(|(_, then)| &**then).chain(case.else_expr.as_deref());
         if whens.into_iter().all(|when| matches!(when, Expr::IsNull(_) | Expr::IsNotNull(_))) {
-            return self.values(results, scope).map(|results| self.by_nulls(case, results));
+            let args: Vec<_> = results.collect();
+            let results = self.values(args.iter().copied(), scope)?;
+            return self.factored(expr, &args, results, scope, |walk, results| Ok(walk.by_nulls(case, results)));
         }
-        self.list(results, scope)
+        let mut value = self.conditionally(true, |walk| walk.list(results, scope))?;
+        value.extend(value.iter().any(|origin| origin.scan().is_some()).then_some(Origin::Capped));
+        Ok(value)
     }
 
     fn window(&mut self, call: &WindowFunction, result: Option<DataType>, scope: &Scope) -> Result<Value> {
         let (name, params, frame) = (call.fun.name(), &call.params, &call.params.window_frame);
         let keys = self.values(params.order_by.iter().map(|key| &key.expr), scope)?;
         let parts = self.values(&params.partition_by, scope)?;
-        let mut value = self.total(name, &params.args, params.filter.as_deref(), result, scope)?;
+        let mut value = self.total(name, &params.args, params.filter.as_deref(), result.clone(), scope)?;
         if params.args.is_empty() {
             value = vec![Origin::Generated, samples::data()];
+        }
+        if name == "row_number" && parts.is_empty() {
+            let rows = scope.steps.iter().copied().map(fewest_rows).sum();
+            value.extend(result.and_then(|to| samples::counted(rows, &to)));
         }
         let is_running = frame.start_bound.is_unbounded() && !frame.end_bound.is_unbounded();
         let counts = name == "count" || name == "sum" && params.args.iter().all(is_constant);
@@ -287,7 +305,7 @@ impl Walk<'_> {
         if let Some(filter) = filter {
             self.condition(filter, Place::FILTER, scope).map(|limits| self.note(limits, 0..0))?;
         }
-        let mut operands = self.values(args, scope)?;
+        let mut operands = self.conditionally(filter.is_some(), |walk| walk.values(args, scope))?;
         Ok(match name {
             "count" if scope.has_list => vec![Origin::Data, Origin::Raised],
             "count" => vec![Origin::Data],
@@ -315,14 +333,15 @@ impl Walk<'_> {
 
     /// A function, an operator or a cast.
     fn call(&mut self, expr: &Expr, scope: &Scope) -> Result<Value> {
-        let mut args = Vec::new();
-        expr.apply_children(|arg| {
-            args.push(arg);
-            Ok(TreeNodeRecursion::Continue)
-        })?;
+        let args = forms::operands(expr);
         let operands = self.values(args.iter().copied(), scope)?;
+        self.factored(expr, &args, operands, scope, |walk, operands| walk.combined(expr, &args, &operands, scope))
+    }
+
+    /// The origins of the call `expr`, from those of its `args`.
+    fn combined(&mut self, expr: &Expr, args: &[&Expr], operands: &[Value], scope: &Scope) -> Result<Value> {
         let name = if let Expr::ScalarFunction(call) = expr { call.name() } else { "" };
-        if let ("nullif", [left, right]) = (name, &operands[..]) {
+        if let ("nullif", [left, right]) = (name, operands) {
             self.compare(left, Operator::Eq, right, Place::VALUE).map(|limits| self.note(limits, 0..0))?;
         }
         let with_constants = || {
@@ -349,22 +368,20 @@ impl Walk<'_> {
             && operands.iter().flatten().any(Origin::is_read)
             && (has_list || forms::has_later_part(&with_constants()?));
         // A constant that comes from other rows is NULL where those are missing.
-        let later = args.iter().zip(&operands).skip_while(|(arg, _)| is_constant(arg)).skip(1);
+        let later = args.iter().zip(operands).skip_while(|(arg, _)| is_constant(arg)).skip(1);
         let defaults = later.filter(|_| name == "coalesce").filter_map(|(_, default)| constant(default));
         let defaults: Value = defaults.flat_map(|default| self.default(default)).collect();
         if forms::is_search(expr) {
             self.search(&operands[0], &operands[1]);
         }
-        self.judge_turns(name, &operands);
-        if forms::is_difference(expr) {
-            self.judge_last_interval(&operands);
-        }
+        self.judge_turns(name, operands);
+        let length = if forms::is_additive(expr) { self.length(expr, args, operands, scope)? } else { None };
         let picks = forms::is_wrapper(expr) || is_choice && matches!(name, "coalesce" | "least" | "greatest");
         let mut parts = Vec::new();
         let mut value = match (name, &varying[..]) {
             _ if forms::is_wrapper(expr) => operands.concat(),
-            ("coalesce", _) if is_choice => self.first_known(operands.clone()),
-            ("least" | "greatest", _) if is_choice => picked(self.clamped(name, &args, operands.clone())),
+            ("coalesce", _) if is_choice => self.first_known(operands.to_vec()),
+            ("least" | "greatest", _) if is_choice => picked(self.clamped(name, args, operands.to_vec(), scope)),
             (_, []) => {
                 let mut value = vec![Origin::written([with_constants()?])];
                 for (nth, operand) in operands.iter().enumerate().filter(|(_, it)| it.iter().any(Origin::is_default)) {
@@ -385,8 +402,8 @@ impl Walk<'_> {
                 operands[nth].iter().map(|origin| origin.through(form, &step)).collect()
             }
             // The distance between two positions of one scan, both of which are within the bound.
-            _ if forms::is_difference(expr) && are_neighbours(&operands) => vec![Origin::Derived],
-            _ => blended(&operands),
+            _ if forms::is_difference(expr) && are_neighbours(operands) => vec![Origin::Derived],
+            _ => blended(operands),
         };
         for origin in defaults {
             value.extend((!value.contains(&origin)).then_some(origin));
@@ -396,17 +413,17 @@ impl Walk<'_> {
         if !picks {
             value.retain(|origin| !origin.is_sample());
             // A plain form has the constant that a default stands in for, and not the default.
-            let has_aside = operands.iter().flatten().any(Origin::is_aside);
+            let has_aside = operands.iter().flatten().any(|it| it.is_default() || it.is_sample());
             let says_less = |origin: &Origin| match origin {
                 Origin::Plain { .. } => has_aside,
                 Origin::Derived => has_aside && !has_position,
                 _ => matches!(origin, Origin::Untraced(_) | Origin::Raised | Origin::Generated),
             };
             if value.iter().any(says_less) {
-                value.extend(self.sampled(expr, &args, &operands, scope)?);
+                value.extend(self.sampled(expr, args, operands, scope)?);
             }
         }
-        value.extend(parts);
+        value.extend(parts.into_iter().chain(length));
         Ok(value)
     }
 }

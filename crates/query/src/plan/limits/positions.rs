@@ -1,7 +1,7 @@
 //! Limits that one position on the chain sets to another, once constants have moved either.
 
 use super::conditions::Limits;
-use super::forms::{is_additive, is_in_zone, may_advance};
+use super::forms::{is_additive, is_in_zone, is_linear, may_advance};
 use super::origins::{Axis, Origin, Value};
 use super::reach::{Constants, Reach};
 use super::{Horizon, Scan, Walk};
@@ -24,7 +24,7 @@ pub(super) struct End {
 }
 
 impl Walk<'_> {
-    pub(super) fn compare_positions(&self, column: &Value, limit: &Value, limits: &mut Limits) {
+    pub(super) fn compare_positions(&self, column: &Value, operator: Operator, limit: &Value, limits: &mut Limits) {
         for (origin, scan) in column.iter().filter_map(|origin| Some((origin, origin.scan()?))) {
             let (own, is_of_row) = match origin {
                 Origin::Plain { steps, is_of_row, .. } => (&steps[..], *is_of_row),
@@ -36,6 +36,9 @@ impl Walk<'_> {
             }
             for other in limit {
                 let Origin::Plain { scan: other_scan, steps, is_first, .. } = other else { continue };
+                if scan == *other_scan && self.overtakes_later(origin, operator, other) {
+                    limits.open.insert(scan);
+                }
                 let is_raised = steps.iter().any(|step| may_advance(step) || is_in_zone(step) && !own.contains(step));
                 let is_apart = scan != *other_scan || is_of_row && *is_first;
                 if is_apart && (is_raised || is_moved) && self.may_lag(origin, other, self.horizon) {
@@ -44,6 +47,31 @@ impl Walk<'_> {
                 }
             }
         }
+    }
+
+    /// Whether one form of a scan's position has still to pass another, as in `block - 2000 < 2000 - block`.
+    fn overtakes_later(&self, column: &Origin, operator: Operator, limit: &Origin) -> bool {
+        let (
+            Origin::Plain { axis, steps: own, is_of_row, .. },
+            Origin::Plain { axis: on, steps: other, is_of_row: is_same_row, .. },
+        ) = (column, limit)
+        else {
+            return false;
+        };
+        if axis != on || own == other {
+            return false;
+        }
+        // An upper limit may end with the horizon.
+        let after = i64::from(matches!(operator, Operator::Lt | Operator::LtEq));
+        let ends = |steps| self.course(*axis, steps, after).map(|(first, later)| [vec![first], later].concat());
+        let Some((values, limits)) = ends(own).zip(ends(other)) else { return false };
+        let mut pairs = values.iter().zip(&limits).filter(|(value, limit)| !value.is_null() && !limit.is_null());
+        let Some((now, far)) = pairs.next().zip(pairs.next_back()) else { return false };
+        let is_behind = now.0 < now.1 || now.0 == now.1 && matches!(operator, Operator::LtEq | Operator::Gt);
+        // Forms that go the same way may pass each other again and again, as a time and the fifth of its month do.
+        let are_lines = *axis == Axis::Block && own.iter().chain(other).all(|step| is_linear(step));
+        let are_opposed = now.0 < far.0 && far.1 < now.1;
+        is_behind && far.0 > far.1 && (are_opposed || are_lines && *is_of_row && *is_same_row)
     }
 
     /// Whether the written end of the limit's table, as in `a.block = b.block - 3000 and a.block <= 400`, is not shown to

@@ -103,6 +103,10 @@ impl Walk<'_> {
         Ok(self.after(steps, items.iter().map(|item| self.fold(item)).collect::<Result<_>>()?))
     }
 
+    pub(super) fn at_horizon(&self, axis: Axis, steps: &Steps) -> Option<ScalarValue> {
+        self.apply(steps, points(axis, vec![self.horizon.on(axis)]))?.pop()
+    }
+
     /// A form's value at the horizon, the nearest to that which it takes later, and whether it falls.
     fn probe(&self, axis: Axis, steps: &Steps, horizon: Horizon) -> Option<(ScalarValue, ScalarValue, bool)> {
         let (block, time) = (horizon.block as i64, horizon.time as i64);

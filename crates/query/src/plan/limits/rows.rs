@@ -1,8 +1,8 @@
 //! Which listed items go together: those of one row. So a period's start meets only its own end.
 
-use super::Walk;
 use super::origins::{Origin, Value, picked};
 use super::samples::{Sample, Shape};
+use super::{Walk, factors};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,6 +83,7 @@ fn number(value: &mut Value, list: usize) {
 /// The origins of a value of some other row, which goes with any of this one.
 pub(super) fn unlisted(mut value: Value) -> Value {
     with_defaults(&mut value, |choice| choice.rows.clear());
+    factors::take(&mut value);
     value
 }
 
@@ -129,6 +130,7 @@ impl Walk<'_> {
         for side in sides.iter_mut() {
             let mut lists = BTreeSet::new();
             for column in side.iter_mut() {
+                factors::take(column);
                 each_choice(column, |choice| _ = lists.insert(choice.rows.keys().copied().collect::<Vec<_>>()));
             }
             let only = lists.first().filter(|only| lists.len() == 1 && only.len() == 1).map(|only| only[0]);

@@ -2,7 +2,6 @@
 
 use super::defaults::reads_clock;
 use super::origins::{Axis, OPERAND, Origin, Steps, Value};
-use super::reach::points;
 use super::rows::{Choice, unlisted};
 use super::{Scope, Walk, forms};
 use crate::exact::{NUMERIC, function::Exact};
@@ -91,6 +90,14 @@ impl Walk<'_> {
         samples
     }
 
+    /// One of the forms that `value` may be of a position.
+    pub(super) fn first_form(&self, value: &Value) -> Option<(Axis, Steps)> {
+        value.iter().find_map(Origin::scan)?;
+        let form =
+            |sample: Sample| if let Shape::Form(axis, steps) = sample.shape { Some((axis, steps)) } else { None };
+        self.all_samples(value).into_iter().find_map(form)
+    }
+
     /// The samples of `call`, whose operands are `args`.
     pub(super) fn sampled(&self, call: &Expr, args: &[&Expr], operands: &[Value], scope: &Scope) -> Result<Value> {
         let mut sides = Vec::new();
@@ -135,8 +142,7 @@ impl Walk<'_> {
     pub(super) fn cyclic_parts(&self, operand: &Value, part: &Rc<Expr>) -> Value {
         let at_horizon = |origin: &Origin| {
             let Origin::Plain { axis, steps, .. } = origin else { return None };
-            let steps = [steps, std::slice::from_ref(part)].concat();
-            self.apply(&steps, points(*axis, vec![self.horizon.on(*axis)]))?.pop()
+            self.at_horizon(*axis, &[steps, std::slice::from_ref(part)].concat())
         };
         origins(operand.iter().filter_map(at_horizon).map(|value| Shape::Constant(lit(value)).into()))
     }
@@ -207,7 +213,7 @@ fn ways(sides: &[Vec<Sample>]) -> Option<Vec<(Vec<Shape>, Choice)>> {
     })
 }
 
-fn origins(samples: impl IntoIterator<Item = Sample>) -> Value {
+pub(super) fn origins(samples: impl IntoIterator<Item = Sample>) -> Value {
     samples.into_iter().map(|sample| Origin::Sample(Rc::new(sample))).collect()
 }
 
@@ -215,9 +221,17 @@ fn origins(samples: impl IntoIterator<Item = Sample>) -> Value {
 pub(super) fn repeated(origin: Origin) -> Option<Origin> {
     match &origin {
         Origin::Sample(sample) if matches!(sample.shape, Shape::Constant(_) | Shape::Unknown) => Some(unknown()),
-        Origin::Sample(_) => None,
+        Origin::Sample(_) | Origin::Length(_) => None,
         _ => Some(origin),
     }
+}
+
+/// The numbers from 1 to `last`, as values of a type.
+pub(super) fn counted(last: usize, to: &DataType) -> Option<Origin> {
+    let last = ScalarValue::from(last as u64).cast_to(to).ok().filter(|_| last > 0)?;
+    let mut sample = Sample::from(Shape::Constant(lit(last)));
+    sample.choice.has_series = true;
+    Some(Origin::Sample(Rc::new(sample)))
 }
 
 pub(super) fn data() -> Origin {

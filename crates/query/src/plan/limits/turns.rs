@@ -1,11 +1,11 @@
 //! `least`, `greatest`, `abs` and `sign` hold a comparison. One whose outcome changes past the horizon is a limit, as
-//! it would be in a `CASE`, unless that is so far as to be no end. So is the written end of a last interval.
+//! it would be in a `CASE`, unless that is so far as to be no end.
 
 use super::origins::{Axis, Origin, Steps, Value};
 use super::reach::points;
 use super::rows::each_choice;
 use super::samples::{Sample, Shape};
-use super::{Horizon, Walk};
+use super::{Horizon, Scope, Walk};
 use crate::plan::coercion::is_constant;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
@@ -36,44 +36,52 @@ impl Walk<'_> {
         }
     }
 
-    /// The origins of `least` or `greatest`, without the defaults that always lose to a constant among `args`.
-    pub(super) fn clamped(&self, name: &str, args: &[&Expr], mut operands: Vec<Value>) -> Value {
+    /// The origins of `least` or `greatest`, without the defaults that always lose to another of `args`.
+    pub(super) fn clamped(&self, name: &str, args: &[&Expr], mut operands: Vec<Value>, scope: &Scope) -> Value {
+        let losing = Some(if name == "least" { Ordering::Greater } else { Ordering::Less });
+        if let Some(position) = operands.iter_mut().find(|operand| self.direction(operand) == losing) {
+            position.push(Origin::Capped);
+        }
         if operands.iter().flatten().any(|it| it.axis().is_some()) {
             let bounds = operands.iter_mut().filter(|operand| operand.iter().all(|it| it.scan().is_none()));
             bounds.for_each(|bound| each_choice(bound, |choice| choice.has_clamp = true));
         }
+        if !operands.iter().flatten().any(Origin::is_default) {
+            return operands.concat();
+        }
         let known = |constant: &Expr| self.fold(constant).ok().filter(|value| !value.is_null());
-        let bounds: Vec<_> = args.iter().filter(|arg| is_constant(arg)).filter_map(|arg| known(arg)).collect();
-        let losing = Some(if name == "least" { Ordering::Greater } else { Ordering::Less });
+        let item = |sample: &Sample| if let Shape::Constant(item) = &sample.shape { known(item) } else { None };
+        let items = |(arg, bound): (&&Expr, &Value)| match is_constant(arg) {
+            true => known(arg).map(|only| vec![only]),
+            // Where a bound is NULL, the default wins.
+            false if self.is_present(arg, &scope.steps) => self.all_samples(bound).iter().map(item).collect(),
+            false => None,
+        };
+        let bounds: Vec<_> = args.iter().zip(&operands).filter_map(items).collect();
         let loses = |sample: &Sample| {
-            matches!(&sample.shape, Shape::Constant(item)
-                if known(item).is_some_and(|item| bounds.iter().any(|bound| item.partial_cmp(bound) == losing)))
+            item(sample).is_some_and(|default| {
+                bounds.iter().any(|items| items.iter().all(|item| default.partial_cmp(item) == losing))
+            })
         };
         let mut value = operands.concat();
         value.retain(|it| !it.is_default() || !self.all_samples(&vec![it.clone()]).iter().all(loses));
         value
     }
 
-    /// Judges a difference such as `coalesce(next, 600) - block`, which says that there is no row before that end.
-    pub(super) fn judge_last_interval(&mut self, operands: &[Value]) {
-        let [left, right] = operands else { return };
-        let is_end = |it: &Origin| it.is_listed() || it.is_aside();
-        for (end, start) in [(left, right), (right, left)] {
-            if !end.iter().any(|it| it.axis().is_some()) || !end.iter().any(is_end) {
-                continue;
-            }
-            let mut ends = self.samples(end);
-            ends.retain(|end| matches!(end.shape, Shape::Constant(_)) && !end.choice.has_clamp);
-            // The interval leaves its end out, so that may be the first position after the horizon.
-            let is_past = |it: &Sample| matches!(it.shape, Shape::Form(..)) && self.turns_later(it, ends.iter(), 1);
-            if self.samples(start).iter().any(is_past) {
-                end.iter().chain(start).filter_map(Origin::scan).for_each(|scan| self.scans[scan].is_open = true);
-            }
-        }
+    /// How the later values of a position's form compare with that at the horizon.
+    fn direction(&self, value: &Value) -> Option<Ordering> {
+        let (axis, steps) = self.first_form(value)?;
+        let (last, later) = self.course(axis, &steps, 0)?;
+        later.last()?.partial_cmp(&last)
     }
 
     /// Whether `sample` has still to reach one of `others`, so long `after` the horizon. Data is taken for zero.
-    fn turns_later<'a>(&self, sample: &Sample, mut others: impl Iterator<Item = &'a Sample>, after: i64) -> bool {
+    pub(super) fn turns_later<'a>(
+        &self,
+        sample: &Sample,
+        mut others: impl Iterator<Item = &'a Sample>,
+        after: i64,
+    ) -> bool {
         let (Shape::Form(axis, steps) | Shape::Scaled(axis, steps)) = &sample.shape else {
             return sample.shape == Shape::Unknown;
         };
@@ -104,7 +112,7 @@ impl Walk<'_> {
     }
 
     /// A form's value so long `after` the horizon, and some that it takes before "no end".
-    fn course(&self, axis: Axis, steps: &Steps, after: i64) -> Option<(ScalarValue, Vec<ScalarValue>)> {
+    pub(super) fn course(&self, axis: Axis, steps: &Steps, after: i64) -> Option<(ScalarValue, Vec<ScalarValue>)> {
         let (from, to) = (self.horizon.on(axis) + after, self.endless().on(axis));
         let way = HUNDREDTHS.map(|part| from + (to - from).max(0) * part / 100);
         let at = |way: &[i64]| self.apply(steps, points(axis, way.to_vec()));
