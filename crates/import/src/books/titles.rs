@@ -1,4 +1,4 @@
-//! Checks that the rows above the header of a books file can be left unread.
+//! Checks that the titles of a books file can be left unread.
 
 use super::lists::{FundNames, Lists, TokenNames};
 use crate::ImportError;
@@ -30,10 +30,15 @@ pub fn check(header: &Header<7>, lists: Lists) -> Result<(), ImportError> {
                 return Err(above_header(title));
             }
         }
-        if title.cells.iter().any(states_a_scale) {
-            let cause = "this title says that the amounts are scaled: write them in full, and remove it";
-            return Err(ImportError::at(title.line, cause));
-        }
+        check_unscaled(title.cells.iter(), amount).map_err(|cause| ImportError::at(title.line, cause))?;
+    }
+    Ok(())
+}
+
+/// Checks a row that gives no balance. A spreadsheet saves a typed `'000` without its apostrophe.
+pub fn check_unscaled<'a>(cells: impl IntoIterator<Item = &'a str>, amount: &str) -> Result<(), &'static str> {
+    if amount == "000" || cells.into_iter().any(states_a_scale) {
+        return Err("this title says that the amounts are scaled: write them in full, and remove it");
     }
     Ok(())
 }
@@ -57,7 +62,7 @@ fn is_label_of(text: &str, number: &str) -> bool {
     (is_year && is_prose) || matches!(last_word, "block" | "Block" | "page" | "Page")
 }
 
-/// As in `Amounts in thousands`, `(millions)`, `EUR bn`, `US$m`, `USD '000` or `000s`.
+/// As in `Amounts in thousands`, `(millions)`, `EUR bn`, `US$m`, `USD '000`, `$000` or `000s`.
 fn states_a_scale(text: &str) -> bool {
     let is_code = |piece: &&str| piece.contains("-000") || piece.contains("000-");
     let pieces = text.split_whitespace().filter(|piece| !is_code(piece));
@@ -93,6 +98,9 @@ fn states_a_scale(text: &str) -> bool {
     // A name has a capital, as in `Ten Millions Fund`.
     let is_plain_plural =
         |(nth, word): (usize, &String)| is_plural(word) && (written[nth] == word || nth + 1 == words.len());
-    words.array_windows().enumerate().any(follows)
+    let opens_with_zeros = written.first() == Some(&"000")
+        && (follows_sign(0) || around(0).0.ends_with(['\'', '\u{2018}', '\u{2019}', '(']));
+    opens_with_zeros
+        || words.array_windows().enumerate().any(follows)
         || words.iter().enumerate().any(|word| scales_currency(word) || is_plain_plural(word))
 }

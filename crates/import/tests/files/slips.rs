@@ -335,6 +335,16 @@ fn a_title_that_scales_the_amounts_is_refused() {
 }
 
 #[test]
+fn three_zeros_scale_the_amounts_above_the_header_and_below_it() {
+    for scale in ["'000", "\u{2019}000", "\u{a3}'000", "$000", "($'000)", "(000)", "000"] {
+        assert_refused(books(format!(",,{scale}\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
+        assert_refused(books(format!("fund,token,amount\n,,{scale}\nYew,GOLD,7")), 2, "in full");
+    }
+    assert_refused(books("fund,token,amount\nYew,GOLD,7\nTotal (thousands),,7"), 3, "in full");
+    books("Entity,000\nfund,token,amount\nYew,GOLD,7000\nTotal,,7'000").unwrap();
+}
+
+#[test]
 fn of_two_like_headings_only_the_named_one_is_ignored() {
     let file = |second: &str| format!("fund,wallet,to_block,{second}\nOak,{WALLET},6000,7000");
     let end = |second, ignored| funds_with(file(second), &ignoring(ignored)).map(|read| read["Oak"][0].to_block);

@@ -1,0 +1,16 @@
+# Books under a bare `'000` were read unscaled
+
+**Found by** an independent test of the analyst's manual, run by a model. It tried the manual's own example of a refused title.
+
+**How it showed.** Books with `'000`, `£'000` or `(000)` over the amounts were reconciled and certified at a thousandth of what they meant,
+with exit status 0. That gave false breaks. It happened with the scale above the header, and with it in a row of its own below.
+
+**Cause.** `states_a_scale` knew `000` only after a word, and a sign or an apostrophe is none. Every earlier test had put `USD` before it. Below the
+header the row passed for a total: `'000` is the number 0, and so is the sum of no rows.
+
+**Fix.** `000` also counts at the start, after a currency's sign, an apostrophe or a bracket. So does a bare `000` in the amounts' column, which is what a
+spreadsheet saves of a typed `'000`. Total rows get the same check as titles.
+
+**Cost.** A total of nothing that is written `000` is refused.
+
+**Test.** `three_zeros_scale_the_amounts_above_the_header_and_below_it`.
