@@ -110,8 +110,7 @@ fn chosen_type(types: &[DataType], is_quoted_as: impl Fn(usize, &DataType) -> bo
     if is_mixed && types.contains(&DataType::UInt64) && known().all(DataType::is_integer) {
         return Some(DataType::Int64);
     }
-    let are_differences = known().all(|it| matches!(it, DataType::Duration(_)));
-    common_type(types).or_else(|| times::common_type(types).filter(|_| is_mixed && !are_differences))
+    common_type(types).or_else(|| times::common_type(types).filter(|_| is_mixed))
 }
 
 /// Whether `expr` is a quoted literal that can be read as this type.

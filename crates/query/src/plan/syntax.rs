@@ -181,14 +181,32 @@ fn cast_counts(query: &mut Query) -> Result<(), QueryError> {
             Enter(Node::Query(_)) => invalid!(Unsupported: "LIMIT and OFFSET take no subquery: filter on row_number()"),
             _ => Ok::<_, QueryError>(()),
         })?;
-        while let Expr::Nested(inner) = count {
-            *count = std::mem::replace(inner, Expr::value(Value::Null));
-        }
-        if is_quoted(count) || !matches!(count, Expr::Value(_) | Expr::Cast { data_type: DataType::BigInt(_), .. }) {
+        if let Some(rows) = written_count(count) {
+            *count = number(rows.to_string());
+        } else if is_quoted(count)
+            || !matches!(count, Expr::Value(_) | Expr::Cast { data_type: DataType::BigInt(_), .. })
+        {
             *count = cast(count.clone(), DataType::BigInt(None));
         }
     }
     Ok(())
+}
+
+/// A small whole number, whatever quotes, brackets and casts to integers it has.
+fn written_count(count: &Expr) -> Option<i16> {
+    use DataType::{BigInt, Int, Int2, Int4, Int8, Integer, SmallInt};
+    match count {
+        Expr::Nested(inner) => written_count(inner),
+        Expr::Cast {
+            expr,
+            data_type: SmallInt(_) | Int2(_) | Int(_) | Integer(_) | Int4(_) | BigInt(_) | Int8(_),
+            ..
+        } => written_count(expr),
+        Expr::Value(value) if let Value::Number(digits, _) | Value::SingleQuotedString(digits) = &value.value => {
+            digits.parse().ok()
+        }
+        _ => None,
+    }
 }
 
 /// Makes a whole column of `VALUES` a float, NUMERIC or a time with a zone if one of its cells is.

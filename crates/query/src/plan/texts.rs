@@ -65,7 +65,9 @@ pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
         ("upper", [_]) => Exact::Case(Case::Upper).call(args),
         ("initcap", [_]) => Exact::Case(Case::Initials).call(args),
         // An empty list has no dimension.
-        ("array_length", _) => nullif(cast(function.call(args), DataType::Int64), lit(0i64)),
+        ("array_length", _) => {
+            Exact::Within(32).call(vec![nullif(cast(function.call(args), DataType::Int64), lit(0i64))])
+        }
         ("split_part", [_, _, _]) if types[..2].iter().all(DataType::is_string) && types[2].is_integer() => {
             Exact::Part.call(args)
         }

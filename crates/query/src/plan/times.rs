@@ -146,9 +146,9 @@ pub(super) fn arithmetic(operator: Operator, mut args: Vec<Expr>, types: &[DataT
     for (nth, arg) in args.iter_mut().enumerate() {
         let to = match (&types[nth], &types[1 - nth]) {
             // DataFusion would drop the hours.
-            (Date32, Duration(_) | Interval(_)) => WALL_TIME,
+            (Date32, Duration(_) | Interval(_) | Timestamp(_, None)) => WALL_TIME,
             (Date32 | Timestamp(_, None), Timestamp(_, Some(_))) => instant_type(),
-            (Duration(_), Duration(_) | Interval(_)) => INTERVAL,
+            (Duration(_), other) if is_span(other) || other.is_string() => INTERVAL,
             (_, Duration(_) | Interval(_)) if text_of(arg).is_some() => INTERVAL,
             (_, Timestamp(..)) if text_of(arg).is_some() && operator == Operator::Plus => INTERVAL,
             (_, other @ (Timestamp(..) | Date32)) if text_of(arg).is_some() && operator == Operator::Minus => {

@@ -155,12 +155,13 @@ pub(crate) fn is_int4(expr: &Expr, scope: &Scope) -> bool {
 
 /// The bits in which PostgreSQL holds this integer. NULL and quoted literals have none of their own.
 fn bits(expr: &Expr, scope: &Scope) -> u8 {
-    const COUNTS: [&str; 8] =
-        ["character_length", "octet_length", "strpos", "ascii", "ntile", "grouping", "cardinality", "array_length"];
+    const COUNTS: [&str; 7] =
+        ["character_length", "octet_length", "strpos", "ascii", "ntile", "grouping", "cardinality"];
     let widest = |operands: Vec<&Expr>| operands.into_iter().map(|it| bits(it, scope)).max().unwrap_or(0);
     match (expr, Exact::of(expr)) {
         (_, Some((Exact::Within(bits), _))) => *bits,
         (_, Some((Exact::Shared, _))) => 64,
+        _ if let Some(("nullif", [first, _])) = lineage::call_of(expr) => bits(first, scope),
         _ if let Some(choices) = lineage::choices(expr) => widest(choices),
         _ if let Some(sources) = lineage::of_value(expr, scope) => bits_of(sources),
         (_, Some((Exact::Apply(_), operands))) => widest(operands.iter().collect()),

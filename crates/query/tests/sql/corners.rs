@@ -202,6 +202,44 @@ async fn a_count_of_rows_is_any_number_rounded() {
 }
 
 #[tokio::test]
+async fn a_correlated_value_is_limited_to_one_row_in_any_spelling() {
+    let first = |count| {
+        format!(
+            "select (select t.block from blocks t where t.block = b.block order by 1 limit {count}) from blocks b where block = 7"
+        )
+    };
+    expect_everywhere(&[(&first("'1'"), "7"), (&first("('1')::bigint"), "7"), (&first("1::int"), "7")]).await;
+}
+
+#[tokio::test]
+async fn a_difference_of_times_keeps_its_days_whatever_it_meets() {
+    let (late, early) = ("timestamp '2025-03-01 07:00'", "timestamp '2025-01-02'");
+    let days = |rows: String| format!("select min(extract(day from x)) from ({rows}) s(x)");
+    expect_everywhere(&[
+        (&days(format!("select {late} - {early} + '1 hour'")), "58"),
+        (&days(format!("select '1 hour' + ({late} - {early})")), "58"),
+        (&days(format!("select {late} - {early} union all select {late} - date '2025-01-01'")), "58"),
+        (&days(format!("select coalesce({late} - {early}, date '2025-01-01' - {late})")), "58"),
+        (&days(format!("select case when true then {late} - date '2025-01-01' else {late} - {early} end")), "59"),
+        (&days(format!("select {late} - {early} union all select now() - {early} where false")), "58"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn array_length_is_an_integer_and_nullif_as_wide_as_its_first_argument() {
+    let quarter = |term| format!("select n / 4 from (select sum({term}) n from blocks where block < 5) s");
+    let steps = "select 1 union all select n + array_length(array[n], 1) from r where n < 6";
+    expect_everywhere(&[
+        (&quarter("array_length(array[block, block], 1)"), "2"),
+        (&quarter("nullif(2, block + 9)"), "2"),
+        (&quarter("nullif(block, 9)"), "2.5"),
+        (&format!("with recursive r(n) as ({steps}) select max(n) from r"), "6"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn nullif_keeps_a_time_that_the_clocks_skip() {
     let cluster = Cluster::new().await;
     for (value, wanted) in [
