@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use unicode_normalization::UnicodeNormalization;
 
 pub const QUOTATION_MARKS: [char; 4] = ['"', '\u{201c}', '\u{201d}', '\u{201e}'];
+pub const APOSTROPHES: [char; 3] = ['\'', '\u{2018}', '\u{2019}'];
 
 /// Names, and what each stands for, to be found under any spelling.
 pub struct Names<'a, T>(HashMap<String, Vec<(&'a str, T)>>);
@@ -25,11 +26,12 @@ impl<'a, T> Names<'a, T> {
     }
 }
 
-/// What all spellings of a name share, whatever their case, their spacing, their quotation marks and the way that accents are encoded.
+/// What all spellings of a name share, whatever their case, their spacing, their quotation marks, their apostrophes and the way that accents are encoded.
 pub fn plain(name: &str) -> String {
     let is_unseen =
         |c: &char| c.is_whitespace() || matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}');
-    name.nfkc().filter(|c| !is_unseen(c) && !QUOTATION_MARKS.contains(c)).collect::<String>().to_lowercase()
+    let is_mark = |c: &char| QUOTATION_MARKS.contains(c) || APOSTROPHES.contains(c);
+    name.nfkc().filter(|c| !is_unseen(c) && !is_mark(c)).collect::<String>().to_lowercase()
 }
 
 /// The name as someone who sees it would type it: with no no-break space, and nothing invisible around it.

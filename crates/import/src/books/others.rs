@@ -14,7 +14,11 @@ const NUMERALS: [&str; 20] = [
 impl BooksFile {
     /// Takes the unlisted funds for others than `fund`, unless one may be a slip for it.
     pub fn skip_unlisted_beside(&mut self, fund: &str) -> Result<(), ImportError> {
-        let slips = self.unlisted_funds.iter().filter(|(name, _)| may_be_stand_in(name) || may_be_misspelt(name, fund));
+        let is_slip = |name: &str| {
+            let without_marks = name.trim_end_matches(|c: char| !c.is_alphanumeric());
+            may_be_stand_in(name) || may_be_misspelt(name, fund) || may_be_misspelt(without_marks, fund)
+        };
+        let slips = self.unlisted_funds.iter().filter(|(name, _)| is_slip(name));
         if let Some((name, &line)) = slips.min_by_key(|&(_, line)| line) {
             let cause =
                 format!("fund {} may be meant for {}: correct it, or remove its rows", quoted(name), quoted(fund));
@@ -34,16 +38,20 @@ fn may_be_misspelt(name: &str, fund: &str) -> bool {
     let adds_a_word = before_last_word == Some(plain(fund));
     let (whole, own) = (plain(name), plain(fund));
     let adds_a_class = whole.starts_with(&own) && !name.ends_with(char::is_lowercase);
-    let is_one_slip = strsim::osa_distance(&whole, &own) == 1 && !adds_a_class;
+    let is_near = strsim::osa_distance(&whole, &own) == 1 && !adds_a_class
+        || strsim::hamming(&whole, &own).is_ok_and(|wrong| wrong <= slips_in(&own));
     let ((name, its_place), (fund, own_place)) = (in_series(name), in_series(fund));
     // As in `fund-000l`, where what is left of the number counts as part of the stem.
-    if is_one_slip && own_place.is_some() && name.len() > fund.len() {
+    if is_near && own_place.is_some() && name.len() > fund.len() {
         return true;
     }
-    let slips = if fund.chars().count() < 6 { 1 } else { 2 };
     !(adds_a_word && its_place.is_some())
         && (its_place.is_none() || own_place.is_none() || its_place == own_place)
-        && strsim::osa_distance(&name, &fund) <= slips
+        && strsim::osa_distance(&name, &fund) <= slips_in(&fund)
+}
+
+fn slips_in(name: &str) -> usize {
+    if name.chars().count() < 6 { 1 } else { 2 }
 }
 
 /// The plain name without a closing number, Roman numeral or single letter, and that in one form.

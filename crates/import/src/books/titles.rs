@@ -3,6 +3,7 @@
 use super::lists::{FundNames, Lists, TokenNames};
 use crate::ImportError;
 use crate::header::{Header, above_header};
+use crate::names::APOSTROPHES;
 use crate::number::is_digits;
 
 /// What follows `in` where a title scales the amounts.
@@ -90,6 +91,8 @@ fn states_a_scale(text: &str) -> bool {
     let is_plural = |word: &str| matches!(word, "thousands" | "millions" | "billions" | "000s");
     let follows = |(nth, [before, word]): (usize, &[String; 2])| match (&**before, &**word) {
         ("in", word) if SHORT_SCALES.contains(&word) => stands_apart(nth + 1) || is_unit(nth + 2),
+        // As in `v1.000`.
+        (before, "000") if before.ends_with(char::is_numeric) && around(nth + 1).0.ends_with('.') => false,
         (before, "000" | "000s") => !is_digits(before),
         ("in", word) => is_scale(word),
         ("en", word) => matches!(word, "milliers" | "millions" | "miles" | "millones"),
@@ -99,7 +102,7 @@ fn states_a_scale(text: &str) -> bool {
     let is_plain_plural =
         |(nth, word): (usize, &String)| is_plural(word) && (written[nth] == word || nth + 1 == words.len());
     let opens_with_zeros = written.first() == Some(&"000")
-        && (follows_sign(0) || around(0).0.ends_with(['\'', '\u{2018}', '\u{2019}', '(']));
+        && (follows_sign(0) || around(0).0.ends_with(APOSTROPHES) || around(0).0.ends_with('('));
     opens_with_zeros
         || words.array_windows().enumerate().any(follows)
         || words.iter().enumerate().any(|word| scales_currency(word) || is_plain_plural(word))

@@ -284,6 +284,10 @@ fn a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund() {
     for slip in ["fund-000l", "fund-00o1", "fund-O001", "fund-00x01", "fund-0001q"] {
         assert_refused(skips("fund-0001", slip), 3, "may be meant for");
     }
+    for slip in ["fund-0001.", "fund-0001*", "fund-0001 *", "fund-0001..", "fund-OO01", "fund-0O0l", "fund-OO02"] {
+        assert_eq!(skips("fund-0001", slip).is_ok(), slip == "fund-OO02", "{slip}");
+    }
+    assert_refused(skips("Oak I", "Oak I."), 3, "may be meant for");
     for (asked, other) in [
         ("fund-0001", "fund-0011"),
         ("Class 1", "Class 1A"),
@@ -292,6 +296,9 @@ fn a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund() {
         ("Oak II", "Oak II A"),
         ("Elm 1", "Elm 1 B"),
         ("Class A", "Class A2"),
+        ("Class A", "Class B2"),
+        ("Class 1", "Class 2A"),
+        ("Oak I", "Oak II."),
     ] {
         assert_eq!(skips(asked, other), Ok(()), "{other}");
     }
@@ -341,7 +348,7 @@ fn three_zeros_scale_the_amounts_above_the_header_and_below_it() {
         assert_refused(books(format!("fund,token,amount\n,,{scale}\nYew,GOLD,7")), 2, "in full");
     }
     assert_refused(books("fund,token,amount\nYew,GOLD,7\nTotal (thousands),,7"), 3, "in full");
-    books("Entity,000\nfund,token,amount\nYew,GOLD,7000\nTotal,,7'000").unwrap();
+    books("Entity,000\nVersion v1.000\nfund,token,amount\nYew,GOLD,7000\nTotal,,7'000").unwrap();
 }
 
 #[test]

@@ -113,6 +113,8 @@ fn a_table_that_could_be_misread_is_refused() {
         (funds(format!("fund,wallet,from_block,to_block\nA,{WALLET},5,5")), 2, "must be above"),
         (funds(format!("fund,wallet,from_block\nA,{WALLET},-1")), 2, "not a block number"),
         (funds(format!("fund,wallet\nA,{WALLET}\n,{WALLET}")), 3, "fund is empty"),
+        (funds(format!("fund,wallet\nJames's,{WALLET}\nJames\u{2019}s,{WALLET}")), 3, "use one spelling"),
+        (funds(format!("fund,wallet\n+Oak,{WALLET}\n'+Oak,{WALLET}")), 3, "use one spelling"),
         (funds(format!("fund,wallet\nOak I,{WALLET}\nOAK  I,{WALLET}")), 3, "use one spelling"),
         (funds(format!("fund,wallet\nÉlan,{WALLET}\nE\u{301}lan,{WALLET}")), 3, "use one spelling"),
         (funds(format!("fund,wallet\nOak,{WALLET}\nO\u{200b}ak,{WALLET}")), 3, "use one spelling"),

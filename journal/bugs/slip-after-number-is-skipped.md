@@ -1,0 +1,14 @@
+# A mark after a fund's number made it another fund
+
+**Found by** an independent test of the analyst's manual, run by a model. 0.3.0 has it too.
+
+**How it showed.** An analyst who is limited to `fund-0001` sent books with a row for `fund-0001.`, `fund-0001*` or `fund-OO01`. The row was left out with a note,
+and "breaks: 0" was certified. The manual refuses a name within two slips.
+
+**Cause.** Any last character that is no lower-case letter passed for a share class. And the name was short, so allowed one slip, by its stem `fund-`.
+
+**Fix.** A name is also judged without its closing marks. Two wrong characters in the number count by the whole name's length.
+
+**Cost.** `Fund A+` beside `Fund A` is refused for a limited analyst, who must remove its rows.
+
+**Test.** `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund`.
