@@ -265,11 +265,13 @@ fn behind_first_break(reply: &Value) -> Option<String> {
     let [fund, token] = ["fund", "token"].map(|field| reply["breaks"][0][field].as_str());
     // Users' text must not drive the terminal.
     let fund = shlex::try_quote(fund.filter(|fund| !fund.contains(char::is_control))?).ok()?;
-    let [block, funds, tokens] = ["block", "funds_version", "tokens_version"].map(|field| &reply[field]);
+    let [block, funds, tokens, decoder] =
+        ["block", "funds_version", "tokens_version", "decoder_version"].map(|field| &reply[field]);
     let provisional = if reply["certified"] == true { "" } else { " --provisional" };
     let end_of_options = if fund.trim_start_matches(['\'', '"']).starts_with('-') { "-- " } else { "" };
     let question = format!(
-        "--of-token {} --at {block}{provisional} --funds-version {funds} --tokens-version {tokens} {end_of_options}{fund}",
+        "--of-token {} --at {block}{provisional} --funds-version {funds} --tokens-version {tokens} \
+         --decoder-version {decoder} {end_of_options}{fund}",
         token?
     );
     Some(format!(

@@ -184,6 +184,9 @@ async fn a_break_leads_to_its_movements_and_wallets() -> Result<()> {
     let books = world.turn.site.write("books.csv", "fund,token,amount\nOak I,CASH,2400.5")?;
     let report = shell(&format!("ledgerproof reconcile {} --at 200", text(&books)))?;
     let commands: Vec<_> = report.lines().filter(|line| line.starts_with("  ledgerproof")).collect();
+    for version in ["--funds-version", "--tokens-version", "--decoder-version"] {
+        assert!(commands.iter().all(|command| command.contains(version)), "{version}: {report}");
+    }
     let time = client.rows("select time from blocks where block = 100").await?[0][0].take();
     let time: jiff::Timestamp = serde_json::from_value(time)?;
     let moved = shell(&format!("{} --format csv", commands[0]))?;
