@@ -83,6 +83,28 @@ impl World {
         self.site.write("funds.csv", &format!("fund,wallet,from_block,to_block\n{}", holds.collect::<String>()))?;
         self.run(0, "funds import funds.csv").map(drop)
     }
+
+    /// Has W pass a checkpoint whose signature is wrong until it is released, and gives its height.
+    ///
+    /// Only the tip can do without a checkpoint. If that falls behind, backfill lists a gap, and a later one is tried.
+    async fn miss_a_checkpoint(&self) -> Result<u64> {
+        let rpc = self.chain.rpc();
+        let attempt = || async {
+            self.chain.control("release", &json!({})).await?;
+            let missed = self.cluster.certified(rpc.settled().await?).await? + 128;
+            self.chain.control("bad_signature", &json!({"block": missed})).await?;
+            ensure!(rpc.settled().await? < missed, "it was published too soon");
+            let is_passed = || async {
+                let gaps = self.client().get("/v1/gaps", &[]).await?.ok()?;
+                let is_passed = self.client().watermark().await? > Some(missed);
+                ensure!(is_passed || gaps["gaps"][0]["last_block"] == missed, "W is below it: {gaps}");
+                Ok(is_passed)
+            };
+            ensure!(until("W or a gap to reach it", is_passed).await?, "its blocks were left to backfill");
+            Ok(missed)
+        };
+        until("W to pass over a checkpoint", attempt).await
+    }
 }
 
 fn start_cluster(site: &Site, chain: &Chain, options: &str) -> Result<Cluster> {
@@ -303,8 +325,7 @@ async fn clusters_with_different_range_borders_sign_the_same_root() -> Result<()
 #[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_that_comes_late_changes_no_certificate() -> Result<()> {
     let world = World::start().await?;
-    let missed = world.chain.rpc().settled().await? + 128;
-    world.chain.control("bad_signature", &json!({"block": missed})).await?;
+    let missed = world.miss_a_checkpoint().await?;
     world.cluster.certified(missed + 9 * 64).await?;
     let path = format!("/v1/certificate?fund=fund-0002&at={}&log_size={}", missed - 5, missed + 65);
     let early = world.client().get(&path, &[]).await?;
@@ -322,10 +343,9 @@ async fn a_checkpoint_that_comes_late_changes_no_certificate() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_late_checkpoint_is_taken_while_a_higher_one_is_in_dispute() -> Result<()> {
     let world = World::start().await?;
-    let missed = world.chain.rpc().settled().await? + 128;
-    world.chain.control("bad_signature", &json!({"block": missed})).await?;
-    world.cluster.certified(missed + 128).await?;
-    world.chain.control("conflicting_checkpoint", &json!({})).await?;
+    let missed = world.miss_a_checkpoint().await?;
+    let known = world.cluster.certified(missed + 128).await?;
+    world.chain.control("conflicting_checkpoint", &json!({"block": known})).await?;
     until("the dispute", || async {
         let watermark = world.client().get("/v1/watermark", &[]).await?.ok()?;
         ensure!(watermark["disputed_from"].as_u64() > Some(missed), "{watermark}");

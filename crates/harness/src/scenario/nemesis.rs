@@ -9,14 +9,14 @@ use crate::cluster::{Cluster, Node};
 use crate::question::{Outcome, Question};
 use crate::record::{Entry, Fault, Reach, Recorder, now};
 use crate::rpc::Position;
-use crate::wait::{POLL_INTERVAL, require, until, within};
+use crate::wait::{PATIENCE, POLL_INTERVAL, require, until, within};
 use anyhow::{Context, Result, bail, ensure};
 use rand::prelude::*;
 use serde_json::json;
 use std::time::Duration;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// How long to look for the leader or tip owner before hitting a random node. Another fault may leave none.
 const AIM_LIMIT: Duration = Duration::from_secs(3);
@@ -27,7 +27,7 @@ const TOP_UP_INTERVAL: Duration = Duration::from_millis(100);
 /// How far above the head events are withheld, so that the call arrives before the block is mined.
 const WITHHOLD_LEAD_BLOCKS: u64 = 40;
 
-/// Events are withheld before they exist, so a block may have none of those that were named.
+/// Events are withheld before they exist, so a block may have none of those that were named, or be mined too soon.
 const WITHHOLD_TRIES: usize = 10;
 
 /// Between the lists of gaps that are asked for while events are withheld.
@@ -273,35 +273,63 @@ impl<'a> Nemesis<'a> {
         let event = |tx_index| Position { block, tx_index, event_index: rng.random_range(0..2) };
         let mut events: Vec<_> = (0..6).map(event).collect();
         self.chain.withhold(&events).await?;
-        ensure!(rpc.head().await?.number < block, "block {block} was mined before its events could be withheld");
+        if rpc.head().await?.number >= block {
+            // The block may have been served whole. Its events may be listed, and need not be.
+            return self.release(Vec::new(), events).await;
+        }
         let settled = || async { require(rpc.settled().await? >= block, "it is not settled") };
+        let mut absent = Vec::new();
         let hold = async {
             until("the incomplete block to settle", settled).await?;
-            // The load's own lists come by chance, and a short hold could end with none.
-            let keep_asking = async {
-                loop {
-                    self.ask_for_gaps().await;
-                    sleep(LISTING_INTERVAL).await;
-                }
-            };
-            tokio::time::timeout(lasts, keep_asking).await.ok();
-            anyhow::Ok(self.ask_for_gaps().await)
+            let real: Vec<_> = rpc.logs(block..=block).await?.iter().map(|log| log.position()).collect();
+            absent.extend(events.extract_if(.., |event| !real.contains(event)));
+            anyhow::Ok(self.hold(&events, lasts).await)
         };
-        let mut hold = std::pin::pin!(hold);
-        let (is_answered, had_majority) = tokio::select! {
-            is_answered = &mut hold => (is_answered?, self.voters.most_are_sound()),
-            () = self.majority_is_lost() => (hold.await?, false),
+        let (is_answered, had_majority) = {
+            let mut hold = std::pin::pin!(hold);
+            tokio::select! {
+                is_answered = &mut hold => (is_answered?, self.voters.most_are_sound()),
+                () = self.majority_is_lost() => (hold.await?, false),
+            }
         };
         let several_are_struck = || self.voters.several_are_struck();
         if !is_answered && !had_majority && several_are_struck() {
             // The faults left no quorum, and so nobody who could list anything. The wait begins again, once, after them.
-            let is_over = || async { require(self.ask_for_gaps().await || !several_are_struck(), "no node answers") };
+            let is_over =
+                || async { require(!self.ask_for_gaps().await.is_empty() || !several_are_struck(), "no node answers") };
             until("the outage to end", is_over).await?;
-            sleep(lasts).await;
-            self.ask_for_gaps().await;
+            self.hold(&events, lasts).await;
         }
-        let real: Vec<_> = rpc.logs(block..=block).await?.iter().map(|log| log.position()).collect();
-        let absent = events.extract_if(.., |event| !real.contains(event)).collect();
+        self.release(events, absent).await
+    }
+
+    /// Waits for `lasts`, and tells whether any node then gives a list of gaps.
+    ///
+    /// Until `events` are listed, the time in which a node waited for a core does not count.
+    async fn hold(&self, events: &[Position], lasts: Duration) -> bool {
+        let waits = || Vec::from_iter(self.cluster.nodes.iter().map(|node| node.process.wait_for_cores()));
+        let (began, before) = (Instant::now(), waits());
+        let denied = || waits().iter().zip(&before).map(|(now, &before)| now.saturating_sub(before)).max();
+        // The load's own lists come by chance, and a short hold could end with none.
+        let keep_asking = async {
+            loop {
+                self.ask_for_gaps().await;
+                sleep(LISTING_INTERVAL).await;
+            }
+        };
+        tokio::time::timeout(lasts, keep_asking).await.ok();
+        loop {
+            let (asked_after, lists) = (began.elapsed(), self.ask_for_gaps().await);
+            let is_listed = lists.iter().any(|gaps| events.iter().all(|event| gaps.contains(event)));
+            if is_listed || asked_after + LISTING_INTERVAL >= PATIENCE.min(lasts + denied().unwrap_or_default()) {
+                return !lists.is_empty();
+            }
+            sleep(LISTING_INTERVAL).await;
+        }
+    }
+
+    /// Records what was withheld, and tells whether any of it exists.
+    async fn release(&self, events: Vec<Position>, absent: Vec<Position>) -> Result<bool> {
         let any_exists = !events.is_empty();
         self.recorder.push(Entry::Withheld { events, absent, released: now() });
         self.chain.control("release", &json!({})).await.map(|()| any_exists)
@@ -327,13 +355,13 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// Records every node's list of gaps, and tells whether any gave one.
-    async fn ask_for_gaps(&self) -> bool {
+    /// Asks every node for its list of gaps, and records the replies. Returns the lists that were given.
+    async fn ask_for_gaps(&self) -> Vec<Vec<Position>> {
         let asking = self.cluster.clients.iter().map(|client| {
             let client = client.with_timeout(AIM_LIMIT);
             async move { self.recorder.ask(&client, Question::Gaps).await }
         });
         let outcomes = futures::future::join_all(asking).await;
-        outcomes.iter().any(|outcome| matches!(outcome, Outcome::Gaps(_)))
+        outcomes.into_iter().filter_map(|it| if let Outcome::Gaps(gaps) = it { Some(gaps) } else { None }).collect()
     }
 }

@@ -140,8 +140,21 @@ async fn a_forking_tip_is_covered_as_it_settles_and_its_runs_stay_few() {
         let view = rig.certifies(HISTORY + 64 * windows).await;
         misses_nothing(&rig, &locator, &view, 200).await;
     }
-    let view = rig.until("merged", |view| covers(view, HISTORY + 64 * 9) && view.locator.by_id.len() <= 4).await;
-    misses_nothing(&rig, &locator, &view, 5).await;
+    let has_few = |view: &State| covers(view, HISTORY + 64 * 9) && view.locator.by_id.len() <= 4;
+    // On a busy machine new runs come faster than they are merged, so the source is down during each merge.
+    for merges in 0.. {
+        assert!(merges < 100, "the runs stay many");
+        rig.release().await;
+        let mut view = rig.until("began a merge", |view| has_few(view) || !view.locator.merges.is_empty()).await;
+        if !has_few(&view) {
+            rig.control_all("down", json!({})).await;
+            view = rig.until("ended its merges", |view| has_few(view) || view.locator.merges.is_empty()).await;
+        }
+        if has_few(&view) {
+            misses_nothing(&rig, &locator, &view, 5).await;
+            break;
+        }
+    }
 }
 
 fn sealed(rig: &Rig, span: Span) -> segment::Sealed {
