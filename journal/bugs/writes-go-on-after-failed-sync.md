@@ -22,5 +22,6 @@ questions get 503 until one is restarted.
 `a_store_takes_no_copy_after_a_sync_of_its_nodes_ledger_has_failed`, and for the query log
 `after_a_failed_sync_a_spool_takes_no_line_and_still_gives_those_that_it_has`.
 
-An independent test of that fix, run by a model, found that a failed sync of the spool's folder during a collection was still ignored. It now counts too. Only
-that test's script shows it, by strace.
+An independent test of that fix, run by a model, found that a failed sync of the spool's folder during a collection was still ignored. It now counts too:
+`after_a_failed_sync_of_its_folder_in_a_collection_a_spool_takes_no_entry_until_a_restart` and `a_failed_sync_counts_too_when_a_lost_folder_is_made_again`.
+Both were seen to fail without that. My first form of them did not, since a spool that has just missed a collection takes no entry in any case.

@@ -2,6 +2,8 @@
 
 #![cfg(target_os = "linux")]
 
+#[path = "../../net/tests/failing_disk/mod.rs"]
+mod failing_disk;
 #[allow(dead_code)]
 #[path = "cluster/rig.rs"]
 mod rig;
@@ -9,41 +11,20 @@ mod rig;
 use parking_lot::Mutex;
 use rig::{Cluster, eventually};
 use std::collections::BTreeMap;
-use std::ffi::{c_int, c_void};
-use std::path::PathBuf;
-
-const EIO: c_int = 5;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 /// By a member's ledger folder: how many reads of its log have failed, and how many will. One that is set aside is mended.
 static UNREADABLE: Mutex<BTreeMap<PathBuf, (usize, usize)>> = Mutex::new(BTreeMap::new());
 
-#[allow(unsafe_code)]
-unsafe extern "C" {
-    fn __errno_location() -> *mut c_int;
-    fn preadv(descriptor: c_int, parts: *const [usize; 2], count: c_int, offset: i64) -> isize;
-}
-
-/// Takes the place of the C library's, in this test's program only.
-#[allow(unsafe_code)]
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, length: usize, offset: i64) -> isize {
-    let file = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+fn read_fails(file: &Path, _: Range<i64>) -> bool {
     let mut folders = UNREADABLE.lock();
     let folder = folders.iter_mut().find(|(dir, _)| file.starts_with(dir) && !dir.join("raft.damaged.1").exists());
-    // SAFETY: each thread has a valid place for its error number. An `iovec` is an address and a length, and the caller
-    // vouches for these.
-    unsafe {
-        if let Some((_, (failed, _))) = folder.filter(|(_, (failed, most))| failed < most) {
-            *failed += 1;
-            *__errno_location() = EIO;
-            return -1;
-        }
-        drop(folders);
-        preadv(descriptor, &[bytes as usize, length], 1, offset)
-    }
+    folder.filter(|(_, (failed, most))| failed < most).map(|(_, (failed, _))| *failed += 1).is_some()
 }
 
 fn fail_reads(cluster: &Cluster, n: usize, count: usize) {
+    failing_disk::READ_FAILS.get_or_init(|| read_fails);
     UNREADABLE.lock().insert(cluster.dir(n).canonicalize().unwrap(), (0, count));
 }
 

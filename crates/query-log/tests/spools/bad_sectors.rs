@@ -2,47 +2,27 @@
 
 #![cfg(target_os = "linux")]
 
+use crate::failing_disk::READ_FAILS;
 use crate::rig::{Cluster, eventually};
 use anyhow::Result;
 use ledger::{Ledger, Revision};
 use parking_lot::Mutex;
-use std::ffi::{c_int, c_void};
 use std::fs;
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
-
-const EIO: c_int = 5;
 
 /// The second sector of each file in this folder cannot be read.
 static UNREADABLE: Mutex<Option<PathBuf>> = Mutex::new(None);
 
-#[allow(unsafe_code)]
-unsafe extern "C" {
-    fn __errno_location() -> *mut c_int;
-    fn preadv(descriptor: c_int, parts: *const [usize; 2], count: c_int, offset: i64) -> isize;
-}
-
-/// Takes the place of the C library's, in this test's program only.
-#[allow(unsafe_code)]
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, length: usize, offset: i64) -> isize {
-    let file = || fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
-    let is_hit = offset < 8192 && offset + length as i64 > 4096;
-    let fails = is_hit && UNREADABLE.lock().as_ref().is_some_and(|dir| file().starts_with(dir));
-    // SAFETY: each thread has a valid place for its error number. An `iovec` is an address and a length, and the caller
-    // vouches for these.
-    unsafe {
-        if fails {
-            *__errno_location() = EIO;
-            return -1;
-        }
-        preadv(descriptor, &[bytes as usize, length], 1, offset)
-    }
+fn read_fails(file: &Path, bytes: Range<i64>) -> bool {
+    bytes.start < 8192 && bytes.end > 4096 && UNREADABLE.lock().as_ref().is_some_and(|dir| file.starts_with(dir))
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sector_that_stays_unreadable_is_reported_and_counts_as_damage_and_one_that_fails_once_does_not() -> Result<()>
 {
+    READ_FAILS.get_or_init(|| read_fails);
     let cluster = Cluster::of(2).await?;
     let dir = cluster.spool(0).canonicalize()?;
     let files = |start: &str| {
