@@ -13,4 +13,4 @@ and no other kind of question. A refused provisional cursor must have that code 
 **The other three.** [Losses in the query log](query-log-answers-before-its-sync.md) and [revoked tokens](cut-off-node-trusts-its-old-view.md) were fixed in
 the system. The replies of 0.2.0 were excused in one run across an upgrade, and neither judge has any such rule.
 
-**Test.** `test_a_period_with_no_block`.
+**Test.** `test_a_period_with_no_block`. It was seen to fail if the 400 is not demanded, and if such a reply is passed over unread.

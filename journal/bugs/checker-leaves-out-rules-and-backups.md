@@ -19,4 +19,5 @@ allows, and lacked no judged entry. That demand is gone; the entries themselves 
 **The long scenario.** `scenarios/long/every-field.toml` had been stopped after 370 s with no verdict. It does not hang: on a very busy machine it passed in 11 minutes, of which
 the checker took five and a half to read and judge 1.1M blocks.
 
-**Tests.** `test_a_rule_that_is_ignored_or_applied_to_an_earlier_version` and `test_a_backup_that_lacks_a_change`.
+**Tests.** `test_a_rule_that_is_ignored_or_applied_to_an_earlier_version` and `test_a_backup_that_lacks_a_change`. Each was seen to fail
+with its judge made to accept any reply.

@@ -26,7 +26,8 @@ So that chance fails no run, both judges ask these questions themselves once the
 
 **Tests.** `a_right_watermark_does_not_pass_a_record_in_which_every_query_was_refused`, `a_record_that_leaves_a_promise_untested_does_not_pass_in_full`,
 `the_limits_on_time_are_not_kept_by_measuring_nothing`, `test_a_promise_is_not_kept_with_nothing_asked_or_no_reply` and
-`test_a_promise_is_not_kept_with_a_part_untested`. The benchmarks' and the faults' own guards have no test of their own.
+`test_a_promise_is_not_kept_with_a_part_untested`. Each was seen to fail with its part of the fix undone; the fourth once a late import with no reply
+counted again as well. The benchmarks' and the faults' own guards have no test of their own.
 
 **A fault of this fix.** It also gave the checker's older closing questions 120 s each, where a healed node had had 6 s. An independent review by a model
 refused that as weaker. They have their 6 s and their shared deadline again, and only the new questions wait longer.

@@ -15,4 +15,5 @@ really left no sound majority at some time during it.
 **Left.** The hold still lasts a real time, as it always did. At load averages of 700 to 1,100 on 32 cores, four runs released their event before it was listed. The
 earlier rule would have extended none of them.
 
-**Test.** `two_struck_voters_of_five_leave_a_majority_unless_a_third_is_starting`.
+**Test.** `two_struck_voters_of_five_leave_a_majority_unless_a_third_is_starting`. It was seen to fail under the earlier rule, by which two struck
+voters are no majority. It tests the count of voters: that the hold heeds the count has no test of its own.
