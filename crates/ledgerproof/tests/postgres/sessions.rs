@@ -1,6 +1,6 @@
 //! How long a session's statements and cursors last and what they cost, on a server in this process with no chain.
 
-use crate::{bind, execute, parse, query, transcript};
+use crate::raw::{bind, execute, parse, query, transcript};
 use ledger::{Command, Genesis, LocalLedger, NodeInfo, Role, Roles, User};
 use query::Engine;
 use query_log::QueryLog;
