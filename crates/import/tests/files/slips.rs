@@ -411,3 +411,10 @@ fn known_issue_a_split_block_in_the_only_short_row_reads_as_two_columns() {
         "it was read as two columns"
     );
 }
+
+#[test]
+#[should_panic(expected = "the amount was read as it is written")]
+fn known_issue_a_title_that_scales_the_amounts_in_an_uncommon_wording_is_passed_over() {
+    let read = books("Importi in migliaia\nfund,token,amount\nYew,GOLD,7");
+    assert!(read.is_err(), "the amount was read as it is written");
+}

@@ -277,3 +277,12 @@ fn a_formulas_zero_is_a_result_only_if_its_column_has_another() {
         assert_refused(read(r#"<c t="str"><f>A2</f><v>Yew</v></c>|GOLD|#7"#), 2, "no saved result");
     }
 }
+
+/// The workbook asks for its formulas to be worked out, and only one of them has been.
+#[test]
+#[should_panic(expected = "2*3 was read as 0")]
+fn known_issue_a_formulas_unsaved_zero_is_believed_beside_a_saved_number() {
+    let sheets = [sheet("fund|token|amount\nYew|CASH|<c><f>2*3</f><v>0</v></c>\nYew|GOLD|<c><f>3+4</f><v>7</v></c>")];
+    let read = books(edited(&sheets, "</sheets>", r#"</sheets><calcPr fullCalcOnLoad="1"/>"#));
+    assert!(read.is_err() || amounts(read) != ["0", "7"], "2*3 was read as 0");
+}

@@ -549,3 +549,37 @@ fn a_report_comes_to_rest_although_workers_find_different_faults_and_clears_once
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "it was listed")]
+fn known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while() {
+    // Whichever worker the block falls to, it lacks the block in one of the runs.
+    for able in NODES {
+        on_virtual_time(async {
+            let world = world(0);
+            let (replicas, block) = (world.replicas(2), 100);
+            replicas[0].mood.lock().lies.insert(block, Lie::Skip);
+            for name in NODES {
+                Node::start(&world, name, &replicas[..=usize::from(name == able)], true);
+            }
+            let was_listed = comes_true(&world, |state| is_listed(state, block)).await;
+            certified(&world, HISTORY).await;
+            assert!(!was_listed, "it was listed");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "it ended at the outdated endpoint's checkpoint")]
+fn known_issue_a_restore_ends_too_low_if_only_an_outdated_endpoint_answers_for_a_minute() {
+    on_virtual_time(async {
+        let world = world(0);
+        world.command(Command::AwaitSettledTip(true)).unwrap();
+        let replicas = world.replicas(2);
+        replicas[0].mood.lock().behind = 256;
+        replicas[1].mood.lock().failure = Some((SourceError::Silent, 100));
+        start(&world, &replicas);
+        let is_too_low = |state: &State| !state.is_restoring() && state.log.watermark_end() == HISTORY - 256;
+        assert!(!comes_true(&world, is_too_low).await, "it ended at the outdated endpoint's checkpoint");
+    });
+}

@@ -70,3 +70,16 @@ fn a_restored_ledger_gives_no_lost_versions_number_to_other_content() {
     assert_eq!(Vec::from_iter(state.decoders.abis(DecoderVersion(NOON)).map(|abi| &abi.name)), ["oak", "elm"]);
     assert_eq!(Vec::from_iter(state.decoders.history().map(|it| it.0.0)), [1, NOON, bay.0, box_tree.0]);
 }
+
+#[test]
+#[should_panic(expected = "one number names two contents")]
+fn known_issue_a_restore_on_a_clock_that_is_behind_gives_a_lost_versions_number_again() {
+    let backup = Fixture::new().state.genesis().unwrap();
+    let mut first = restored(&backup, NOON);
+    change_all(&mut first, "oak");
+    let backup = first.state.genesis().unwrap();
+    let (number, lost) = change_all(&mut first, "ash");
+    let mut second = restored(&backup, NOON - 3_600_000);
+    change_all(&mut second, "elm");
+    assert!([lost, [None; 3]].contains(&digests(&second.state, number)), "one number names two contents");
+}

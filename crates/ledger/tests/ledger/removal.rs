@@ -93,6 +93,18 @@ fn a_piece_that_was_given_up_by_force_holds_up_no_later_removal() {
 }
 
 #[test]
+#[should_panic(expected = "the disk of d may have the last bytes")]
+fn known_issue_a_piece_that_0_3_lost_holds_up_the_removal_of_a_store_that_never_had_it() {
+    let (mut old, mut upgraded) = (Fixture::new(), Fixture::new());
+    let id = archive_a_piece(&mut old);
+    lose_everywhere(&mut old, id);
+    // 0.3.0 listed the same, and noted no former holders.
+    (upgraded.state.files, upgraded.state.query_log) = (old.state.files, old.state.query_log);
+    add(&mut upgraded, &["d"], Roles::ALL);
+    remove(&mut upgraded, "d", false).unwrap();
+}
+
+#[test]
 fn no_store_goes_while_blocks_have_no_copy() {
     let mut ledger = Fixture::with_ranges(&[128]);
     ledger.store_next();

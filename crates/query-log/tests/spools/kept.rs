@@ -112,3 +112,20 @@ async fn no_damage_to_such_a_piece_brings_an_entry_that_it_did_not_have() -> Res
     assert!(read.iter().all(|entry| entries.contains(entry)), "{read:?}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is still listed")]
+async fn known_issue_a_piece_that_overlapped_another_stays_listed_as_lost_though_its_entries_are_back() {
+    let ((entries, piece), kept) = (merged().await.unwrap(), Cluster::new().await.unwrap());
+    // The merged piece has another entry between these two.
+    kept.plant(0, &[entries[0].clone(), entries[2].clone()]).unwrap();
+    kept.log(0).collect().await.unwrap();
+    let lost = *kept.ledger.view().files.all().keys().next().expect("it has one piece");
+    kept.store.files.lose(lost);
+    accept_loss(&kept).unwrap();
+    leave_stray(&kept, 0, &piece).unwrap();
+    kept.log(0).take_back_strays().await.unwrap();
+    let (read, _) = kept.read(Filter::default(), None).await.unwrap();
+    assert_eq!(read, entries);
+    assert!(kept.ledger.view().files.get(lost).is_none(), "it is still listed");
+}

@@ -17,6 +17,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use store::{MemoryStore, Priority, Space, Store, StoreError, Strays};
 
 pub const HELD_BYTES: usize = 64 << 10;
+pub const RESERVE_BYTES: u64 = 1 << 20;
+const ROOMY_BYTES: u64 = 1 << 40;
 
 /// What becomes of a spool's folder while its node is stopped.
 pub type Fault = fn(PathBuf) -> std::io::Result<()>;
@@ -195,9 +197,13 @@ impl Cluster {
         anyhow::bail!("n{nth} does not have {text}")
     }
 
+    /// A full disk has an eighth of its reserve left.
     pub fn set_full(&self, nth: usize, is_full: bool) -> std::io::Result<()> {
-        let sign = self.spool(nth).with_extension("full");
-        if is_full { fs::write(sign, "") } else { fs::remove_file(sign) }
+        self.set_free(nth, if is_full { RESERVE_BYTES / 8 } else { ROOMY_BYTES })
+    }
+
+    pub fn set_free(&self, nth: usize, bytes: u64) -> std::io::Result<()> {
+        net::durable::write(&self.spool(nth).with_extension("free"), bytes.to_string().as_bytes())
     }
 
     pub async fn is_ready(&self, nth: usize) -> bool {
@@ -216,9 +222,10 @@ impl Cluster {
     }
 }
 
-/// A disk has an eighth of its reserve left while a file beside its spool says so.
+/// A disk has the room that a file beside its spool names, or else plenty.
 fn gauge(dir: &Path) -> std::io::Result<Space> {
-    Ok(Space { free: if dir.with_extension("full").exists() { 1 << 17 } else { 1 << 40 }, reserve: 1 << 20 })
+    let free = fs::read_to_string(dir.with_extension("free")).map_or(ROOMY_BYTES, |text| text.parse().unwrap());
+    Ok(Space { free, reserve: RESERVE_BYTES })
 }
 
 pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {

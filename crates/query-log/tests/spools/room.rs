@@ -1,6 +1,6 @@
 //! Stores and spools that are full.
 
-use crate::rig::{Cluster, Fault, HELD_BYTES, back_to_image, eventually, of, undo_a_copy_unseen};
+use crate::rig::{Cluster, Fault, HELD_BYTES, RESERVE_BYTES, back_to_image, eventually, of, undo_a_copy_unseen};
 use anyhow::Result;
 use jiff::Timestamp;
 use ledger::Ledger;
@@ -151,17 +151,39 @@ async fn a_backup_is_logged_when_no_spool_has_room_for_a_question() -> Result<()
     Ok(())
 }
 
+fn more_than_a_round_holds() -> String {
+    (0..HELD_BYTES / 8).map(|_| format!("{:x}", rand::random::<u128>())).collect()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn more_waiting_entries_than_a_round_can_hold_keep_no_node_out_and_their_loss_is_named() -> Result<()> {
     let mut cluster = Cluster::of(2).await?;
     cluster.store.is_full.store(true, Ordering::Relaxed);
     cluster.take_image(0)?;
-    let noise = (0..HELD_BYTES / 8).map(|_| format!("{:x}", rand::random::<u128>()));
-    cluster.ask(0, &String::from_iter(noise)).await?;
+    cluster.ask(0, &more_than_a_round_holds()).await?;
     cluster.restart(1, fs::remove_dir_all).await?;
     assert!(cluster.summary().await.is_err(), "a part passed for the whole");
     assert!(cluster.is_ready(1).await);
     cluster.restart(0, back_to_image).await?;
     assert_eq!(cluster.summary().await?, of(&[], &["n1"]));
     Ok(())
+}
+
+/// `backup` is refused if its own entry is.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the rest of the disk is kept for the ledger")]
+async fn known_issue_a_backup_is_refused_while_all_disks_but_one_have_under_a_sixteenth_of_their_reserve() {
+    let cluster = Cluster::of(3).await.unwrap();
+    (1..3).for_each(|nth| cluster.set_free(nth, RESERVE_BYTES / 17).unwrap());
+    let backup = cluster.log(0).request("ana", "take a backup".into()).claiming(Claim::Backup);
+    backup.record(Ok(None)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "too much of the query log waits for room")]
+async fn known_issue_the_log_is_not_read_while_too_much_of_it_waits_for_room_in_the_stores() {
+    let cluster = Cluster::of(2).await.unwrap();
+    cluster.store.is_full.store(true, Ordering::Relaxed);
+    cluster.ask(0, &more_than_a_round_holds()).await.unwrap();
+    cluster.summary().await.unwrap();
 }

@@ -205,3 +205,11 @@ fn erc_20s_transfer_and_one_that_is_indexed_otherwise_cannot_both_be_bound_to_a_
         add_file(&mut decoders, "second", second, &[4]).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "the clashing ABI was bound too")]
+fn known_issue_an_erc_20_abi_that_adds_nothing_guards_no_contract() {
+    let mut decoders = Decoders::default();
+    add(&mut decoders, "true", "Transfer(address indexed from, address indexed to, uint256 value)", &[3]).unwrap();
+    assert!(add(&mut decoders, "odd", ODD_TRANSFERS[0], &[3]).is_err(), "the clashing ABI was bound too");
+}

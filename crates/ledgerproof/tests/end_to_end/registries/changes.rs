@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::http::header::{LOCATION, RETRY_AFTER};
 use futures::future::{BoxFuture, try_join_all};
 use harness::client::Client;
-use harness::wait::until;
+use harness::wait::{require, until};
 use serde_json::{Value, json};
 use std::process::Output;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -237,6 +237,31 @@ async fn reply(connection: &mut (impl AsyncReadExt + Unpin)) -> Result<String> {
     Ok(head + std::str::from_utf8(&body)?)
 }
 
+/// The test plays the proxy, which holds the request back. Nothing tells it from a new one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the later import was undone")]
+async fn known_issue_a_change_with_no_revision_that_is_delayed_in_a_proxy_undoes_a_later_one() {
+    let world = World::certified(SMALL_CHAIN).await.unwrap();
+    let (admin, client) = (&world.cluster.manifest, world.client());
+    let [old, new] = [1, 2].map(|nth| format!("fund,wallet\nOak,{}\n", wallet(nth)));
+    let held = import_with_no_revision(&admin.token, &old);
+    let import = || async { client.upload("/v1/funds", &[], new.clone().into()).await?.ok() };
+    until("the later import", import).await.unwrap();
+    // For 0.11 s the two count as concurrent, and a busy node may refuse anything.
+    let pass_on = || async {
+        let reply = deliver(client.url().trim_start_matches("http://"), &held).await?;
+        require(!reply.contains(" 503 "), reply)
+    };
+    until("the delayed import", pass_on).await.unwrap();
+    let listed = until("the fund", || cli(admin, &["sql", "select wallet from funds where fund = 'Oak'"])).await;
+    assert_eq!(listed.unwrap()["rows"], json!([[wallet(2)]]), "the later import was undone");
+}
+
+fn import_with_no_revision(token: &str, file: &str) -> Vec<u8> {
+    let head = format!("POST /v1/funds HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}");
+    format!("{head}\r\nContent-Length: {}\r\n\r\n{file}", file.len()).into()
+}
+
 /// A node that wakes may refuse the change for another reason, so there are several tries.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision() -> Result<()> {
@@ -251,11 +276,7 @@ async fn a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_nam
     let ways = [(&old, "", false), (&long, "", false), (&old, next, false), (&old, next, true)];
     let mut fenced = 0;
     for (old, later_bytes, is_open) in ways.into_iter().cycle().take(12) {
-        let head = format!(
-            "POST /v1/funds HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nContent-Length: {}",
-            old.len()
-        );
-        let request = format!("{head}\r\n\r\n{old}").into_bytes();
+        let request = import_with_no_revision(token, old);
         let used = || async {
             let mut connection = TcpStream::connect(node).await?;
             revision(&mut connection, token).await.map(|_| connection)
