@@ -9,7 +9,9 @@ use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DataFusionError, JoinType, Result};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::{
+    conjunction, find_out_reference_exprs, split_conjunction, split_conjunction_owned,
+};
 use datafusion::logical_expr::{
     Distinct, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, ident, when,
 };
@@ -69,17 +71,54 @@ pub(super) fn without_keys(join: &mut Join) {
     }
 }
 
-fn is_correlated(plan: &LogicalPlan) -> bool {
-    !plan.all_out_ref_exprs().is_empty()
+/// The references to rows outside `plan`. DataFusion also counts those of a lateral join within it to its own left side.
+pub(super) fn outer_references(plan: &LogicalPlan) -> Vec<Expr> {
+    let mut references: Vec<_> = match plan {
+        LogicalPlan::Join(join) => [outer_references(&join.left), references_past_left(join)].concat(),
+        _ => plan.inputs().into_iter().flat_map(outer_references).collect(),
+    };
+    references.extend(plan.expressions().iter().flat_map(find_out_reference_exprs));
+    references
+}
+
+/// Those of the right side that the left side does not give. The binder lets no relation hide an outer one.
+fn references_past_left(join: &Join) -> Vec<Expr> {
+    let mut references = outer_references(&join.right);
+    references.retain(|it| !matches!(it, Expr::OuterReferenceColumn(_, name) if join.left.schema().has_column(name)));
+    references
+}
+
+pub(super) fn is_correlated(plan: &LogicalPlan) -> bool {
+    !outer_references(plan).is_empty()
+}
+
+/// Corrects what a subquery lists as its outer references, by which DataFusion tells whether it is correlated.
+pub(super) fn with_outer_references(mut step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if let LogicalPlan::Subquery(rows) = &mut step {
+        rows.outer_ref_columns = outer_references(&rows.subquery);
+    }
+    Ok(Transformed::yes(step))
+}
+
+/// A lateral subquery that names no outer row is a plain one.
+pub(super) fn lateral(subquery: Subquery) -> Result<LogicalPlan> {
+    check(&subquery, false)?;
+    Ok(match is_correlated(&subquery.subquery) {
+        true => LogicalPlan::Subquery(subquery),
+        false => Arc::unwrap_or_clone(subquery.subquery),
+    })
 }
 
 fn check_step(plan: &LogicalPlan, above: Above) -> Result<()> {
     if !is_correlated(plan) {
         return Ok(());
     }
-    match pass(plan, above)? {
-        Ok(above) => plan.inputs().into_iter().try_for_each(|input| check_step(input, above)),
-        Err(step) => invalid!("a correlated subquery cannot have {step} over its correlated rows: write a join"),
+    match (pass(plan, above)?, plan) {
+        // It names a row two queries out.
+        (_, LogicalPlan::Subquery(_)) => invalid!("{UNSUPPORTED_SUBQUERY}"),
+        (Ok(above), LogicalPlan::Join(join)) if references_past_left(join).is_empty() => check_step(&join.left, above),
+        (Ok(above), _) => plan.inputs().into_iter().try_for_each(|input| check_step(input, above)),
+        (Err(step), _) => invalid!("a correlated subquery cannot have {step} over its correlated rows: write a join"),
     }
 }
 
@@ -89,7 +128,7 @@ fn pass(plan: &LogicalPlan, above: Above) -> Result<Result<Above, &'static str>>
     let grouped = Above { has_grouping: true, is_test: false, ..stepped };
     let has_limit = |plan: &LogicalPlan| plan.exists(|step| Ok(matches!(step, LogicalPlan::Limit(_))));
     Ok(match plan {
-        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => Ok(above),
+        LogicalPlan::SubqueryAlias(_) => Ok(above),
         LogicalPlan::Projection(results) => {
             let has_constant = results.expr.iter().any(|result| !result.any_column_refs());
             Ok(Above { has_constant: above.has_constant || has_constant, ..above })
@@ -111,11 +150,13 @@ fn pass(plan: &LogicalPlan, above: Above) -> Result<Result<Above, &'static str>>
         LogicalPlan::Distinct(Distinct::All(_)) => Ok(if above.is_test { stepped } else { grouped }),
         LogicalPlan::Limit(limit) if above.is_test && limit.skip.is_none() && !above.has_steps => Ok(stepped),
         LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => Err("ORDER BY, LIMIT or OFFSET"),
-        LogicalPlan::Join(join) => match (join.join_type, is_correlated(&join.left), is_correlated(&join.right)) {
-            (_, true, _) if has_limit(&join.right)? => Err("a join with a LIMIT"),
-            (JoinType::Inner, ..) | (JoinType::Left, _, false) | (_, false, false) => Ok(stepped),
-            _ => Err("an outer join or a set operation"),
-        },
+        LogicalPlan::Join(join) => {
+            match (join.join_type, is_correlated(&join.left), !references_past_left(join).is_empty()) {
+                (_, true, _) if has_limit(&join.right)? => Err("a join with a LIMIT"),
+                (JoinType::Inner, ..) | (JoinType::Left, _, false) | (_, false, false) => Ok(stepped),
+                _ => Err("an outer join or a set operation"),
+            }
+        }
         _ => Err("a window, a union, unnest or DISTINCT ON"),
     })
 }
@@ -264,9 +305,11 @@ fn with_carried_columns(mut step: LogicalPlan) -> Result<Transformed<LogicalPlan
 /// The steps above count on a join's columns, to which DataFusion would add those that it lifts.
 fn lateral_as_join(step: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let columns = step.schema().columns();
-    DecorrelateLateralJoin::new().rewrite(step, config)?.map_data(|join| match join.schema().columns() == columns {
-        true => Ok(join),
-        false => LogicalPlanBuilder::from(join).project(columns.into_iter().map(Expr::Column))?.build(),
+    DecorrelateLateralJoin::new().rewrite(step, config)?.map_data(|join| {
+        match join.schema().columns() == columns {
+            true => Ok(join),
+            false => LogicalPlanBuilder::from(join).project(columns.into_iter().map(Expr::Column))?.build(),
+        }
     })
 }
 

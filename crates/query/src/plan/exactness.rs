@@ -50,7 +50,10 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let inputs: Vec<LogicalPlan> = plan.data.inputs().into_iter().cloned().collect();
     let inputs: Vec<&LogicalPlan> = inputs.iter().collect();
     let (schema, scope) = (merge_schema(&inputs), [&inputs, outer].concat());
-    let plan = plan.data.map_subqueries(|subquery| subquery.map_children(|it| exact_plan(it, &scope)))?.data;
+    let exact_subquery = |subquery: LogicalPlan| {
+        subquery.map_children(|it| exact_plan(it, &scope))?.transform_data(correlated::with_outer_references)
+    };
+    let plan = plan.data.map_subqueries(exact_subquery)?.data;
     let has_results = matches!(plan, LogicalPlan::Projection(_));
     let exact_part = |part| {
         let mut part = retyped(part, outer);
@@ -66,9 +69,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
             .transform_data(|exact| exact.transform_up(|part| numerics::with_places(part, &scope)))
     })?;
     let plan = match plan.data {
-        LogicalPlan::Subquery(lateral) => {
-            correlated::check(&lateral, false).map(|()| LogicalPlan::Subquery(lateral))?
-        }
+        LogicalPlan::Subquery(subquery) => correlated::lateral(subquery)?,
         LogicalPlan::Sort(mut sort) => {
             refusals::check_order(&sort)?;
             exact_keys(&mut sort.expr, &schema)?;

@@ -3,7 +3,7 @@
 //! DataFusion gets that right only for an uncorrelated `NOT IN` that a filter requires outright, and only while its
 //! operand is not a constant. Elsewhere it tests for a match alone, and would return rows that it must not.
 
-use super::names::hidden;
+use super::{correlated::outer_references, names::hidden};
 use crate::error::invalid;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -38,14 +38,14 @@ pub(super) fn with_unknowns(condition: Expr, place: Place, schema: &DFSchema) ->
 pub(super) fn as_result(part: Expr, schema: &DFSchema) -> Result<Expr> {
     let has_rows = |subquery: &Subquery, rows: LogicalPlanBuilder| {
         let total = rows.aggregate(Vec::<Expr>::new(), [count(lit(1i64))])?.build()?;
-        let (outer_ref_columns, spans) = (total.all_out_ref_exprs(), subquery.spans.clone());
+        let (outer_ref_columns, spans) = (outer_references(&total), subquery.spans.clone());
         let rows = Expr::ScalarSubquery(Subquery { subquery: Arc::new(total), outer_ref_columns, spans });
         Result::<_>::Ok(rows.gt(lit(0i64)))
     };
     match part {
         Expr::Exists(Exists { subquery, negated }) => {
             let rows = LogicalPlanBuilder::from(subquery.subquery.clone());
-            let is_correlated = !subquery.subquery.all_out_ref_exprs().is_empty();
+            let is_correlated = !subquery.outer_ref_columns.is_empty();
             let is_found =
                 has_rows(&subquery, if is_correlated { rows } else { rows.project([lit(true)])?.limit(0, Some(1))? })?;
             Ok(if negated { !is_found } else { is_found })

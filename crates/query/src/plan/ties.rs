@@ -7,7 +7,7 @@
 mod lists;
 mod unions;
 
-use super::{lineage::is_scan_of, names::hidden, repeats::ALL_ROWS};
+use super::{correlated::is_correlated, lineage::is_scan_of, names::hidden, repeats::ALL_ROWS};
 use crate::error::invalid;
 use crate::tables::{chain::ChainTable, index::IndexTable, registries::Lazy, series::Series};
 use datafusion::common::Result;
@@ -77,9 +77,7 @@ impl Ties {
         let columns = columns_of(&step);
         let ordered = match &step {
             // A correlated limit only tests for a row.
-            LogicalPlan::Limit(limit) if self.picks_rows(limit)? && step.all_out_ref_exprs().is_empty() => {
-                self.keyed(&step)?.rows
-            }
+            LogicalPlan::Limit(limit) if self.picks_rows(limit)? && !is_correlated(&step) => self.keyed(&step)?.rows,
             LogicalPlan::Window(window) => return self.break_in_window(window, &step),
             LogicalPlan::Distinct(Distinct::On(distinct)) => {
                 let (input, mut distinct) = (self.keyed(&distinct.input)?, distinct.clone());

@@ -108,7 +108,7 @@ pub(super) fn check_shared(join: &mut Join) -> Result<()> {
             }
             other => other,
         };
-        if side.all_out_ref_exprs().is_empty() {
+        if !super::correlated::is_correlated(side) {
             let columns: Vec<_> = side.schema().columns().into_iter().map(marked).collect();
             *side = LogicalPlanBuilder::from(side.clone()).project(columns)?.build()?.into();
         }

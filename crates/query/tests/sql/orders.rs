@@ -40,7 +40,7 @@ const TABLES: [&str; 21] = [
 const TIME: &str = "timestamptz '2025-03-01 00:00Z' + n * interval '7 hours'";
 
 /// Each makes such rows of others, which stand for `$ROWS`.
-const STEPS: [&str; 28] = [
+const STEPS: [&str; 32] = [
     "($ROWS) union all ($ROWS)",
     "($ROWS) union all ($ROWS) union all ($ROWS)",
     "($ROWS order by $KEY) union all ($ROWS order by $KEY desc limit $FEW)",
@@ -69,6 +69,10 @@ const STEPS: [&str; 28] = [
     "select lag(n) over (partition by a order by $KEY) n, a, t from ($ROWS) x",
     "select x.n, y.a, y.t from ($ROWS limit $FEW) x left join ($ROWS limit $FEW) y on x.n % 5 = y.n % 5",
     "$ROWS where n in (select n from ($ROWS limit $FEW) y) or a is not null",
+    "select x.n + c n, a, t from ($ROWS) x left join lateral (select count(*) c from blocks where block = x.n) y on true",
+    "select y.n, x.a, y.t from ($ROWS limit $FEW) x, lateral (select * from ($ROWS limit $FEW) y where y.n >= x.n) y",
+    "select (select max(y.n) from ($ROWS) y where y.a = x.a) n, a, t from ($ROWS) x",
+    "select * from ($ROWS) x where not exists (select from ($ROWS limit $FEW) y where y.n = x.n + 1)",
 ];
 
 /// Some rise with their column, some fall, and some come round again.
@@ -276,6 +280,23 @@ async fn a_list_keeps_its_order_beside_other_rows() {
         "with recursive r(n) as (select 3 union all select n % 3 + 1 from r where n <> 2) select n from r",
     ])
     .await
+}
+
+#[tokio::test]
+async fn a_limit_over_a_lateral_join_breaks_ties() {
+    let page =
+        "select b.block from blocks b left join lateral (select count(*) from transfers t where t.block = b.block) z
+        on true order by b.block % 6 desc limit 3 offset 40";
+    let cases = [
+        ("select min(block), max(block) from (PAGE) p", "257 269"),
+        ("with p as (PAGE) select count(*), min(block) from p join p q using (block)", "3 257"),
+        ("select count(*), min(block) from blocks where block in (PAGE)", "3 257"),
+        ("select (select min(block) from (PAGE) p), exists (PAGE)", "257 true"),
+        ("select count(*), min(block) from funds, lateral (PAGE) p where fund = 'alpha'", "3 257"),
+    ];
+    let cases = cases.map(|(sql, row)| (sql.replace("PAGE", page), row));
+    Cluster::new().await.expect(&cases).await;
+    Cluster::wide().await.expect(&cases).await;
 }
 
 #[tokio::test]
