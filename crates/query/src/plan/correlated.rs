@@ -241,6 +241,11 @@ fn carry_columns(plan: &mut LogicalPlan, is_below_results: bool, is_below_alias:
     };
     match plan {
         LogicalPlan::Filter(filter) => {
+            // DataFusion notes a filter's columns at its input, in place of any that it has noted there.
+            if !columns.is_empty() && filter.predicate.contains_outer() {
+                let all = filter.input.schema().columns().into_iter().map(Expr::Column);
+                filter.input = LogicalPlanBuilder::from(filter.input.clone()).project(all)?.build()?.into();
+            }
             if is_below_alias {
                 on_bare_names(filter)?;
             }

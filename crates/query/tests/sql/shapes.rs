@@ -441,6 +441,18 @@ async fn a_correlated_subquery_may_read_groups_and_subqueries() {
 }
 
 #[tokio::test]
+async fn a_subquery_may_name_the_outer_row_at_two_levels() {
+    let rows = "from (select * from @b where b.k = a.k) t where";
+    expect(&[
+        (&format!("select count(*) from @a where exists (select * {rows} w < v)"), "1"),
+        (&format!("select count(*) from @a where not exists (select 1 {rows} w < v)"), "4"),
+        (&format!("select sum((select count(*) {rows} w = v - 13)) from @a"), "2"),
+        (&format!("select count(*), count(w) from @a left join lateral (select w {rows} w < v) l on true"), "6 2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_correlated_subquery_may_compare_two_widths_of_a_type() {
     let texts = "(select k, right(k::text || '', 1) s, reverse('2') t, k::int i from @a)";
     let chosen = format!("(select case when k > 2 then t else k::text end c from {texts} x) z");
