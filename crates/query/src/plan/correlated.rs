@@ -310,7 +310,9 @@ fn with_carried_columns(mut step: LogicalPlan) -> Result<Transformed<LogicalPlan
 /// The steps above count on a join's columns, to which DataFusion would add those that it lifts.
 fn lateral_as_join(step: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     let columns = step.schema().columns();
-    DecorrelateLateralJoin::new().rewrite(step, config)?.map_data(|join| {
+    let joined = DecorrelateLateralJoin::new().rewrite(step, config)?;
+    // DataFusion would skip the lateral joins below this one.
+    Transformed { tnr: TreeNodeRecursion::Continue, ..joined }.map_data(|join| {
         match join.schema().columns() == columns {
             true => Ok(join),
             false => LogicalPlanBuilder::from(join).project(columns.into_iter().map(Expr::Column))?.build(),

@@ -453,6 +453,19 @@ async fn a_subquery_may_name_the_outer_row_at_two_levels() {
 }
 
 #[tokio::test]
+async fn lateral_joins_may_follow_and_hold_each_other() {
+    let first = "@a left join lateral (select count(*) n from @b where b.k = a.k) l on true";
+    let second = "left join lateral (select sum(u) s from @c where c.k = n + 1) m on true";
+    let inner = "select u from @b, lateral (select u from @c where c.k = b.k + 1";
+    expect(&[
+        (&format!("select sum(n), sum(s) from {first} {second}"), "5 800"),
+        (&format!("select count(*), sum(u) from @a, lateral ({inner}) m where b.k = a.k) l"), "5 1200"),
+        (&format!("select count(*) from @a, lateral ({inner} and u > v) m) l"), "!not supported here"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_correlated_subquery_may_compare_two_widths_of_a_type() {
     let texts = "(select k, right(k::text || '', 1) s, reverse('2') t, k::int i from @a)";
     let chosen = format!("(select case when k > 2 then t else k::text end c from {texts} x) z");
