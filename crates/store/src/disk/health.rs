@@ -1,19 +1,17 @@
 //! How full a disk is, and whether it should be written to: it may be full, slow or failing.
 
 use super::Disk;
+use super::space::{Claim, Space};
 use crate::blocking;
 use ledger::Vitals;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, sync::Arc};
 use tokio::time::sleep;
-
-/// Space left for the ledger's log and snapshots: this much, or a tenth of a small disk.
-const RESERVE_BYTES: u64 = 2 << 30;
 
 /// A write is slow if it takes longer than this, plus a second for every [`SLOW_BYTES_PER_SECOND`].
 const SLOW_WRITE: Duration = Duration::from_secs(5);
@@ -75,14 +73,15 @@ impl Health {
         *self.fault.lock() == Some(Fault::Slow)
     }
 
-    /// Whether `bytes` more may be written. A slow disk still takes them: others just stop choosing it.
-    pub fn admit(&self, bytes: u64) -> io::Result<()> {
-        if self.writing(0, || self.room())? < bytes {
+    /// Claims room for `bytes` more. A slow disk still takes them: others just stop choosing it.
+    pub fn admit(&self, bytes: u64) -> io::Result<Claim> {
+        let claim = self.writing(0, || Claim::new(&self.home, bytes))?;
+        if claim.is_none() {
             self.wanted_bytes.store(bytes, Relaxed);
             self.raise(Fault::Full);
         }
         match &*self.fault.lock() {
-            None | Some(Fault::Slow) => Ok(()),
+            None | Some(Fault::Slow) => claim.ok_or(io::ErrorKind::StorageFull.into()),
             Some(fault) => Err(io::Error::other(fault.to_string())),
         }
     }
@@ -122,7 +121,7 @@ impl Health {
     }
 
     pub(super) fn room(&self) -> io::Result<u64> {
-        let room = room_on_disk(&self.home)?;
+        let room = Space::of(&self.home)?.room();
         self.capacity_bytes.store(self.held_bytes() + room, Relaxed);
         Ok(room)
     }
@@ -159,37 +158,6 @@ impl Health {
             self.raise(Fault::Slow);
         }
         self.fault.lock().clone()
-    }
-}
-
-/// The bytes that may be written to the disk of `folder` before the ledger's reserve is reached.
-fn room_on_disk(folder: &Path) -> io::Result<u64> {
-    Space::of(folder).map(|space| space.free.saturating_sub(space.reserve))
-}
-
-/// A disk's bytes.
-pub struct Space {
-    pub free: u64,
-    /// Those that no copy may take.
-    pub reserve: u64,
-}
-
-impl Space {
-    pub fn of(folder: &Path) -> io::Result<Self> {
-        let disk = rustix::fs::statvfs(folder)?;
-        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
-        Ok(Self { free: disk.f_bavail * disk.f_frsize, reserve })
-    }
-
-    /// Runs `write` if the disk of `folder` has room for its `bytes` beside the reserve, and beside those of the other
-    /// writes that are under way through here.
-    pub fn taking<T>(folder: &Path, bytes: usize, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        static UNDER_WAY: AtomicU64 = AtomicU64::new(0);
-        let wanted = UNDER_WAY.fetch_add(bytes as u64, SeqCst) + bytes as u64;
-        let written = room_on_disk(folder)
-            .and_then(|room| if room < wanted { Err(io::ErrorKind::StorageFull.into()) } else { write() });
-        UNDER_WAY.fetch_sub(bytes as u64, SeqCst);
-        written
     }
 }
 
@@ -257,6 +225,18 @@ mod tests {
         assert!(health.admit(u64::MAX).is_err());
         health.examine();
         assert_eq!(health.admit(1).unwrap_err().to_string(), "the disk is full");
+    }
+
+    #[test]
+    fn writes_at_once_are_not_given_the_same_room() {
+        let (health, dir) = health();
+        let most = health.room().unwrap() / 5 * 3;
+        let spill = || Space::taking(dir.path(), most as usize, || Ok(()));
+        let mut first = health.admit(most).unwrap();
+        assert!(spill().is_err());
+        assert_eq!(health.admit(most).unwrap_err().to_string(), "the disk is full");
+        first.spend(most);
+        spill().unwrap();
     }
 
     #[test]

@@ -7,11 +7,12 @@ mod cached;
 mod direct;
 mod health;
 mod reading;
+mod space;
 mod writing;
 
 pub use direct::block_buffer;
-pub use health::Space;
 pub(crate) use reading::{ReadError, blames_the_disk};
+pub use space::Space;
 pub(crate) use writing::Batch;
 
 use crate::blocking;
@@ -90,7 +91,9 @@ impl Disk {
     /// Refuses `dir` if it holds any files but those of `node` in this cluster, which must be founded.
     pub fn open(dir: &Path, node: &NodeName, state: &State) -> io::Result<Self> {
         let own = format!("{FORMAT}{}-{:032x}-{node}", state.chain.map_or(0, |chain| chain.id), state.cluster);
-        refuse_others(dir, |folder| folder == own, "of another chain, cluster or node")?;
+        if dir.try_exists()? {
+            refuse_others(dir, |folder| folder == own, "of another chain, cluster or node")?;
+        }
         let home = dir.join(own);
         let (files, sums) = (home.join("files"), home.join("sums"));
         durable::create_dir(&files)?;

@@ -1,6 +1,7 @@
 //! Writing a batch of copies, from bytes that may arrive in pieces.
 
 use super::direct::{self, LEAST_FILE_BYTES, WRITE_BYTES};
+use super::space::Claim;
 use super::{Disk, Stored, admitted};
 use crate::Priority;
 use crate::blocking;
@@ -30,6 +31,8 @@ pub(crate) struct Batch {
     disk: Arc<Disk>,
     priority: Priority,
     bytes: u64,
+    /// On the bytes that are still to be written, from the first write on.
+    claim: Option<Claim>,
     waiting: VecDeque<Stored>,
     sums: Summers,
     current: Option<Unfinished>,
@@ -46,7 +49,16 @@ struct Unfinished {
 impl Disk {
     pub fn batch(self: &Arc<Self>, copies: Vec<Stored>, priority: Priority) -> Batch {
         let (bytes, sums) = (copies.iter().map(|copy| copy.bytes).sum(), Summers::default());
-        Batch { disk: self.clone(), priority, bytes, waiting: copies.into(), sums, current: None, written: Vec::new() }
+        Batch {
+            disk: self.clone(),
+            priority,
+            bytes,
+            claim: None,
+            waiting: copies.into(),
+            sums,
+            current: None,
+            written: Vec::new(),
+        }
     }
 
     /// Makes `files` and `sums` again if they have gone. Not so the folder above, which goes with an unmounted disk.
@@ -110,8 +122,8 @@ impl Batch {
     ) -> io::Result<(Self, T)> {
         let limit = (self.priority == Priority::Bulk).then(|| self.disk.bulk_writers.clone());
         admitted(limit.as_ref(), move || {
-            if self.current.is_none() && self.written.is_empty() {
-                self.disk.health.admit(self.bytes)?;
+            if self.claim.is_none() {
+                self.claim = Some(self.disk.health.admit(self.bytes)?);
                 self.disk.remake_folders()?;
             }
             work(&mut self).map(|value| (self, value))
@@ -151,6 +163,7 @@ impl Batch {
                 if current.is_direct { direct::append(&current.file, now) } else { current.file.write_all(now) }
             })?;
             self.disk.health.hold(|held| held + now.len() as u64);
+            self.claim.iter_mut().for_each(|claim| claim.spend(now.len() as u64));
             current.bytes_left -= now.len() as u64;
             if current.bytes_left > 0 {
                 self.current = Some(current);

@@ -120,6 +120,9 @@ async fn another_clusters_folder_is_refused_and_left_alone() {
     until("the folder is refused", || !heartbeat().problems.is_empty()).await;
     assert!(heartbeat().problems[0].ends_with("of another chain, cluster or node") && !heartbeat().writable);
     assert!(path.exists() && entries(&cluster.dir("n1")).len() == 1);
+
+    fs::rename(cluster.dir("n1"), cluster.dir("n1").with_extension("moved")).unwrap();
+    until("the store has a new folder", || heartbeat().problems.is_empty() && heartbeat().writable).await;
 }
 
 #[tokio::test]
