@@ -11,7 +11,7 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Disks went back in time, and nothing is answered. See `ledgerproof resolve-conflict --help`." }
       - alert: NoQuorum
-        expr: max(ledgerproof_has_quorum) == 0
+        expr: max(ledgerproof_has_quorum) == 0 or absent(ledgerproof_has_quorum)
         for: 30s
         labels: { severity: page }
         annotations: { summary: "No node reaches a quorum of the ledger, so nothing is answered." }
