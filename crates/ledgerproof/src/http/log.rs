@@ -71,7 +71,9 @@ async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params
     let view = node.ledger.view();
     let mut genesis = ingest::genesis(&view, &*node.store).await.expect("the caller was found in a founded ledger");
     genesis.access.signing_key = SigningSecret::Plain(node.signing_secret(&view).map_err(ApiError::unavailable)?);
-    Ok(send(block_in_place(|| Backup::new(genesis).with_log(reading))))
+    let mut backup = Backup::new(genesis);
+    backup.has_shared_secret = matches!(view.access.signing_key, SigningSecret::Plain(_));
+    Ok(send(block_in_place(|| backup.with_log(reading))))
 }
 
 /// It cannot fail midway: a piece that cannot be read becomes one of the losses.

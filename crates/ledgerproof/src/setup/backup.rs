@@ -19,6 +19,9 @@ const FORMAT: u32 = 3;
 pub struct Backup {
     format: u32,
     pub genesis: Genesis,
+    /// Whether its signing secret is from 0.2.0 or earlier, so that every node had it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_shared_secret: bool,
     /// The file that it was read from. The query log follows these fields there, and is never held in memory.
     #[serde(skip)]
     pub file: Option<PathBuf>,
@@ -33,12 +36,12 @@ struct FirstFormat {
 
 impl Backup {
     pub fn new(genesis: Genesis) -> Self {
-        Self { format: FORMAT, genesis, file: None }
+        Self { format: FORMAT, genesis, has_shared_secret: false, file: None }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
-        let genesis = read_genesis(path).with_context(|| format!("cannot use {} as a backup", path.display()))?;
-        Ok(Self { file: Some(path.to_owned()), ..Self::new(genesis) })
+        let backup = read_checked(path).with_context(|| format!("cannot use {} as a backup", path.display()))?;
+        Ok(Self { format: FORMAT, file: Some(path.to_owned()), ..backup })
     }
 
     fn head(&self) -> Vec<u8> {
@@ -55,20 +58,20 @@ impl Backup {
     }
 }
 
-fn read_genesis(path: &Path) -> Result<Genesis> {
+fn read_checked(path: &Path) -> Result<Backup> {
     #[derive(Deserialize)]
     struct Head {
         format: u32,
     }
     let has_checksum = checksum::verify(&File::open(path)?)?.is_some();
     let unchecked = match parse::<Head>(path)?.format {
-        FORMAT if has_checksum => return Ok(parse::<Backup>(path)?.genesis),
+        FORMAT if has_checksum => return parse(path),
         FORMAT => bail!("it does not end in its checksum, so it has been changed"),
-        2 => parse::<Backup>(path)?.genesis,
-        1 => parse::<FirstFormat>(path)?.genesis,
+        2 => parse(path)?,
+        1 => Backup { has_shared_secret: true, ..Backup::new(parse::<FirstFormat>(path)?.genesis) },
         other => bail!("it has format {other}, and this version reads formats up to {FORMAT}"),
     };
-    match unchecked.damaged_part() {
+    match unchecked.genesis.damaged_part() {
         Some(part) => bail!("its {part} cannot be as the cluster had it, so it is damaged"),
         None => Ok(unchecked),
     }

@@ -93,6 +93,10 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     backup.genesis.access.users.insert(admin.into(), user);
     let (wrapping_key, secret) = (WrappingKey::generate(), &mut backup.genesis.access.signing_key);
     (*secret, _) = wrapping_key.wrap(&wrapping::of_backup(secret)?);
+    if std::mem::take(&mut backup.has_shared_secret) {
+        let (secret, public) = wrapping_key.wrap(&B256::new(rand::random()));
+        backup.genesis.access.rotate_key(secret, public);
+    }
     backup.genesis.restored = backup.file.is_some().then(Timestamp::now);
     let (genesis, checksum) = backup.without_log();
     configs.iter_mut().for_each(|config| config.genesis = Some(checksum));

@@ -25,10 +25,16 @@ fn restoring(backup: &Path, dir: &Path, source: &str, nodes: usize) -> Vec<Strin
         .collect()
 }
 
-fn restore(site: &Site, backup: &Path, name: &str, source: &str, nodes: usize) -> Result<Manifest> {
+pub fn restore(site: &Site, backup: &Path, name: &str, source: &str, nodes: usize) -> Result<Manifest> {
     let dir = site.dir.join(name);
     run(Command::new(&site.binary).args(restoring(backup, &dir, source, nodes)))?;
     Manifest::read(&dir)
+}
+
+/// Those of a backup, or of a founder's file.
+pub fn cluster_keys(file: &Path) -> Result<Vec<String>> {
+    let mut backup: Value = serde_json::from_slice(&fs::read(file)?)?;
+    Ok(serde_json::from_value(backup["genesis"]["access"]["cluster_keys"].take())?)
 }
 
 fn assert_not_restored(site: &Site, bytes: &[u8], what: &str) -> Result<()> {
@@ -41,9 +47,9 @@ fn assert_not_restored(site: &Site, bytes: &[u8], what: &str) -> Result<()> {
     Ok(())
 }
 
-fn backup_of_0_3_0(site: &Site) -> Result<PathBuf> {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/0.3.0.tar.xz");
-    run(Command::new("tar").args(["-xf", archive, "backup.json"]).current_dir(&site.dir))?;
+fn released_backup(site: &Site, version: &str) -> Result<PathBuf> {
+    let archive = format!("{}/tests/stored/{version}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    run(Command::new("tar").args(["-xf", &archive, "backup.json"]).current_dir(&site.dir))?;
     Ok(site.dir.join("backup.json"))
 }
 
@@ -68,7 +74,7 @@ async fn a_backup_with_one_flipped_bit_is_refused() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_without_a_checksum_is_held_to_its_digests_and_signatures() -> Result<()> {
     let turn = Turn::take().await?;
-    let sound: Value = serde_json::from_slice(&fs::read(backup_of_0_3_0(&turn.site)?)?)?;
+    let sound: Value = serde_json::from_slice(&fs::read(released_backup(&turn.site, "0.3.0")?)?)?;
     let genesis = &sound["genesis"];
     let token = genesis["tokens"]["by_address"].as_object().and_then(|all| all.keys().next()).context("a token")?;
     let (hash, address) = (format!("0x{}", "12".repeat(32)), format!("0x{}", "00".repeat(20)));
@@ -92,10 +98,23 @@ async fn a_backup_without_a_checksum_is_held_to_its_digests_and_signatures() -> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restore_replaces_a_signing_key_only_if_every_node_had_its_secret() -> Result<()> {
+    let turn = Turn::take().await?;
+    for (version, new_keys) in [("0.2.0", 1), ("0.3.0", 0)] {
+        let backup = released_backup(&turn.site, version)?;
+        let restored = restore(&turn.site, &backup, version, &NoSource::new()?.url, 3)?;
+        let [before, after] = [backup, restored.nodes[0].dir.join("genesis.json")].map(|file| cluster_keys(&file));
+        let (before, after) = (before?, after?);
+        assert!(after.starts_with(&before) && after.len() == before.len() + new_keys, "{version}: {after:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restore_that_is_killed_in_the_query_log_leaves_no_node_and_can_be_run_again() -> Result<()> {
     let turn = Turn::take().await?;
     let (site, dir) = (&turn.site, turn.site.dir.join("restored"));
-    let mut backup: Value = serde_json::from_slice(&fs::read(backup_of_0_3_0(site)?)?)?;
+    let mut backup: Value = serde_json::from_slice(&fs::read(released_backup(site, "0.3.0")?)?)?;
     let blocks = backup.to_string().len() / 512 + 100;
     backup["query_log"][0]["request"] = "x".repeat(blocks * 2048).into();
     let backup = site.write("long.json", &backup.to_string())?;
@@ -111,7 +130,7 @@ async fn a_restore_that_is_killed_in_the_query_log_leaves_no_node_and_can_be_run
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_node_refuses_a_folder_that_was_written_to_found_another_cluster() -> Result<()> {
     let turn = Turn::take().await?;
-    let (site, backup) = (&turn.site, backup_of_0_3_0(&turn.site)?);
+    let (site, backup) = (&turn.site, released_backup(&turn.site, "0.3.0")?);
     let (old, new) = (
         restore(site, &backup, "old", &NoSource::new()?.url, 3)?,
         restore(site, &backup, "new", &NoSource::new()?.url, 3)?,

@@ -6,10 +6,11 @@
 //! In `0.1.0-miscounted`, an ABI took over during backfill, and a fold has counts that are too high, though its segments
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
+use crate::backups::{cluster_keys, restore};
 use crate::operations::{assert_refused, cli, cli_as, start_nodes, text};
 use crate::world::{NoSource, Turn};
 use anyhow::{Context, Result, bail, ensure};
-use harness::chain::Chain;
+use harness::chain::{Chain, Site};
 use harness::cluster::Manifest;
 use harness::process::run;
 use harness::wait::until;
@@ -119,6 +120,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         let certify = ["certify", "fund-0001", "--at=1151", "--out", text(&fresh)];
         if is_first_format {
             assert_refused(cli_as(&manifest, token, &certify).await, "keys rotate");
+            assert_restore_rotates(site, &manifest, token, &no_source).await?;
             cli_as(&manifest, token, &["keys", "rotate"]).await?;
         }
         cli_as(&manifest, token, &certify).await?;
@@ -137,6 +139,16 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         let first = &then["first_log_entry"];
         assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
     }
+    Ok(())
+}
+
+/// A backup from before the first rotation has the secret that every node had.
+async fn assert_restore_rotates(site: &Site, manifest: &Manifest, token: &str, source: &NoSource) -> Result<()> {
+    let backup = site.dir.join("unrotated.json");
+    cli_as(manifest, token, &["backup", "--out", text(&backup), "--known-losses-until", &Timestamp::now().to_string()])
+        .await?;
+    let restored = restore(site, &backup, "unrotated", &source.url, 3)?;
+    assert_eq!(cluster_keys(&restored.nodes[0].dir.join("genesis.json"))?.len(), cluster_keys(&backup)?.len() + 1);
     Ok(())
 }
 
