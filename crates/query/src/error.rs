@@ -10,8 +10,6 @@ use std::{error::Error, fmt::Display};
 const TYPE_NAMES: [(&str, &str); 3] =
     [("LargeBinary", "NUMERIC"), ("FixedSizeBinary(20)", "ADDRESS"), ("FixedSizeBinary(32)", "HASH")];
 
-pub(crate) const UNSUPPORTED_SUBQUERY: &str = "this subquery is not supported here: write a join, or a window";
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum QueryError {
     /// Ask again later, or for provisional data.
@@ -126,6 +124,7 @@ impl From<DataFusionError> for QueryError {
         let root = error.find_root();
         let mistake = match (causes.find_map(|cause| cause.downcast_ref::<Self>()), root) {
             (Some(Self::Invalid(message)), _) => return Self::Invalid(named(message.clone())),
+            (Some(Self::Mistaken(mistake, message)), _) => return mistake.of(named(message.clone())),
             (Some(ours), _) => return ours.clone(),
             (None, DataFusionError::ResourcesExhausted(cause)) => {
                 tracing::debug!(cause, "a query ran out of memory");
@@ -171,3 +170,7 @@ macro_rules! invalid {
     };
 }
 pub(crate) use invalid;
+
+pub(crate) fn unsupported_subquery<T>() -> Result<T, DataFusionError> {
+    invalid!(Unsupported: "this subquery is not supported here: write a join, or a window")
+}

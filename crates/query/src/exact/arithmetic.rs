@@ -191,6 +191,7 @@ pub(super) fn check_untied(numbers: &ArrayRef) -> Result<(), QueryError> {
         let rounded = |mode| number.to_decimal().with_scale_round(0, mode);
         if number.fraction == b"5" && rounded(RoundingMode::HalfUp) != rounded(RoundingMode::HalfEven) {
             return invalid!(
+                Unsupported:
                 "PostgreSQL makes a float of a power or a rounding of integers, and would round this half the other \
                  way: cast it to numeric first"
             );

@@ -74,7 +74,7 @@ impl AggregateUDFImpl for Collecting {
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         let constant = |nth: usize| args.exprs[nth].downcast_ref::<Literal>().map(Literal::value);
         let is_set = |nth| constant(nth) == Some(&true.into());
-        let Some(separator) = constant(0) else { return invalid!("a separator must be a constant") };
+        let Some(separator) = constant(0) else { return invalid!(Unsupported: "a separator must be a constant") };
         let key = |nth: usize| {
             let options = SortOptions { descending: is_set(nth - 2), nulls_first: is_set(nth - 1) };
             SortField::new_with_options(args.expr_fields[nth].data_type().clone(), options)

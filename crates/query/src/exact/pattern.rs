@@ -36,6 +36,7 @@ pub(super) fn check_groups(source: &str, groups: usize, ignores_case: bool) -> R
     let is_ambiguous = || onepass::Builder::new().syntax(syntax).build(source).is_err();
     if groups > 0 && has_choice && (repeats_inner_group(source) || is_ambiguous()) {
         return invalid!(
+            Unsupported:
             "the groups of this pattern could be filled in several ways: let the next character decide each choice, \
              and put no group inside a repeated one, or write (?:...) for every group"
         );

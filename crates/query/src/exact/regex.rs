@@ -125,15 +125,19 @@ impl<'b> Pattern<'b> {
         if let Some(flag) =
             flags.chars().find(|&flag| !("is".contains(flag) || flag == 'g' && search == Search::Replace))
         {
-            return invalid!("the flag {flag} is not supported here");
+            return invalid!(Unsupported: "the flag {flag} is not supported here");
         }
         let Translation { source, is_greedy, is_lazy, has_edge, ignores_case, groups } = Translation::of(written)?;
         let ignores_case = ignores_case || flags.contains('i');
         if ignores_case && (written.contains("[:upper:]") || written.contains("[:lower:]")) {
-            return invalid!("a pattern that ignores case cannot have [:upper:] or [:lower:]: write [:alpha:]");
+            return invalid!(
+                Unsupported: "a pattern that ignores case cannot have [:upper:] or [:lower:]: write [:alpha:]"
+            );
         }
         if is_greedy && is_lazy && search != Search::Like {
-            return invalid!("a pattern with *? or +? can have no greedy repeat and no |: use a class such as [^,]*");
+            return invalid!(
+                Unsupported: "a pattern with *? or +? can have no greedy repeat and no |: use a class such as [^,]*"
+            );
         }
         if search != Search::Like {
             super::pattern::check_groups(&source, groups, flags.contains('i'))?;
@@ -155,9 +159,11 @@ impl<'b> Pattern<'b> {
         if text.is_ascii() {
             Ok(())
         } else if self.has_edge && MARK.is_match(text) {
-            invalid!(r"a word's edge is not supported in text with a combining mark: write (?:^|\W) or (?:\W|$)")
+            invalid!(
+                Unsupported: r"a word's edge is not supported in text with a combining mark: write (?:^|\W) or (?:\W|$)"
+            )
         } else if let Some(rare) = text.chars().find(|&it| self.ignores_case && super::letters::is_rare_form(it)) {
-            invalid!("a pattern cannot ignore the case of {rare}: match lower(...) with its case")
+            invalid!(Unsupported: "a pattern cannot ignore the case of {rare}: match lower(...) with its case")
         } else {
             Ok(())
         }
@@ -275,7 +281,9 @@ impl Translation {
                 _ => true,
             };
             if !is_supported {
-                return invalid!(r"a regular expression cannot have '{rest:.12}' here. A word's edge is \y");
+                return invalid!(
+                    Unsupported: r"a regular expression cannot have '{rest:.12}' here. A word's edge is \y"
+                );
             }
             out.source.push_str(written.unwrap_or(taken));
             rest = &rest[taken.len()..];

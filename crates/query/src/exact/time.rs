@@ -124,7 +124,7 @@ impl Clock {
             Self::Year => {
                 let years = strict_cast(values, &DataType::Int64)?.as_primitive::<Int64Type>().clone();
                 if years.iter().flatten().any(|year| year < 1) {
-                    return invalid!("make_date takes no year before 1");
+                    return invalid!(Unsupported: "make_date takes no year before 1");
                 }
                 years
             }
@@ -174,7 +174,7 @@ fn in_common_era(values: &ArrayRef) -> Result<&ArrayRef, QueryError> {
     if matches!(values.data_type(), DataType::Date32 | DataType::Timestamp(..)) {
         let micros = micros_of(values)?;
         if [min(&micros), max(&micros)].into_iter().flatten().any(|end| !DAYS.contains(&end.div_euclid(DAY_MICROS))) {
-            return invalid!("a year before 1 or after 9999 cannot be extracted, or written as text");
+            return invalid!(Unsupported: "a year before 1 or after 9999 cannot be extracted, or written as text");
         }
     }
     Ok(values)

@@ -14,7 +14,7 @@ impl PhysicalOptimizerRule for Restrain {
     fn optimize(&self, plan: Plan, config: &ConfigOptions) -> Result<Plan> {
         // It fails where DataFusion has lost track of an order, with the whole plan as its message.
         let Ok(plan) = SanityCheckPlan::new().optimize(plan, config) else {
-            return invalid!("rows cannot be ordered by this expression here: compute it in a subquery");
+            return invalid!(Unsupported: "rows cannot be ordered by this expression here: compute it in a subquery");
         };
         let restrain = |node: Plan| {
             let mut copyings = Copying::of(&node).into_iter();

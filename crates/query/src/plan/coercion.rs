@@ -40,6 +40,7 @@ pub(super) fn coerce(expr: &mut Expr, to: &DataType, schema: &dyn ExprSchema) ->
     let from = expr.get_type(schema)?;
     if from == NUMERIC && to.is_floating() && !is_constant(expr) {
         return invalid!(
+            Unsupported:
             "an exact number would be rounded to a float here: cast one side to NUMERIC or DOUBLE PRECISION"
         );
     }

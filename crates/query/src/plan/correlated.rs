@@ -5,7 +5,7 @@
 
 use super::lookups;
 use super::names::{hidden, own_name_of};
-use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
+use crate::error::{invalid, unsupported_subquery};
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DataFusionError, JoinType, Result};
@@ -115,10 +115,12 @@ fn check_step(plan: &LogicalPlan, above: Above) -> Result<()> {
     }
     match (pass(plan, above)?, plan) {
         // It names a row two queries out.
-        (_, LogicalPlan::Subquery(_)) => invalid!("{UNSUPPORTED_SUBQUERY}"),
+        (_, LogicalPlan::Subquery(_)) => unsupported_subquery(),
         (Ok(above), LogicalPlan::Join(join)) if references_past_left(join).is_empty() => check_step(&join.left, above),
         (Ok(above), _) => plan.inputs().into_iter().try_for_each(|input| check_step(input, above)),
-        (Err(step), _) => invalid!("a correlated subquery cannot have {step} over its correlated rows: write a join"),
+        (Err(step), _) => {
+            invalid!(Unsupported: "a correlated subquery cannot have {step} over its correlated rows: write a join")
+        }
     }
 }
 
@@ -266,7 +268,7 @@ fn carry_columns(plan: &mut LogicalPlan, is_below_results: bool, is_below_alias:
         _ => {}
     }
     if columns.iter().map(Column::name).collect::<HashSet<_>>().len() < columns.len() {
-        return invalid!("{UNSUPPORTED_SUBQUERY}");
+        return unsupported_subquery();
     }
     if !columns.is_empty() {
         *plan = std::mem::take(plan).recompute_schema()?;
@@ -343,14 +345,14 @@ impl OptimizerRule for Decorrelate {
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         let plan = match as_joins(check_simplified(plan)?, config) {
             Err(error) if matches!(error.find_root(), DataFusionError::SchemaError(..)) => {
-                return invalid!("{UNSUPPORTED_SUBQUERY}");
+                return unsupported_subquery();
             }
             other => other?,
         };
         // A later pass would try again, after the conditions have moved to steps that were not checked.
         plan.data.apply_with_subqueries(|step| match step {
-            LogicalPlan::Filter(_) if step.contains_outer_reference() => invalid!("{UNSUPPORTED_SUBQUERY}"),
-            LogicalPlan::Join(join) if names_farther_row(join) => invalid!("{UNSUPPORTED_SUBQUERY}"),
+            LogicalPlan::Filter(_) if step.contains_outer_reference() => unsupported_subquery(),
+            LogicalPlan::Join(join) if names_farther_row(join) => unsupported_subquery(),
             _ => Ok(TreeNodeRecursion::Continue),
         })?;
         Ok(plan)

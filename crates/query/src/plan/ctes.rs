@@ -20,7 +20,9 @@ pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
         let in_brackets = |body: &SetExpr| Box::new(Query { body: body.clone().into(), ..*all_of(None) });
         match &mut **body {
             SetExpr::SetOperation { .. } if is_recursive && has_clauses => {
-                return invalid!("{} is recursive, so it cannot have its own WITH, ORDER BY or LIMIT", cte.alias.name);
+                return invalid!(
+                    Unsupported: "{} is recursive, so it cannot have its own WITH, ORDER BY or LIMIT", cte.alias.name
+                );
             }
             // DataFusion casts the step's results to the first rows' types. In a subquery, they keep their own.
             SetExpr::SetOperation { right, .. } if is_recursive => {
@@ -97,7 +99,9 @@ fn check_widths(query: &RecursiveQuery) -> Result<()> {
 }
 
 fn misfit<T>(query: &RecursiveQuery, [from, to]: [impl Display; 2]) -> Result<T> {
-    invalid!("the step of {} gives {from} where its first rows have {to}: cast those to {from}", query.name)
+    invalid!(
+        Unsupported: "the step of {} gives {from} where its first rows have {to}: cast those to {from}", query.name
+    )
 }
 
 fn names_itself(cte: &mut Cte) -> bool {

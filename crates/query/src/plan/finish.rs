@@ -2,7 +2,7 @@
 
 use super::names::{self, Rewrite};
 use super::{budget, guards, moves, postponing::postponed, repeats};
-use crate::error::{UNSUPPORTED_SUBQUERY, invalid};
+use crate::error::unsupported_subquery;
 use crate::exact::number::{Number, POWERS_OF_TEN};
 use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
 use crate::exact::{arithmetic::Operation, runs::ByRuns, sum::Summing};
@@ -35,8 +35,8 @@ pub(super) fn rewritten(plan: LogicalPlan, rewrite: &mut Rewrite) -> Result<Logi
 /// Puts a kernel of ours in place of one that fails or is far slower on the chain's types. Refuses a subquery that has none.
 fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     match &mut expr {
-        Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => invalid!("{UNSUPPORTED_SUBQUERY}"),
-        Expr::ScalarSubquery(value) if !value.outer_ref_columns.is_empty() => invalid!("{UNSUPPORTED_SUBQUERY}"),
+        Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => unsupported_subquery(),
+        Expr::ScalarSubquery(value) if !value.outer_ref_columns.is_empty() => unsupported_subquery(),
         Expr::AggregateFunction(call)
             if call.func.name() == "count"
                 && call.params.distinct

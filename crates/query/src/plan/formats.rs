@@ -50,7 +50,7 @@ fn translated(mut rest: &str, patterns: &[(&str, &str)]) -> Result<String> {
             (Some((pattern, translation)), _) if !is_seconds_of_day => (*translation, pattern.len()),
             (_, Some((quoted, _))) if !quoted.contains(['\\', '%']) => (quoted, quoted.len() + 2),
             _ if rest.starts_with([' ', '-', '/', ':', '.', ',', '_']) => (&rest[..1], 1),
-            _ => return invalid!("there is no pattern for '{rest:.20}'"),
+            _ => return invalid!(Unsupported: "there is no pattern for '{rest:.20}'"),
         };
         format.push_str(translation);
         rest = &rest[length..];

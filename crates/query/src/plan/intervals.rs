@@ -32,7 +32,7 @@ pub(super) fn order_by_length(keys: &mut [SortExpr], schema: &dyn ExprSchema) {
 pub(super) fn check_ordered(call: &Expr, schema: &dyn ExprSchema) -> Result<()> {
     let picks_one = matches!(call, Expr::ScalarFunction(call) if matches!(call.name(), "least" | "greatest"));
     if picks_one && matches!(call.get_type(schema), Ok(Interval(_))) {
-        return invalid!("these intervals cannot be ordered: use extract(epoch from ...)");
+        return invalid!(Unsupported: "these intervals cannot be ordered: use extract(epoch from ...)");
     }
     Ok(())
 }
@@ -64,7 +64,7 @@ pub(super) fn check_keys(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
         _ => false,
     };
     if is_found {
-        invalid!("these intervals cannot be grouped or matched: use extract(epoch from ...)")
+        invalid!(Unsupported: "these intervals cannot be grouped or matched: use extract(epoch from ...)")
     } else {
         Ok(())
     }

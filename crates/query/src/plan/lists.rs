@@ -198,7 +198,7 @@ pub(super) fn check_list_end(left: &Expr, right: &Expr, schema: &DFSchema) -> Re
 /// A row would not be written as PostgreSQL's `(1,2)`.
 pub(super) fn check_results(plan: &LogicalPlan) -> Result<()> {
     if plan.schema().fields().iter().any(|result| matches!(result.data_type(), DataType::Struct(_))) {
-        return invalid!("a result cannot hold a row such as (a, b): select its values");
+        return invalid!(Unsupported: "a result cannot hold a row such as (a, b): select its values");
     }
     Ok(())
 }

@@ -127,6 +127,7 @@ pub(super) fn with_places(expr: Expr, scope: &Scope) -> Result<Transformed<Expr>
             Ok(Transformed::yes(Exact::Places(places).call(vec![number.clone()])))
         }
         _ => invalid!(
+            Unsupported:
             "PostgreSQL would spell this number in its own way, with trailing zeros, an exponent or a minus before zero: \
              before it becomes text, write round(x::numeric, places) or x::bigint"
         ),

@@ -21,13 +21,13 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr }
             if matches!(**expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) =>
         {
-            invalid!("-a ^ b is ambiguous: write (-a) ^ b or -(a ^ b)")
+            invalid!(Unsupported: "-a ^ b is ambiguous: write (-a) ^ b or -(a ^ b)")
         }
         Expr::BinaryOp { op, right, .. }
             if matches!(**right, Expr::BinaryOp { op: BinaryOperator::StringConcat, .. })
                 && op.to_string().contains('~') =>
         {
-            invalid!("PostgreSQL would apply {op} before ||: put the pattern in parentheses")
+            invalid!(Unsupported: "PostgreSQL would apply {op} before ||: put the pattern in parentheses")
         }
         Expr::Subquery(query) if query.body.as_select().is_some_and(|select| select.projection.is_empty()) => {
             invalid!("a subquery that stands for a value needs a result")
@@ -35,10 +35,12 @@ pub(super) fn check_expr(expr: &Expr) -> Result<(), QueryError> {
         Expr::Interval(Interval { value, leading_field: Some(unit), .. })
             if value.to_string().contains('.') && *unit != DateTimeField::Second =>
         {
-            invalid!("PostgreSQL would drop the fraction of this interval: write its unit inside the quotes")
+            invalid!(
+                Unsupported: "PostgreSQL would drop the fraction of this interval: write its unit inside the quotes"
+            )
         }
         Expr::IsNull(row) | Expr::IsNotNull(row) if matches!(**row, Expr::Tuple(_)) => {
-            invalid!("a row cannot be tested for NULL: test its values")
+            invalid!(Unsupported: "a row cannot be tested for NULL: test its values")
         }
         Expr::Value(value)
             if let Value::SingleQuotedString(text) = &value.value
@@ -61,7 +63,7 @@ pub(super) fn check_filled_keys(select: &Select, params: Option<&[Param]>) -> Re
     }
     let keys: HashSet<_> = twins::keys(select).into_iter().map(spelling).collect();
     let planned: HashSet<_> = keys.iter().map(|key| as_planned(key, params)).collect();
-    if planned.len() < keys.len() { invalid!("{EQUAL_KEYS}") } else { Ok(()) }
+    if planned.len() < keys.len() { invalid!(Unsupported: "{EQUAL_KEYS}") } else { Ok(()) }
 }
 
 /// In grouping sets, PostgreSQL has one key where two differ only in a cast that changes nothing.
@@ -82,7 +84,7 @@ pub(super) fn check_set_keys(step: &LogicalPlan, schema: &DFSchema) -> datafusio
     for key in sets.distinct_expr() {
         let value = key.clone().transform_up(plain)?.data;
         if values.contains(&value) {
-            return invalid!("{EQUAL_KEYS}");
+            return invalid!(Unsupported: "{EQUAL_KEYS}");
         }
         values.push(value);
     }

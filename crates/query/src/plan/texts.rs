@@ -58,7 +58,7 @@ pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
         (name, _) if name.starts_with("regexp_") => search(name, args),
         ("substr", [_, from]) if text_of(from).is_some_and(|text| text.trim().parse::<i64>().is_ok()) => {
             return invalid!(
-                "a quoted number is a position in substr and a pattern in substring: leave out the quotes"
+                Unsupported: "a quoted number is a position in substr and a pattern in substring: leave out the quotes"
             );
         }
         ("lower", [_]) => Exact::Case(Case::Lower).call(args),

@@ -315,7 +315,7 @@ fn frame_of_rows(call: &WindowFunction) -> Result<WindowFrame> {
         "first_value" | "last_value" | "nth_value" if is_whole(frame) => Ok(WindowFrame::new(None)),
         "first_value" if ends_here => Ok(WindowFrame::new(Some(true))),
         "first_value" | "last_value" | "nth_value" => {
-            invalid!("{name} could take any of the rows that tie in its order: give it a frame of ROWS")
+            invalid!(Unsupported: "{name} could take any of the rows that tie in its order: give it a frame of ROWS")
         }
         _ => Ok(WindowFrame::new(Some(true))),
     }

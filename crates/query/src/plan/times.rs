@@ -24,7 +24,7 @@ pub(super) fn clock(clock: Clock, expr: Expr) -> Expr {
 /// `timezone(zone, time)`, which `AT TIME ZONE` is parsed into.
 pub(super) fn in_zone(args: &[Expr], types: &[DataType]) -> Result<Expr> {
     let (Some(zone), [_, time]) = (args.first().and_then(text_of), args) else {
-        return invalid!("a time zone must be written as a literal");
+        return invalid!(Unsupported: "a time zone must be written as a literal");
     };
     Zone::written(zone)?;
     Ok(match &types[1] {
@@ -197,7 +197,7 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
                 let time = if *from == Date32 { start_of_day()? } else { args[0].clone() };
                 function.call(vec![clock(Clock::CommonEra, time), lit(format)])
             }
-            _ => return invalid!("to_char takes a time or a date, and a literal format"),
+            _ => return invalid!(Unsupported: "to_char takes a time or a date, and a literal format"),
         },
         (name @ ("to_date" | "to_timestamp"), [from, _])
             if let Some(format) = text_of(&args[1]).filter(|_| from.is_string()) =>
@@ -205,7 +205,7 @@ pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> R
             let time = clock(Clock::Parse(formats::to_read(format)?), args[0].clone());
             cast(time, if name == "to_date" { Date32 } else { instant_type() })
         }
-        ("to_date" | "to_timestamp", [_, _]) => return invalid!("a format must be written as a literal"),
+        ("to_date" | "to_timestamp", [_, _]) => return invalid!(Unsupported: "a format must be written as a literal"),
         ("make_date", [_, _, _]) => function.call([&[clock(Clock::Year, args[0].clone())], &args[1..]].concat()),
         // The result has the type of the first.
         ("nullif", [first, _]) if is_span(first) => {
@@ -237,7 +237,9 @@ fn unless(condition: Expr, value: Expr, data_type: &DataType) -> Result<Expr> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     if cases > MAX_INNER_CASES {
-        return invalid!("nullif is nested too deeply to compare times with and without a zone: cast them to one type");
+        return invalid!(
+            Unsupported: "nullif is nested too deeply to compare times with and without a zone: cast them to one type"
+        );
     }
     when(condition, lit(ScalarValue::try_from(data_type)?)).otherwise(value)
 }

@@ -107,7 +107,9 @@ impl Numbers {
         constants.retain(|key, _| !is_literal(key));
         if has_outside_aggregates(select, &constants) || order.is_some_and(|it| has_outside_aggregates(it, &constants))
         {
-            return invalid!("a key of grouping sets reads no column and is repeated: compute it in a subquery");
+            return invalid!(
+                Unsupported: "a key of grouping sets reads no column and is repeated: compute it in a subquery"
+            );
         }
         Ok(())
     }

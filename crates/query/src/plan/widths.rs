@@ -62,12 +62,12 @@ fn check_quotient(operands: &[Expr], scope: &Scope, schema: &DFSchema) -> Result
     let is_cut = || operands.iter().any(|it| has_uncast(it, schema, &names_sum)) || has_sum_of(&is_series);
     if types.iter().all(DataType::is_integer) && is_cut() || types.iter().all(is_whole) && has_sum_of(&is_shared) {
         return invalid!(
-            "PostgreSQL would cut this quotient to an integer, since its sum is a bigint: \
+            Unsupported: "PostgreSQL would cut this quotient to an integer, since its sum is a bigint: \
              write sum(...)::numeric to keep the fraction, or sum(...)::bigint to drop it"
         );
     } else if types.iter().all(is_whole) && has(&is_recursive_numeric) {
         return invalid!(
-            "in a recursive CTE, cast a sum, an extract or a rounding before it is divided: \
+            Unsupported: "in a recursive CTE, cast a sum, an extract or a rounding before it is divided: \
              to numeric to keep the fraction, or to bigint to drop it"
         );
     }
@@ -88,7 +88,7 @@ pub(super) fn check_shared(join: &mut Join) -> Result<()> {
         let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
         let [one, other] = types.each_ref().map(crate::type_name);
         if one != other && types.iter().all(|it| it.is_numeric() || it.is_temporal() || *it == crate::NUMERIC) {
-            return invalid!("USING joins {one} with {other} here: cast one side, or write ON");
+            return invalid!(Unsupported: "USING joins {one} with {other} here: cast one side, or write ON");
         }
         let (side, key) = match (is_int4(left, &[&join.left]), is_int4(right, &[&join.right])) {
             _ if one == "numeric"

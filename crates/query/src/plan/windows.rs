@@ -14,10 +14,10 @@ pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()>
     let is_by_date = key.is_some_and(|key| matches!(key.expr.get_type(schema), Ok(DataType::Date32)));
     match name {
         _ if is_by_date && [&frame.start_bound, &frame.end_bound].into_iter().any(has_hours) => {
-            invalid!("a RANGE over dates takes whole days: cast them to timestamp")
+            invalid!(Unsupported: "a RANGE over dates takes whole days: cast them to timestamp")
         }
         "lag" | "lead" | "nth_value" if args.get(1).is_some_and(|count| !is_count(count, name == "nth_value")) => {
-            invalid!("{name} takes a literal number of rows, which nth_value counts from 1")
+            invalid!(Unsupported: "{name} takes a literal number of rows, which nth_value counts from 1")
         }
         _ => Ok(()),
     }
@@ -48,7 +48,9 @@ pub(super) fn widen_range(call: &mut WindowFunction, schema: &DFSchema) -> Resul
             from if from.is_integer() => key.expr = cast(std::mem::take(&mut key.expr), DataType::Decimal128(38, 0)),
             from if from.is_numeric() || matches!(from, DataType::Date32 | DataType::Timestamp(..)) => {}
             _ => {
-                return invalid!("a RANGE with an offset needs an integer, a float, a date or a timestamp to order by");
+                return invalid!(
+                    Unsupported: "a RANGE with an offset needs an integer, a float, a date or a timestamp to order by"
+                );
             }
         }
     }

@@ -31,7 +31,7 @@ pub(crate) fn localize(plan: LogicalPlan, zone: &Zone) -> Result<Transformed<Log
 /// Refuses a plan in which DataFusion's type coercion has put a conversion in UTC.
 pub(crate) fn check(plan: &LogicalPlan, zone: &Zone) -> Result<()> {
     if !zone.is_utc() && localize(plan.clone(), zone)?.transformed {
-        return invalid!("a time with a zone meets one without, which needs a cast to timestamptz here");
+        return invalid!(Unsupported: "a time with a zone meets one without, which needs a cast to timestamptz here");
     }
     Ok(())
 }
@@ -53,7 +53,7 @@ fn has_zone(data_type: &DataType) -> bool {
 }
 
 fn refused<T>(what: impl std::fmt::Display) -> Result<T> {
-    invalid!("{what} is supported only in UTC: use AT TIME ZONE, or SET TIME ZONE 'UTC'")
+    invalid!(Unsupported: "{what} is supported only in UTC: use AT TIME ZONE, or SET TIME ZONE 'UTC'")
 }
 
 /// `None` where the zone makes no difference.

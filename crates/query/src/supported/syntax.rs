@@ -152,7 +152,7 @@ fn result(item: &SelectItem) -> Checked {
         // The parser takes these for a name: the text in `'a' 'b'`, and the test in `x ISNULL`.
         SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => refuse("a name in single quotes"),
         SelectItem::ExprWithAlias { alias, .. } if alias.quote_style.is_none() && normalized(alias) == "isnull" => {
-            invalid!("ISNULL is not supported: write IS NULL")
+            invalid!(Unsupported: "ISNULL is not supported: write IS NULL")
         }
         SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. } => Ok(()),
         SelectItem::Wildcard(options)
@@ -366,7 +366,7 @@ fn call(call: &Function) -> Checked {
         (Some(modifier), _) => refuse(&format!("{name} with {}", modifier.name())),
         _ if is_distinct && over.is_some() => refuse("DISTINCT with OVER"),
         (_, Some(needed)) if !written.iter().any(|it| listed.needs.contains(it)) => {
-            invalid!("{name} needs its own {}", needed.name())
+            invalid!(Unsupported: "{name} needs its own {}", needed.name())
         }
         _ => Ok(()),
     }
@@ -376,7 +376,7 @@ fn argument(function: &str, arg: &FunctionArg) -> Checked {
     match arg {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(_)) => Ok(()),
         FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if function == "count" => Ok(()),
-        FunctionArg::Unnamed(_) => invalid!("a function cannot take a table's whole row: name a column"),
+        FunctionArg::Unnamed(_) => invalid!(Unsupported: "a function cannot take a table's whole row: name a column"),
         _ => refuse("a named argument"),
     }
 }

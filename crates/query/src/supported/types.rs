@@ -80,7 +80,7 @@ fn check_cast(from: &DataType, to: &DataType) -> Result<()> {
             Ok(())
         }
         _ if from.is_nested() || to.is_nested() => {
-            invalid!("an array cannot be cast as a whole: cast its items, or use array_to_string")
+            invalid!(Unsupported: "an array cannot be cast as a whole: cast its items, or use array_to_string")
         }
         (_, DataType::Int32) => check_operands(Form::Type, "integer", &[Operand::of_type(from)]),
         _ => check_operands(Form::Type, crate::type_name(to), &[Operand::of_type(from)]),
@@ -111,7 +111,11 @@ fn check_operands(form: Form, name: &str, operands: &[Operand]) -> Result<()> {
     let given = operands.iter().take(8).map(Operand::described).collect::<Vec<_>>().join(", ");
     match form {
         Form::Type => invalid!("{given} cannot be cast to {name}"),
-        _ => invalid!("{name} is not supported for ({given}): see its arguments in the manual, or cast them"),
+        _ => {
+            invalid!(
+                Unsupported: "{name} is not supported for ({given}): see its arguments in the manual, or cast them"
+            )
+        }
     }
 }
 

@@ -32,9 +32,11 @@ impl TableFunctionImpl for SeriesFunction {
         let mut written = args.exprs().to_vec();
         let zone = written.split_off(written.len().min(MAX_ARGUMENTS)).pop();
         if written.iter().any(|arg| arg.as_literal().is_none()) {
-            return invalid!("the ends and the step of a series must be constants that can be worked out");
+            return invalid!(Unsupported: "the ends and the step of a series must be constants that can be worked out");
         } else if written.iter().any(goes_both_ways) {
-            return invalid!("the parts of a series' step must have one sign: subtract from its values instead");
+            return invalid!(
+                Unsupported: "the parts of a series' step must have one sign: subtract from its values instead"
+            );
         }
         let rows = self.0.function().call_with_args(TableFunctionArgs::new(&written, args.session()))?;
         let zone = zone.as_ref().and_then(text_of);
@@ -81,7 +83,7 @@ fn on_calendar(args: &[Expr], zone: &Zone) -> Result<Option<Vec<i64>>> {
         times.push(time * 1000);
         time = match added(time, step, 1, zone) {
             Ok(next) if (next - time) * sign > 0 => next,
-            _ => return invalid!("a series cannot take this step in {}", zone.name()),
+            _ => return invalid!(Unsupported: "a series cannot take this step in {}", zone.name()),
         };
     }
     Ok(Some(times))

@@ -1,6 +1,25 @@
 //! What the table of supported SQL does not list is refused by name, and what it lists gives one answer in every run.
 
 use crate::fixture::*;
+use query::{Mistake, QueryError};
+
+#[tokio::test]
+async fn a_refused_combination_is_unsupported_and_no_fault_of_the_data() {
+    let cluster = Cluster::new().await;
+    for sql in [
+        "select string_agg(fund, ',') from funds",
+        "select sqrt(amount) from transfers",
+        "select array[1] = array[2]",
+        "select to_char(time, '%Y') from blocks",
+        "select last_value(block) over (order by tx_count) from blocks",
+        "select (amount / 3)::text from transfers",
+        "select sum(case when tx_count > 1 then 1 end) / count(*) from blocks",
+        "select 'a' ~ '(a)\\1'",
+    ] {
+        let refusal = cluster.ask(sql, at(100)).await.unwrap_err();
+        assert!(matches!(refusal, QueryError::Mistaken(Mistake::Unsupported, _)), "{sql}: {refusal:?}");
+    }
+}
 
 #[tokio::test]
 async fn what_is_not_listed_is_refused_by_name() {

@@ -134,7 +134,7 @@ fn check_twins(keys: &[usize], results: &[Item]) -> Result<()> {
     let values: Vec<_> = results.iter().map(|item| as_planned(&item.value, None)).collect();
     if let Some(&key) = keys.iter().find(|&&key| values.iter().filter(|value| **value == values[key]).count() > 1) {
         let name = &results[key].output.name;
-        return invalid!("{name} is a result twice, and a key of grouping sets: group by the expression");
+        return invalid!(Unsupported: "{name} is a result twice, and a key of grouping sets: group by the expression");
     }
     Ok(())
 }

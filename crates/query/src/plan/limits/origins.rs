@@ -207,7 +207,7 @@ impl Walk<'_> {
             }
             Expr::Exists(test) => self.columns(&test.subquery.subquery, &scope.inputs).map(|_| vec![Origin::Data])?,
             // It is planned in another way wherever it is supported.
-            Expr::SetComparison(_) => return crate::error::invalid!("{}", crate::error::UNSUPPORTED_SUBQUERY),
+            Expr::SetComparison(_) => return crate::error::unsupported_subquery(),
             // A call can hide a comparison in whether it gives NULL, as `regexp_match` does.
             Expr::IsNull(inner) | Expr::IsNotNull(inner) => {
                 let mut value = self.value(inner, scope)?;
