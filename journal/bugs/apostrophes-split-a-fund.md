@@ -7,8 +7,11 @@ guards it as `'+Alpha`, made a new fund.
 
 **Cause.** Spellings of one name could differ in double quotation marks, but not in single ones.
 
-**Fix.** Apostrophes count as spelling too. A funds file with two spellings is refused, and books may use either.
+**Fix.** A new fund's name is refused if it differs from another's only in the kind of an apostrophe, or in a leading one.
 
-**Cost.** A new fund cannot differ from another in apostrophes alone.
+**Wrong guess.** The first fix dropped apostrophes wherever names are compared. An independent test of it got a wrong certified answer: 0.3.0 had registered `Class A` and
+`Class A'`, and for an analyst who is limited to the first, the second's rows in the books were added to it. Books are now matched as before.
 
-**Test.** `a_table_that_could_be_misread_is_refused`.
+**Cost.** None.
+
+**Test.** `a_table_that_could_be_misread_is_refused`, and `funds_that_differ_in_an_apostrophe_stay_apart`.

@@ -8,8 +8,11 @@ with exit status 0. That gave false breaks. It happened with the scale above the
 **Cause.** `states_a_scale` knew `000` only after a word, and a sign or an apostrophe is none. Every earlier test had put `USD` before it. Below the
 header the row passed for a total: `'000` is the number 0, and so is the sum of no rows.
 
-**Fix.** `000` also counts at the start, after a currency's sign, an apostrophe or a bracket. So does a bare `000` in the amounts' column, which is what a
-spreadsheet saves of a typed `'000`. Total rows get the same check as titles.
+**Fix.** `000` also counts after a currency's sign, an apostrophe or a bracket. So does a bare `000` in the amounts' column, which is what a
+spreadsheet saves of a typed `'000`. A total's amount gets the same check as a title.
+
+**Wrong guesses.** The first fix took those marks only at a title's start, and an independent test of it found `2026 £'000` still unscaled. It also checked a total's
+label, which refused the subtotal of a fund named `Global Bond EUR M`.
 
 **Cost.** A total of nothing that is written `000` is refused.
 

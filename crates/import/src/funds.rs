@@ -1,7 +1,7 @@
 //! The funds file.
 
 use crate::header::Column;
-use crate::names::{Names, as_typed, plain};
+use crate::names::{as_typed, outline};
 use crate::stand_ins::{NO_NAME, is_stand_in, may_be_stand_in};
 use crate::table::read_rows;
 use crate::{ImportError, Options, TitleLines, cell};
@@ -25,31 +25,30 @@ pub fn funds(
     options: &Options,
     registry: &Funds,
 ) -> Result<(BTreeMap<String, Vec<Ownership>>, TitleLines), ImportError> {
-    let registered: Names<()> = registry.names(registry.version).map(|(name, _)| (name, ())).collect();
-    let mut spellings = BTreeMap::new();
+    let is_registered = |name: &str| registry.since(name, registry.version).is_some();
+    let mut spellings: HashMap<_, _> =
+        registry.names(registry.version).map(|(name, _)| (outline(name), name.to_owned())).collect();
     // Taken as two funds, two spellings would each silently lack the other's wallets.
     let mut name_of = |written: &str| {
-        let is_registered = registry.since(written, registry.version).is_some();
-        let fund = if is_registered { written.to_owned() } else { as_typed(written) };
-        let checked = match is_registered {
+        let fund = if is_registered(written) { written.to_owned() } else { as_typed(written) };
+        let checked = match is_registered(written) {
             true => Ok(()),
             false if may_be_stand_in(&fund) => Err(NO_NAME),
             false => cell::name(&fund).and_then(cell::check_new_name),
         };
         checked.map_err(|cause| format!("fund {} {cause}", cell::quoted(written)))?;
-        if let Some((other, ())) = registered.find(&fund).into_iter().find(|(other, ())| *other != fund) {
-            return Err(format!("fund {fund:?} is registered as {other:?}: use that spelling, or a different name"));
-        }
-        match spellings.insert(plain(&fund), fund.clone()).filter(|other| *other != fund) {
-            Some(other) => Err(format!("fund {fund:?} is spelled {other:?} on an earlier line: use one spelling")),
-            None => Ok(fund),
+        match &*spellings.entry(outline(&fund)).or_insert_with(|| fund.clone()) {
+            other if *other == fund || is_registered(&fund) => Ok(fund),
+            other if is_registered(other) => {
+                Err(format!("fund {fund:?} is registered as {other:?}: use that spelling, or a different name"))
+            }
+            other => Err(format!("fund {fund:?} is spelled {other:?} on an earlier line: use one spelling")),
         }
     };
     let mut by_written = HashMap::<String, (String, Vec<Ownership>)>::default();
     let header = read_rows(bytes, options, &COLUMNS, |_, [fund, wallet, from, to]| {
         if !by_written.contains_key(fund.text) {
-            let is_registered = registry.since(fund.text, registry.version).is_some();
-            let name = name_of(if is_registered { fund.text } else { fund.parse(cell::name)? })?;
+            let name = name_of(if is_registered(fund.text) { fund.text } else { fund.parse(cell::name)? })?;
             by_written.insert(fund.text.to_owned(), (name, Vec::new()));
         }
         let (from_block, to_block) = (from.block()?.unwrap_or(0), to.block()?);

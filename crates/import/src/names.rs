@@ -26,12 +26,16 @@ impl<'a, T> Names<'a, T> {
     }
 }
 
-/// What all spellings of a name share, whatever their case, their spacing, their quotation marks, their apostrophes and the way that accents are encoded.
+/// What all spellings of a name share, whatever their case, their spacing, their quotation marks and the way that accents are encoded.
 pub fn plain(name: &str) -> String {
     let is_unseen =
         |c: &char| c.is_whitespace() || matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}');
-    let is_mark = |c: &char| QUOTATION_MARKS.contains(c) || APOSTROPHES.contains(c);
-    name.nfkc().filter(|c| !is_unseen(c) && !is_mark(c)).collect::<String>().to_lowercase()
+    name.nfkc().filter(|c| !is_unseen(c) && !QUOTATION_MARKS.contains(c)).collect::<String>().to_lowercase()
+}
+
+/// What a new fund's name may not share with another's. Our CSV puts an apostrophe before what could be a formula.
+pub fn outline(name: &str) -> String {
+    plain(name).trim_start_matches(APOSTROPHES).replace(APOSTROPHES, "'")
 }
 
 /// The name as someone who sees it would type it: with no no-break space, and nothing invisible around it.

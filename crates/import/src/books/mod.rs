@@ -174,7 +174,7 @@ impl<'a> Reader<'a> {
     fn take(&mut self, line: u64, cells: [Cell<'_>; 7]) -> Result<(), String> {
         let [fund, token, amount, wallet, symbol, decimals, as_of] = cells;
         if is_total(fund, token, wallet, &self.funds, &self.tokens) && !amount.text.is_empty() {
-            titles::check_unscaled([fund.text, token.text, amount.text], amount.text)?;
+            titles::check_unscaled([amount.text], amount.text)?;
             self.totals.push(line);
             return Ok(());
         }

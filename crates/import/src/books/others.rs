@@ -16,7 +16,7 @@ impl BooksFile {
     pub fn skip_unlisted_beside(&mut self, fund: &str) -> Result<(), ImportError> {
         let is_slip = |name: &str| {
             let without_marks = name.trim_end_matches(|c: char| !c.is_alphanumeric());
-            may_be_stand_in(name) || may_be_misspelt(name, fund) || may_be_misspelt(without_marks, fund)
+            may_be_stand_in(name) || may_be_misspelt(name, fund) || plain(without_marks) == plain(fund)
         };
         let slips = self.unlisted_funds.iter().filter(|(name, _)| is_slip(name));
         if let Some((name, &line)) = slips.min_by_key(|&(_, line)| line) {

@@ -88,6 +88,12 @@ fn states_a_scale(text: &str) -> bool {
             matches!(around(nth).1.as_bytes()[written[nth].len()..], [b'&', ..] | [b'-', b'0'..=b'9', ..]);
         is_joined || is_scale(word) && (follows_code || follows_sign(nth)) && !starts_name
     };
+    // An apostrophe straight after a digit sets off thousands.
+    let is_marked_zeros = |nth: usize| {
+        let before = around(nth).0;
+        let is_elided = before.strip_suffix(APOSTROPHES).is_some_and(|rest| !rest.ends_with(char::is_numeric));
+        written[nth] == "000" && (is_elided || follows_sign(nth) || before.ends_with('('))
+    };
     let is_plural = |word: &str| matches!(word, "thousands" | "millions" | "billions" | "000s");
     let follows = |(nth, [before, word]): (usize, &[String; 2])| match (&**before, &**word) {
         ("in", word) if SHORT_SCALES.contains(&word) => stands_apart(nth + 1) || is_unit(nth + 2),
@@ -101,9 +107,7 @@ fn states_a_scale(text: &str) -> bool {
     // A name has a capital, as in `Ten Millions Fund`.
     let is_plain_plural =
         |(nth, word): (usize, &String)| is_plural(word) && (written[nth] == word || nth + 1 == words.len());
-    let opens_with_zeros = written.first() == Some(&"000")
-        && (follows_sign(0) || around(0).0.ends_with(APOSTROPHES) || around(0).0.ends_with('('));
-    opens_with_zeros
+    (0..words.len()).any(is_marked_zeros)
         || words.array_windows().enumerate().any(follows)
         || words.iter().enumerate().any(|word| scales_currency(word) || is_plain_plural(word))
 }

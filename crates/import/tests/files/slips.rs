@@ -299,6 +299,8 @@ fn a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund() {
         ("Class A", "Class B2"),
         ("Class 1", "Class 2A"),
         ("Oak I", "Oak II."),
+        ("Harbour", "Harbour (A)"),
+        ("Harbour", "Harbour Co."),
     ] {
         assert_eq!(skips(asked, other), Ok(()), "{other}");
     }
@@ -347,7 +349,10 @@ fn three_zeros_scale_the_amounts_above_the_header_and_below_it() {
         assert_refused(books(format!(",,{scale}\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
         assert_refused(books(format!("fund,token,amount\n,,{scale}\nYew,GOLD,7")), 2, "in full");
     }
-    assert_refused(books("fund,token,amount\nYew,GOLD,7\nTotal (thousands),,7"), 3, "in full");
+    for title in ["2026 \u{a3}'000", "31 Dec 2026 $000", "As at 31 December 2026 ($'000)"] {
+        assert_refused(books(format!(",,{title}\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
+    }
+    books("fund,token,amount\nYew,GOLD,7\nGlobal Bond EUR M Total,,7").unwrap();
     books("Entity,000\nVersion v1.000\nfund,token,amount\nYew,GOLD,7000\nTotal,,7'000").unwrap();
 }
 

@@ -127,6 +127,16 @@ fn a_table_that_could_be_misread_is_refused() {
 }
 
 #[test]
+fn funds_that_differ_in_an_apostrophe_stay_apart() {
+    let mut registry = ledger::Funds::default();
+    registry.import(["James's", "James\u{2019}s"].map(|name| (name.into(), Vec::new())).into());
+    let file = format!("fund,wallet\nJames's,{WALLET}\nJames\u{2019}s,{WALLET}\nYew,{WALLET}\nYew',{WALLET}");
+    assert_eq!(import::funds(file.as_bytes(), &Options::default(), &registry).unwrap().0.len(), 4);
+    let read = books("fund,token,amount\nYew,GOLD,7\nYew',CASH,1").unwrap();
+    assert_eq!(Vec::from_iter(read.unlisted_funds.keys()), ["Yew'"]);
+}
+
+#[test]
 fn a_registered_fund_is_corrected_only_under_its_own_spelling() {
     let file = |name: &str| format!("fund,wallet\n{name},{WALLET}");
     let mut registry = ledger::Funds::default();
