@@ -25,7 +25,7 @@ const READ_BYTES: u64 = 1 << 20;
 /// Rounds to try while other nodes commit theirs first.
 const ATTEMPTS: usize = 10;
 
-/// Asks for a number that the node's process drew, and the end of each file of its spool.
+/// Asks for the [number](crate::spool::Spool::process) that the node's process drew, and the end of each file of its spool.
 #[derive(Serialize, Deserialize)]
 struct List {
     /// The position that the ledger has. Files before it may go.
@@ -68,13 +68,12 @@ struct Round<'a> {
 impl QueryLog {
     pub(crate) fn serve_collectors(self: &Arc<Self>, routes: &mut Routes) {
         let (listed, read, listed_at) = (self.spool.clone(), self.spool.clone(), self.listed_at.clone());
-        let process: u64 = rand::random();
         routes.handle(move |List { collected, revision }| {
             let mut newest = listed_at.lock();
             *newest = newest.max(Some(revision));
             let spool = listed.clone();
             blocking(move || {
-                spool.list(collected.as_ref()).map(|files| (process, files)).map_err(|error| error.to_string())
+                spool.list(collected.as_ref()).map(|files| (spool.process(), files)).map_err(|error| error.to_string())
             })
         });
         routes.handle(move |Read { file, range }| {

@@ -2,7 +2,7 @@
 //!
 //! A spool is files of [lines](crate::line), named by a number and a random word. A line counts once it is synced. The
 //! ledger holds the position up to which the spool was collected. One that does not have that position has lost
-//! something: its disk is empty or older.
+//! something: its disk is empty or older, or its folder was replaced while it ran.
 
 use crate::bad_sectors::BadSectors;
 use crate::disk_thread::{DiskThread, HANGS};
@@ -17,8 +17,9 @@ use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -44,6 +45,9 @@ pub struct Spool {
     state: Mutex<State>,
     /// Held to list, rename or remove files.
     listing: Mutex<()>,
+    /// The file that it started last, by name. A folder without that very file may lack lines that counted.
+    newest: Mutex<Option<(String, Arc<SpoolFile>)>>,
+    process: AtomicU64,
     /// Apart from the syncer, so that a line survives the process without waiting for the last sync.
     writer: DiskThread<Job>,
     syncer: Syncer,
@@ -63,11 +67,14 @@ impl Spool {
         durable::create_dir(&dir)?;
         let state = Mutex::new(State { open: None, next_number: 0 });
         let writer = DiskThread::<Job>::start("query-log-write", |jobs| jobs.into_iter().for_each(|job| job()))?;
-        let (listing, soundness, bad_sectors) = Default::default();
-        let spool = Self { writer, syncer: start_syncer()?, dir, gauge, state, listing, soundness, bad_sectors };
-        let last = spool.names()?.iter().filter_map(|name| number(name)).max();
-        spool.state.lock().next_number = last.map_or(0, |last| last + 1);
-        Ok(Arc::new(spool))
+        let (listing, newest, soundness, bad_sectors) = Default::default();
+        let (syncer, process) = (start_syncer()?, AtomicU64::new(rand::random()));
+        Ok(Arc::new(Self { writer, syncer, dir, gauge, state, listing, newest, process, soundness, bad_sectors }))
+    }
+
+    /// A number that it draws at its start, and again in a folder that has replaced its own.
+    pub fn process(&self) -> u64 {
+        self.process.load(Relaxed)
     }
 
     /// It returns at once, and the line is written even if nobody waits for it.
@@ -98,15 +105,49 @@ impl Spool {
         (self.gauge)(&self.dir).map_or(Ok(()), |space| room::check(space, bytes, claim))
     }
 
-    /// Makes the folder again if it has gone, but not the data folder above it. The spool then lacks its position, like
-    /// one on a new disk. This blocks.
+    /// Mends the folder, unless a listing is under way and does so. This blocks.
     pub fn keep_folder(&self) -> io::Result<()> {
-        if self.dir.try_exists()? {
+        self.listing.try_lock().map_or(Ok(()), |_listing| self.mend_folder())
+    }
+
+    /// Makes the folder again if it has gone, but not the data folder above it. If it is not the one that the spool was
+    /// writing to, its files get new names. Either way the spool then lacks its position, like one on a new disk.
+    fn mend_folder(&self) -> io::Result<()> {
+        if !self.dir.try_exists()? {
+            self.dir.parent().map(fs::metadata).transpose()?;
+            self.soundness.note(durable::create_dir(&self.dir))?;
+        }
+        if self.has_newest()? {
             return Ok(());
         }
-        self.dir.parent().map(fs::metadata).transpose()?;
-        self.state.lock().open = None;
-        self.soundness.note(durable::create_dir(&self.dir))
+        let mut state = self.state.lock();
+        state.open = None;
+        self.process.store(rand::random(), Relaxed);
+        self.numbered()?.iter().try_for_each(|name| self.rename(&mut state, name))?;
+        self.soundness.note(durable::sync_dir(&self.dir))?;
+        let (name, file) = self.create_file(&mut state)?;
+        *self.newest.lock() = Some((name, file.clone()));
+        state.open = Some((file, 0));
+        tracing::warn!(folder = %self.dir.display(), "the query log's folder had gone or was replaced");
+        Ok(())
+    }
+
+    fn has_newest(&self) -> io::Result<bool> {
+        let Some((name, newest)) = self.newest.lock().clone() else { return Ok(true) };
+        let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        match self.dir.join(name).metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            named => Ok(identity(named?) == identity(newest.file.metadata()?)),
+        }
+    }
+
+    fn check_folder(&self) -> io::Result<()> {
+        self.has_newest()?.then_some(()).ok_or_else(|| io::Error::other("the query log's folder was replaced"))
+    }
+
+    /// Called before the spool itself takes a file's name away.
+    fn release(&self, name: &str) {
+        self.newest.lock().take_if(|(newest, _)| newest == name);
     }
 
     fn write(&self, line: &[u8], claim: Claim) -> io::Result<Arc<SpoolFile>> {
@@ -129,11 +170,14 @@ impl Spool {
     pub fn list(&self, collected: Option<&Position>) -> io::Result<Vec<Position>> {
         self.catch_up()?;
         let _listing = self.listing.try_lock_for(LISTING_PATIENCE).ok_or_else(|| io::Error::other(HANGS))?;
-        self.keep_folder()?;
+        self.mend_folder()?;
         self.rename_strays()?;
         let mut files = self.ends()?;
         let spent = collected.and_then(|collected| files.iter().position(|end| end.file == collected.file));
-        files.drain(..spent.unwrap_or(0)).try_for_each(|end| fs::remove_file(self.dir.join(end.file)))?;
+        for end in files.drain(..spent.unwrap_or(0)) {
+            self.release(&end.file);
+            fs::remove_file(self.dir.join(end.file))?;
+        }
         if files.last().is_none_or(|last| last.offset > 0) {
             // The position will be in this new file, so all the others can go. A full disk is collected without one.
             let mut state = self.state.lock();
@@ -144,6 +188,7 @@ impl Spool {
             }
         }
         let files = self.ends()?;
+        self.check_folder()?;
         // The position must survive a power loss.
         if let Some(last) = files.last().filter(|&last| Some(last) != collected) {
             if last.offset > 0 {
@@ -168,7 +213,7 @@ impl Spool {
     fn ends(&self) -> io::Result<Vec<Position>> {
         // No line is half written meanwhile.
         let _state = self.state.lock();
-        let files = self.names()?.into_iter().filter(|name| number(name).is_some());
+        let files = self.numbered()?.into_iter();
         files.map(|file| Ok(Position { offset: self.dir.join(&file).metadata()?.len(), file })).collect()
     }
 
@@ -187,7 +232,8 @@ impl Spool {
         for name in files().filter(|name| has_lost_power || number(name).is_none()) {
             let mut state = self.state.lock();
             state.open = None;
-            fs::rename(self.dir.join(name), self.dir.join(new_name(&mut state)))?;
+            self.release(name);
+            self.rename(&mut state, name)?;
         }
         for boot in boots {
             self.soundness.note(durable::sync_dir(&self.dir))?;
@@ -196,14 +242,40 @@ impl Spool {
         Ok(())
     }
 
+    fn rename(&self, state: &mut State, name: &str) -> io::Result<()> {
+        fs::rename(self.dir.join(name), self.dir.join(self.new_name(state)?))
+    }
+
+    /// Fails in a folder that has replaced the spool's own, until that is mended.
     fn start_file(&self, state: &mut State) -> io::Result<(Arc<SpoolFile>, u64)> {
-        let folder = File::open(&self.dir)?;
-        let file = File::create_new(self.dir.join(new_name(state)))?;
-        Ok((SpoolFile::new(file, folder, self.soundness.clone()), 0))
+        let (name, file) = self.create_file(state)?;
+        // No line may go to a file that another follows.
+        state.open = None;
+        self.check_folder()?;
+        *self.newest.lock() = Some((name, file.clone()));
+        Ok((file, 0))
+    }
+
+    fn create_file(&self, state: &mut State) -> io::Result<(String, Arc<SpoolFile>)> {
+        let (name, folder) = (self.new_name(state)?, File::open(&self.dir)?);
+        let file = File::create_new(self.dir.join(&name))?;
+        Ok((name, SpoolFile::new(file, folder, self.soundness.clone())))
+    }
+
+    /// It follows every name in the folder, and every one that this process has given.
+    fn new_name(&self, state: &mut State) -> io::Result<String> {
+        let free = self.names()?.iter().filter_map(|name| number(name)).max().map_or(0, |last| last + 1);
+        let number = state.next_number.max(free);
+        state.next_number = number + 1;
+        Ok(format!("{FILE_PREFIX}{number:012}-{:016x}{FILE_SUFFIX}", rand::random::<u64>()))
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
         self.soundness.note(File::open(self.dir.join(name))?.sync_data().map_err(durable::failed_sync))
+    }
+
+    fn numbered(&self) -> io::Result<Vec<String>> {
+        Ok(self.names()?.into_iter().filter(|name| number(name).is_some()).collect())
     }
 
     fn names(&self) -> io::Result<Vec<String>> {
@@ -212,11 +284,6 @@ impl Spool {
         names.sort();
         Ok(names)
     }
-}
-
-fn new_name(state: &mut State) -> String {
-    state.next_number += 1;
-    format!("{FILE_PREFIX}{:012}-{:016x}{FILE_SUFFIX}", state.next_number - 1, rand::random::<u64>())
 }
 
 fn number(name: &str) -> Option<u64> {

@@ -17,3 +17,4 @@ mod requests;
 mod restores;
 mod rig;
 mod room;
+mod swaps;
