@@ -22,7 +22,7 @@ So one of four voters whose files are a copy now waits for all three others. Tha
 disk is known as a copy.
 
 **Cost.** With four voters and one down, a copy no longer starts without `trust-disk --accept-loss`. A member that answers a start and then
-restarts must answer again.
+restarts must answer again. The wait first caused [a regression](copy-keeps-dead-floor.md).
 
 **Wrong guesses.** The first plan dropped such answers in every wait. But while a member catches up, too few answers lower its floor, so an
 ordinary restart of another member would have done that. It also began the 7 s of grace anew, so a member in a crash loop would have held up

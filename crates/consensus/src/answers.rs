@@ -150,11 +150,15 @@ impl Answers {
     /// Whether enough have answered, and no more are worth waiting for.
     pub fn is_complete(&self) -> bool {
         let grace = if self.reached.values().any(Option::is_none) { OPENING_GRACE } else { GRACE };
-        let is_enough = self.floor().is_some() && (self.awaited().is_empty() || !self.is_copy_among_four());
-        let Some(since) = self.enough_since.filter(|_| is_enough) else { return false };
+        let Some(since) = self.enough_since.filter(|_| self.floor().is_some()) else { return false };
         let is_founding = self.longest().last.is_some_and(|last| last.index == 0);
         let has_waited = since.elapsed() > grace || (is_founding && self.awaited().is_empty());
         self.is_vouched_for() || (has_waited && (self.awaited().is_empty() || !self.is_in_doubt()))
+    }
+
+    /// Whether Raft may start. Those that have answered by then know of this start, so they may go silent afterwards.
+    pub fn allows_start(&self) -> bool {
+        self.is_complete() && (self.awaited().is_empty() || !self.is_copy_among_four())
     }
 
     /// Of four voters, two answers are too few for a copy. If it is a moved member's, one of those two may forget the move,

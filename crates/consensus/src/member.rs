@@ -253,12 +253,12 @@ impl LocalNode {
                 self.vitals.set_problem(PROBLEM_KEY, Some(format!("its ledger member is waiting for {silent}")));
                 next_warning += QUIET_WAIT * 5;
             }
-            (answers.is_complete() && (!is_repeat || answers.is_heard()))
+            (answers.allows_start() && (!is_repeat || answers.is_heard()))
                 || (Instant::now() > quiet_until && waiting(|| folder.is_trusted()))
         };
         let announce = async {
             member.announce_until(self, answers, |answers| is_enough(answers, false)).await;
-            while member.end_forgotten_starts().await? && answers.is_complete() {
+            while member.end_forgotten_starts().await? && answers.allows_start() {
                 answers.ask_anew();
                 member.announce_until(self, answers, |answers| is_enough(answers, true)).await;
             }

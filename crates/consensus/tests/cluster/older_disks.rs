@@ -4,6 +4,7 @@ use crate::conflicts::{await_all_stopped, has, mark_left_on_member_2_alone};
 use crate::rig::{Cluster, eventually};
 use consensus::{Keeping, StartError};
 use ledger::{Ledger, Revision};
+use net::Authority;
 use std::time::Duration;
 
 /// Longer than a start waits for silent members when nothing is in doubt.
@@ -49,6 +50,25 @@ fn one_copied_folder_needs_no_fifth_voter() {
     cluster.put_back(0, &older);
     (0..4).for_each(|n| cluster.start(n));
     cluster.assert_holds(0, &[mark]);
+}
+
+#[test]
+fn a_copy_of_one_of_four_voters_gives_up_the_uncommitted_tail_of_one_that_answers_and_dies() {
+    let mut cluster = Cluster::running(4);
+    let mark = cluster.write(0);
+    (0..4).for_each(|n| cluster.await_own_vote(n));
+    let holder = cluster.stop_with_a_tail();
+    let [copy, second, third] = [1, 2, 3].map(|step| (holder + step) % 4);
+    cluster.put_back(copy, &cluster.back_up(copy));
+
+    // The holder reaches only the copy, so it never gets past its own start to send its tail.
+    let [common, apart] = [(); 2].map(|()| Authority::generate().unwrap());
+    cluster.start_trusting(holder, &apart, [&common, &apart]);
+    cluster.start_trusting(copy, &common, [&common, &apart]);
+    [second, third].into_iter().for_each(|n| cluster.start_trusting(n, &common, [&common]));
+    cluster.await_problem(copy, &format!("waiting for entries that {} has", cluster.name(holder)));
+    cluster.kill(holder);
+    cluster.assert_holds(copy, &[mark, cluster.write(copy)]);
 }
 
 /// Nothing tells these four disks from those of a cluster that lost its fifth voter in a power cut.

@@ -252,6 +252,10 @@ impl Cluster {
         }
     }
 
+    pub fn await_problem(&self, n: usize, part: &str) {
+        eventually(part, || self.node(n).ledger.vitals().problem("ledger").filter(|it| it.contains(part)));
+    }
+
     pub fn leader(&self) -> usize {
         let leads = |&n: &usize| self.node(n).ledger.leader() == Some(self.name(n));
         eventually("a leader", || self.up().into_iter().find(leads))
@@ -272,13 +276,31 @@ impl Cluster {
         });
     }
 
+    fn is_logged(&self, n: usize, mark: u64) -> bool {
+        let (log, mark) = (std::fs::read(self.dir(n).join("raft/log.redb")).unwrap_or_default(), mark.to_string());
+        log.windows(mark.len()).any(|bytes| bytes == mark.as_bytes())
+    }
+
+    /// Stops every node, and returns the one whose log ends in an entry that was never committed.
+    pub fn stop_with_a_tail(&mut self) -> usize {
+        eventually("an uncommitted tail", || {
+            let (nodes, leader) = (self.up(), self.leader());
+            nodes.iter().filter(|&&n| n != leader).for_each(|&n| self.kill(n));
+            let mark = self.next_mark.load(Ordering::Relaxed);
+            assert_eq!(self.try_write(leader), None);
+            self.kill(leader);
+            if self.is_logged(leader, mark) {
+                return Some(leader);
+            }
+            nodes.into_iter().for_each(|n| self.start(n));
+            None
+        })
+    }
+
     /// Waits until Raft itself has brought node `n` a write, and its log lists every member as a voter.
     pub fn await_own_vote(&self, n: usize) {
-        let mark = self.write(n).to_string();
-        let log = self.dir(n).join("raft/log.redb");
-        let is_logged =
-            || std::fs::read(&log).unwrap_or_default().windows(mark.len()).any(|bytes| bytes == mark.as_bytes());
-        eventually("the write is in its log", || is_logged().then_some(()));
+        let mark = self.write(n);
+        eventually("the write is in its log", || self.is_logged(n, mark).then_some(()));
         let is_voter = || self.node(n).ledger.members().iter().all(|member| member.voter);
         eventually("it to join", || (is_voter() && self.has_joined(n)).then_some(()));
     }

@@ -30,7 +30,7 @@ impl Split {
         (0..voters).for_each(|n| cluster.await_own_vote(n));
         informed.iter().for_each(|&n| cluster.kill(n));
         informed.iter().for_each(|&n| cluster.start_trusting(n, &new, [&new]));
-        await_problem(&cluster, FORGETFUL, "waiting for");
+        cluster.await_problem(FORGETFUL, "waiting for");
         let [older, copy] = [FORGETFUL, MOVED].map(|n| cluster.back_up_paused(n));
         prepare_copy(&copy);
         let twin = cluster.add_twin(MOVED, copy);
@@ -67,10 +67,6 @@ impl Split {
     }
 }
 
-fn await_problem(cluster: &Cluster, n: usize, part: &str) {
-    eventually(part, || cluster.node(n).ledger.vitals().problem("ledger").filter(|it| it.contains(part)));
-}
-
 /// The old process answers first, and then the members of `behind`, which know that it has ended.
 fn an_ended_start_does_not_count(voters: usize, behind: &[usize]) {
     let informed = Vec::from_iter(1..voters);
@@ -78,7 +74,7 @@ fn an_ended_start_does_not_count(voters: usize, behind: &[usize]) {
     let mark = split.mark_and_stop(&informed, behind);
     split.cluster.roll_back_disk(FORGETFUL, &split.older);
     split.start_between(FORGETFUL);
-    await_problem(&split.cluster, FORGETFUL, "waiting for n2");
+    split.cluster.await_problem(FORGETFUL, "waiting for n2");
     split.resume(behind);
     assert_waiting_for(&split.cluster, FORGETFUL, MOVED);
     split.start_beyond(split.twin);
@@ -143,7 +139,7 @@ fn known_issue_a_process_that_was_frozen_in_its_start_stops_a_later_copy_of_its_
     (0..3).for_each(|n| cluster.kill(n));
     let twin = cluster.add_twin(MOVED, cluster.back_up(MOVED));
     cluster.start(MOVED);
-    await_problem(&cluster, MOVED, "waiting for");
+    cluster.await_problem(MOVED, "waiting for");
     let pause = cluster.pause(MOVED);
     [1, 2, twin].into_iter().for_each(|n| cluster.start(n));
     cluster.await_voters(twin, &[0, 1, 2]);
