@@ -163,6 +163,7 @@ pub fn check_queue<B>(
 pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
     let Some(pass) = parts.extensions.get::<Pass>() else { return Ok(()) };
     pass.admit(node, parts, user)?;
+    parts.extensions.get::<Entry>().expect("it comes with the pass").confirm();
     let Kind::Question(turns) = node.admission.kind(&node.ledger.view(), &parts.uri) else { return Ok(()) };
     if pass.0.lock().as_ref().is_some_and(|admitted| admitted.turn.is_none()) {
         drop(parts.extensions.get::<Place>().map(|place| place.0.lock().take()));

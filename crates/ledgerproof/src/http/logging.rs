@@ -41,6 +41,8 @@ struct State {
     name: String,
     is_question: bool,
     is_read: bool,
+    /// Whether the ledger has confirmed the token.
+    is_confirmed: bool,
     /// Until there is a reply.
     request: Option<Request>,
     /// Of a change that is being tried.
@@ -62,13 +64,17 @@ impl Drop for State {
 impl Entry {
     pub fn new(method: &Method, uri: &Uri, is_question: bool) -> Self {
         let (name, is_read) = (name(method, uri), method.is_safe());
-        Self(Arc::new(Mutex::new(State { name, is_question, is_read, request: None, note: None })))
+        Self(Arc::new(Mutex::new(State { name, is_question, is_read, is_confirmed: false, request: None, note: None })))
     }
 
     /// Does nothing the second time.
     pub fn open(&self, node: &Node, user: &str) {
         let State { name, request, .. } = &mut *self.0.lock();
         request.get_or_insert_with(|| node.query_log.request(user, std::mem::take(name)));
+    }
+
+    pub fn confirm(&self) {
+        self.0.lock().is_confirmed = true;
     }
 
     pub fn rename(&self, name: String) {
@@ -87,12 +93,12 @@ impl Entry {
     /// Must succeed before any of `response` is sent. A body of up to `whole_bytes` counts as given with its head.
     pub async fn record(self, response: &mut Response, whole_bytes: usize) -> Result<Sending> {
         let status = response.status();
-        let request = {
+        let (request, is_confirmed_question) = {
             let mut state = self.0.lock();
             let has_failed = status.is_client_error() || (status.is_server_error() && !state.is_read);
             let is_wanted = state.is_question || has_failed;
             state.request.take_if(|_| !is_wanted).into_iter().for_each(Request::discard);
-            state.request.take()
+            (state.request.take(), state.is_question && state.is_confirmed)
         };
         let Some(mut request) = request else { return Ok(Sending::default()) };
         let bytes = response.body().size_hint().exact();
@@ -100,7 +106,9 @@ impl Entry {
         if !status.is_success() {
             let reason = reason(response).await;
             // A node that cannot reach the others says so without a second wait for them.
-            if status == StatusCode::SERVICE_UNAVAILABLE && !response.headers().contains_key(RETRY_AFTER) {
+            let is_unavailable =
+                status == StatusCode::SERVICE_UNAVAILABLE && !response.headers().contains_key(RETRY_AFTER);
+            if is_unavailable && !is_confirmed_question {
                 request.end(Err(reason));
             } else {
                 request.record(Err(reason)).await.map_err(ApiError::unavailable)?;

@@ -263,3 +263,27 @@ async fn known_issue_a_request_whose_node_stops_before_answering_has_no_entry() 
     let log = until("the log", || cli(&world.cluster.manifest, &["log"])).await.unwrap();
     assert!(log["entries"].to_string().contains(ENDLESS), "it has no entry");
 }
+
+/// Only a reply that has waited for its entry can tell that none was written.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_question_that_fails_for_a_lost_file_waits_for_its_entry() -> Result<()> {
+    let (world, question) = (World::certified(SMALL_CHAIN).await?, "SELECT sum(event_index) FROM events");
+    let fails_with = async |reason: &str| {
+        let reply = world.client().post("/v1/sql", &json!({"sql": question})).await?;
+        require(reply.status == 503 && reply.body.to_string().contains(reason), format!("{reply:?}"))
+    };
+    world.chain.replicas.iter().for_each(|replica| replica.process.kill());
+    world.cluster.kill()?;
+    world.cluster.nodes.iter().try_for_each(|node| std::fs::remove_dir_all(node.dir.join("store")))?;
+    world.cluster.start()?;
+    until("a lost file", || fails_with("no copy")).await?;
+
+    for spool in world.cluster.nodes[1..].iter().map(|node| node.dir.join("query-log")) {
+        until("a file in place of the folder", || async {
+            std::fs::remove_dir_all(&spool)?;
+            Ok(std::fs::write(&spool, "")?)
+        })
+        .await?;
+    }
+    until("a refusal that names the log", || fails_with("query log")).await
+}
