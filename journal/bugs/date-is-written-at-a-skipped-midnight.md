@@ -18,3 +18,8 @@ since DataFusion writes an instant in nanoseconds. The instant is now turned bac
 
 **What this fix left.** It was wrong to think that only hours and minutes can differ. Apia skipped all of 2011-12-30, so PostgreSQL writes that date as
 the 31st in any format. Every date now takes the conversion. The test is `a_day_that_the_zone_skipped_is_written_as_the_next`.
+
+**A fault of that** (`to-char-of-date-in-zone-refused`, found by an independent test of SQL, run by a model; no release has it). Outside UTC, "last month's
+transfers" by `to_char(block_time::date, 'YYYY-MM')` got `past_watermark`. The check of limits counts a change of zone that only one side has as a
+step forward, and the conversion is two such changes. Now a change that the next step takes back does not count. The test is
+`the_text_of_a_date_meets_an_earlier_period_from_data_in_any_zone`.

@@ -211,3 +211,22 @@ async fn the_years_1_to_9999_are_those_of_the_zone() {
         assert!(error.to_string().contains("after 9999"), "{value}: {error}");
     }
 }
+
+#[tokio::test]
+async fn the_text_of_a_date_meets_an_earlier_period_from_data_in_any_zone() {
+    let cluster = Cluster::new().await;
+    let days = "(select distinct time::date as d from blocks)";
+    for zone in ["America/New_York", "Europe/Berlin"] {
+        for (sign, outcome) in [('-', Ok(())), ('+', Err("past_watermark"))] {
+            let month = format!("select to_char(max(time) {sign} interval '1 month', 'YYYY-MM') from blocks");
+            let day = format!("to_char(a.d {sign} interval '1 year', 'YYYY-MM-DD')");
+            for sql in [
+                format!("select count(*) from transfers where to_char(block_time::date, 'YYYY-MM') = ({month})"),
+                format!("select count(*) from {days} a left join {days} b on to_char(b.d, 'YYYY-MM-DD') = {day}"),
+            ] {
+                let judged = rows_in(&cluster, zone, &sql).await.map(|_| ()).map_err(|error| error.code());
+                assert_eq!(judged, outcome, "{sql} in {zone}");
+            }
+        }
+    }
+}

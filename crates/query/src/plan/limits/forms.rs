@@ -8,6 +8,7 @@ use datafusion::common::{
     tree_node::{TreeNode, TreeNodeRecursion},
 };
 use datafusion::logical_expr::{Cast, Expr, Operator, lit};
+use std::rc::Rc;
 
 /// Aggregates that give values of their first argument. A correlated lookup is planned as one of the last two.
 pub(super) const PICKERS: [&str; 8] =
@@ -190,8 +191,17 @@ pub(super) fn may_advance(step: &Expr) -> bool {
     rounds_up || may_raise(step) || joins_parts(step) && has_later_part(step)
 }
 
-pub(super) fn is_in_zone(step: &Expr) -> bool {
-    matches!(Exact::of(step), Some((Exact::Time(Clock::ToWall(_) | Clock::FromWall(_)), _)))
+/// The steps that move a time by a zone's offset. A wall time that is put in a zone and read there again is not moved.
+pub(super) fn zone_shifts(steps: &[Rc<Expr>]) -> Vec<&Rc<Expr>> {
+    let (mut shifts, mut steps) = (Vec::new(), steps.iter().peekable());
+    while let Some(step) = steps.next() {
+        let Some((Exact::Time(clock @ (Clock::ToWall(zone) | Clock::FromWall(zone))), _)) = Exact::of(step) else {
+            continue;
+        };
+        let is_undone_by = |next: &&Rc<Expr>| matches!((clock, Exact::of(next)), (Clock::FromWall(_), Some((Exact::Time(Clock::ToWall(to)), _))) if to == zone);
+        shifts.extend(steps.next_if(is_undone_by).is_none().then_some(step));
+    }
+    shifts
 }
 
 /// Whether it can put a date, or the text of one, together.

@@ -1,7 +1,7 @@
 //! Limits that one position on the chain sets to another, once constants have moved either.
 
 use super::conditions::Limits;
-use super::forms::{is_additive, is_in_zone, is_linear, may_advance};
+use super::forms::{is_additive, is_linear, may_advance, zone_shifts};
 use super::origins::{Axis, Origin, Value};
 use super::reach::{Constants, Reach};
 use super::{Horizon, Scan, Walk};
@@ -39,7 +39,8 @@ impl Walk<'_> {
                 if scan == *other_scan && self.overtakes_later(origin, operator, other) {
                     limits.open.insert(scan);
                 }
-                let is_raised = steps.iter().any(|step| may_advance(step) || is_in_zone(step) && !own.contains(step));
+                let is_raised = steps.iter().any(|step| may_advance(step))
+                    || zone_shifts(steps).into_iter().any(|step| !own.contains(step));
                 let is_apart = scan != *other_scan || is_of_row && *is_first;
                 if is_apart && (is_raised || is_moved) && self.may_lag(origin, other, self.horizon) {
                     limits.open.extend((is_raised || scan == *other_scan).then_some(scan));
