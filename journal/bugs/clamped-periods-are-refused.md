@@ -18,6 +18,11 @@ Such a bound may be NULL, and then the default wins. Now the bound is followed d
 nothing on the way can put NULL in its place: no outer join, `lead`, grouping set or subquery that may have no row. The planner's own flag for NULL
 would not do, since it is set for nearly every function's result.
 
+**A fault of that** (`listed-clamp-hides-an-end-past-w`, found by an independent test of SQL, run by a model; 0.3.0 certifies these too). An end past W was
+certified where the bound came from the shorter of two `unnest`s, which is padded with NULL, or was computed from a series, as `nullif(n, 200)` and `n % 1500`
+are. Only a series' two ends are evaluated. Now a bound drops no default if it passes through `nullif` or one of several `unnest`s, or is computed from a
+series by steps that may change its order. Lists of equal length side by side are refused with the others: write them as `VALUES`.
+
 **Open.** A bound such as `(select e from periods where name = 'Q3')` is still refused, though 0.3.0 answers it. With a name that no row has,
 the same query ends at the default, past W, and only running the subquery tells the two apart. A join with `periods`, or a plain upper limit,
 gets it answered.

@@ -288,6 +288,13 @@ async fn a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_nul
         (format!(", (select nullif(d, 300) as e from {list}) p"), true),
         (format!(", (select d as e from {list} group by rollup (d)) p"), true),
         (format!(", (select (select d from {list} where d = 0) as e) p"), true),
+        (", unnest(array[300, 400]) p(e)".into(), false),
+        (", (select unnest(array['Q1', 'Q2', 'open']) as name, unnest(array[300, 400]) as e) p".into(), true),
+        (", (select 100 * n as e from generate_series(1, 4) s(n)) p".into(), false),
+        (", (select nullif(n, 200) as e from generate_series(100, 300, 100) s(n)) p".into(), true),
+        (", (select coalesce(nullif(n, 200), 999) as e from generate_series(100, 300, 100) s(n)) p".into(), true),
+        (", (select n % 1100 as e from generate_series(200, 1200, 200) s(n)) p".into(), true),
+        (", (select 1000 - abs(n) as e from generate_series(-800, 800, 200) s(n)) p".into(), true),
     ];
     assert_judged(bounds.map(|(bounds, is_past): (String, _)| (clamped(&bounds), is_past))).await;
 }

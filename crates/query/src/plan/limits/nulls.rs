@@ -7,7 +7,8 @@ use crate::tables::series::Series;
 use datafusion::logical_expr::{Distinct, Expr, JoinType, LogicalPlan};
 
 impl Walk<'_> {
-    /// Whether `expr` is shown to be NULL only where a function makes that of written values, as `nullif` may.
+    /// Whether `expr` is shown to be NULL only where a function makes that of written values. `nullif` may do so between the
+    /// ends of a series, where nothing is evaluated.
     pub(super) fn is_present(&self, expr: &Expr, inputs: &Scope) -> bool {
         let is_present = |operand: &Expr| self.is_present(operand, inputs);
         match expr {
@@ -17,6 +18,7 @@ impl Walk<'_> {
             }),
             Expr::ScalarSubquery(value) => fewest_rows(&value.subquery) > 0 && self.is_filled(&value.subquery, 0),
             Expr::ScalarFunction(call) if call.name() == "coalesce" => call.args.iter().any(is_present),
+            Expr::ScalarFunction(call) if call.name() == "nullif" => false,
             Expr::AggregateFunction(call) => {
                 matches!(call.func.name(), "min" | "max" | "array_agg")
                     && call.params.filter.is_none()
@@ -48,7 +50,10 @@ impl Walk<'_> {
                 [] => fewest_rows(&step.input) > 0 && computed(),
                 keys => !keys.iter().any(|key| matches!(key, Expr::GroupingSet(_))) && computed(),
             },
-            LogicalPlan::Unnest(step) => self.is_filled(&step.input, step.dependency_indices[nth]),
+            // The shorter of two lists is padded with NULL.
+            LogicalPlan::Unnest(step) => {
+                step.list_type_columns.len() == 1 && self.is_filled(&step.input, step.dependency_indices[nth])
+            }
             LogicalPlan::Join(join) => match join.join_type {
                 JoinType::Inner => passed(&inputs),
                 JoinType::Left => passed(&inputs[..1]),

@@ -53,6 +53,8 @@ impl Walk<'_> {
         let item = |sample: &Sample| if let Shape::Constant(item) = &sample.shape { known(item) } else { None };
         let items = |(arg, bound): (&&Expr, &Value)| match is_constant(arg) {
             true => known(arg).map(|only| vec![only]),
+            // Its samples are of a series' ends, and say nothing of the items between them.
+            false if bound.contains(&Origin::Generated) => None,
             // Where a bound is NULL, the default wins.
             false if self.is_present(arg, &scope.steps) => self.all_samples(bound).iter().map(item).collect(),
             false => None,
