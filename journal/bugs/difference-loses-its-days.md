@@ -10,7 +10,10 @@ Beside quoted text, the rule for a difference beside an interval did not match. 
 belief that it would pick a unit. It picks an interval.
 
 **Fix.** Quoted text counts as an interval there. A date beside a time becomes a time first, so that its difference has the usual unit. Differences that still
-have unlike units meet as intervals, by our conversion.
+have unlike units meet in microseconds.
+
+**What I first got wrong.** I let those meet as intervals, which cannot be put in order. `date_bin` gives nanoseconds, so `greatest`, `max` and `UNION` of a
+difference from it and `timestamp - date` were refused. An independent test of SQL, run by a model, found that before any release had it.
 
 **Cost.** None was measured.
 

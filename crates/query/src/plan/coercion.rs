@@ -8,7 +8,7 @@ use crate::exact::function::Exact;
 use crate::exact::number::{self, Number};
 use crate::exact::{NUMERIC, WHOLE, is_hex, is_ours, is_whole, time::instant_type};
 use bigdecimal::BigDecimal;
-use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{ExprSchema, Result, ScalarValue, TableReference};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
@@ -110,6 +110,10 @@ fn chosen_type(types: &[DataType], is_quoted_as: impl Fn(usize, &DataType) -> bo
     // A rank has no sign here, and is a `bigint` in PostgreSQL.
     if is_mixed && types.contains(&DataType::UInt64) && known().all(DataType::is_integer) {
         return Some(DataType::Int64);
+    }
+    // As intervals they could not be put in order.
+    if is_mixed && known().all(|it| matches!(it, DataType::Duration(_))) {
+        return Some(DataType::Duration(TimeUnit::Microsecond));
     }
     common_type(types).or_else(|| times::common_type(types).filter(|_| is_mixed))
 }

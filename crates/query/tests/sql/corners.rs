@@ -215,7 +215,12 @@ async fn a_correlated_value_is_limited_to_one_row_in_any_spelling() {
 async fn a_difference_of_times_keeps_its_days_whatever_it_meets() {
     let (late, early) = ("timestamp '2025-03-01 07:00'", "timestamp '2025-01-02'");
     let days = |rows: String| format!("select min(extract(day from x)) from ({rows}) s(x)");
+    let (binned, dated) =
+        (format!("{late} - date_bin('1 hour', {early}, '2020-01-01')"), format!("{late} - date '2025-01-01'"));
     expect_everywhere(&[
+        (&days(format!("select greatest({binned}, {dated})")), "59"),
+        (&days(format!("select max(coalesce({binned}, {dated})) from blocks where block < 2")), "58"),
+        (&days(format!("select {binned} union select {dated}")), "58"),
         (&days(format!("select {late} - {early} + '1 hour'")), "58"),
         (&days(format!("select '1 hour' + ({late} - {early})")), "58"),
         (&days(format!("select {late} - {early} union all select {late} - date '2025-01-01'")), "58"),
