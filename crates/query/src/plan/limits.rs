@@ -5,6 +5,7 @@
 //! query is refused unless a plain upper limit *closes* that table. What the walk does not know counts as untraced, so
 //! an oversight refuses a query and never answers one. A union compares the values that it puts in one column.
 
+mod ahead;
 mod conditions;
 mod defaults;
 mod factors;
@@ -62,14 +63,16 @@ pub(crate) fn check(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) 
     walk.require_closed(0)
 }
 
-/// One mention of a table of the chain.
-#[derive(Default)]
+/// One mention of a table of the chain, or the later rows that a window reads [`ahead`] in it.
+#[derive(Clone, Default)]
 struct Scan {
     table: String,
     /// It has a limit that is not shown to be within the horizon.
     is_open: bool,
     /// It has a plain upper limit within the horizon, so no later block could change the answer.
     is_closed: bool,
+    /// A window gave its rows the positions of later ones before it was closed.
+    is_read_ahead: bool,
     /// The limits that close it.
     ends: Vec<End>,
     behind: Vec<Behind>,
@@ -172,7 +175,9 @@ impl Walk<'_> {
             | LogicalPlan::Subquery(_) => self.values(&plan.expressions(), scope).map(|_| inputs.concat())?,
             _ => {
                 self.values(&plan.expressions(), scope)?;
-                width.map(|_| beneath.clone().map(Origin::Untraced).chain([Origin::Generated]).collect()).collect()
+                width
+                    .map(|_| beneath.clone().step_by(2).map(Origin::Untraced).chain([Origin::Generated]).collect())
+                    .collect()
             }
         };
         columns.iter_mut().for_each(|column| self.settle(column));
@@ -205,7 +210,8 @@ impl Walk<'_> {
             _ => vec![Origin::Data],
         });
         let columns = columns.collect();
-        self.scans.push(Scan { table: scan.table_name.table().into(), ..Scan::default() });
+        let rows = Scan { table: scan.table_name.table().into(), ..Scan::default() };
+        self.scans.extend([rows.clone(), rows]);
         Ok(columns)
     }
 
@@ -307,13 +313,17 @@ impl Walk<'_> {
     }
 
     fn require_closed(&self, first: usize) -> Result<()> {
-        let Some(Scan { table, .. }) = self.scans[first..].iter().find(|scan| scan.is_open && !scan.is_closed) else {
+        let mut open = self.scans.iter().enumerate().skip(first).filter(|(_, scan)| scan.is_open && !scan.is_closed);
+        let is_later = |scan| scan == ahead::later_rows(scan);
+        let Some((scan, Scan { table, .. })) = open.clone().find(|&(scan, _)| is_later(scan)).or_else(|| open.next())
+        else {
             return Ok(());
         };
+        let place = if is_later(scan) { " beneath the window that reads its later rows" } else { "" };
         let (watermark, block) = (self.watermark(), self.horizon.block);
         let time = if table == "blocks" { "time" } else { "block_time" };
         Err(QueryError::PastWatermark(format!(
-            "a limit on the block or time of {table} may reach past {watermark}: add a plain upper limit on {table}, \
+            "a limit on the block or time of {table} may reach past {watermark}: add a plain upper limit on {table}{place}, \
              such as block <= {block} or {time} < the end of the period, or ask for provisional data"
         ))
         .into())

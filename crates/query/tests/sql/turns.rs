@@ -323,3 +323,47 @@ async fn known_issue_an_end_is_refused_where_only_the_rows_show_that_it_is_one()
 async fn known_issue_a_difference_of_opposite_forms_of_a_position_is_refused() {
     assert_judged([("select count(*) from blocks where (block - 2000) - (2000 - block) < 0".into(), true)]).await;
 }
+
+/// `total` over blocks that have the positions of other rows, with a plain upper limit above the windows or beneath them.
+fn beside_other_rows(total: &str, is_beneath: bool) -> String {
+    let (beneath, above) = if is_beneath { ("block <= 300", "true") } else { ("true", "block <= 300") };
+    format!(
+        "select {total} from (select block, time, lead(block) over w as next, lead(time) over w as next_time,
+            lag(block) over w as prev, lag(block, -1) over w as after, max(block) over w as so_far,
+            lag(block) over (order by block desc) as newer, lead(block) over (order by block desc) as older,
+            max(block) over (partition by tx_count) as last, min(time) over (partition by tx_count) as first
+        from blocks where {beneath} window w as (order by block)) b where {above}"
+    )
+}
+
+#[tokio::test]
+async fn a_limit_above_a_window_does_not_close_what_it_reads_from_later_rows() {
+    let totals = [
+        "sum(coalesce(next, 600) - block)",
+        "sum(coalesce(newer, 600) - block)",
+        "sum(coalesce(after, 600) - block)",
+        "sum(coalesce(next - block, 600 - block))",
+        "sum(coalesce(next_time::date, date '2026-06-30') - time::date)",
+        "sum(least(last, 600))",
+        "sum(abs(next - 600))",
+        "count(*) filter (where to_char(next_time, 'Mon YYYY') = 'Jun 2026')",
+    ];
+    let cases = totals.iter().flat_map(|total| [true, false].map(|it| (beside_other_rows(total, it), !it)));
+    let in_one_condition = beside_other_rows("count(*)", false) + " and to_char(next_time, 'Mon YYYY') = 'Jun 2026'";
+    assert_judged(cases.chain([(in_one_condition, true)])).await;
+}
+
+#[tokio::test]
+async fn a_limit_above_a_window_closes_its_own_and_earlier_rows() {
+    let totals = [
+        "sum(next - block)",
+        "sum(coalesce(next, 400) - block)",
+        "sum(least(coalesce(next, 999), 400) - block)",
+        "count(*) filter (where next - block > 5 or next < block + 5 or block > 0.9 * last)",
+        "count(*) filter (where coalesce(next_time, '2030-12-31') > '2025-12-01')",
+        "sum(next - block) filter (where to_char(time, 'Mon YYYY') = 'Nov 2025')",
+        "sum(least(prev, 600) + least(older, 600) + least(so_far, 600))",
+        "count(*) filter (where time - first < interval '30 days' and to_char(first, 'Mon YYYY') = 'Nov 2025')",
+    ];
+    assert_judged(totals.map(|total| (beside_other_rows(total, false), false))).await;
+}

@@ -3,6 +3,7 @@
 //! However it is written, a value is then either the distance between two positions or a form of one. The end is where
 //! that form comes to what the distance is for an empty interval.
 
+use super::ahead::later_rows;
 use super::origins::{Origin, Value};
 use super::samples::{self, Sample, Shape};
 use super::{Scope, Walk};
@@ -55,7 +56,11 @@ impl Walk<'_> {
             matches!(length.shape, Shape::Form(..)) && points.iter().all(|it| self.turns_later(length, it.iter(), 1))
         };
         if self.samples(last).iter().any(is_past) {
-            operands.iter().flatten().filter_map(Origin::scan).for_each(|scan| self.scans[scan].is_open = true);
+            for scan in operands.iter().flatten().filter_map(Origin::scan) {
+                self.scans[scan].is_open = true;
+                // A length no longer says which rows it is from.
+                self.scans[later_rows(scan)].is_open |= self.scans[scan].is_read_ahead;
+            }
         }
     }
 }

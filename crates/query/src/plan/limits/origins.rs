@@ -1,5 +1,6 @@
 //! Where the value of an expression may come from.
 
+use super::ahead::own_rows;
 use super::conditions::Place;
 use super::factors::Multiple;
 use super::forms::{self, Form};
@@ -171,7 +172,7 @@ pub(super) fn picked(mut value: Value) -> Value {
 /// Whether the difference of these is a distance within one scan. That from a first row is the length of a period.
 fn are_neighbours(operands: &[Value]) -> bool {
     let origins = || operands.iter().flatten().filter(|it| !it.is_aside());
-    let scans: BTreeSet<_> = origins().map(Origin::scan).collect();
+    let scans: BTreeSet<_> = origins().map(|it| it.scan().map(own_rows)).collect();
     let is_period = origins().any(|it| matches!(it, Origin::Plain { is_first: true, .. }))
         && origins().any(|it| matches!(it, Origin::Plain { is_of_row: true, .. }));
     scans.len() == 1 && !scans.contains(&None) && !is_period
@@ -193,7 +194,8 @@ impl Walk<'_> {
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
                 let mut inputs = scope.inputs.iter();
                 let found = inputs.find_map(|(schema, columns)| columns.get(schema.maybe_index_of_column(column)?));
-                let any = || (0..self.scans.len()).map(Origin::Untraced).chain([Origin::Generated]).collect();
+                let any =
+                    || (0..self.scans.len()).step_by(2).map(Origin::Untraced).chain([Origin::Generated]).collect();
                 found.cloned().unwrap_or_else(any)
             }
             _ if is_constant(expr) => vec![Origin::written([expr.clone()])],
@@ -272,14 +274,16 @@ impl Walk<'_> {
         let counts = name == "count" || name == "sum" && params.args.iter().all(is_constant);
         let numbers_rows = matches!(name, "row_number" | "rank" | "dense_rank") || counts && is_running;
         let first = keys.iter().zip(&params.order_by).find(|(key, _)| constant(key).is_none());
-        let starts_late =
-            first.is_some_and(|(key, order)| key.iter().all(|it| it.is_aside() || self.is_newest_first(it, order.asc)));
+        let starts_late = first.is_some_and(|(key, order)| self.starts_late(key, order.asc));
         if frame.start_bound.is_unbounded() && (name == "min" || name == "first_value" && !starts_late) {
             for origin in &mut value {
                 if let Origin::Plain { is_first, .. } = origin {
                     *is_first = true;
                 }
             }
+        }
+        if self.looks_ahead(call, first.map(|(key, order)| (key, order.asc))) {
+            self.read_ahead(&mut value);
         }
         match first {
             _ if !numbers_rows || parts.iter().any(|it| constant(it).is_none()) => {}
@@ -288,7 +292,7 @@ impl Walk<'_> {
                 value.extend(oldest_first.filter_map(Origin::scan).map(Origin::Numbered));
             }
             // With no order, rows are numbered by their position.
-            None => value.extend((0..self.scans.len()).map(Origin::Numbered)),
+            None => value.extend((0..self.scans.len()).step_by(2).map(Origin::Numbered)),
         }
         Ok(value)
     }

@@ -1,5 +1,6 @@
 //! Limits that one position on the chain sets to another, once constants have moved either.
 
+use super::ahead::own_rows;
 use super::conditions::Limits;
 use super::forms::{is_additive, is_linear, may_advance, zone_shifts};
 use super::origins::{Axis, Origin, Value};
@@ -36,14 +37,15 @@ impl Walk<'_> {
             }
             for other in limit {
                 let Origin::Plain { scan: other_scan, steps, is_first, .. } = other else { continue };
-                if scan == *other_scan && self.overtakes_later(origin, operator, other) {
+                let is_same = own_rows(scan) == own_rows(*other_scan);
+                if is_same && self.overtakes_later(origin, operator, other) {
                     limits.open.insert(scan);
                 }
                 let is_raised = steps.iter().any(|step| may_advance(step))
                     || zone_shifts(steps).into_iter().any(|step| !own.contains(step));
-                let is_apart = scan != *other_scan || is_of_row && *is_first;
+                let is_apart = !is_same || is_of_row && *is_first;
                 if is_apart && (is_raised || is_moved) && self.may_lag(origin, other, self.horizon) {
-                    limits.open.extend((is_raised || scan == *other_scan).then_some(scan));
+                    limits.open.extend((is_raised || is_same).then_some(scan));
                     limits.behind.push(Behind { column: origin.clone(), limit: other.clone() });
                 }
             }
@@ -79,7 +81,7 @@ impl Walk<'_> {
     /// keep the column within the horizon.
     pub(super) fn ends_too_late(&self, Behind { column, limit }: &Behind) -> bool {
         let Origin::Plain { scan, axis, .. } = limit else { return false };
-        let Some(Scan { is_closed: true, ends, .. }) = self.scans.get(*scan) else { return false };
+        let Some(Scan { is_closed: true, ends, .. }) = self.scans.get(own_rows(*scan)) else { return false };
         let at = |point| Horizon { block: point, time: point };
         // The first point whose limit takes in what follows the horizon.
         let (mut low, mut high) = (0, if *axis == Axis::Block { self.horizon.block } else { self.horizon.time });
