@@ -10,7 +10,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | late-import-undoes-newer, failed-change-lands-late, paused-node-applies-old-import | Fixed | [late-import-undoes-newer](bugs/late-import-undoes-newer.md) | `an_attempt_of_a_command_that_arrives_after_a_later_change_undoes_nothing` |
 | changes-at-once-skip-checks, removed-admin-comes-back | Fixed | [changes-at-once-skip-checks](bugs/changes-at-once-skip-checks.md) | `changes_at_once_have_the_effect_of_one_order`, `a_change_does_not_outlive_its_admin` |
 | command-applies-its-change-twice, commands-at-once-fail | Fixed | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `a_command_keeps_trying_while_other_changes_come_first` |
-| paused-node-applies-unread-change | Fixed; no fix is possible for a delay before the node's machine, but the header | [paused-node-applies-unread-change](bugs/paused-node-applies-unread-change.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
+| paused-node-applies-unread-change | Fixed; no fix is possible for a delay before the node's machine, but the header | [paused-node-applies-unread-change](bugs/paused-node-applies-unread-change.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision`, `known_issue_a_change_with_no_revision_that_is_delayed_in_a_proxy_undoes_a_later_one` |
 | repeat-fails-though-made | Fixed in the command line | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `a_removal_or_a_rotation_whose_reply_is_lost_succeeds_if_it_was_made` |
 | large-change-called-invalid | Fixed | [large-change-called-invalid](bugs/large-change-called-invalid.md) | `a_change_that_is_too_large_for_the_ledger_has_met_a_limit` |
 | redirect-turns-change-into-listing | Fixed | [redirect-turns-change-into-listing](bugs/redirect-turns-change-into-listing.md) | `a_redirect_that_would_turn_a_change_into_a_listing_is_an_error` |
@@ -27,9 +27,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | restore-merges-over-issued | Fixed | [restore-merges-over-issued](bugs/restore-merges-over-issued.md) | `no_merge_takes_the_border_that_a_restore_must_bring_w_to` |
 | K50 | Fixed | [limits-of-a-restore](bugs/limits-of-a-restore.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | narrowed-rights-keep-open-cursors | Fixed | [narrowed-rights-keep-open-cursors](bugs/narrowed-rights-keep-open-cursors.md) | `users_are_checked_limited_and_logged` |
-| K60 | Fixed for W. Fixed for versions' numbers, but for disks that go back unnoticed, a wrong clock, and a moment after `trust-disk --accept-loss` if an unmarked member leads | [lost-versions-numbers](bugs/lost-versions-numbers.md), [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_under_its_own` |
+| K60 | Fixed for W. Fixed for versions' numbers, but for disks that go back unnoticed, a wrong clock, and a moment after `trust-disk --accept-loss` if an unmarked member leads | [lost-versions-numbers](bugs/lost-versions-numbers.md), [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_under_its_own`, `known_issue_a_restore_on_a_clock_that_is_behind_gives_a_lost_versions_number_again` |
 | kept-ledger-shows-lower-w, restore-names-a-passed-block | Fixed | [kept-ledger-shows-lower-w](bugs/kept-ledger-shows-lower-w.md) | `a_kept_ledger_shows_no_w_though_it_never_had_a_backups`; `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed` |
-| stale-endpoint-ends-restore | Fixed, unless the current endpoints are out for 60 s | [stale-endpoint-ends-restore](bugs/stale-endpoint-ends-restore.md) | `a_restore_waits_for_every_endpoint_but_not_for_ever` |
+| stale-endpoint-ends-restore | Fixed, unless the current endpoints are out for 60 s | [stale-endpoint-ends-restore](bugs/stale-endpoint-ends-restore.md) | `a_restore_waits_for_every_endpoint_but_not_for_ever`, `known_issue_a_restore_ends_too_low_if_only_an_outdated_endpoint_answers_for_a_minute` |
 | later-bytes-hide-the-wait | Fixed | [later-bytes-hide-the-wait](bugs/later-bytes-hide-the-wait.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
 | live-copy-has-no-tally | Fixed | [live-copy-has-no-tally](bugs/live-copy-has-no-tally.md) | `a_copy_of_a_running_member_that_missed_the_tally_is_known` |
 | new-node-stops-old-cluster | Fixed | [new-node-stops-old-cluster](bugs/new-node-stops-old-cluster.md) | None in the project, since it needs 0.3.0's program. Its script passes |
@@ -47,6 +47,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | The test of released folders met another chain | Fixed | [stored-test-meets-another-chain](bugs/stored-test-meets-another-chain.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | The simulation did not replay | Fixed | [simulation-does-not-replay](bugs/simulation-does-not-replay.md) | `one_seed_gives_the_same_trace_twice` |
 | restore-gap-ends-too-early | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | `a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays_one` |
+| restore-revives-the-secret-of-0-2 | Fixed. No fix is possible for a backup that 0.3.0 wrote, which does not say where its secret is from | [restore-revives-a-shared-secret](bugs/restore-revives-a-shared-secret.md) | `a_restore_replaces_a_signing_key_only_if_every_node_had_its_secret` |
+| An analyst's lost rotation succeeds | Fixed | [analysts-lost-rotation-succeeds](bugs/analysts-lost-rotation-succeeds.md) | `an_admins_rotation_does_not_pass_for_that_of_an_analyst_whose_reply_is_lost` |
+| The status gives no reason during a restore | Fixed | [status-gives-no-reason-for-a-restore](bugs/status-gives-no-reason-for-a-restore.md) | `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed` |
 
 ## Members, disks and W
 
@@ -59,7 +62,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | older-disks-ignore-newer-voter | Fixed | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | `older_disks_heed_voters_that_joined_after_them_and_start_seconds_later` |
 | older-ledger-deletes-kept-log | Fixed | [older-ledger-deletes-kept-log](bugs/older-ledger-deletes-kept-log.md) | `a_restarted_node_stops_a_ledger_that_has_gone_back_until_an_operator_keeps_that` |
 | resolved-conflict-hides-lost-log | Fixed | [kept-ledger-hides-lost-log](bugs/kept-ledger-hides-lost-log.md) | `it_names_the_time_since_its_last_collection_and_each_outage_before` |
-| kept-ledger-loses-log-that-it-listed | Fixed. Open: a piece that overlapped another in time, or that 0.3.0 wrote, stays listed as lost though its entries are back | [kept-ledger-loses-merged-log](bugs/kept-ledger-loses-merged-log.md) | `a_lost_ledgers_piece_is_taken_back_once_and_replaces_just_those_that_it_holds` |
+| kept-ledger-loses-log-that-it-listed | Fixed. Open: a piece that overlapped another in time, or that 0.3.0 wrote, stays listed as lost though its entries are back | [kept-ledger-loses-merged-log](bugs/kept-ledger-loses-merged-log.md) | `a_lost_ledgers_piece_is_taken_back_once_and_replaces_just_those_that_it_holds`, `known_issue_a_piece_that_overlapped_another_stays_listed_as_lost_though_its_entries_are_back` |
 | kept-ledger-reuses-file-names | Fixed | [kept-ledger-reuses-file-names](bugs/kept-ledger-reuses-file-names.md) | `a_lost_ledgers_file_is_in_no_writes_way_and_stays_until_it_has_been_seen` |
 | trust-disk-races-its-member | Fixed. Of two such commands at once on one folder, one may fail | [trust-disk-races-its-member](bugs/trust-disk-races-its-member.md) | `an_operator_and_a_running_member_may_adopt_the_files_at_once` |
 | w-passes-lost-blocks | Fixed | [w-passes-lost-blocks](bugs/w-passes-lost-blocks.md) | `w_stops_below_blocks_that_cannot_be_read_and_goes_on_when_they_can` |
@@ -85,6 +88,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | fresh-copy-in-place-passes, and the lone log of copies-pass-for-originals | Fixed | [fresh-copy-in-place-passes](bugs/fresh-copy-in-place-passes.md) | `a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_place`; `a_log_that_alone_is_overwritten_in_place_is_known` |
 | trust-disk-as-root-does-nothing | Fixed | [trust-disk-as-root-does-nothing](bugs/trust-disk-as-root-does-nothing.md) | `what_root_writes_in_a_members_folder_belongs_to_the_member` (shows it only as root) |
 | anchor-sync-failure-is-ignored | Fixed | [anchor-sync-failure-is-ignored](bugs/anchor-sync-failure-is-ignored.md) | `a_failed_sync_beside_the_log_stops_a_member_too` |
+| conflict-told-before-noted | Fixed | [conflict-told-before-noted](bugs/conflict-told-before-noted.md) | `a_member_tells_of_a_conflict_only_once_that_would_outlive_a_crash` |
+| discarded-ledger-names-loss | Fixed | [discarded-ledger-names-loss](bugs/discarded-ledger-names-loss.md) | `a_ledger_that_is_kept_by_mistake_and_then_discarded_names_no_loss` |
 
 ## The query log
 
@@ -141,7 +146,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | unnamed-results-bind-otherwise | Fixed | [unnamed-results-bind-otherwise](bugs/unnamed-results-bind-otherwise.md) | `a_result_with_no_alias_goes_by_the_name_that_postgres_gives_it` |
 | correlated-subquery-loses-columns | Fixed | [correlated-subquery-loses-columns](bugs/correlated-subquery-loses-columns.md) | `a_correlated_subquery_may_read_groups_and_subqueries` |
 | chained-subqueries-plan-for-ever | Fixed | [chained-subqueries-plan-for-ever](bugs/chained-subqueries-plan-for-ever.md) | `a_chain_of_subqueries_is_planned_in_the_time_that_a_query_has` |
-| K23 | Open in part: new forms found more each time, and the generator has not run on a large chain | [group-by-cast-misreads-filter](bugs/group-by-cast-misreads-filter.md) | the five tests of generated.rs |
+| K23 | Open in part: each independent pass found more, the last of them on 750,000 events | [group-by-cast-misreads-filter](bugs/group-by-cast-misreads-filter.md) | the five tests of generated.rs |
 | join-with-limited-balances-loses-rows | Fixed | [join-with-limited-balances-loses-rows](bugs/join-with-limited-balances-loses-rows.md) | `the_rows_that_a_limit_takes_meet_all_their_matches` |
 | limit-over-balances-picks-any-rows | Fixed | [limit-over-balances-picks-any-rows](bugs/limit-over-balances-picks-any-rows.md) | `pages_add_up_to_the_whole_answer`, `movements_go_by_their_position` |
 | offset-after-union-repeats-rows | Fixed | [offset-after-union-repeats-rows](bugs/offset-after-union-repeats-rows.md) | `a_union_gives_each_branch_in_its_own_order` |
@@ -185,9 +190,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | listed-end-passes-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `a_turn_is_refused_just_if_its_end_is_past_the_watermark_however_it_is_computed` |
 | Closed periods are refused | Fixed | [closed-periods-are-refused](bugs/closed-periods-are-refused.md) | `a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed` |
 | A last interval, two opposite forms or a listed sum ends past W | Fixed | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `lengths_totals_rates_and_last_intervals_are_judged_by_the_end_that_they_give` |
-| An end that is multiplied by data or counted by row numbers passes W | Open | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `known_issue_an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused` |
-| clamped-default-is-refused, coalesce-of-lead-is-refused | Fixed. Open for a clamp that comes from a list or a subquery, a false refusal that 0.3.0 probably did not give | [clamped-periods-are-refused](bugs/clamped-periods-are-refused.md) | `a_clamp_is_no_last_interval_and_hides_a_default_beyond_it`, `known_issue_a_default_beyond_a_listed_clamp_is_answered` |
-| last-interval-still-passes | Open, not attempted | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `known_issue_a_last_interval_is_refused_however_its_length_is_written` |
+| An end that is multiplied by data or counted by row numbers passes W | Fixed for a shared factor and for rows that are known to exist. Open where only the rows show that it is an end | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused`, `known_issue_an_end_is_refused_where_only_the_rows_show_that_it_is_one` |
+| clamped-default-is-refused, coalesce-of-lead-is-refused | Fixed. Open for a clamp that a filtered subquery gives, a false refusal that 0.3.0 did not give | [clamped-periods-are-refused](bugs/clamped-periods-are-refused.md) | `a_clamp_is_no_last_interval_and_hides_a_default_beyond_it`, `a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_null`, `known_issue_a_default_beyond_a_clamp_that_a_filtered_subquery_gives_is_answered` |
+| last-interval-still-passes | Fixed, but for the open forms above | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_last_interval_is_refused_however_its_length_is_written` |
 | in-subquery-gets-planner-errors | Fixed | [in-subquery-gets-planner-errors](bugs/in-subquery-gets-planner-errors.md) | `the_items_of_in_need_no_table_whatever_step_gives_them` |
 | computed-constant-key-keeps-value-in-totals | Fixed | [computed-constant-key-keeps-value-in-totals](bugs/computed-constant-key-keeps-value-in-totals.md) | `a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key` |
 | zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets, keys-of-grouping-sets-still-differ | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
@@ -198,10 +203,19 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | binary-numeric-loses-its-places | Fixed | [binary-numeric-loses-its-places](bugs/binary-numeric-loses-its-places.md) | `keeps_the_places_that_were_sent` |
 | null-lists-and-numeric-counts-get-internal-errors | Fixed | [null-lists-and-numeric-counts-get-internal-errors](bugs/null-lists-and-numeric-counts-get-internal-errors.md) | `a_comparison_with_no_list_is_unknown` |
 | date-is-written-at-a-skipped-midnight, far-date-with-hours-fails | Fixed | [date-is-written-at-a-skipped-midnight](bugs/date-is-written-at-a-skipped-midnight.md) | `a_date_is_written_with_the_hour_at_which_its_day_starts`, `a_far_date_is_written_with_its_hour` |
-| Two corners of dates | Open, not attempted: `extract(year ...)` of the first hours of year 1, west of UTC, is 0 and not -1; `to_char` of a whole day that a zone skipped, with no hours, gives that day and not the next |  | None |
+| Two corners of dates | Fixed | [year-zero-west-of-utc](bugs/year-zero-west-of-utc.md), [date-is-written-at-a-skipped-midnight](bugs/date-is-written-at-a-skipped-midnight.md) | `the_years_1_to_9999_are_those_of_the_zone`, `a_day_that_the_zone_skipped_is_written_as_the_next` |
 | wide-union-loses-a-name | Fixed | [wide-union-loses-a-name](bugs/wide-union-loses-a-name.md) | `a_union_keeps_the_names_of_a_first_branch_that_has_distinct_on` |
 | old-transaction-cuts-period-short, transaction-certifies-disputed-blocks | Fixed | [old-transaction-cuts-period-short](bugs/old-transaction-cuts-period-short.md) | `a_transaction_never_certifies_more_than_its_bound_holds` |
 | signature-of-w-comes-later | Fixed | [signature-of-w-comes-later](bugs/signature-of-w-comes-later.md) | `a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answered` |
+| Two forms of a position meet past W | Fixed for a comparison, and Open for a difference | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_comparison_of_two_forms_of_a_position_ends_where_they_meet`, `known_issue_a_difference_of_opposite_forms_of_a_position_is_refused` |
+| limit-over-lateral-picks-any-rows | Fixed | [limit-over-lateral-picks-any-rows](bugs/limit-over-lateral-picks-any-rows.md) | `a_limit_over_a_lateral_join_breaks_ties` |
+| difference-loses-its-days | Fixed | [difference-loses-its-days](bugs/difference-loses-its-days.md) | `a_difference_of_times_keeps_its_days_whatever_it_meets` |
+| array-length-taken-as-bigint | Fixed | [array-length-taken-as-bigint](bugs/array-length-taken-as-bigint.md) | `array_length_is_an_integer_and_nullif_as_wide_as_its_first_argument` |
+| correlated-limit-parameter-refused | Fixed | [correlated-limit-parameter-is-refused](bugs/correlated-limit-parameter-is-refused.md) | `a_correlated_value_is_limited_to_one_row_in_any_spelling` |
+| exists-correlated-at-two-levels-refused | Fixed | [outer-row-at-two-levels-is-refused](bugs/outer-row-at-two-levels-is-refused.md) | `a_subquery_may_name_the_outer_row_at_two_levels` |
+| two-laterals-refused | Fixed. A lateral join that names a table before a comma is still refused, as the manual says | [second-lateral-is-refused](bugs/second-lateral-is-refused.md) | `lateral_joins_may_follow_and_hold_each_other` |
+| refused-sql-has-another-sqlstate | Fixed | [refused-sql-has-another-sqlstate](bugs/refused-sql-has-another-sqlstate.md) | `a_refused_combination_is_unsupported_and_no_fault_of_the_data` |
+| `postgres_fdw` measures a hex column in two ways | Open: a fix would change answers that the manual promises | [postgres-fdw-measures-hex-two-ways](bugs/postgres-fdw-measures-hex-two-ways.md) | `known_issue_an_address_that_clients_get_as_text_is_measured_as_bytes` |
 
 ## Files, evidence and the console
 
@@ -220,7 +234,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | date-is-read-as-a-block | Fixed | [date-is-read-as-a-block](bugs/date-is-read-as-a-block.md) | `books_are_read_alike_by_reconcile_certify_and_sql` |
 | K14 | Fixed | [sql-books-skip-the-unit-check](bugs/sql-books-skip-the-unit-check.md) | `books_are_read_alike_by_reconcile_certify_and_sql` |
 | K15 | Fixed | [shared-string-without-a-number](bugs/shared-string-without-a-number.md) | `a_shared_string_needs_a_number` |
-| K16 | Fixed for titles and hidden rows; no fix is possible for digits saved as zeros | [scaled-titles-and-hidden-rows](bugs/scaled-titles-and-hidden-rows.md) | `a_title_that_scales_the_amounts_is_refused`, `a_hidden_row_of_the_table_is_refused` |
+| K16 | Fixed for hidden rows and titles in common wordings, and Open for other wordings; no fix is possible for digits saved as zeros | [scaled-titles-and-hidden-rows](bugs/scaled-titles-and-hidden-rows.md) | `a_title_that_scales_the_amounts_is_refused`, `a_hidden_row_of_the_table_is_refused`, `known_issue_digits_that_a_spreadsheet_saved_as_zeros_are_not_noticed`, `known_issue_a_title_that_scales_the_amounts_in_an_uncommon_wording_is_passed_over` |
 | K40 | Fixed | [sheets-share-a-part](bugs/sheets-share-a-part.md) | `sheets_that_share_a_part_are_refused` |
 | slip-in-a-funds-number-is-skipped, sibling-fund-is-taken-for-a-slip, stray-letter-after-fund-is-skipped | Fixed | [slip-in-a-funds-number-is-skipped](bugs/slip-in-a-funds-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
 | scaled-title-with-currency-code-is-taken, hyphen-hides-a-scale | Fixed | [scaled-title-with-currency-code-is-taken](bugs/scaled-title-with-currency-code-is-taken.md) | `a_scale_is_noticed_beside_a_currency` |
@@ -250,6 +264,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | analyst-refused-beside-numbered-fund | Fixed | [analyst-refused-beside-numbered-fund](bugs/analyst-refused-beside-numbered-fund.md) | `an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about` (cases added) |
 | scaled-title-is-taken-again | Fixed | [scaled-title-is-taken-again](bugs/scaled-title-is-taken-again.md) | `a_short_scale_is_noticed_though_the_title_goes_on` |
 | console-keeps-answer-of-edited-sql, Run to CSV, a column named like the bound | Fixed | [console-keeps-answer-of-edited-sql](bugs/console-keeps-answer-of-edited-sql.md) | answers.test.js |
+| scale-row-is-taken, year-hides-the-scale, subtotal-label-is-refused | Fixed | [scale-row-is-taken](bugs/scale-row-is-taken.md) | `three_zeros_scale_the_amounts_above_the_header_and_below_it` |
+| slip-after-number-is-skipped, bracketed-class-is-refused | Fixed | [slip-after-number-is-skipped](bugs/slip-after-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
+| Two apostrophes make two funds, prime-fund-is-merged | Fixed | [apostrophes-split-a-fund](bugs/apostrophes-split-a-fund.md) | `a_table_that_could_be_misread_is_refused`, `funds_that_differ_in_an_apostrophe_stay_apart` |
 
 ## Warnings and audits
 
@@ -262,8 +279,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K19 | Fixed (in `check` and the background audit; sealing is unchanged) | [decoding-is-checked-by-itself](bugs/decoding-is-checked-by-itself.md) | `the_audit_finds_a_fault_in_the_check_of_an_encoding` |
 | K20 | Fixed with a bound ABI; no fix is possible without one | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_parties_are_warned` |
 | upgrade-skips-the-repair, clashing-abi-drops-a-bound-erc20, replay-proves-no-transfer-left-out | Fixed | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | The three in its table |
-| erc20-abi-that-adds-nothing-guards-nothing | Open, by choice: an ABI that changes nothing is not registered, so it does not keep a clashing one from being bound later. Registering it would have all of history decoded again | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | None |
+| erc20-abi-that-adds-nothing-guards-nothing | Open, by choice: an ABI that changes nothing is not registered, so it does not keep a clashing one from being bound later. Registering it would have all of history decoded again | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `known_issue_an_erc_20_abi_that_adds_nothing_guards_no_contract` |
 | K21 | No fix is possible | [abi-dropped-by-0-2-0](bugs/abi-dropped-by-0-2-0.md) | none can show it |
+| break-commands-drop-decoder, unread-is-not-unexplained | Fixed, the second in the manual | [break-commands-drop-decoder](bugs/break-commands-drop-decoder.md) | `a_break_leads_to_its_movements_and_wallets` |
 
 ## Overload, crashes and hangs
 
@@ -312,6 +330,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | query-log-takes-the-reserve | Fixed | [query-log-takes-the-reserve](bugs/query-log-takes-the-reserve.md) | `long_lines_are_refused_first_and_only_a_backups_take_from_the_last_quarter_of_the_reserve` (limits only; the script covers the wiring) |
 | cli-hangs-on-paused-node | Fixed | [cli-hangs-on-paused-node](bugs/cli-hangs-on-paused-node.md) | `an_export_whose_node_is_paused_halfway_ends_as_incomplete` |
 | commands-skip-healthy-nodes | Fixed | [commands-skip-healthy-nodes](bugs/commands-skip-healthy-nodes.md) | `a_slow_refusal_by_one_node_does_not_make_the_command_pass_over_a_healthy_one` |
+| tight-disk | Fixed for the ledger's reserve, and in the upgrade steps for the room that 0.2.0's data needs | [writes-at-once-take-the-reserve](bugs/writes-at-once-take-the-reserve.md) | `writes_at_once_are_not_given_the_same_room` |
 
 ## W stands, or a node stays away
 
@@ -353,7 +372,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | start-deletes-foreign-spill-folder | Fixed | [start-deletes-foreign-spill-folder](bugs/start-deletes-foreign-spill-folder.md) | `only_the_parts_that_nobody_uses_are_removed` |
 | unlistable-parent-stops-start | Fixed | [unlistable-parent-stops-start](bugs/unlistable-parent-stops-start.md) | `a_node_that_may_not_list_the_folder_above_its_own_starts` |
 | lost-folder-never-remade | Fixed | [lost-folder-never-remade](bugs/lost-folder-never-remade.md) | `a_store_that_loses_its_folders_makes_them_again` |
-| writes-go-on-after-failed-sync | Fixed for the ledger and the query log. A store's failed sync stops only the store: an independent review found the guarantee's wording at fault there | [writes-go-on-after-failed-sync](bugs/writes-go-on-after-failed-sync.md) | `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed`, `after_a_failed_sync_a_spool_takes_no_line_and_still_gives_those_that_it_has` |
+| writes-go-on-after-failed-sync | Fixed for the ledger and the query log. A store's failed sync stops only the store: an independent review found the guarantee's wording at fault there | [writes-go-on-after-failed-sync](bugs/writes-go-on-after-failed-sync.md) | `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed`, `after_a_failed_sync_a_spool_takes_no_line_and_still_gives_those_that_it_has`, `a_failed_sync_counts_too_when_a_lost_folder_is_made_again` |
 | K45 | Fixed for the forced terms; the other two parts are Open | [nearly-full-member-forces-terms](bugs/nearly-full-member-forces-terms.md) | `a_member_with_no_room_for_an_entry_starts_again_only_once_it_would_fit` |
 | K59 | Open: three total restarts of five nodes, with no new ABI, gave no warning |  | None |
 | read-only-disk-stops-start | Fixed | [read-only-disk-stops-start](bugs/read-only-disk-stops-start.md) | `a_node_whose_disk_takes_no_writes_starts` (file modes; the read-only mount is shown only by the script) |
@@ -362,8 +381,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | stale-name-stops-ledger | Fixed | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | `members_whose_names_led_to_each_other_for_a_while_find_each_other` |
 | move-with-no-spare-voter | Fixed | [move-with-no-spare-voter](bugs/move-with-no-spare-voter.md) | `either_of_two_voters_may_move` |
 | moved-member-twin | Fixed. The model of the restart rule does not cover it | [moved-member-twin](bugs/moved-member-twin.md) | `a_member_stops_once_a_copy_of_it_has_started`, `a_member_stops_once_a_copy_from_before_its_start_has_started` |
-| twin-vouches | Open, not attempted: a replaced process's answer still counts in another member's start | [moved-member-twin](bugs/moved-member-twin.md) | None |
-| earlier-start-wins | Open, not attempted, and new with that fix: an old process that is still in its start can stop its later copy. A restart of the copy cures it | [moved-member-twin](bugs/moved-member-twin.md) | None |
+| twin-vouches | Fixed for three and five voters, and for four unless both disks are images. No fix is possible for the rest | [twin-vouches](bugs/twin-vouches.md) | `a_replaced_process_does_not_confirm_an_older_disk_of_three`, `known_issue_a_replaced_process_confirms_an_older_disk_of_two`, `known_issue_a_replaced_process_confirms_an_older_image_of_four_if_its_twin_is_an_image_too` |
+| earlier-start-wins | Open: an old process that is still in its start can stop its later copy. A restart of the copy cures it | [moved-member-twin](bugs/moved-member-twin.md) | `known_issue_a_process_that_was_frozen_in_its_start_stops_a_later_copy_of_its_member` |
 | two-logs-given-up | Fixed | [two-unreadable-logs-given-up](bugs/two-unreadable-logs-given-up.md) | `unreadable_logs_are_kept_while_the_others_could_not_bear_a_restart_without_them` |
 | outdated-names-moved-node | The cost of naming callees: a node whose `ledger` list has wrong names may not join. It is an upgrade step | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | None |
 | unreadable-sector log | Fixed | [unreadable-ledger-log-never-heals](bugs/unreadable-ledger-log-never-heals.md) | `a_log_that_stays_unreadable_is_set_aside_and_one_that_fails_once_is_not` |
@@ -371,8 +390,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | cut-link-stops-repair | Fixed | [cut-link-stops-repair](bugs/cut-link-stops-repair.md) | `a_holder_that_is_cut_from_the_only_target_is_relieved_by_another`, `a_drain_ends_although_a_link_between_two_stores_is_cut` |
 | check-waits-for-frozen-nodes | Fixed | [check-waits-for-frozen-nodes](bugs/check-waits-for-frozen-nodes.md) | `an_audit_gives_up_on_a_frozen_auditor_long_before_the_limit_of_its_call`, `an_audit_does_not_read_from_nodes_that_are_down` |
 | stranded-index-file-never-remade | Fixed | [stranded-index-file-never-remade](bugs/stranded-index-file-never-remade.md) | `a_file_of_the_index_is_made_again_once_its_only_holder_has_been_down_for_a_minute` |
-| forced-loss-blocks-every-removal | Fixed | [forced-loss-blocks-every-removal](bugs/forced-loss-blocks-every-removal.md) | `a_piece_that_was_given_up_by_force_holds_up_no_later_removal` |
+| forced-loss-blocks-every-removal | Fixed. Open for a piece that was lost under 0.3.0 | [forced-loss-blocks-every-removal](bugs/forced-loss-blocks-every-removal.md) | `a_piece_that_was_given_up_by_force_holds_up_no_later_removal`, `known_issue_a_piece_that_0_3_lost_holds_up_the_removal_of_a_store_that_never_had_it` |
 | rotation-under-wrong-wrapping-key | Fixed | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | `another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one` |
+| moved-store-folder-stays-refused | Fixed | [moved-store-folder-stays-refused](bugs/moved-store-folder-stays-refused.md) | `another_clusters_folder_is_refused_and_left_alone` |
+| A worker lists a block that only another can fetch | Open, not attempted. The gap clears by itself |  | `known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while` |
 
 ## The interfaces and upgrades
 
@@ -385,12 +406,13 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K67, the rest | Fixed. `MOVE` and some SQL are refused, by name | [postgres-sessions-differ](bugs/postgres-sessions-differ.md) | `only_a_transaction_can_be_chained`, `a_fetch_needs_no_from`, `move_and_listen_are_refused_by_name` |
 | openapi-lists-refused-parameters | Fixed | [openapi-lists-refused-parameters](bugs/openapi-lists-refused-parameters.md) | `calls_take_the_parameters_and_send_the_content_types_that_are_described` |
 | postgres-fdw-cannot-import-tables | Fixed | [postgres-fdw-cannot-import-tables](bugs/postgres-fdw-cannot-import-tables.md) | `catalogue_answers_as_postgres_does` |
-| lost-key-by-the-manual-leaves-one-signer | Fixed in the manual. Open: after every `wrapping.key` is lost, a rotation does not check that the new ones are equal, and a refused rotation is said to be in doubt | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | None |
+| lost-key-by-the-manual-leaves-one-signer | Fixed | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | `another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one` |
 | going-back-never-finishes | Fixed in the manual, which is all that can be done, by an independent review | [going-back-never-finishes](bugs/going-back-never-finishes.md) | None: it needs 0.2.0's program |
 | K61 | An answer that was wrong cannot stay the same, and the manual now says so. Open, by choice, for right answers that a release now refuses: none gives a false figure, and the changelog lists them |  | None: it needs an older release |
 | K64 | No promise is broken, by an independent review: no time is promised, and the wait ends. Judged by reading |  | None |
-| K66 | Open, not attempted, on TLS: a client that stalls may miss why its export failed. Over HTTP/2 it is the client that discards the reason, by an independent review | [cut-exports](cut-exports.md) | None: it rests on timing |
+| K66 | Fixed on TLS. Over HTTP/2 it is the client that discards the reason, by an independent review | [stalled-client-misses-why-export-failed](bugs/stalled-client-misses-why-export-failed.md) | `a_client_that_stalls_learns_why_its_export_failed` |
 | K69 | No promise is broken, by an independent review: the manual says so, and the analyst gets only the name that was typed |  | None |
+| no-metrics-after-a-start-without-quorum | Fixed in the alert and the manual | [no-quorum-alert-misses-a-restart](bugs/no-quorum-alert-misses-a-restart.md) | None: it needs Prometheus |
 
 ## The tests
 
@@ -407,7 +429,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Tests go on before a pause | Fixed in the tests | [tests-go-on-before-a-pause](bugs/tests-go-on-before-a-pause.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
 | Tests keep a log that lacks a write | Fixed in the tests | [tests-keep-a-log-that-lacks-a-write](bugs/tests-keep-a-log-that-lacks-a-write.md) | The tests themselves |
 | The checker's test lacks a long page | Fixed in the tests | [checker-test-lacks-a-long-page](bugs/checker-test-lacks-a-long-page.md) | `test_a_row_lost_or_repeated_between_pages` |
-| Tests that a stall of the tip can fail | Open: two tests of late checkpoints fail if the tip stands for 6 s, and one of the locator if merging falls behind. Each was seen only on an overloaded machine |  | None |
+| Tests that a stall of the tip can fail, and the fault `withhold` | Fixed in the tests | [tests-that-a-busy-machine-fails](bugs/tests-that-a-busy-machine-fails.md) | The tests themselves |
 
 ## Others
 
@@ -417,5 +439,5 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K29 | No promise is broken, by an independent review: such answers are marked, and the first checkpoint against the branch ends it. |
 | K49 | No promise is broken, by an independent review: theft is outside the fault model. A removed node's key stays valid until a rotation, as the manual says. |
 | K58 | No promise is broken, by an independent review: the refusal is documented. The README's limits name it. |
-| Leads that were not followed | A store that drops large packets flaps between writable and not. A worker lists a gap without asking whether other workers' endpoints have the block. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. After overlapping faults one node's writes failed for 16 s past its cut (seen once). During a restore `status` gives no reason for its null W. A burst of silent connections closes users' idle ones first. `keys rotate` exits 0 for an analyst whose request is lost while an admin rotates. A link that passes pings and stalls large reads is never relayed. `block - 2000 < 2000 - block` is answered past W. Through `postgres_fdw`, `md5` and `octet_length` of a hex column see bytes. Nested joins with no equality may swap their sides many times. An `accepted-loss` mark that is left by `--keep` and then `--discard` may name a false loss. A member that had just answered 503 for a conflict was once stopped with no mark of it in its folder. |
+| Leads that were not followed | A store that drops large packets flaps between writable and not. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. After overlapping faults one node's writes failed for 16 s past its cut (seen once). A burst of silent connections closes users' idle ones first. A link that passes pings and stalls large reads is never relayed. Nested joins with no equality may swap their sides many times. If only an endpoint on a shorter branch answers, stored blocks above W are rolled back and fetched again. With `token`, movements count every token's unexplained events. With asyncpg, a parameter is refused in `generate_series`, `AT TIME ZONE` and as the format of `to_char`. A lateral join whose only outer condition is always true can be refused in DataFusion's words. |
 | K72, K82 | Open: they need separate machines, which this round did not have. Independent tests on one machine covered K82's upgrade, disk faults, rules, Parquet, restores, members and clocks. |

@@ -10,4 +10,5 @@ equal, so the operator had no change to make again.
 **Fix.** It has all that an admin can change: a digest of each fund and ABI, each token with its rule, and the nodes.
 
 **Test.** `if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledger`. The script that found the bug needs older copies
-to go on alone, which [they no longer do](older-copies-go-on-alone.md), so it was rerun with their loss accepted.
+to go on alone, which [they no longer do](older-copies-go-on-alone.md), so I reran it with their loss accepted. An independent review, run by a model, found that this
+could not fail, since an accepted loss makes the versions' numbers differ. Its copy passes the older disks off as images: that shows the bug on 0.3.0, and not now.
