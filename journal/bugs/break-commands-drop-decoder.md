@@ -6,8 +6,9 @@
 
 **Cause.** The commands pinned the block, the funds and the tokens. That was enough until a decoder version could make a token `unread`.
 
-**Fix.** They pin the decoder version too. The same test found that holdings.md did not say how an `unread` token's transfers are counted, and now it does.
+**Fix.** They pin the decoder version too. A test of that fix noticed the same gap in the console, whose links from a break now warn of a new decoder version.
+The first test also found that holdings.md did not say how an `unread` token's transfers are counted, and now it does.
 
 **Cost.** None.
 
-**Test.** `a_break_leads_to_its_movements_and_wallets`.
+**Test.** `a_break_leads_to_its_movements_and_wallets`, and the console's "a link tells each version that changes balances".

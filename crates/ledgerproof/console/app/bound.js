@@ -139,7 +139,7 @@ export function bounded(stamp, ...content) {
 /** @type {(stamp: Stamp) => Child} */
 function listsWarning(stamp) {
   const { lists = listsOf(stamp) } = askedParams();
-  const headline = "The fund or token list has changed since the answer that led here";
+  const headline = "The fund, token or ABI list has changed since the answer that led here";
   return lists !== listsOf(stamp) && notice("warning", headline, "These figures follow the new one, and may differ.");
 }
 

@@ -14,7 +14,7 @@ export function tabHref(stamp, tab, params) {
 }
 
 /** @type {(stamp: Stamp) => string} A link carries these versions, so that its page can tell if they have changed. */
-export const listsOf = (stamp) => `${stamp.funds_version}.${stamp.tokens_version}`;
+export const listsOf = (stamp) => `${stamp.funds_version}.${stamp.tokens_version}.${stamp.decoder_version}`;
 
 /** @type {(stamp: Stamp, row: Token & { fund?: string }) => HTMLElement} */
 export function behind(stamp, { token, fund = askedParams().fund }) {

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { scaled, visible } from "../app/format.js";
+import { listsOf } from "../app/links.js";
 import { Progress } from "../app/progress.js";
 
 test("an amount keeps every digit", () => {
@@ -15,6 +16,14 @@ test("an amount keeps every digit", () => {
 
 test("text cannot hide or reorder its neighbours", () => {
   assert.equal(visible("USD\u202eC\u0000"), "USD\\u{202e}C\\u{0}");
+});
+
+test("a link tells each version that changes balances", () => {
+  const stamp = { funds_version: 1, tokens_version: 1, decoder_version: 1 };
+  for (const version of Object.keys(stamp)) {
+    const [before, after] = /** @type {Stamp[]} */ ([stamp, { ...stamp, [version]: 2 }]).map(listsOf);
+    assert.notEqual(before, after, version);
+  }
 });
 
 test("the time left follows the ranges, and is absent until one has finished", () => {
