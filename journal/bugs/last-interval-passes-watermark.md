@@ -58,3 +58,6 @@ listed lengths that a join repeats, that has 600 items, or that runs in another 
 `data_sets_no_end_if_it_differs_or_if_the_position_stops_in_time` and `a_comparison_of_two_forms_of_a_position_ends_where_they_meet`. What is open:
 `known_issue_an_end_is_refused_where_only_the_rows_show_that_it_is_one` and `known_issue_a_difference_of_opposite_forms_of_a_position_is_refused`.
 The factors and the sums have no test.
+
+**Also open.** An independent test of SQL, run by a model, found that `coalesce(next, 600) - nullif(block, 511)` is certified while W is exactly 511. A length is
+judged by its operands' values at W, and this one has none there. The test is `known_issue_a_last_interval_whose_start_is_null_at_the_watermark_is_refused`.

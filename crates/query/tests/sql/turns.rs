@@ -367,3 +367,9 @@ async fn a_limit_above_a_window_closes_its_own_and_earlier_rows() {
     ];
     assert_judged(totals.map(|total| (beside_other_rows(total, false), false))).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "judged wrongly")]
+async fn known_issue_a_last_interval_whose_start_is_null_at_the_watermark_is_refused() {
+    assert_judged([(format!("select sum(coalesce(next, 600) - nullif(block, {W})) from {HELD}"), true)]).await;
+}
