@@ -125,13 +125,14 @@ impl Process {
         Ok(Usage { cpu_seconds: ticks as f64 / TICKS_PER_SECOND, memory_bytes, peak_memory_bytes, bytes_read })
     }
 
-    /// How long its threads could have run and had no core, in all. It is zero where Linux does not say.
-    pub fn wait_for_cores(&self) -> Duration {
+    /// How long each thread, by its folder in `/proc`, could have run and had no core. It is empty where Linux does not say.
+    pub fn waits_for_cores(&self) -> Vec<(PathBuf, Duration)> {
         let threads = self.child.lock().as_ref().and_then(|it| fs::read_dir(format!("/proc/{}/task", it.id())).ok());
         let wait = |thread: fs::DirEntry| {
-            fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse::<u64>().ok()
+            let nanos = fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse().ok()?;
+            Some((thread.path(), Duration::from_nanos(nanos)))
         };
-        Duration::from_nanos(threads.into_iter().flatten().flatten().filter_map(wait).sum())
+        threads.into_iter().flatten().flatten().filter_map(wait).collect()
     }
 }
 

@@ -13,6 +13,7 @@ use crate::wait::{PATIENCE, POLL_INTERVAL, require, until, within};
 use anyhow::{Context, Result, bail, ensure};
 use rand::prelude::*;
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::block_in_place;
@@ -305,11 +306,11 @@ impl<'a> Nemesis<'a> {
 
     /// Waits for `lasts`, and tells whether any node then gives a list of gaps.
     ///
-    /// Until `events` are listed, the time in which a node waited for a core does not count.
+    /// Until `events` are listed, the longest wait of any one thread for a core does not count.
     async fn hold(&self, events: &[Position], lasts: Duration) -> bool {
-        let waits = || Vec::from_iter(self.cluster.nodes.iter().map(|node| node.process.wait_for_cores()));
+        let waits = || BTreeMap::from_iter(self.cluster.nodes.iter().flat_map(|node| node.process.waits_for_cores()));
         let (began, before) = (Instant::now(), waits());
-        let denied = || waits().iter().zip(&before).map(|(now, &before)| now.saturating_sub(before)).max();
+        let denied = || waits().iter().filter_map(|(thread, now)| now.checked_sub(*before.get(thread)?)).max();
         // The load's own lists come by chance, and a short hold could end with none.
         let keep_asking = async {
             loop {
