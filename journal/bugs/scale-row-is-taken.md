@@ -12,7 +12,7 @@ header the row passed for a total: `'000` is the number 0, and so is the sum of 
 spreadsheet saves of a typed `'000`. A total's amount gets the same check as a title.
 
 **Wrong guesses.** The first fix took those marks only at a title's start, and an independent test of it found `2026 £'000` still unscaled. It also checked a total's
-label, which refused the subtotal of a fund named `Global Bond EUR M`.
+label, which refused the subtotal of a fund named `Global Bond EUR M`. The next test found `£'m` unscaled, for the same apostrophe.
 
 **Cost.** A total of nothing that is written `000` is refused.
 

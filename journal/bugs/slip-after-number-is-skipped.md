@@ -7,9 +7,10 @@ and "breaks: 0" was certified. The manual refuses a name within two slips.
 
 **Cause.** Any last character that is no lower-case letter passed for a share class. And the name was short, so allowed one slip, by its stem `fund-`.
 
-**Fix.** A name that is the fund's with marks after it is refused. Two wrong characters in the number count by the whole name's length.
+**Fix.** A closing mark counts as a slip, and the rest of the name is judged without it. Two wrong characters in the number count by the whole name's length.
 
-**Wrong guess.** The first fix cut the marks off and then allowed two more slips. An independent test of it found `Harbour (A)` refused beside `Harbour`.
+**Wrong guesses.** The first fix cut the marks off and then allowed two more slips. An independent test of it found `Harbour (A)` refused beside `Harbour`.
+The second took only the exact name before the mark, and the next test found `fnud-0001.` skipped again.
 
 **Cost.** `Fund A+` beside `Fund A` is refused for a limited analyst, who must remove its rows.
 

@@ -14,10 +14,7 @@ const NUMERALS: [&str; 20] = [
 impl BooksFile {
     /// Takes the unlisted funds for others than `fund`, unless one may be a slip for it.
     pub fn skip_unlisted_beside(&mut self, fund: &str) -> Result<(), ImportError> {
-        let is_slip = |name: &str| {
-            let without_marks = name.trim_end_matches(|c: char| !c.is_alphanumeric());
-            may_be_stand_in(name) || may_be_misspelt(name, fund) || plain(without_marks) == plain(fund)
-        };
+        let is_slip = |name: &str| may_be_stand_in(name) || may_be_misspelt(name, fund) || has_stray_mark(name, fund);
         let slips = self.unlisted_funds.iter().filter(|(name, _)| is_slip(name));
         if let Some((name, &line)) = slips.min_by_key(|&(_, line)| line) {
             let cause =
@@ -48,6 +45,13 @@ fn may_be_misspelt(name: &str, fund: &str) -> bool {
     !(adds_a_word && its_place.is_some())
         && (its_place.is_none() || own_place.is_none() || its_place == own_place)
         && strsim::osa_distance(&name, &fund) <= slips_in(&fund)
+}
+
+/// As in `fund-0001*` or `fnud-0001.`, where the mark hides the closing number. `Oak II.` beside `Oak I` is another fund.
+fn has_stray_mark(name: &str, fund: &str) -> bool {
+    let (bare, own) = (name.trim_end_matches(|c: char| !c.is_alphanumeric()), plain(fund));
+    let is_near = strsim::osa_distance(&plain(name), &own) <= slips_in(&own) && may_be_misspelt(bare, fund);
+    is_near || plain(bare) == own
 }
 
 fn slips_in(name: &str) -> usize {

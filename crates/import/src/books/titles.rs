@@ -75,7 +75,7 @@ fn states_a_scale(text: &str) -> bool {
         written.get(nth).is_none_or(|word| is_currency(word) || UNITS.contains(&&*words[nth]))
     };
     let around = |nth: usize| text.split_at(written[nth].as_ptr().addr() - text.as_ptr().addr());
-    let follows_sign = |nth: usize| around(nth).0.trim_end().ends_with(CURRENCY_SIGNS);
+    let follows_sign = |nth: usize| around(nth).0.trim_end().trim_end_matches(APOSTROPHES).ends_with(CURRENCY_SIGNS);
     let stands_apart =
         |nth: usize| follows_sign(nth) || around(nth).1[written[nth].len()..].trim_start().starts_with([',', ';', ')']);
     let is_scale = |word: &str| SHORT_SCALES.contains(&word) || SCALES.split(' ').any(|scale| scale == word);

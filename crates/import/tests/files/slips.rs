@@ -287,6 +287,9 @@ fn a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund() {
     for slip in ["fund-0001.", "fund-0001*", "fund-0001 *", "fund-0001..", "fund-OO01", "fund-0O0l", "fund-OO02"] {
         assert_eq!(skips("fund-0001", slip).is_ok(), slip == "fund-OO02", "{slip}");
     }
+    for slip in ["'fund-0001'", "(fund-0001)", "fnud-0001.", "fnd-0001.", "fund-000l."] {
+        assert_refused(skips("fund-0001", slip), 3, "may be meant for");
+    }
     assert_refused(skips("Oak I", "Oak I."), 3, "may be meant for");
     for (asked, other) in [
         ("fund-0001", "fund-0011"),
@@ -349,7 +352,8 @@ fn three_zeros_scale_the_amounts_above_the_header_and_below_it() {
         assert_refused(books(format!(",,{scale}\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
         assert_refused(books(format!("fund,token,amount\n,,{scale}\nYew,GOLD,7")), 2, "in full");
     }
-    for title in ["2026 \u{a3}'000", "31 Dec 2026 $000", "As at 31 December 2026 ($'000)"] {
+    for title in ["2026 \u{a3}'000", "31 Dec 2026 $000", "As at 31 December 2026 ($'000)", "\u{a3}'m", "US$\u{2019}bn"]
+    {
         assert_refused(books(format!(",,{title}\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
     }
     books("fund,token,amount\nYew,GOLD,7\nGlobal Bond EUR M Total,,7").unwrap();
