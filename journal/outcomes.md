@@ -103,13 +103,13 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | restored-log-lost-unreported | Fixed | [restored-log-lost-unreported](bugs/restored-log-lost-unreported.md) | `a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays_one` |
 | restore-hides-its-gap-in-the-log | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | `a_restored_log_needs_one_of_three_nodes_and_names_what_came_after_the_backup` |
 | K74 (query-log losses) | Fixed | [query-log-answers-before-its-sync](bugs/query-log-answers-before-its-sync.md) | `test_a_named_loss_is_no_excuse`; short and long every-field.toml pass |
-| no-backup-while-disks-are-full | Fixed | [no-backup-while-disks-are-full](bugs/no-backup-while-disks-are-full.md) | `the_log_is_read_whole_while_nothing_can_be_stored` |
+| no-backup-while-disks-are-full | Fixed. Open for disks with almost none of their reserve, and for over 256 MiB of waiting entries | [no-backup-while-disks-are-full](bugs/no-backup-while-disks-are-full.md) | `the_log_is_read_whole_while_nothing_can_be_stored`, `known_issue_a_backup_is_refused_while_all_disks_but_one_have_under_a_sixteenth_of_their_reserve`, `known_issue_the_log_is_not_read_while_too_much_of_it_waits_for_room_in_the_stores` |
 | log-rewrites-batched-statements | Fixed | [log-rewrites-batched-statements](bugs/log-rewrites-batched-statements.md) | `statements_that_come_together_are_logged_as_they_were_sent` |
 | abandoned-answers-logged-as-certified | Fixed | [abandoned-answers-logged-as-certified](bugs/abandoned-answers-logged-as-certified.md) | `a_large_answer_counts_as_given_only_once_it_is_sent` |
 | refused-requests-not-logged | Fixed | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `a_refusal_by_any_check_leaves_one_entry_with_its_reason` |
 | K62 | Fixed for a full queue. For a node that stops first: no promise is broken, by an independent review, which called it close. 0.3.0's page on the log excepts it, and two summaries now say so too. No fix was tried | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `no_analyst_can_take_a_node_with_few_descriptors_from_the_others`, `known_issue_a_request_whose_node_stops_before_answering_has_no_entry` |
 | lack-of-files-is-a-lost-log | Fixed | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss` |
-| K63 | Fixed (down, then removed or back); No fix is possible (total restart) | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_disk_that_is_replaced_while_another_node_is_down_is_no_loss_whether_that_returns_or_is_removed` |
+| K63 | Fixed (down, then removed or back); No fix is possible (total restart) | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_disk_that_is_replaced_while_another_node_is_down_is_no_loss_whether_that_returns_or_is_removed`, `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss` |
 | K32 | Fixed (new entries; needs two other clocks) | [clock-ahead-clouds-the-log](bugs/clock-ahead-clouds-the-log.md) | `a_node_whose_clock_is_wrong_or_is_set_logs_by_the_others` |
 | quiet-cluster-names-false-loss | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_restart_after_a_node_went_down_is_no_loss_though_nothing_was_asked_in_between` |
 | a real loss unnamed after a silent node answers again in a quiet cluster | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_loss_is_named_after_a_node_was_out_of_reach_for_a_while` |
@@ -122,6 +122,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | ready-while-no-spool-has-room | Fixed. `backup` works down to a sixteenth of the reserve | [ready-while-no-spool-has-room](bugs/ready-while-no-spool-has-room.md) | `a_node_lacks_room_just_while_fewer_than_two_spools_have_any`, `a_backup_is_logged_when_no_spool_has_room_for_a_question` |
 | long-shortage-keeps-nodes-out | Fixed (`log` and `backup` still get 503 then) | [long-shortage-keeps-nodes-out](bugs/long-shortage-keeps-nodes-out.md) | `more_waiting_entries_than_a_round_can_hold_keep_no_node_out_and_their_loss_is_named` |
 | unreadable-sector spool | Fixed | [unreadable-spool-is-never-collected](bugs/unreadable-spool-is-never-collected.md) | `a_sector_that_stays_unreadable_is_reported_and_counts_as_damage_and_one_that_fails_once_does_not` |
+| remounted-spool-swallows-entries | Fixed | [remounted-spool-swallows-entries](bugs/remounted-spool-swallows-entries.md) | `entries_are_collected_after_each_volume_was_away_in_turn` |
+| A question that gets 503 has no entry | Fixed where an entry can be written. No fix is possible for the rest, which the manual lists | [unavailable-question-has-no-entry](bugs/unavailable-question-has-no-entry.md) | `a_question_that_fails_for_a_lost_file_waits_for_its_entry` |
 
 ## SQL
 
@@ -209,13 +211,16 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | signature-of-w-comes-later | Fixed | [signature-of-w-comes-later](bugs/signature-of-w-comes-later.md) | `a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answered` |
 | Two forms of a position meet past W | Fixed for a comparison, and Open for a difference | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_comparison_of_two_forms_of_a_position_ends_where_they_meet`, `known_issue_a_difference_of_opposite_forms_of_a_position_is_refused` |
 | limit-over-lateral-picks-any-rows | Fixed | [limit-over-lateral-picks-any-rows](bugs/limit-over-lateral-picks-any-rows.md) | `a_limit_over_a_lateral_join_breaks_ties` |
-| difference-loses-its-days | Fixed | [difference-loses-its-days](bugs/difference-loses-its-days.md) | `a_difference_of_times_keeps_its_days_whatever_it_meets` |
+| difference-loses-its-days, date-bin-difference-cannot-be-ordered | Fixed | [difference-loses-its-days](bugs/difference-loses-its-days.md) | `a_difference_of_times_keeps_its_days_whatever_it_meets` |
 | array-length-taken-as-bigint | Fixed | [array-length-taken-as-bigint](bugs/array-length-taken-as-bigint.md) | `array_length_is_an_integer_and_nullif_as_wide_as_its_first_argument` |
 | correlated-limit-parameter-refused | Fixed | [correlated-limit-parameter-is-refused](bugs/correlated-limit-parameter-is-refused.md) | `a_correlated_value_is_limited_to_one_row_in_any_spelling` |
 | exists-correlated-at-two-levels-refused | Fixed | [outer-row-at-two-levels-is-refused](bugs/outer-row-at-two-levels-is-refused.md) | `a_subquery_may_name_the_outer_row_at_two_levels` |
 | two-laterals-refused | Fixed. A lateral join that names a table before a comma is still refused, as the manual says | [second-lateral-is-refused](bugs/second-lateral-is-refused.md) | `lateral_joins_may_follow_and_hold_each_other` |
 | refused-sql-has-another-sqlstate | Fixed | [refused-sql-has-another-sqlstate](bugs/refused-sql-has-another-sqlstate.md) | `a_refused_combination_is_unsupported_and_no_fault_of_the_data` |
 | `postgres_fdw` measures a hex column in two ways | Open: a fix would change answers that the manual promises | [postgres-fdw-measures-hex-two-ways](bugs/postgres-fdw-measures-hex-two-ways.md) | `known_issue_an_address_that_clients_get_as_text_is_measured_as_bytes` |
+| limit-above-lead-closes-the-table | Fixed | [limit-above-lead-closes-the-table](bugs/limit-above-lead-closes-the-table.md) | `a_limit_above_a_window_does_not_close_what_it_reads_from_later_rows` |
+| listed-clamp-hides-an-end-past-w | Fixed. Open for a start that is NULL at W itself | [clamped-periods-are-refused](bugs/clamped-periods-are-refused.md), [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_null`, `known_issue_a_last_interval_whose_start_is_null_at_the_watermark_is_refused` |
+| to-char-of-date-in-zone-refused | Fixed | [date-is-written-at-a-skipped-midnight](bugs/date-is-written-at-a-skipped-midnight.md) | `the_text_of_a_date_meets_an_earlier_period_from_data_in_any_zone` |
 
 ## Files, evidence and the console
 
@@ -228,7 +233,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | A limited analyst's books with other funds were refused | Fixed | [one-fund-drops-misspelt-rows](bugs/one-fund-drops-misspelt-rows.md) | `an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about` |
 | ignoring-one-column-ignores-both | Fixed | [ignoring-one-column-ignores-both](bugs/ignoring-one-column-ignores-both.md) | `of_two_like_headings_only_the_named_one_is_ignored` |
 | space-before-quote-splits-a-fund | Fixed | [space-before-quote-splits-a-fund](bugs/space-before-quote-splits-a-fund.md) | `a_quoted_value_may_follow_a_space` |
-| split-block-number-ends-ownership | Fixed; no fix is possible where the bytes are a sound file's | [split-block-number-ends-ownership](bugs/split-block-number-ends-ownership.md) | `a_block_may_be_split_wherever_rows_leave_out_their_last_cells` |
+| split-block-number-ends-ownership | Fixed; no fix is possible where the bytes are a sound file's | [split-block-number-ends-ownership](bugs/split-block-number-ends-ownership.md) | `a_block_may_be_split_wherever_rows_leave_out_their_last_cells`, `known_issue_a_split_block_in_the_only_short_row_reads_as_two_columns` |
 | shared-symbol-is-not-checked | Fixed | [shared-symbol-is-not-checked](bugs/shared-symbol-is-not-checked.md) | `a_symbol_that_several_tokens_share_must_be_the_rows_own` |
 | carriage-returns-break-totals | Fixed | [carriage-returns-break-totals](bugs/carriage-returns-break-totals.md) | `lines_are_counted_whichever_endings_are_mixed` |
 | date-is-read-as-a-block | Fixed | [date-is-read-as-a-block](bugs/date-is-read-as-a-block.md) | `books_are_read_alike_by_reconcile_certify_and_sql` |
@@ -247,7 +252,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | csv-formula-after-separator | Fixed | [csv-formula-after-separator](bugs/csv-formula-after-separator.md) | `no_piece_of_a_csv_line_starts_a_formula_wherever_it_is_split` |
 | dittos-shift-columns-with-trailing-comma | Fixed | [dittos-shift-columns-with-trailing-comma](bugs/dittos-shift-columns-with-trailing-comma.md) | `ditto_marks_side_by_side_are_refused_whichever_lines_end_with_a_comma` |
 | hidden-sheet-is-read, and rows of height 0 | Fixed | [hidden-sheet-is-read](bugs/hidden-sheet-is-read.md) | `a_hidden_sheet_is_read_only_if_it_is_named`, `a_row_with_no_height_is_hidden` |
-| unsaved-text-formula-reads-as-zero, computed-zero-is-refused | Fixed | [formulas-zero-is-misjudged](bugs/formulas-zero-is-misjudged.md) | `a_formulas_zero_is_a_result_only_if_its_column_has_another` |
+| unsaved-text-formula-reads-as-zero, computed-zero-is-refused | Fixed. Open for a zero beside a formula with a saved number | [formulas-zero-is-misjudged](bugs/formulas-zero-is-misjudged.md) | `a_formulas_zero_is_a_result_only_if_its_column_has_another`, `known_issue_a_formulas_unsaved_zero_is_believed_beside_a_saved_number` |
 | stand-ins-still-become-funds, `#HODL!`, ending a fund `#N/A` | Fixed | [stand-ins-still-become-funds](bugs/stand-ins-still-become-funds.md) | `errors_of_other_languages_and_other_ditto_marks_are_no_names`, `a_fund_that_is_named_like_an_error_can_be_ended` |
 | sound-multiline-note-is-refused | Fixed | [sound-multiline-note-is-refused](bugs/sound-multiline-note-is-refused.md) | `a_quoted_note_may_have_commas_on_several_lines` |
 | sound-title-is-refused, and a cut address above the header | Fixed | [sound-title-is-refused](bugs/sound-title-is-refused.md) | `a_title_may_have_the_funds_name_a_date_and_codes` |
@@ -264,8 +269,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | analyst-refused-beside-numbered-fund | Fixed | [analyst-refused-beside-numbered-fund](bugs/analyst-refused-beside-numbered-fund.md) | `an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about` (cases added) |
 | scaled-title-is-taken-again | Fixed | [scaled-title-is-taken-again](bugs/scaled-title-is-taken-again.md) | `a_short_scale_is_noticed_though_the_title_goes_on` |
 | console-keeps-answer-of-edited-sql, Run to CSV, a column named like the bound | Fixed | [console-keeps-answer-of-edited-sql](bugs/console-keeps-answer-of-edited-sql.md) | answers.test.js |
-| scale-row-is-taken, year-hides-the-scale, subtotal-label-is-refused | Fixed | [scale-row-is-taken](bugs/scale-row-is-taken.md) | `three_zeros_scale_the_amounts_above_the_header_and_below_it` |
-| slip-after-number-is-skipped, bracketed-class-is-refused | Fixed | [slip-after-number-is-skipped](bugs/slip-after-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
+| scale-row-is-taken, year-hides-the-scale, subtotal-label-is-refused, apostrophe-hides-millions | Fixed | [scale-row-is-taken](bugs/scale-row-is-taken.md) | `three_zeros_scale_the_amounts_above_the_header_and_below_it` |
+| slip-after-number-is-skipped, bracketed-class-is-refused, two-slips-with-a-mark-are-skipped | Fixed | [slip-after-number-is-skipped](bugs/slip-after-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
 | Two apostrophes make two funds, prime-fund-is-merged | Fixed | [apostrophes-split-a-fund](bugs/apostrophes-split-a-fund.md) | `a_table_that_could_be_misread_is_refused`, `funds_that_differ_in_an_apostrophe_stay_apart` |
 
 ## Warnings and audits
@@ -394,6 +399,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | rotation-under-wrong-wrapping-key | Fixed | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | `another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one` |
 | moved-store-folder-stays-refused | Fixed | [moved-store-folder-stays-refused](bugs/moved-store-folder-stays-refused.md) | `another_clusters_folder_is_refused_and_left_alone` |
 | A worker lists a block that only another can fetch | Open, not attempted. The gap clears by itself |  | `known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while` |
+| copy-of-four-keeps-dead-floor | Fixed | [copy-keeps-dead-floor](bugs/copy-keeps-dead-floor.md) | `a_copy_of_one_of_four_voters_gives_up_the_uncommitted_tail_of_one_that_answers_and_dies` |
 
 ## The interfaces and upgrades
 
