@@ -136,7 +136,7 @@ impl ExecutionPlan for FenceExec {
                 let mut seen = Seen::default();
                 let reserve = move |batch: Result<_>| {
                     let batch = batch?;
-                    memory.try_resize(copying.reserve(&batch, &mut seen)?)?;
+                    memory.try_resize(copying.reserve(&batch, partition, &mut seen)?)?;
                     Ok(batch)
                 };
                 batches.map(reserve).boxed()

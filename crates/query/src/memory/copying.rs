@@ -10,7 +10,7 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, scalar_subquery::ScalarSubqueryExec, unnest::UnnestExec};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The rows in a batch that a step gives.
 const BATCH_ROWS: usize = 8192;
@@ -18,8 +18,11 @@ const BATCH_ROWS: usize = 8192;
 /// How a step copies the rows of one of its inputs.
 #[derive(Clone, Debug)]
 pub(crate) enum Copying {
-    /// Once for each row of the other side, a batch at a time. `sides` has what each has given, in all partitions.
-    Join { side: usize, sides: Arc<Mutex<[Seen; 2]>> },
+    /// Once for each row of the other side, a batch at a time.
+    ///
+    /// The copies of a plan that run a fragment's parts share `left`, as they may share a hash table. So it has the most
+    /// that each partition of the left side has given in any one run, and never a total over runs.
+    Join { side: usize, left: Arc<Mutex<BTreeMap<usize, Seen>>> },
     /// Into every row of a batch.
     Subquery,
     /// Into `results` new columns, of a batch or of all the rows, which the window then also holds and copies.
@@ -47,6 +50,18 @@ impl Seen {
         (self.rows, self.widest) = (self.rows + rows, self.widest.max(widest));
         Ok(())
     }
+
+    fn plus(self, other: &Self) -> Self {
+        Self { rows: self.rows + other.rows, bytes: self.bytes + other.bytes, widest: self.widest.max(other.widest) }
+    }
+
+    fn at_least(self, other: &Self) -> Self {
+        Self {
+            rows: self.rows.max(other.rows),
+            bytes: self.bytes.max(other.bytes),
+            widest: self.widest.max(other.widest),
+        }
+    }
 }
 
 impl Copying {
@@ -54,8 +69,8 @@ impl Copying {
     pub fn of(step: &Arc<dyn ExecutionPlan>) -> Vec<Option<Self>> {
         let inputs = step.children();
         if step.is::<HashJoinExec>() || step.is::<NestedLoopJoinExec>() || step.is::<CrossJoinExec>() {
-            let sides = Arc::<Mutex<_>>::default();
-            (0..2).map(|side| Some(Self::Join { side, sides: sides.clone() })).collect()
+            let left = Arc::<Mutex<_>>::default();
+            (0..2).map(|side| Some(Self::Join { side, left: left.clone() })).collect()
         } else if step.is::<ScalarSubqueryExec>() {
             (0..inputs.len()).map(|nth| (nth > 0).then_some(Self::Subquery)).collect()
         } else if step.is::<WindowAggExec>() || step.is::<BoundedWindowAggExec>() {
@@ -70,17 +85,22 @@ impl Copying {
         }
     }
 
-    /// The bytes to hold in reserve once `batch` has followed what one partition has `seen`.
-    pub fn reserve(&self, batch: &RecordBatch, seen: &mut Seen) -> Result<usize> {
+    /// The bytes to hold in reserve once `batch` has followed what `partition` has `seen` in this run.
+    pub fn reserve(&self, batch: &RecordBatch, partition: usize, seen: &mut Seen) -> Result<usize> {
         let (rows, columns) = (batch.num_rows(), batch.columns().iter());
         match self {
-            Self::Join { side, sides } => {
-                let mut sides = sides.lock();
-                sides[*side].add(rows, columns)?;
+            Self::Join { side: 0, left } => {
+                seen.add(rows, columns)?;
+                left.lock().entry(partition).and_modify(|most| *most = most.at_least(seen)).or_insert(*seen);
                 // The left side is read whole before the right is asked for a row.
+                Ok(0)
+            }
+            Self::Join { left, .. } => {
+                seen.add(rows, columns)?;
+                let left = left.lock().values().fold(Seen::default(), Seen::plus);
                 let copies =
                     |own: Seen, other: Seen| (BATCH_ROWS * own.widest).min(own.bytes.saturating_mul(other.rows));
-                Ok(if *side == 0 { 0 } else { copies(sides[0], sides[1]) + copies(sides[1], sides[0]) })
+                Ok(copies(left, *seen) + copies(*seen, left))
             }
             Self::Subquery => seen.add(rows, columns).map(|()| BATCH_ROWS * seen.widest),
             Self::Window { results, holds_all } => {

@@ -149,3 +149,12 @@ async fn a_node_that_is_short_of_memory_refuses_statements_and_then_ends_the_lar
     look_at(100);
     cluster.answer("select 1", Ask::default()).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_part_of_a_join_is_not_charged_for_the_rows_of_other_parts() {
+    let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (24 * MIB, 0);
+    // The copies of one block's row take 240 kB, and those of all blocks 123 MB.
+    let rows = "(select lpad(block::text, 4000) x from blocks) t, generate_series(1, 60) value";
+    let sql = format!("select count(*), max(length(x || value)) from {rows}");
+    Cluster::empty(None, small).await.filled().await.expect(&[(sql, "30720 4002")]).await;
+}
