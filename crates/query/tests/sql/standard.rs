@@ -342,9 +342,12 @@ async fn a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for() {
     let long = "(select string_agg(tx_hash, '' order by block) x from events where block < 300)";
     let many =
         |column: &str, times| format!("select {} from generate_series(1, 9000) value", vec![column; times].join(", "));
+    let joins = |rows: &str| {
+        let crossed = format!("select max(length(x || block)) from {long} t, {rows}");
+        let hashed = format!("select max(length(x)) from {long} t join {rows} on length(x) % 1 = block % 1");
+        [crossed, hashed].map(|sql| (sql, "!more memory"))
+    };
     let cases = [
-        (format!("select max(length(x || block)) from {long} t, events"), "!more memory"),
-        (format!("select max(length(x)) from {long} t join events on length(x) % 1 = block % 1"), "!more memory"),
         (format!("select {long} from events"), "!more memory"),
         (
             format!("select max(x) over () from (select * from {long} t union all select tx_hash::text from events) t"),
@@ -361,7 +364,11 @@ async fn a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for() {
     ];
     for wide_rows in [0, u64::MAX] {
         let small = |config: &mut query::Config| (config.memory_bytes, config.wide_rows) = (64 << 20, wide_rows);
-        Cluster::empty(None, small).await.filled().await.expect(&cases).await;
+        let cluster = Cluster::empty(None, small).await.filled().await;
+        cluster.expect(&cases).await;
+        // A wide query's join is cut into parts that fit, so there the copies for one block must be too many.
+        let rows = if wide_rows == 0 { "(select block from events, generate_series(1, 1000)) e" } else { "events" };
+        cluster.expect(&joins(rows)).await;
     }
 }
 
