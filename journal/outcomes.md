@@ -336,6 +336,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | cli-hangs-on-paused-node | Fixed | [cli-hangs-on-paused-node](bugs/cli-hangs-on-paused-node.md) | `an_export_whose_node_is_paused_halfway_ends_as_incomplete` |
 | commands-skip-healthy-nodes | Fixed | [commands-skip-healthy-nodes](bugs/commands-skip-healthy-nodes.md) | `a_slow_refusal_by_one_node_does_not_make_the_command_pass_over_a_healthy_one` |
 | tight-disk | Fixed for the ledger's reserve, and in the upgrade steps for the room that 0.2.0's data needs | [writes-at-once-take-the-reserve](bugs/writes-at-once-take-the-reserve.md) | `writes_at_once_are_not_given_the_same_room` |
+| Each part of a join is charged for the others | Fixed. Open, with no failure seen: a part that cannot be halved does not wait for memory that the others hold | [join-parts-charged-for-each-other](bugs/join-parts-charged-for-each-other.md) | `a_part_of_a_join_is_not_charged_for_the_rows_of_other_parts` |
 
 ## W stands, or a node stays away
 
@@ -436,6 +437,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Tests keep a log that lacks a write | Fixed in the tests | [tests-keep-a-log-that-lacks-a-write](bugs/tests-keep-a-log-that-lacks-a-write.md) | The tests themselves |
 | The checker's test lacks a long page | Fixed in the tests | [checker-test-lacks-a-long-page](bugs/checker-test-lacks-a-long-page.md) | `test_a_row_lost_or_repeated_between_pages` |
 | Tests that a stall of the tip can fail, and the fault `withhold` | Fixed in the tests | [tests-that-a-busy-machine-fails](bugs/tests-that-a-busy-machine-fails.md) | The tests themselves |
+| Writing an archive takes the test's addresses | Fixed in the tests | [archive-writer-takes-the-tests-addresses](bugs/archive-writer-takes-the-tests-addresses.md) | None |
 
 ## Others
 

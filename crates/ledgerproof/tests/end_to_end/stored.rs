@@ -54,13 +54,18 @@ fn layout(dir: &Path, source: &str) -> Vec<String> {
     nodes.chain([format!("--dir={}", dir.display()), format!("--source={source}")]).collect()
 }
 
+/// Makes runs from other checkouts take turns at those addresses.
+fn lock_addresses() -> Result<fs::File> {
+    let lock = fs::File::create(std::env::temp_dir().join("ledgerproof-stored-test.lock"))?;
+    lock.lock()?;
+    Ok(lock)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result<()> {
     let archives: Vec<PathBuf> = fs::read_dir(ARCHIVES)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
     ensure!(!archives.is_empty(), "there are no archives");
-    // The addresses are fixed, so runs from other checkouts take turns.
-    let addresses = fs::File::create(std::env::temp_dir().join("ledgerproof-stored-test.lock"))?;
-    addresses.lock()?;
+    let _addresses = lock_addresses()?;
     for archive in archives {
         let turn = Turn::take().await?;
         let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
@@ -230,6 +235,7 @@ async fn until_every_member_has_a_snapshot(manifest: &Manifest) -> Result<()> {
 async fn store_for_later_versions() -> Result<()> {
     let archive = Path::new(ARCHIVES).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.xz"));
     ensure!(!archive.exists(), "this version has its archive");
+    let _addresses = lock_addresses()?;
     let turn = Turn::take().await?;
     let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
     let chain = Chain::prepare(site, site.write("profile.toml", PROFILE)?, "127.0.0.1", 1)?;
