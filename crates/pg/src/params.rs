@@ -65,7 +65,7 @@ pub fn quoted(text: &str) -> Expr {
 }
 
 pub fn cast(expr: &mut Expr, data_type: ast::DataType) {
-    *expr = Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr.clone()), data_type, array: false, format: None };
+    *expr = Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr.clone()), data_type, format: None };
 }
 
 /// Each type that a parameter can be declared with and the engine tells from text. The first for one is what a client is told.

@@ -100,6 +100,7 @@ fn sort(ast: Ast) -> Result<Statement> {
         Ast::Set(assignment) => set(assignment)?,
         Ast::Reset(statement) => match statement.reset {
             Reset::ALL => Statement::ResetAll,
+            Reset::SessionAuthorization => return Err(Error::unsupported("RESET SESSION AUTHORIZATION")),
             Reset::ConfigurationParameter(name) => {
                 Statement::Set { name: unquoted(name), value: None, is_local: false, tag: "RESET" }
             }

@@ -223,7 +223,7 @@ fn plain_state(runtime: RuntimeEnv) -> SessionState {
         // Scans are split by segment already, and a shuffle above one would keep its filters from being shipped.
         .with_round_robin_repartition(false);
     let options = session.options_mut();
-    options.execution.time_zone = Some("UTC".into());
+    options.execution.time_zone = Some("UTC".parse().expect("UTC is a time zone"));
     // PostgreSQL keeps the order of `(select ... order by x) t limit 10`, and its users count on that.
     options.sql_parser.enable_subquery_sort_elimination = false;
     // It fails a query if only the logical plan can tell that a column has no NULL.

@@ -4,7 +4,7 @@ use super::{Fence, FenceExec, Plan};
 use crate::{error::invalid, memory::Copying};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, config::ConfigOptions};
-use datafusion::physical_optimizer::{PhysicalOptimizerRule, sanity_checker::SanityCheckPlan};
+use datafusion::physical_optimizer::{PhysicalOptimizerRule, sanity_checker::check_plan_tree_sanity};
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -13,9 +13,9 @@ pub(crate) struct Restrain;
 impl PhysicalOptimizerRule for Restrain {
     fn optimize(&self, plan: Plan, config: &ConfigOptions) -> Result<Plan> {
         // It fails where DataFusion has lost track of an order, with the whole plan as its message.
-        let Ok(plan) = SanityCheckPlan::new().optimize(plan, config) else {
+        if check_plan_tree_sanity(&plan, &config.optimizer).is_err() {
             return invalid!(Unsupported: "rows cannot be ordered by this expression here: compute it in a subquery");
-        };
+        }
         let restrain = |node: Plan| {
             let mut copyings = Copying::of(&node).into_iter();
             node.map_children(|input| match copyings.next().flatten() {

@@ -13,12 +13,13 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::{
-    AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode, aggregate_expressions, evaluate_many,
+    AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode, GroupClusteringMode, aggregate_expressions,
+    evaluate_many,
 };
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, InputOrderMode, PlanProperties};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use numbering::{Numbering, numbering};
 use parking_lot::Mutex;
@@ -46,7 +47,7 @@ pub(crate) fn with_quick_groups(plan: Plan) -> Result<Plan> {
 
 fn is_taken(step: &AggregateExec) -> bool {
     step.group_expr().is_single()
-        && *step.input_order_mode() == InputOrderMode::Linear
+        && *step.group_clustering_mode() == GroupClusteringMode::None
         && step.properties().output_ordering().is_none()
         && step.limit_options().is_none()
         && step.aggr_expr().iter().all(|total| total.groups_accumulator_supported() && total.order_bys().is_empty())

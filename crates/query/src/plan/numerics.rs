@@ -161,7 +161,7 @@ pub(crate) fn results(plan: &LogicalPlan) -> Schema {
             parts.add(lineage::of_output(plan, nth));
         }
         if parts.has_spread && !parts.has_exact {
-            field.metadata_mut().insert(JSON_NUMBER.into(), String::new());
+            field.metadata_mut().insert(JSON_NUMBER, "");
         }
         field
     };

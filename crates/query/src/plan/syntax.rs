@@ -109,9 +109,9 @@ fn rewritten(expr: Expr, params: Option<&[Param]>) -> Result<Expr, QueryError> {
         Expr::Function(_) if names::name_of(&expr).is_some_and(|name| name == "date_part") => {
             cast(expr, DataType::DoublePrecision)
         }
-        Expr::Cast { kind, expr, data_type, array, format } => {
+        Expr::Cast { kind, expr, data_type, format } => {
             let fitting = fitting(&data_type);
-            let cast = Expr::Cast { kind, expr, data_type, array, format };
+            let cast = Expr::Cast { kind, expr, data_type, format };
             let fit =
                 |value, (function, size): (&str, i128)| names::call(function, vec![value, number(size.to_string())]);
             fitting.into_iter().flatten().fold(cast, fit)
@@ -130,7 +130,7 @@ fn takes_sign(expr: &Expr) -> bool {
 }
 
 pub(super) fn cast(expr: Expr, data_type: DataType) -> Expr {
-    Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, array: false, format: None }
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, format: None }
 }
 
 const INTERVAL: DataType = DataType::Interval { fields: None, precision: None };

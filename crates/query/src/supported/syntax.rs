@@ -242,9 +242,7 @@ fn expression(expr: &Expr) -> Checked {
         E::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }) => {
             type_name(data_type).and(literal(&value.value))
         }
-        E::Cast { kind: CastKind::Cast | DoubleColon, expr: _, data_type, array: false, format: None } => {
-            type_name(data_type)
-        }
+        E::Cast { kind: CastKind::Cast | DoubleColon, expr: _, data_type, format: None } => type_name(data_type),
         E::Cast { kind: CastKind::TryCast, .. } => refuse("TRY_CAST"),
         #[rustfmt::skip]
         E::Interval(Interval {

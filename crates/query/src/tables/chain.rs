@@ -125,14 +125,15 @@ impl TableProvider for ChainTable {
     async fn scan(
         &self,
         session: &dyn Session,
-        projection: Option<&Vec<usize>>,
+        projection: Option<&[usize]>,
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let any_of = filters.iter().filter_map(|filter| selection::values(filter, &self.table));
         let any_of: Vec<AnyOf> = any_of.map(|passing| passing.values).collect();
         let spans = self.located(self.spans(filters).await?, &any_of).await;
-        let mut columns = projection.cloned().unwrap_or_else(|| (0..self.schema.fields().len()).collect());
+        let mut columns =
+            projection.map(<[usize]>::to_vec).unwrap_or_else(|| (0..self.schema.fields().len()).collect());
         columns.pop_if(|_| self.legs > 1);
         let reading = Reading {
             decoder: self.snapshot.decoder.version(),

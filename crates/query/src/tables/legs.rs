@@ -6,7 +6,9 @@ use super::chain::ChainTable;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::datasource::{provider_as_source, source_as_provider};
-use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, TableScan, Union, ident, lit};
+use datafusion::logical_expr::{
+    Case, Expr, LogicalPlan, LogicalPlanBuilder, TableScan, TableScanBuilder, Union, ident, lit,
+};
 use std::{collections::BTreeSet, sync::Arc};
 
 const MAX_LEGS: usize = 8;
@@ -86,7 +88,8 @@ fn shared(union: &Union) -> Result<Option<LogicalPlan>> {
     let columns = legs.iter().flat_map(|leg| leg.scan.projection.clone().unwrap_or_else(|| (0..stored).collect()));
     let columns = Vec::from_iter(BTreeSet::from_iter(columns.chain([stored])));
     let (name, table) = (first.table_name.clone(), provider_as_source(Arc::new(table)));
-    let mut plan = LogicalPlanBuilder::scan_with_filters(name, table, Some(columns), first.filters.clone())?;
+    let scan = TableScanBuilder::new(name, table).with_projection(Some(columns)).with_filters(first.filters.clone());
+    let mut plan = LogicalPlanBuilder::table_scan(scan.build()?)?;
     let filter = by_leg(legs.iter().map(|leg| leg.filter.clone()).collect());
     if filter != lit(true) {
         plan = plan.filter(filter)?;

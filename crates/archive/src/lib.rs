@@ -1,0 +1,1 @@
+//! What a cluster keeps outside its own disks, in a bucket or a shared folder.
