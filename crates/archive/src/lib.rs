@@ -1,1 +1,40 @@
-//! What a cluster keeps outside its own disks, in a bucket or a shared folder.
+//! A cluster's memory outside its own disks: encrypted objects in a shared folder or an S3-compatible bucket, and a
+//! hash-chained [`Log`] on top of them.
+//!
+//! An archive is recognised by its marker, the one object that is not encrypted. Where the marker is not found, nothing
+//! is written and nothing is reported absent, so a folder that is not mounted never passes for an empty archive.
+
+mod bucket;
+mod folder;
+mod handle;
+mod key;
+mod location;
+mod log;
+mod marker;
+mod memory;
+mod roll_call;
+mod storage;
+
+pub use handle::{Archive, Created};
+pub use key::Key;
+pub use location::Location;
+pub use log::{Appended, Entry, Log, Position};
+pub use memory::{Fault, Image, Memory};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Try again. A write may have been made all the same, and repeating it is harmless.
+    #[error("{0}")]
+    Unreachable(String),
+    /// It is another cluster's, or cannot keep an archive's promises. Only an operator can help.
+    #[error("{0}")]
+    Refused(String),
+    /// The object is there, but is not what was written under its name.
+    #[error("{name} in the archive is damaged")]
+    Damaged { name: String },
+    /// A log's entry is absent, or another stands in its place.
+    #[error("the archive lacks entry {number}, or has another in its place")]
+    Lacks { number: u64 },
+}

@@ -9,6 +9,7 @@ pub mod client;
 pub mod cluster;
 mod digest;
 pub mod load;
+pub mod minio;
 pub mod oracle;
 pub mod process;
 pub mod question;

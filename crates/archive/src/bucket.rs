@@ -1,0 +1,141 @@
+//! Objects in an S3-compatible bucket.
+
+use crate::storage::{Download, Storage};
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, S3ConditionalPut};
+use object_store::client::SpawnedReqwestConnector;
+use object_store::path::Path;
+use object_store::{
+    BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
+use std::io::{self, Result};
+use std::time::Duration;
+
+/// Enough to ride out a throttled request. Callers try again for as long as it takes, and say why they wait.
+const RETRIES: RetryConfig = RetryConfig {
+    backoff: BackoffConfig {
+        init_backoff: Duration::from_millis(50),
+        max_backoff: Duration::from_millis(500),
+        base: 2.,
+    },
+    max_retries: 3,
+    retry_timeout: Duration::from_secs(3),
+};
+
+pub struct Bucket {
+    store: AmazonS3,
+    prefix: String,
+}
+
+impl Bucket {
+    pub fn new(settings: AmazonS3Builder, name: &str, prefix: &str) -> Result<Self> {
+        check(&settings).map_err(io::Error::other)?;
+        let store = settings
+            .with_http_connector(SpawnedReqwestConnector::new(tokio::runtime::Handle::current()))
+            .with_bucket_name(name)
+            .with_retry(RETRIES)
+            .with_conditional_put(S3ConditionalPut::ETagMatch)
+            // The archive's own limits grow with an object's size.
+            .with_config(Setting::Client(ClientConfigKey::Timeout), "1h")
+            .with_disable_bulk_delete(true)
+            .build();
+        Ok(Self { store: store.map_err(explain)?, prefix: prefix.into() })
+    }
+
+    fn path(&self, name: &str) -> Path {
+        Path::from(format!("{}/{name}", self.prefix))
+    }
+}
+
+/// Given no credentials, the library would ask a cloud's metadata service for some. That has to be asked for.
+fn check(settings: &AmazonS3Builder) -> std::result::Result<(), &'static str> {
+    let sources: [&[Setting]; 5] = [
+        &[Setting::AccessKeyId, Setting::SecretAccessKey],
+        &[Setting::WebIdentityTokenFile, Setting::RoleArn],
+        &[Setting::ContainerCredentialsRelativeUri],
+        &[Setting::ContainerCredentialsFullUri, Setting::ContainerAuthorizationTokenFile],
+        &[Setting::MetadataEndpoint],
+    ];
+    let value = |setting| settings.get_config_value(setting).filter(|value| !value.is_empty());
+    if !sources.iter().any(|source| source.iter().all(|setting| value(setting).is_some())) {
+        return Err("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_METADATA_ENDPOINT for the machine's role");
+    }
+    let allows_http = value(&Setting::Client(ClientConfigKey::AllowHttp)).is_some_and(|value| value != "false");
+    match value(&Setting::S3Endpoint).or(value(&Setting::Endpoint)) {
+        Some(url) if url.starts_with("http://") && !allows_http => Err("an http:// endpoint needs AWS_ALLOW_HTTP=true"),
+        Some(url) if !url.starts_with("http://") && !url.starts_with("https://") => {
+            Err("AWS_ENDPOINT_URL must start with https:// or http://")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The library's message has the request's URL and times, and hides the cause. This keeps the cause, or the store's words.
+fn explain(error: Error) -> io::Error {
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    let cause = causes.last().map(ToString::to_string).unwrap_or_default();
+    let element = |name| Some(cause.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
+    io::Error::other(match (element("Code"), element("Message")) {
+        (Some(code), Some(message)) => format!("{code}: {message}"),
+        _ => cause.chars().take(300).collect(),
+    })
+}
+
+#[async_trait]
+impl Storage for Bucket {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        match self.store.put_opts(&self.path(name), bytes.into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            result => result.map(|_| true).map_err(explain),
+        }
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.store.put(&self.path(name), bytes.into()).await.map(drop).map_err(explain)
+    }
+
+    async fn get(&self, name: &str, most: Option<u64>) -> Result<Option<Download>> {
+        let path = self.path(name);
+        match self.store.get_opts(&path, GetOptions::new().with_range(most.map(|most| 0..most))).await {
+            Ok(reply) => {
+                let size = reply.range.end - reply.range.start;
+                Ok(Some(Download { size, bytes: Box::pin(async { reply.bytes().await.map_err(explain) }) }))
+            }
+            Err(Error::NotFound { source, .. }) if !source.to_string().contains("NoSuchBucket") => Ok(None),
+            // An empty object has no range at all.
+            Err(error) if error.to_string().contains("InvalidRange") => Ok(Some(Bytes::new().into())),
+            Err(error) => Err(explain(error)),
+        }
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        match self.store.delete(&self.path(name)).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            result => result.map_err(explain),
+        }
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let listing = self.store.list_with_delimiter(Some(&self.path(folder))).await.map_err(explain)?;
+        let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
+        Ok(paths.filter_map(|path| path.filename().map(String::from)).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No client is built here, so nothing is contacted.
+    #[test]
+    fn settings_need_credentials_and_a_usable_endpoint() {
+        let settings = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1").with_access_key_id("id");
+        assert!(check(&settings).unwrap_err().contains("AWS_SECRET_ACCESS_KEY"));
+        let settings = settings.with_secret_access_key("secret");
+        assert!(check(&settings).unwrap_err().contains("AWS_ALLOW_HTTP"));
+        let settings = settings.with_allow_http(true);
+        assert_eq!(check(&settings), Ok(()));
+        assert!(check(&settings.with_endpoint("127.0.0.1:1")).unwrap_err().contains("AWS_ENDPOINT_URL"));
+    }
+}

@@ -1,0 +1,288 @@
+//! Encrypted objects, with a limit on the time of every call.
+
+use crate::bucket::Bucket;
+use crate::folder::Folder;
+use crate::marker::{self, Marker};
+use crate::storage::Storage;
+use crate::{Error, Key, Location, Log, Result};
+use bytes::Bytes;
+use object_store::aws::AmazonS3Builder;
+use parking_lot::Mutex;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A request is called slow after the first of these, and given up after both. Each grows by a second for every
+/// [`SLOWEST_BYTES_A_SECOND`] that it carries.
+const SLOW: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(8);
+const SLOWEST_BYTES_A_SECOND: u64 = 2 << 20;
+
+/// Larger objects are encrypted off the runtime's threads, which may carry heartbeats.
+const MOST_INLINE_BYTES: usize = 256 << 10;
+
+const PROBE: &str = "probe";
+
+const ABSENT: &str = "nothing is there, so it is lost or not mounted";
+
+/// A handle on an archive. Clones share its connections. Every call ends by itself, and may be dropped at any point.
+///
+/// A name is a path whose parts have letters, digits, `-`, `_` and inner dots. No name may also be a folder.
+#[derive(Clone)]
+pub struct Archive(Arc<Shared>);
+
+struct Shared {
+    location: String,
+    storage: Box<dyn Storage>,
+    key: Key,
+    is_probed: AtomicBool,
+    problems: Mutex<[Option<String>; 3]>,
+}
+
+/// What can go wrong by itself: a full disk can still be read, and another cluster's archive too.
+#[derive(Clone, Copy)]
+enum Aspect {
+    Marker,
+    Reads,
+    Writes,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Created {
+    /// The object holds the bytes given, whether this call or an earlier one wrote them.
+    Yes,
+    /// It holds these others.
+    Taken(Bytes),
+}
+
+impl Archive {
+    /// Contacts nothing yet. A bucket's endpoint and credentials come from the usual `AWS_*` variables, and its
+    /// connections run on the present runtime, whichever runtime calls.
+    pub fn open(location: &Location, key: Key) -> Result<Self> {
+        Self::open_with(location, key, AmazonS3Builder::from_env())
+    }
+
+    pub fn open_with(location: &Location, key: Key, settings: AmazonS3Builder) -> Result<Self> {
+        let storage: Box<dyn Storage> = match location {
+            Location::Folder(path) => Box::new(Folder::new(path)),
+            Location::Bucket { name, prefix } => Box::new(
+                Bucket::new(settings, name, prefix)
+                    .map_err(|error| Error::Refused(format!("cannot use the archive {location}: {error}")))?,
+            ),
+        };
+        Ok(Self::new(location.to_string(), storage, key))
+    }
+
+    pub(crate) fn new(location: String, storage: Box<dyn Storage>, key: Key) -> Self {
+        Self(Arc::new(Shared { location, storage, key, is_probed: false.into(), problems: Mutex::default() }))
+    }
+
+    pub fn log(&self, name: &str) -> Log {
+        Log::new(self.clone(), name)
+    }
+
+    /// Why this handle's latest calls failed or are slow.
+    pub fn problem(&self) -> Option<String> {
+        self.0.problems.lock().iter().flatten().next().cloned()
+    }
+
+    /// Whether any cluster has made an archive here.
+    pub async fn is_established(&self) -> Result<bool> {
+        Ok(self.download(marker::NAME, None).await?.is_some())
+    }
+
+    /// Makes this place an archive under this key, unless it is one already. Only an operator's command may call this,
+    /// since a node cannot tell a new place from one that is not mounted.
+    pub async fn establish(&self) -> Result<()> {
+        if self.is_established().await? || !self.create_sealed(marker::NAME, marker::text(self.key()).into()).await? {
+            return self.check().await;
+        }
+        let checked = match self.is_probe_ours().await? {
+            Some(false) => Err(self.refused("has lost its marker, and holds another cluster's objects")),
+            _ => self.check().await,
+        };
+        if checked.is_err() {
+            self.request(Aspect::Writes, 0, self.0.storage.delete(marker::NAME)).await.ok();
+        }
+        checked
+    }
+
+    /// Succeeds if the archive is there, is this cluster's, and honours conditional writes. The last is probed once,
+    /// and again after a write has failed.
+    pub async fn check(&self) -> Result<()> {
+        self.identify().await?;
+        self.probe().await
+    }
+
+    /// Writes the object if there is none of that name. It is durable when this returns.
+    pub async fn create(&self, name: &str, bytes: Bytes) -> Result<Created> {
+        self.check().await?;
+        if self.create_sealed(name, self.seal(name, bytes.clone()).await).await? {
+            return Ok(Created::Yes);
+        }
+        let found = self.get(name).await?.ok_or_else(|| self.vanished(name))?;
+        Ok(if found == bytes { Created::Yes } else { Created::Taken(found) })
+    }
+
+    /// Replaces whatever has that name.
+    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.check().await?;
+        self.put_sealed(name, self.seal(name, bytes).await).await
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        let Some(sealed) = self.download(name, None).await? else { return self.identify().await.map(|()| None) };
+        let plain = self.crypt(name, sealed, |key, name, sealed| key.open(name, &sealed)).await;
+        self.or_damaged(name, plain).await.map(|plain| Some(plain.into()))
+    }
+
+    pub async fn delete(&self, name: &str) -> Result<()> {
+        self.check().await?;
+        self.request(Aspect::Writes, 0, self.0.storage.delete(checked(name))).await
+    }
+
+    /// The last parts of the objects and folders that are directly in `folder`, sorted.
+    pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let mut names = self.request(Aspect::Reads, 0, self.0.storage.list(checked(folder))).await?;
+        self.identify().await?;
+        names.sort();
+        Ok(names)
+    }
+
+    pub(crate) fn key(&self) -> &Key {
+        &self.0.key
+    }
+
+    async fn seal(&self, name: &str, plain: Bytes) -> Bytes {
+        self.crypt(name, plain, |key, name, plain| key.seal(name, &plain).into()).await
+    }
+
+    /// Runs `work`, whose time grows with `bytes`.
+    pub(crate) async fn crypt<T: Send + 'static>(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        work: impl FnOnce(&Key, &str, Bytes) -> T + Send + 'static,
+    ) -> T {
+        if bytes.len() <= MOST_INLINE_BYTES {
+            return work(self.key(), name, bytes);
+        }
+        let (key, name) = (self.key().clone(), name.to_owned());
+        match tokio::task::spawn_blocking(move || work(&key, &name, bytes)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_runtime_is_ending) => std::future::pending().await,
+        }
+    }
+
+    /// What does not open is damaged, unless the whole archive is another cluster's.
+    pub(crate) async fn or_damaged<T>(&self, name: &str, opened: Option<T>) -> Result<T> {
+        match opened {
+            Some(opened) => Ok(opened),
+            None => self.identify().await.and(Err(Error::Damaged { name: name.into() })),
+        }
+    }
+
+    pub(crate) async fn identify(&self) -> Result<()> {
+        let found = self.download(marker::NAME, None).await?;
+        let result = match found.map(|found| marker::judge(&found, self.key())) {
+            None => Err(self.unreachable(ABSENT)),
+            Some(Marker::Ours) => Ok(()),
+            Some(Marker::Foreign) => Err(self.refused("is another cluster's: it has another key")),
+            Some(Marker::LaterFormat) => Err(self.refused("was made by a later version")),
+            Some(Marker::Damaged) => self.mend_marker().await,
+        };
+        self.note(Aspect::Marker, result.as_ref().err());
+        result
+    }
+
+    async fn mend_marker(&self) -> Result<()> {
+        match self.is_probe_ours().await? {
+            Some(true) => self.put_sealed(marker::NAME, marker::text(self.key()).into()).await,
+            _ => Err(Error::Damaged { name: marker::NAME.into() }),
+        }
+    }
+
+    /// The probe's object is a second witness of whose archive it is.
+    async fn is_probe_ours(&self) -> Result<Option<bool>> {
+        Ok(self.download(PROBE, None).await?.map(|sealed| self.key().open(PROBE, &sealed).is_some()))
+    }
+
+    /// Creates one object twice. The second must be refused, and must not be what is stored.
+    pub(crate) async fn probe(&self) -> Result<()> {
+        if self.0.is_probed.load(Relaxed) {
+            return Ok(());
+        }
+        let [first, second] = [(); 2].map(|()| Bytes::from(self.key().seal(PROBE, &[])));
+        self.create_sealed(PROBE, first).await?;
+        if self.create_sealed(PROBE, second.clone()).await? || self.download(PROBE, None).await? == Some(second) {
+            let error = self.refused("ignores conditional writes (If-None-Match): use a store that honours them");
+            self.note(Aspect::Writes, Some(&error));
+            return Err(error);
+        }
+        self.0.is_probed.store(true, Relaxed);
+        Ok(())
+    }
+
+    pub(crate) async fn create_sealed(&self, name: &str, sealed: Bytes) -> Result<bool> {
+        self.request(Aspect::Writes, sealed.len() as u64, self.0.storage.create(checked(name), sealed)).await
+    }
+
+    pub(crate) async fn put_sealed(&self, name: &str, sealed: Bytes) -> Result<()> {
+        self.request(Aspect::Writes, sealed.len() as u64, self.0.storage.put(checked(name), sealed)).await
+    }
+
+    pub(crate) async fn download(&self, name: &str, most: Option<u64>) -> Result<Option<Bytes>> {
+        let Some(download) = self.request(Aspect::Reads, 0, self.0.storage.get(checked(name), most)).await? else {
+            return Ok(None);
+        };
+        self.request(Aspect::Reads, download.size, download.bytes).await.map(Some)
+    }
+
+    async fn request<T>(&self, aspect: Aspect, bytes: u64, request: impl Future<Output = io::Result<T>>) -> Result<T> {
+        let (mut request, transfer) = (std::pin::pin!(request), Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND));
+        let result = match timeout(SLOW + transfer, &mut request).await {
+            Ok(result) => result.inspect(|_| self.note(aspect, None)),
+            Err(_) => {
+                self.note(aspect, Some(&Error::Unreachable(format!("the archive {} is slow", self.0.location))));
+                timeout(PATIENCE + transfer, request).await.unwrap_or(Err(io::Error::other("it does not answer")))
+            }
+        };
+        let explain = |error: io::Error| match error.kind() {
+            io::ErrorKind::NotFound => self.unreachable(ABSENT),
+            _ => self.unreachable(error),
+        };
+        result.map_err(explain).inspect_err(|error| self.note(aspect, Some(error)))
+    }
+
+    fn note(&self, aspect: Aspect, problem: Option<&Error>) {
+        if let (Aspect::Writes, Some(_)) = (aspect, problem) {
+            self.0.is_probed.store(false, Relaxed);
+        }
+        self.0.problems.lock()[aspect as usize] = problem.map(ToString::to_string);
+    }
+
+    pub(crate) fn vanished(&self, name: &str) -> Error {
+        self.unreachable(format!("it neither takes nor gives {name}"))
+    }
+
+    fn refused(&self, why: &str) -> Error {
+        Error::Refused(format!("the archive {} {why}", self.0.location))
+    }
+
+    fn unreachable(&self, why: impl std::fmt::Display) -> Error {
+        Error::Unreachable(format!("the archive {} cannot be reached: {why}", self.0.location))
+    }
+}
+
+/// Names come from this program, and never from a user.
+fn checked(name: &str) -> &str {
+    let is_plain = |part: &str| {
+        let has_plain_start = part.starts_with(|c: char| c != '.');
+        has_plain_start && part.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+    };
+    assert!(name.is_empty() || name.split('/').all(is_plain), "{name:?} is no name for an object");
+    name
+}

@@ -1,0 +1,158 @@
+//! An archive in memory, with faults, for tests.
+
+use crate::storage::{Download, Storage};
+use crate::{Archive, Key, marker};
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Error, Result};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Fault {
+    #[default]
+    None,
+    /// Every call fails.
+    Gone,
+    /// Every call waits this long before it acts.
+    Slow(Duration),
+    /// Writes are made, and reported as failed.
+    LosesReplies,
+    /// A create replaces the object that is there.
+    IgnoresConditions,
+}
+
+type Objects = BTreeMap<String, Bytes>;
+
+/// The objects at one moment.
+#[derive(Clone)]
+pub struct Image(Objects);
+
+#[derive(Clone)]
+pub struct Memory {
+    key: Key,
+    objects: Arc<Mutex<Objects>>,
+    /// Those of what this is a view of, and last its own.
+    faults: Vec<Arc<Mutex<Fault>>>,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Memory {
+    /// An archive that has been established, and holds nothing.
+    pub fn new() -> Self {
+        Self::with_key(Key(rand::random()))
+    }
+
+    pub fn with_key(key: Key) -> Self {
+        let objects = Objects::from([(marker::NAME.into(), marker::text(&key).into())]);
+        Self { key, objects: Arc::new(objects.into()), faults: vec![Arc::default()] }
+    }
+
+    pub fn archive(&self) -> Archive {
+        self.archive_with(self.key.clone())
+    }
+
+    /// As another cluster would open it.
+    pub fn archive_with(&self, key: Key) -> Archive {
+        Archive::new("in memory".into(), Box::new(self.clone()), key)
+    }
+
+    /// The same objects, under this one's fault and another of the view's own.
+    pub fn view(&self) -> Self {
+        let mut view = self.clone();
+        view.faults.push(Arc::default());
+        view
+    }
+
+    pub fn set(&self, fault: Fault) {
+        *self.faults.last().expect("each has its own").lock() = fault;
+    }
+
+    pub fn image(&self) -> Image {
+        Image(self.objects.lock().clone())
+    }
+
+    pub fn roll_back(&self, image: &Image) {
+        self.objects.lock().clone_from(&image.0);
+    }
+
+    /// Flips a bit of an object, which must be there.
+    pub fn damage(&self, name: &str) {
+        let mut bytes = self.raw(name).to_vec();
+        *bytes.last_mut().expect("no object is empty") ^= 1;
+        self.replace(name, bytes.into());
+    }
+
+    /// An object's bytes as they are stored. It must be there.
+    pub fn raw(&self, name: &str) -> Bytes {
+        self.objects.lock()[name].clone()
+    }
+
+    pub fn replace(&self, name: &str, raw: Bytes) {
+        self.objects.lock().insert(name.into(), raw);
+    }
+
+    pub fn remove(&self, name: &str) {
+        self.objects.lock().remove(name);
+    }
+
+    fn has(&self, fault: Fault) -> bool {
+        self.faults.iter().any(|it| *it.lock() == fault)
+    }
+
+    async fn read<T>(&self, act: impl FnOnce(&mut Objects) -> T) -> Result<T> {
+        for fault in &self.faults {
+            let fault = *fault.lock();
+            if let Fault::Slow(delay) = fault {
+                tokio::time::sleep(delay).await;
+            }
+        }
+        if self.has(Fault::Gone) { Err(Error::other("it is gone")) } else { Ok(act(&mut self.objects.lock())) }
+    }
+
+    async fn write<T>(&self, act: impl FnOnce(&mut Objects) -> T) -> Result<T> {
+        let result = self.read(act).await;
+        if self.has(Fault::LosesReplies) { Err(Error::other("the reply was lost")) } else { result }
+    }
+}
+
+#[async_trait]
+impl Storage for Memory {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        self.write(|objects| {
+            let is_free = !objects.contains_key(name) || self.has(Fault::IgnoresConditions);
+            is_free.then(|| objects.insert(name.into(), bytes)).is_some()
+        })
+        .await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.write(|objects| drop(objects.insert(name.into(), bytes))).await
+    }
+
+    async fn get(&self, name: &str, most: Option<u64>) -> Result<Option<Download>> {
+        let start = |bytes: &Bytes| bytes.slice(..bytes.len().min(most.map_or(usize::MAX, |most| most as usize)));
+        self.read(|objects| objects.get(name).map(start).map(Download::from)).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.write(|objects| drop(objects.remove(name))).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        self.read(|objects| {
+            let inside = objects.range(prefix.clone()..).map_while(|(name, _)| name.strip_prefix(&prefix));
+            let children: BTreeSet<&str> = inside.filter_map(|rest| rest.split('/').next()).collect();
+            children.into_iter().map(String::from).collect()
+        })
+        .await
+    }
+}

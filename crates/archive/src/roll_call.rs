@@ -1,0 +1,54 @@
+//! Finding out through the archive alone whether a cluster is running.
+//!
+//! The caller writes a random number, and a node that reads it writes it back. So a running cluster only reads, and no
+//! clocks are compared. It protects against an operator's slip, and fences nothing.
+
+use crate::{Archive, Error, Result};
+use bytes::Bytes;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const CALL: &str = "roll-call";
+const ANSWER: &str = "roll-call-answer";
+
+/// A node's turn takes about this many times as long as the caller's own write.
+const REQUESTS_TO_ANSWER: u32 = 4;
+
+impl Archive {
+    /// How long a node may wait between two calls of [`Self::answer_roll_call`].
+    pub const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(1);
+
+    /// The name of a node that is running on this archive.
+    pub async fn call_roll(&self) -> Result<Option<String>> {
+        let (number, started) = (rand::random::<[u8; 16]>(), Instant::now());
+        self.put(CALL, number.to_vec().into()).await?;
+        let deadline = Instant::now() + Self::ROLL_CALL_INTERVAL * 3 + started.elapsed() * REQUESTS_TO_ANSWER;
+        loop {
+            let is_last_look = Instant::now() >= deadline;
+            if let Some(name) = self.sound(ANSWER).await?.strip_prefix(&number) {
+                return Ok(Some(String::from_utf8_lossy(name).into()));
+            } else if is_last_look {
+                return Ok(None);
+            }
+            sleep(Self::ROLL_CALL_INTERVAL / 10).await;
+        }
+    }
+
+    /// Answers the latest roll call, unless it is the one that was `answered` last.
+    pub async fn answer_roll_call(&self, node: &str, answered: &mut Bytes) -> Result<()> {
+        let number = self.sound(CALL).await?;
+        if number != *answered && !number.is_empty() {
+            self.put(ANSWER, [&number, node.as_bytes()].concat().into()).await?;
+            *answered = number;
+        }
+        Ok(())
+    }
+
+    /// Empty if the object is absent or damaged. The next roll call replaces it.
+    async fn sound(&self, name: &str) -> Result<Bytes> {
+        match self.get(name).await {
+            Err(Error::Damaged { name: damaged }) if damaged == name => Ok(Bytes::new()),
+            found => found.map(Option::unwrap_or_default),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Faults that only some places can be given.
+
+use crate::places::{KEY, Place, settings};
+use crate::suite::extend;
+use anyhow::Result;
+use archive::{Appended, Archive, Error, Fault, Location, Memory, Position};
+use harness::minio::Link;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::time::Duration;
+
+#[tokio::test]
+async fn an_append_whose_reply_was_lost_is_done_when_it_is_repeated() -> Result<()> {
+    let memory = Memory::new();
+    let log = memory.archive().log("record");
+    let at = extend(&log, Position::START, &["one"]).await?[1];
+    memory.set(Fault::LosesReplies);
+    assert!(matches!(log.append(at, "two".into()).await, Err(Error::Unreachable(_))));
+    memory.set(Fault::None);
+    let landed = log.next(at).await?.unwrap();
+    assert_eq!(log.append(at, "two".into()).await?, Appended::Done(landed.position));
+    assert_eq!(log.archive().problem(), None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_store_that_ignores_conditional_writes_gets_no_entry_and_becomes_no_archive() -> Result<()> {
+    let memory = Memory::new();
+    memory.set(Fault::IgnoresConditions);
+    let log = memory.archive().log("record");
+    let refusal = log.append(Position::START, "one".into()).await.unwrap_err();
+    assert!(matches!(&refusal, Error::Refused(why) if why.contains("conditional writes")), "{refusal}");
+    assert_eq!(log.archive().create("a", "one".into()).await, Err(refusal.clone()));
+    assert_eq!((log.last_number().await?, log.archive().problem()), (0, Some(refusal.to_string())));
+    memory.remove("ledgerproof-archive");
+    assert_eq!(log.archive().establish().await, Err(refusal));
+    assert!(!log.archive().is_established().await?);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_archive_is_named_and_one_that_hangs_is_given_up() -> Result<()> {
+    let memory = Memory::new();
+    let archive = memory.archive();
+    memory.set(Fault::Slow(Duration::from_secs(5)));
+    archive.put("a", "one".into()).await?;
+    assert!(archive.problem().unwrap().contains("is slow"));
+    memory.set(Fault::Slow(Duration::from_secs(3600)));
+    assert!(archive.get("a").await.unwrap_err().to_string().contains("does not answer"));
+    memory.set(Fault::None);
+    archive.check().await?;
+    assert_eq!(archive.problem(), None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_folder_that_is_absent_is_made_only_by_establishing_it() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let archive = Archive::open(&Location::Folder(dir.path().join("absent")), KEY)?;
+    assert!(matches!(archive.put("a", "one".into()).await, Err(Error::Unreachable(_))));
+    assert!(!archive.is_established().await? && !dir.path().join("absent").exists());
+    Ok(archive.establish().await?)
+}
+
+#[tokio::test]
+async fn what_is_written_in_a_folder_is_as_open_as_the_folder() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    std::fs::set_permissions(&dir, PermissionsExt::from_mode(0o770))?;
+    let archive = Archive::open(&Location::Folder(dir.path().into()), KEY)?;
+    archive.establish().await?;
+    archive.create("a/b", "one".into()).await?;
+    let modes = ["a", "a/b"].map(|name| dir.path().join(name).metadata().unwrap().mode() & 0o777);
+    assert_eq!((modes, std::fs::read_dir(dir.path().join("a"))?.count()), ([0o770, 0o660], 1));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs minio"]
+async fn a_bucket_says_what_is_wrong_with_its_name_or_keys() -> Result<()> {
+    let place = Place::bucket().await?;
+    let Place::Bucket { proxy, .. } = &place else { unreachable!() };
+    let right = || settings(proxy.address);
+    for (location, settings, expected) in [
+        ("s3://absent/a/b", right(), "NoSuchBucket"),
+        ("s3://books/a/b", right().with_secret_access_key("mistyped"), "SignatureDoesNotMatch"),
+    ] {
+        let archive = Archive::open_with(&location.parse().unwrap(), KEY, settings)?;
+        let error = archive.is_established().await.unwrap_err().to_string();
+        assert!(error.contains(location) && error.contains(expected) && !error.contains('<'), "{error}");
+    }
+    proxy.set(Link::LosesReplies);
+    assert!(matches!(place.open().check().await, Err(Error::Unreachable(_))));
+    Ok(())
+}
