@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// The layout of the folder and the encoding of everything in it, the ledger's state and requests included.
-const FORMAT_VERSION: &str = "4";
+const FORMAT_VERSION: &str = "5";
 
 /// Their snapshots and requests are read as they are (`ledger::stored`), so marking them anew is the whole migration.
-const EARLIER_VERSIONS: [&str; 3] = ["1", "2", "3"];
+const EARLIER_VERSIONS: [&str; 4] = ["1", "2", "3", "4"];
 
 /// The version is in the name of an empty file, where no flipped bit can turn it into another.
 const FORMAT_PREFIX: &str = "format-";
@@ -92,7 +92,9 @@ impl Folder {
             match entry.file_name().to_string_lossy().strip_prefix(FORMAT_PREFIX) {
                 Some(FORMAT_VERSION) => return Ok(folder),
                 Some(found) if EARLIER_VERSIONS.contains(&found) => {
-                    origin::note_if_copied(&folder.data()).map_err(failed)?;
+                    if found != "4" {
+                        origin::note_if_copied(&folder.data()).map_err(failed)?;
+                    }
                     fs::rename(entry.path(), dir.join(mark)).and_then(|()| durable::sync_dir(dir)).map_err(failed)?;
                     return Ok(folder);
                 }

@@ -186,7 +186,7 @@ mod tests {
         let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
         let register = |id| Request { id, command: Command::Register(node.clone()) }.encode();
         let mut of_0_3 = register(1);
-        *of_0_3.iter_mut().find(|byte| **byte == 4).expect("the format's number follows a mark") = 3;
+        *of_0_3.iter_mut().find(|byte| **byte == 5).expect("the format's number follows a mark") = 3;
         let (replica, mut state) = (Arc::new(Replica::new(false)), Versioned::default());
         advance(&replica, &mut state, vec![Encoded(of_0_3.into())]).await.unwrap();
 

@@ -63,7 +63,7 @@ impl State {
                 Vec::new()
             }
             (Task::Archive, Work::QueryLog(change)) => {
-                if let Some(spools) = change.spools.as_ref().filter(|_| self.rules == Rules::Current) {
+                if let Some(spools) = change.spools.as_ref().filter(|_| self.rules >= Rules::V0_4) {
                     self.accepted_losses.note_round(&self.query_log.spools, spools);
                 }
                 self.query_log.commit(*change)?
@@ -181,7 +181,7 @@ impl State {
 
     /// Where segments must not be merged, since W only stands between two: at W, and where a restore must bring it.
     pub fn watermark_borders(&self) -> impl Iterator<Item = Height> {
-        let awaited = self.issued.filter(|_| self.rules == Rules::Current && self.is_below_issued());
+        let awaited = self.issued.filter(|_| self.rules >= Rules::V0_4 && self.is_below_issued());
         awaited.map(|issued| issued.end()).into_iter().chain([self.log.watermark_end()])
     }
 

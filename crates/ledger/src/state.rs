@@ -7,11 +7,11 @@ use crate::locator::Runs;
 use crate::query_log::{Loss, QueryLog};
 use crate::removal::FormerHolders;
 use crate::restore::Awaited;
-use crate::stored::{self, Rules};
+use crate::stored::Rules;
 use crate::{
     AcceptedLosses, Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis,
     IndexEdition, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Refusal, Request, Revision,
-    Salvage, Segment, Task, Tokens, Work,
+    Recording, Salvage, Segment, Task, Tokens, Work,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
@@ -70,6 +70,8 @@ pub struct State {
     pub accepted_losses: AcceptedLosses,
     /// Those of the request that is being applied, or else of the last one.
     pub(crate) rules: Rules,
+    // The fields from here on are not in a snapshot of 0.4.0: see `stored::added_to_state_since_0_4`.
+    pub record: Recording,
 }
 
 impl Serialize for State {
@@ -123,7 +125,7 @@ impl State {
         if self.log.conflict.is_none() {
             return Height::MAX;
         }
-        let issued_end = self.issued.filter(|_| self.rules == Rules::Current).map_or(0, |issued| issued.end());
+        let issued_end = self.issued.filter(|_| self.rules >= Rules::V0_4).map_or(0, |issued| issued.end());
         if issued_end <= self.log.undisputed_end() { issued_end } else { 0 }
     }
 
@@ -294,7 +296,7 @@ impl State {
         let parts: Option<Vec<&[u8]>> = (0..count).map(|nth| Some(&**self.founding.get(&(whole, nth))?)).collect();
         let Some(parts) = parts else { return Ok(()) };
         let genesis =
-            stored::genesis(self.rules, &parts.concat()).map_err(|error| Refusal::Invalid(error.to_string()))?;
+            self.rules.decode(&parts.concat()).map_err(|error| Refusal::Invalid(error.to_string()))?;
         self.found(cluster, genesis)
     }
 

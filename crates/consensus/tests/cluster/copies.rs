@@ -109,7 +109,7 @@ fn the_folder_of_an_earlier_version_is_told_from_its_copy() {
     cluster.write(0);
     cluster.kill(0);
     let original = cluster.dir(0);
-    fs::rename(original.join("format-4"), original.join("format-2")).unwrap();
+    fs::rename(original.join("format-5"), original.join("format-2")).unwrap();
     fs::remove_file(original.join("raft/origin")).unwrap();
     let copy = cluster.back_up(0);
     let modified = fs::metadata(original.join("raft/log.redb")).unwrap().modified().unwrap();

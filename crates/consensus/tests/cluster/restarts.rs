@@ -169,7 +169,7 @@ fn a_folder_of_the_first_format_is_marked_so_that_an_older_version_refuses_it() 
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("format-1"), "").unwrap();
     consensus::mark_founder(dir.path()).unwrap();
-    assert_eq!(["format-1", "format-4"].map(|mark| dir.path().join(mark).exists()), [false, true]);
+    assert_eq!(["format-1", "format-5"].map(|mark| dir.path().join(mark).exists()), [false, true]);
 }
 
 #[test]

@@ -6,13 +6,13 @@
 //! 0.1.0 and 0.2.0 had other types. Their state is converted at the first later request, which is the same place in the
 //! log for all.
 //!
-//! The types of 0.3.0 have only been extended, so its bytes are read as the live ones:
+//! The types of 0.3.0 and 0.4.0 have only been extended, so their bytes are read as the live ones:
 //! - An enum gets new variants at its end, and no released variant or inner struct gets a field.
-//! - [`State`] gets new fields at its end, which [`added_to_state`] lists. No request of 0.3.0 may change them, since
-//!   members replay its log from different snapshots.
-//! - Where a command's effect has changed, the code asks `State::rules`, and keeps the old effect for [`Rules::V0_3`].
+//! - [`State`] gets new fields at its end, which [`added_to_state_since_0_4`] lists. No earlier request may change them,
+//!   since members replay an old log from different snapshots.
+//! - Where a command's effect has changed, the code compares `State::rules`, and keeps the old effect for older [`Rules`].
 //!
-//! The holdings index of 0.3.0 is dropped at the first later request, since it counts undecoded events by another rule.
+//! An earlier release's holdings index is dropped at the first later request, since it counts events by another rule.
 
 mod convert;
 mod released;
@@ -30,42 +30,57 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 const MARK: [u8; 3] = [0x80, 0x00, 0x7f];
 
 /// The layout of [`State`] and [`Request`], and the effect of each command. After a release, a change needs a new one.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
+const FORMAT_OF_0_4: u8 = 4;
 const FORMAT_OF_0_3: u8 = 3;
 
-/// Which release's effects a command has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Which release's effects a command has. It is stored, so a new one goes at the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Rules {
     V0_3,
+    V0_4,
     #[default]
     Current,
 }
 
+/// Decodes a value whose last fields its writer did not have, and gives those the values in `added`.
+fn decode_with<T: DeserializeOwned>(bytes: &[u8], added: impl Serialize) -> postcard::Result<T> {
+    postcard::from_bytes(&postcard::to_extend(&added, bytes.to_vec())?)
+}
+
 impl Rules {
-    /// Decodes a value whose last fields 0.3.0 did not have, and gives those the values in `added`.
-    fn decode<T: DeserializeOwned>(self, bytes: &[u8], added: impl Serialize) -> postcard::Result<T> {
+    fn decode_state(self, bytes: &[u8]) -> postcard::Result<State> {
         match self {
-            Self::V0_3 => postcard::from_bytes(&postcard::to_extend(&added, bytes.to_vec())?),
+            Self::V0_3 => decode_with(bytes, added_to_state()),
+            Self::V0_4 => decode_with(bytes, added_to_state_since_0_4()),
             Self::Current => postcard::from_bytes(bytes),
         }
     }
+
+    /// Decodes a [`Genesis`], or a request, which may end with one.
+    pub(crate) fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> postcard::Result<T> {
+        if self == Self::V0_3 { decode_with(bytes, added_to_genesis()) } else { postcard::from_bytes(bytes) }
+    }
 }
 
-/// The last fields of a [`State`], in their order, as they are after an upgrade from 0.3.0.
+/// The last fields of a [`State`], in their order, as they are after an upgrade from 0.4.0.
+fn added_to_state_since_0_4() -> impl Serialize {
+    let State { record, .. } = State::default();
+    (record,)
+}
+
+/// The same from 0.3.0.
 fn added_to_state() -> impl Serialize {
     let State { fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, .. } =
         State::default();
-    (fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, Rules::V0_3)
+    let of_0_4 = (fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, Rules::V0_3);
+    (of_0_4, added_to_state_since_0_4())
 }
 
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
 fn added_to_genesis() -> impl Serialize {
     let Genesis { conflict, restored, awaits_settled_tip, numberings, .. } = Genesis::default();
     (conflict, restored, awaits_settled_tip, numberings)
-}
-
-pub(crate) fn genesis(rules: Rules, bytes: &[u8]) -> postcard::Result<Genesis> {
-    rules.decode(bytes, added_to_genesis())
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -98,7 +113,7 @@ pub fn is_current(request: &[u8]) -> bool {
 pub fn attested(request: &[u8]) -> Option<[u64; 3]> {
     /// No such request is longer, and others may take long to decode.
     const MOST_BYTES: usize = 64;
-    let (Rules::Current, bytes) = current_part(request).ok()?? else { return None };
+    let (Rules::V0_4 | Rules::Current, bytes) = current_part(request).ok()?? else { return None };
     match postcard::from_bytes(Some(bytes).filter(|bytes| bytes.len() <= MOST_BYTES)?).ok()? {
         Request { command: Command::Attest(id), .. } => Some(id),
         _ => None,
@@ -109,6 +124,7 @@ pub fn attested(request: &[u8]) -> Option<[u64; 3]> {
 fn current_part(bytes: &[u8]) -> Result<Option<(Rules, &[u8])>, FormatError> {
     match bytes.strip_prefix(&MARK) {
         Some([FORMAT, rest @ ..]) => Ok(Some((Rules::Current, rest))),
+        Some([FORMAT_OF_0_4, rest @ ..]) => Ok(Some((Rules::V0_4, rest))),
         Some([FORMAT_OF_0_3, rest @ ..]) => Ok(Some((Rules::V0_3, rest))),
         Some(&[other, ..]) => Err(FormatError::Unknown(other)),
         _ => Ok(None),
@@ -152,7 +168,7 @@ impl Versioned {
     /// The caller must have checked the bytes' hash: the maps reserve memory for whatever length they are told.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         if let Some((rules, bytes)) = current_part(bytes)? {
-            return Ok(rules.decode::<State>(bytes, added_to_state())?.into());
+            return Ok(rules.decode_state(bytes)?.into());
         }
         let (mut state, rest): (Box<released::State>, _) = postcard::take_from_bytes(bytes)?;
         if !rest.is_empty() {
@@ -179,10 +195,10 @@ impl Versioned {
         let outdated = || Refusal::Invalid("the request is an earlier version's".into());
         Ok(match (&mut self.0, current_part(request)?) {
             (Version::Current(state), Some((rules, bytes))) => {
-                let request = rules.decode(bytes, added_to_genesis())?;
+                let request = rules.decode(bytes)?;
                 let last = std::mem::replace(&mut state.rules, rules);
                 let result = guarded(|| state.apply(request));
-                if (last, rules) == (Rules::V0_3, Rules::Current) {
+                if last < rules {
                     state.discard_index(Span::new(0, Height::MAX), |_| true);
                 }
                 result
