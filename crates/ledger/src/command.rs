@@ -107,10 +107,14 @@ pub enum Command {
     Admin(Box<AdminChange>),
     /// An operator has taken the ledger back. If true, nothing is answered until W is at the chain's newest checkpoint.
     AwaitSettledTip(bool),
-    /// Changes nothing. It tells each member that stores it that the log is committed through this term, leader and index.
+    /// Changes nothing. Only logs of 0.4.0 have it.
     Attest([u64; 3]),
     /// An operator gave up entries at this time, in milliseconds since 1970. See [`crate::AcceptedLosses`].
     AcceptLoss(u64),
+    /// How the ledger and its record in the archive keep step.
+    Record(crate::RecordStep),
+    /// An admin's change that alters nothing. It passes the fence and is recorded like any other.
+    Noop,
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

@@ -179,10 +179,14 @@ impl State {
         Ok(files_of(&orphans))
     }
 
-    /// Where segments must not be merged, since W only stands between two: at W, and where a restore must bring it.
+    /// Where segments must not be merged, since W only stands between two: at W, and where it is about to go.
     pub fn watermark_borders(&self) -> impl Iterator<Item = Height> {
         let awaited = self.issued.filter(|_| self.rules >= Rules::V0_4 && self.is_below_issued());
-        awaited.map(|issued| issued.end()).into_iter().chain([self.log.watermark_end()])
+        awaited
+            .map(|issued| issued.end())
+            .into_iter()
+            .chain([self.log.watermark_end()])
+            .chain(self.record.coming_watermark_ends())
     }
 
     /// Each keeps its borders, so that a fork can still drop it alone.

@@ -50,6 +50,26 @@ pub struct AdminChange {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fence(OrdMap<Subject, Revision>);
 
+impl Fence {
+    /// Notes a change of `subjects` at `revision`. A later note stays.
+    pub fn raise(&mut self, subjects: &[Subject], revision: Revision) {
+        for subject in subjects {
+            let last = self.0.entry(subject.clone()).or_default();
+            *last = revision.max(*last);
+        }
+    }
+
+    pub fn set(&mut self, subjects: &[Subject], revision: Revision) {
+        self.0.extend(subjects.iter().map(|subject| (subject.clone(), revision)));
+    }
+}
+
+impl Command {
+    pub(crate) fn subjects(&self) -> &[Subject] {
+        if let Self::Admin(change) = self { &change.subjects } else { &[] }
+    }
+}
+
 impl State {
     /// Lets an admin's command through the fence, and shuts out all others on its subjects that were checked before.
     ///
@@ -63,19 +83,24 @@ impl State {
         if let Some(subject) = overtaken.or(Some(&Subject::User(admin)).filter(is_newer)) {
             return Err(Refusal::Overtaken(subject.clone()));
         }
-        self.fence.0.extend(subjects.into_iter().map(|subject| (subject, self.revision)));
+        self.fence.raise(&subjects, self.revision);
         Ok(command)
     }
 
     /// Whether `command` would change nothing, as when it repeats an attempt whose reply was lost.
     fn is_in_force(&self, command: &Command) -> bool {
         match command {
+            // One that waits for the record may yet change what these are compared with.
+            Command::ImportFunds(_) | Command::ImportTokens(_) if self.record.last_held().is_some() => {
+                self.record.last_held() == Some(command)
+            }
             Command::ImportFunds(funds) => self.funds.clone().import(funds.clone()) == self.funds.version,
             Command::ImportTokens(tokens) => self.tokens.clone().import(tokens.clone()) == self.tokens.version,
             Command::PutUser(user) => self.access.users.get(&user.name) == Some(user),
             Command::RemoveUser(name) => !self.access.users.contains_key(name),
             Command::SetDraining { node, draining } => self.nodes.get(node).is_some_and(|it| it.draining == *draining),
             Command::RemoveNode { node, .. } => self.nodes.is_removed(node),
+            Command::Noop => true,
             _ => false,
         }
     }

@@ -65,7 +65,7 @@ pub use loss::{Loss, LostSince, STRANDED};
 pub use nodes::{Health, Node, NodeInfo, Nodes, Roles, SourceState};
 pub use numbering::Numberings;
 pub use overseer::{HEARTBEAT_INTERVAL, Overseer};
-pub use record::Recording;
+pub use record::{Generation, Mark, RecordStep, Recording, Urgency, Voters};
 pub use salvage::Salvage;
 pub use segment::{Decoding, Segment, Summary};
 pub use state::State;

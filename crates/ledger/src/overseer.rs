@@ -132,7 +132,8 @@ impl Overseer {
         if now - self.last_floor < FLOOR_INTERVAL || state.files.reader_floor >= state.files.last_unlisted {
             return None;
         }
-        let mut floor = state.revision;
+        // The ledger may have to go on from the record, so that holds files as a reader does.
+        let mut floor = state.recorded_revision();
         for node in state.nodes.iter() {
             match self.hearing.last.get(&node.info.name) {
                 // A process has an old view until it registers, and one follows another while a node is held down.

@@ -1,6 +1,248 @@
-//! How far the ledger is recorded in the archive.
+//! How far the ledger is recorded in the archive, and what waits for that.
+//!
+//! The record holds the ledger's requests in numbered entries. The leader commits a [`RecordStep::Cut`], appends the
+//! requests through it, and commits [`RecordStep::Recorded`]. Only that step moves W, activates a decoder or makes a
+//! version, so no state shows one that the record could not give again. Users, nodes and disputes change at their commit.
+//!
+//! A state that has begun no generation has no record, and holds nothing back. So the logs of 0.4.0 replay as they ran.
 
+use crate::command::require;
+use crate::stored::guarded;
+use crate::{Command, DecoderVersion, Genesis, NodeName, Outcome, Refusal, Revision, State, Subject, Watermark};
+use corvid::{B256, Height};
+use imbl::Vector;
 use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// A generation raises each counter to a multiple of this, which is above whatever a lost tail of the log gave out.
+const COUNTS_PER_GENERATION: u64 = 1 << 32;
+
+/// One run of Raft, from an entry of the record until too few of its members are left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Generation {
+    /// Zero before the first.
+    pub number: u64,
+    /// The ID of the request that began it. Numbers repeat if the archive and the disks go back together.
+    pub id: u128,
+}
+
+/// An entry of the record, and the state at its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub number: u64,
+    pub revision: Revision,
+    pub lineage: B256,
+}
+
+/// The names of the voters: one set, or two while they change. A quorum is a majority of each.
+pub type Voters = BTreeSet<BTreeSet<NodeName>>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RecordStep {
+    /// The last request of entry `entry`, and the first of a generation. It never passes through Raft.
+    Begin { entry: u64, generation: u64, voters: Voters, above: Revision },
+    /// The record's next entry may end here.
+    Cut(Voters),
+    /// The record has an entry that ends at this cut.
+    Recorded(Mark),
+}
+
+/// How soon a state should be recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// The record has all of it.
+    None,
+    Low,
+    /// Files wait to be collected.
+    Medium,
+    /// W, an admin or a dispute waits.
+    High,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Recording {}
+pub struct Recording {
+    pub generation: Generation,
+    /// The last entry that is known to be in the record.
+    pub head: Mark,
+    /// According to that entry.
+    pub voters: Voters,
+    /// Where the entry after `head` may end. There are several only if leaders change meanwhile.
+    cuts: Vector<Cut>,
+    waiting: Vector<Waiting>,
+}
+
+/// What comes into force once the requests through `revision` are recorded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Cut {
+    revision: Revision,
+    lineage: B256,
+    voters: Voters,
+    decoder: DecoderVersion,
+    watermark: Option<Watermark>,
+}
+
+/// A request that is not acknowledged until it is recorded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Waiting {
+    revision: Revision,
+    id: u128,
+    /// Its command and subjects, if it takes effect only then.
+    held: Option<(Arc<Command>, Vec<Subject>)>,
+}
+
+impl Command {
+    /// Whether it makes a version or a key that answers name.
+    fn is_held_back(&self) -> bool {
+        matches!(self, Self::ImportFunds(_) | Self::ImportTokens(_) | Self::AddAbi(_) | Self::RotateSigningKey { .. })
+    }
+
+    /// Whether it is acknowledged only once it is recorded.
+    pub fn awaits_record(&self) -> bool {
+        let is_founding = matches!(self, Self::Found(_) | Self::FoundInParts(_));
+        let is_of_nodes = matches!(self, Self::SetDraining { .. } | Self::RemoveNode { .. });
+        let is_of_users = matches!(self, Self::PutUser(_) | Self::RemoveUser(_));
+        matches!(self, Self::Admin(_)) || is_founding || is_of_nodes || is_of_users || self.is_held_back()
+    }
+}
+
+impl Recording {
+    pub fn has_begun(&self) -> bool {
+        self.generation.number > 0
+    }
+
+    /// The marks that the entry after `head` may have, if this ledger wrote it.
+    pub fn cuts(&self) -> impl DoubleEndedIterator<Item = Mark> {
+        let number = self.head.number + 1;
+        self.cuts.iter().map(move |cut| Mark { number, revision: cut.revision, lineage: cut.lineage })
+    }
+
+    /// Whether a record that ends at `mark` has nothing that this ledger lacks, and all that it knows to be recorded.
+    pub fn extends(&self, mark: Mark) -> bool {
+        self.head == mark || self.cuts().any(|cut| cut == mark)
+    }
+
+    /// Where W will stand once a cut is recorded.
+    pub(crate) fn coming_watermark_ends(&self) -> impl Iterator<Item = Height> {
+        self.cuts.iter().filter_map(|cut| Some(cut.watermark.as_ref()?.checkpoint.end()))
+    }
+
+    /// The last of the commands that are held back.
+    pub(crate) fn last_held(&self) -> Option<&Command> {
+        self.waiting.iter().rev().find_map(|waiting| Some(&*waiting.held.as_ref()?.0))
+    }
+}
+
+impl State {
+    /// The result of the request `id`, unless it is unknown here or waits to be recorded.
+    pub fn recorded_result(&self, id: u128) -> Option<Result<Outcome, Refusal>> {
+        self.result(id).filter(|_| self.record.waiting.iter().all(|waiting| waiting.id != id))
+    }
+
+    /// The last revision that no disk can take back.
+    pub fn recorded_revision(&self) -> Revision {
+        if self.record.has_begun() { self.record.head.revision } else { self.revision }
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        let (recorded, decoder) = (self.recorded_revision(), self.next_decoder());
+        if !self.record.waiting.is_empty() || decoder != self.decoders.active || self.next_watermark(decoder).is_some()
+        {
+            Urgency::High
+        } else if self.files.last_unlisted > recorded {
+            Urgency::Medium
+        } else if self.revision > recorded.next() {
+            // The step that says what is recorded needs no entry of its own.
+            Urgency::Low
+        } else {
+            Urgency::None
+        }
+    }
+
+    /// The first state of a cluster that is restored from this one's record. Its counters go on from here.
+    pub fn successor(&self, id: u128, entry: u64, genesis: Genesis) -> Result<Self, Refusal> {
+        let mut next = Self::default();
+        (next.revision, next.lineage, next.fence) = (self.revision.next(), self.lineage, self.fence.clone());
+        (next.leases.last_epoch, next.nodes.last_incarnation) = (self.leases.last_epoch, self.nodes.last_incarnation);
+        next.record.generation = Generation { number: self.record.generation.number + 1, id };
+        next.record.head = Mark { number: entry, revision: next.revision, lineage: next.lineage };
+        let numberings = genesis.numberings.clone();
+        next.found(id, genesis)?;
+        // The record had every version, so none needs to be skipped.
+        next.numberings = numberings;
+        next.hand_out_numberings();
+        Ok(next)
+    }
+
+    /// Notes that the request being applied is not to be acknowledged yet.
+    pub(crate) fn await_record(&mut self, id: u128) {
+        if self.record.has_begun() && self.record.waiting.last().is_none_or(|last| last.id != id) {
+            self.record.waiting.push_back(Waiting { revision: self.revision, id, held: None });
+        }
+    }
+
+    /// Returns an admitted command, unless it takes effect only once it is recorded.
+    pub(crate) fn hold_back(&mut self, id: u128, command: Command, subjects: Vec<Subject>) -> Option<Command> {
+        if !self.record.has_begun() || !command.is_held_back() {
+            return Some(command);
+        }
+        // No view shows it yet, so no change can have been checked against it.
+        self.fence.set(&subjects, Revision(u64::MAX));
+        self.record.waiting.push_back(Waiting { revision: self.revision, id, held: Some((command.into(), subjects)) });
+        None
+    }
+
+    pub(crate) fn take_step(&mut self, id: u128, step: RecordStep) -> Result<(), Refusal> {
+        match step {
+            RecordStep::Begin { entry, generation, voters, above } => {
+                self.begin(Generation { number: generation, id }, above);
+                self.record.head = Mark { number: entry, revision: self.revision, lineage: self.lineage };
+                self.record.voters = voters;
+            }
+            RecordStep::Cut(voters) => {
+                let (revision, lineage, decoder) = (self.revision, self.lineage, self.next_decoder());
+                let watermark = self.next_watermark(decoder);
+                self.record.cuts.push_back(Cut { revision, lineage, voters, decoder, watermark });
+            }
+            RecordStep::Recorded(mark) => {
+                let nth = self.record.cuts().position(|cut| cut == mark);
+                require!(nth.is_some(), "entry {} of the record ends at no open cut", mark.number);
+                let Cut { voters, decoder, watermark, .. } = self.record.cuts.remove(nth.unwrap_or(0));
+                self.record.cuts.clear();
+                (self.record.head, self.record.voters) = (mark, voters);
+                self.show(decoder, watermark);
+                self.release_through(mark.revision);
+            }
+        }
+        Ok(())
+    }
+
+    /// All that came before is in the record. Requests that came after it may have been lost, with any counter or name.
+    fn begin(&mut self, generation: Generation, above: Revision) {
+        let skip = |counter: &mut u64| *counter = (above.0.max(*counter) + 1).next_multiple_of(COUNTS_PER_GENERATION);
+        skip(&mut self.revision.0);
+        skip(&mut self.leases.last_epoch.0);
+        skip(&mut self.nodes.last_incarnation.0);
+        skip(&mut self.index_edition.0);
+        self.revoke_where(|_| true);
+        self.files.last_unlisted = self.revision;
+        self.record.generation = generation;
+        self.record.cuts.clear();
+        self.show_all();
+        self.release_through(self.revision);
+    }
+
+    fn release_through(&mut self, recorded: Revision) {
+        while self.record.waiting.front().is_some_and(|first| first.revision <= recorded) {
+            let Some(Waiting { id, held: Some((command, subjects)), .. }) = self.record.waiting.pop_front() else {
+                continue;
+            };
+            self.fence.set(&subjects, self.revision);
+            let mut next = self.clone();
+            let result = guarded(|| next.execute(id, Arc::unwrap_or_clone(command)));
+            if result.is_ok() {
+                *self = next;
+            }
+            self.remember(id, result);
+        }
+    }
+}

@@ -9,9 +9,9 @@ use crate::removal::FormerHolders;
 use crate::restore::Awaited;
 use crate::stored::Rules;
 use crate::{
-    AcceptedLosses, Access, Command, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds, Genesis,
-    IndexEdition, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Refusal, Request, Revision,
-    Recording, Salvage, Segment, Task, Tokens, Work,
+    AcceptedLosses, Access, Command, DecoderVersion, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds,
+    Genesis, IndexEdition, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Recording,
+    Refusal, Request, Revision, Salvage, Segment, Task, Tokens, Watermark, Work,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
@@ -97,26 +97,43 @@ impl State {
         if let Some(result) = self.results.get(&request.id) {
             return result.clone();
         }
-        let admitted = self.admit(request.command);
+        let Request { id, command } = request;
+        let (awaits_record, subjects) = (command.awaits_record(), command.subjects().to_vec());
+        let admitted = self.admit(command).map(|command| self.hold_back(id, command, subjects));
+        if awaits_record && admitted.is_ok() {
+            self.await_record(id);
+        }
         let mut next = self.clone();
-        let result = admitted.and_then(|command| next.execute(request.id, command));
+        let result = admitted.and_then(|command| command.map_or(Ok(Outcome::Done), |it| next.execute(id, it)));
         match &result {
             Ok(_) => {
                 next.advance();
                 assert!(next.log.watermark_end() >= self.log.watermark_end(), "W must never move back");
+                if next.log.conflict != self.log.conflict {
+                    next.await_record(id);
+                }
                 *self = next;
             }
             Err(Refusal::Fenced(_)) => self.leases.fenced_commits += 1,
             Err(_) => {}
         }
-        self.results.insert(request.id, result.clone());
-        self.result_order.push_back(request.id);
+        self.remember(id, result.clone());
+        result
+    }
+
+    pub(crate) fn result(&self, id: u128) -> Option<Result<Outcome, Refusal>> {
+        self.results.get(&id).cloned()
+    }
+
+    pub(crate) fn remember(&mut self, id: u128, result: Result<Outcome, Refusal>) {
+        if self.results.insert(id, result).is_none() {
+            self.result_order.push_back(id);
+        }
         if self.result_order.len() > REMEMBERED_RESULTS
             && let Some(oldest) = self.result_order.pop_front()
         {
             self.results.remove(&oldest);
         }
-        result
     }
 
     /// The end of the blocks that W may cover. A conflict freezes W, but lets a restored cluster get back to the
@@ -171,7 +188,7 @@ impl State {
         self.chain.ok_or_else(|| Refusal::Invalid("the ledger is not founded yet".into()))
     }
 
-    fn execute(&mut self, id: u128, command: Command) -> Result<Outcome, Refusal> {
+    pub(crate) fn execute(&mut self, id: u128, command: Command) -> Result<Outcome, Refusal> {
         match command {
             Command::Found(genesis) => self.found(id, *genesis)?,
             Command::FoundInParts(part) => self.found_in_parts(id, part)?,
@@ -197,7 +214,10 @@ impl State {
                     self.files.add_copy(id, FileCopy { node: node.clone(), incarnation, name });
                 }
             }
-            Command::RaiseReaderFloor(floor) => self.files.reader_floor = self.files.reader_floor.max(floor),
+            Command::RaiseReaderFloor(floor) => {
+                let floor = if self.record.has_begun() { floor.min(self.recorded_revision()) } else { floor };
+                self.files.reader_floor = self.files.reader_floor.max(floor);
+            }
             Command::Settle { checkpoints, cuts } => self.settle(&checkpoints, &cuts)?,
             Command::Split(borders) => borders.into_iter().for_each(|border| self.log.split_pending(border)),
             Command::Acquire { node, task } => return self.acquire(node, task).map(Outcome::Granted),
@@ -227,8 +247,9 @@ impl State {
             Command::RemoveUser(name) => self.access.set_user(name, None)?,
             Command::RotateSigningKey { secret, public } => self.access.rotate_key(secret, public),
             Command::AwaitSettledTip(awaits) => self.await_settled_tip(awaits),
-            Command::Attest(_) => {}
+            Command::Attest(_) | Command::Noop => {}
             Command::AcceptLoss(millisecond) => self.accept_loss(millisecond),
+            Command::Record(step) => self.take_step(id, step)?,
             Command::Admin(_) => return Err(Refusal::Invalid("an admin's change cannot hold another".into())),
         }
         Ok(Outcome::Done)
@@ -237,10 +258,9 @@ impl State {
     /// Draws the consequences of a change: the frontier, W, and a new decoder's takeover.
     fn advance(&mut self) {
         self.log.settle_tip();
-        self.take_over_if_ready();
-        let is_readable = |segment: &Segment| self.rules == Rules::V0_3 || self.segment_loss(segment).is_none();
-        if let Some(reached) = self.log.next_watermark(self.decoders.active, self.watermark_limit(), is_readable) {
-            self.log.watermark = Some(reached);
+        self.note_decoding();
+        if !self.record.has_begun() {
+            self.show_all();
         }
         if self.decoders.active == self.decoders.newest() {
             self.decoders.newest_decoded_to = self.log.watermark_end();
@@ -249,7 +269,27 @@ impl State {
         self.advance_restore();
     }
 
-    fn found(&mut self, cluster: u128, genesis: Genesis) -> Result<(), Refusal> {
+    /// The W above this one that the stored blocks allow under `decoder`, if there is one.
+    pub(crate) fn next_watermark(&self, decoder: DecoderVersion) -> Option<Watermark> {
+        let is_readable = |segment: &Segment| self.rules == Rules::V0_3 || self.segment_loss(segment).is_none();
+        self.log.next_watermark(decoder, self.watermark_limit(), is_readable)
+    }
+
+    /// Moves the decoder and W to where a cut found that they may go, unless a dispute has come between.
+    pub(crate) fn show(&mut self, decoder: DecoderVersion, watermark: Option<Watermark>) {
+        self.take_over(decoder);
+        if let Some(reached) = watermark.filter(|it| it.checkpoint.end() <= self.watermark_limit()) {
+            self.log.watermark = Some(reached);
+        }
+    }
+
+    /// Moves them as far as they may go, in a state that waits for no record.
+    pub(crate) fn show_all(&mut self) {
+        let decoder = self.next_decoder();
+        self.show(decoder, self.next_watermark(decoder));
+    }
+
+    pub(crate) fn found(&mut self, cluster: u128, genesis: Genesis) -> Result<(), Refusal> {
         if let Some(chain) = self.chain {
             require!(
                 chain == genesis.chain,
@@ -295,8 +335,7 @@ impl State {
         self.founding.insert((whole, nth), bytes);
         let parts: Option<Vec<&[u8]>> = (0..count).map(|nth| Some(&**self.founding.get(&(whole, nth))?)).collect();
         let Some(parts) = parts else { return Ok(()) };
-        let genesis =
-            self.rules.decode(&parts.concat()).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let genesis = self.rules.decode(&parts.concat()).map_err(|error| Refusal::Invalid(error.to_string()))?;
         self.found(cluster, genesis)
     }
 

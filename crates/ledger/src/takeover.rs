@@ -1,7 +1,7 @@
 //! When a new decoder version takes over, and what becomes of the files of those before it.
 
 use crate::{DecoderVersion, FundsVersion, Segment, State};
-use corvid::Span;
+use corvid::{Height, Span};
 use std::sync::Arc;
 
 /// A takeover waits until the holdings index has counted all but this many certified events under the new version.
@@ -12,17 +12,31 @@ const UNCOUNTED_EVENTS: u64 = 1 << 17;
 const SEGMENTS_PER_COMMAND: usize = 1024;
 
 impl State {
-    pub(crate) fn take_over_if_ready(&mut self) {
-        let newest = self.decoders.newest();
-        if self.decoders.active == newest {
-            return;
+    /// Moves the newest version's own watermark.
+    pub(crate) fn note_decoding(&mut self) {
+        if self.decoders.active != self.decoders.newest() {
+            self.decoders.newest_decoded_to = self.decoded_to();
         }
-        let certified = Span::new(self.decoders.newest_decoded_to, self.log.watermark_end());
+    }
+
+    fn decoded_to(&self) -> Height {
+        let (newest, certified) =
+            (self.decoders.newest(), Span::new(self.decoders.newest_decoded_to, self.log.watermark_end()));
         let undecoded = self.log.segments_in(certified).find(|segment| !segment.decodings.contains_key(&newest));
-        self.decoders.newest_decoded_to = undecoded.map_or(certified.end, |segment| segment.span().start);
-        if undecoded.is_none() && self.is_counted(newest) {
-            (self.decoders.active, self.outcomes_collected_to) = (newest, 0);
-            let superseded = self.index.patches.remove(|patch| patch.series.recount.is_some_and(|it| it < newest));
+        undecoded.map_or(certified.end, |segment| segment.span().start)
+    }
+
+    /// The newest version if it is ready to take over, or else the active one.
+    pub(crate) fn next_decoder(&self) -> DecoderVersion {
+        let (active, newest) = (self.decoders.active, self.decoders.newest());
+        let is_ready = || self.decoded_to() == self.log.watermark_end() && self.is_counted(newest);
+        if active != newest && is_ready() { newest } else { active }
+    }
+
+    pub(crate) fn take_over(&mut self, version: DecoderVersion) {
+        if self.decoders.active != version {
+            (self.decoders.active, self.outcomes_collected_to) = (version, 0);
+            let superseded = self.index.patches.remove(|patch| patch.series.recount.is_some_and(|it| it < version));
             self.files.unlist(superseded, self.revision);
         }
     }

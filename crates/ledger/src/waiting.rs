@@ -47,6 +47,9 @@ impl State {
             return Some(Awaited { block: log.watermark_end(), cause: "the conflict keeps W where it is".into() });
         }
         let mut block = log.watermark_end();
+        if self.next_watermark(self.decoders.active).is_some() {
+            return Some(Awaited { block, cause: "it is stored, and waits to be recorded in the archive".into() });
+        }
         for segment in log.chain_above_watermark().take_while(|segment| segment.span().start < newest.end()) {
             if let Some(cause) = self.hold_on(segment) {
                 return Some(Awaited { block, cause });

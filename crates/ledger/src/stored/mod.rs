@@ -73,7 +73,8 @@ fn added_to_state_since_0_4() -> impl Serialize {
 fn added_to_state() -> impl Serialize {
     let State { fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, .. } =
         State::default();
-    let of_0_4 = (fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, Rules::V0_3);
+    let of_0_4 =
+        (fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, Rules::V0_3);
     (of_0_4, added_to_state_since_0_4())
 }
 
@@ -221,7 +222,7 @@ impl Versioned {
 
 /// A request that trips one of the ledger's assertions does so on every node and at every replay. It is refused
 /// rather than left to stop them all for good. [`State::apply`] works on a copy, so nothing of it remains.
-fn guarded(apply: impl FnOnce() -> Result<Outcome, Refusal>) -> Result<Outcome, Refusal> {
+pub(crate) fn guarded(apply: impl FnOnce() -> Result<Outcome, Refusal>) -> Result<Outcome, Refusal> {
     catch_unwind(AssertUnwindSafe(apply))
         .unwrap_or_else(|_| Err(Refusal::Invalid("the request would break one of the ledger's invariants".into())))
 }

@@ -13,6 +13,7 @@ mod merkle;
 mod numbering;
 mod overseer;
 mod random;
+mod record;
 mod registries;
 mod removal;
 mod tip;
