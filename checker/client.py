@@ -38,6 +38,9 @@ ROUTES = {
 }
 """Any other kind is a GET of /v1/KIND."""
 
+CHANGES = ("import", "import_rule", "add_abi", "add_abi_again", "rotate_key", "add_user", "revoke")
+"""Each names the revision that /v1/me gives just before it."""
+
 NOTES = ("body", "subject", "revision", "note")
 """The members of an ask that are not parameters. `note` is for the judge."""
 
@@ -128,9 +131,13 @@ class Client:
             body = json.dumps(parameters | ({"format": "csv"} if kind == "csv" else {}))
         elif parameters:
             url += "?" + urlencode({name: "true" if value is True else value for name, value in parameters.items()})
-        status, reply, retry_after, revision = fetch(
-            url, method, body, user.token, self._tls, self.timeout, ask.get("revision")
-        )
+        revision = ask.get("revision")
+        if kind in CHANGES:
+            status, me, retry_after = self._send(node, "revision", {}, user)
+            if status != 200:
+                return status, me, retry_after
+            revision = me["revision"]
+        status, reply, retry_after, revision = fetch(url, method, body, user.token, self._tls, self.timeout, revision)
         if kind == "revision" and status == 200:
             return status, {"revision": revision}, None
         try:

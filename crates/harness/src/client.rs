@@ -2,7 +2,7 @@
 
 use crate::wait::until;
 use anyhow::{Context, Result, ensure};
-use reqwest::{RequestBuilder, header::CONTENT_LENGTH};
+use reqwest::{Method, RequestBuilder, Response, header::CONTENT_LENGTH};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::path::Path;
@@ -16,6 +16,11 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 
 const UPLOAD_PART_BYTES: usize = 1 << 20;
+
+/// Anything but a GET under one of these is an admin's change.
+const REGISTRIES: [&str; 6] = ["/v1/funds", "/v1/tokens", "/v1/abis", "/v1/users", "/v1/keys", "/v1/nodes"];
+
+const LEDGER_REVISION: &str = "ledger-revision";
 
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -73,6 +78,7 @@ pub struct Status {
     pub stored_events: u64,
     pub stored_bytes: u64,
     pub index_backlog: u64,
+    pub problems: Vec<String>,
     pub nodes: Vec<NodeStatus>,
 }
 
@@ -184,8 +190,25 @@ impl Client {
         serde_json::from_value(status).context("/v1/status lacks a documented field")
     }
 
+    /// A change names the revision that `/v1/me` gives just before. If that is refused, the refusal is the reply.
+    async fn respond(&self, request: RequestBuilder) -> Result<Response> {
+        let signed = |request: RequestBuilder| request.bearer_auth(&self.token).timeout(self.timeout);
+        let mut request = signed(request).build()?;
+        if request.method() != Method::GET && REGISTRIES.iter().any(|path| request.url().path().starts_with(path)) {
+            let me = signed(self.http.get(format!("{}/v1/me", self.url))).send().await?;
+            if !me.status().is_success() {
+                return Ok(me);
+            }
+            if let Some(revision) = me.headers().get(LEDGER_REVISION) {
+                request.headers_mut().insert(LEDGER_REVISION, revision.clone());
+            }
+            me.bytes().await?;
+        }
+        Ok(self.http.execute(request).await?)
+    }
+
     async fn send(&self, request: RequestBuilder) -> Result<Unread> {
-        let mut reply = request.bearer_auth(&self.token).timeout(self.timeout).send().await?;
+        let mut reply = self.respond(request).await?;
         // Joining a giant's parts at the end would hold up the other questions on this thread.
         let mut bytes = Vec::new();
         while let Some(part) = reply.chunk().await? {
