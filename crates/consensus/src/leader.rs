@@ -210,8 +210,8 @@ impl LocalNode {
                     continue;
                 }
                 let state = self.replica.view();
-                let change =
-                    membership::next_change(&metrics, &state.nodes, &leading.claims, |name| leading.hears(name));
+                let (is_heard, listening) = (|name: &_| leading.hears(name), awake_since.elapsed());
+                let change = membership::next_change(&metrics, &state.nodes, &leading.claims, is_heard, listening);
                 (leading.overseer.decide(&state, leading.began.elapsed()), change)
             };
             while changes.try_join_next().is_some() {}

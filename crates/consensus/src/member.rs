@@ -190,7 +190,8 @@ impl LocalNode {
                 adopt(folder).await?;
             }
             self.vitals.set_problem(PROBLEM_KEY, joining);
-            let has_joined = |metrics: &_| membership::has_joined(metrics, &self.node.address);
+            let has_joined =
+                |metrics: &_| membership::has_joined(metrics, &self.replica.view().nodes, &self.node.address);
             if raft.wait(None).metrics(has_joined, "joining").await.is_ok() {
                 self.vitals.set_problem(PROBLEM_KEY, None);
                 self.has_joined.store(true, Ordering::Relaxed);

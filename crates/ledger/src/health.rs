@@ -1,6 +1,7 @@
 //! The leader's judgement of each node's health: from its own heartbeats, from how long its processes last, and from what
 //! those who write to it find.
 
+use crate::zones::can_commit;
 use crate::{Health, Heartbeat, Incarnation, Node, NodeName, Nodes};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -114,7 +115,7 @@ impl Hearing {
         }
     }
 
-    /// Lists as unwritable the stores that hold writes up, but never one of the last two.
+    /// Lists as unwritable the stores that hold writes up, but never one that a commit cannot do without.
     ///
     /// A writer that fails at several stores may be the one at fault, so another must bear it out, if there is another.
     fn uphold_complaints(&self, nodes: &mut [Node]) {
@@ -128,11 +129,14 @@ impl Hearing {
         }
         let mut upheld = Vec::from_iter(witnesses.into_iter().filter(|(_, writers)| writers.len() > 1 || writers[0].1));
         upheld.sort_by_key(|(_, writers)| std::cmp::Reverse(writers.len()));
-        let spare = nodes.iter().filter(|node| node.takes_writes()).count().saturating_sub(2);
-        for (store, writers) in upheld.into_iter().take(spare) {
-            let health = &mut nodes.iter_mut().find(|node| node.info.name == *store).expect("it takes writes").health;
-            health.writable = false;
-            health.problems.push(format!("writes from {} to {store} fail or come late", writers[0].0));
+        for (store, writers) in upheld {
+            let nth = nodes.iter().position(|node| node.info.name == *store).expect("it takes writes");
+            nodes[nth].health.writable = false;
+            if can_commit(&Vec::from_iter(&*nodes)) {
+                nodes[nth].health.problems.push(format!("writes from {} to {store} fail or come late", writers[0].0));
+            } else {
+                nodes[nth].health.writable = true;
+            }
         }
     }
 }

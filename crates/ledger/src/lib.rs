@@ -42,6 +42,7 @@ mod tokens;
 mod vitals;
 mod waiting;
 mod workers;
+mod zones;
 
 pub use accepted_loss::AcceptedLosses;
 pub use access::{Access, Role, SigningSecret, User, public_key};
@@ -73,3 +74,4 @@ pub use tokens::{Token, TokenRule, Tokens};
 pub use vitals::{Heartbeat, Vitals};
 pub use waiting::{Awaited, Standstills};
 pub use workers::falls_to;
+pub use zones::{FailureDomain, are_spread};

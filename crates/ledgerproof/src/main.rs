@@ -13,6 +13,7 @@ mod rotation;
 mod rows;
 mod setup;
 mod sql_holdings;
+mod zones;
 
 use clap::{Parser, Subcommand};
 use std::io::Write;

@@ -12,3 +12,4 @@ mod replication;
 mod restarts;
 mod rig;
 mod twins;
+mod zones;

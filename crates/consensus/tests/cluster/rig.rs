@@ -91,6 +91,11 @@ impl Cluster {
         self.nodes.len() - 1
     }
 
+    /// It holds from the node's next start.
+    pub fn set_zone(&mut self, n: usize, zone: &str) {
+        self.nodes[n].info.zone = Some(zone.into());
+    }
+
     /// Another machine for node `n`, with a copy of its folder.
     pub fn add_twin(&mut self, n: usize, copy: PathBuf) -> usize {
         let twin = self.add(true);

@@ -46,6 +46,9 @@ fn known_reason(view: &State, certified_losses: &[(Span, Loss)]) -> Option<Strin
     if view.nodes.iter().filter(|node| node.takes_writes()).count() < 2 {
         return Some("fewer than two stores take writes".into());
     }
+    if !view.nodes.can_commit() {
+        return Some("the stores that take writes are all in one zone".into());
+    }
     let workers = || view.nodes.iter().filter(|node| node.works());
     if workers().next().is_none() {
         return Some("no worker is up".into());

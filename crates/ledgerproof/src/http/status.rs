@@ -95,7 +95,7 @@ pub struct Status {
     /// Two validly signed checkpoints that cannot both be true.
     #[schema(value_type = Option<Object>)]
     pub conflict: Option<ledger::Conflict>,
-    /// What nodes complain of, without repeats.
+    /// What nodes complain of, without repeats, and each zone whose loss could stop the cluster.
     pub problems: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub leases: Vec<LeaseStatus>,
@@ -202,7 +202,8 @@ impl Status {
         let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
         let reported_gaps = log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count)));
         let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
-        let problems: BTreeSet<_> = nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems).collect();
+        let mut problems = BTreeSet::from_iter(nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems));
+        problems.extend(crate::zones::warnings(view.nodes.iter().map(|node| &node.info)));
         let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
         Self {
             node: node.ledger.vitals().node().to_string(),

@@ -23,7 +23,7 @@ pub struct Layout {
     #[arg(long = "source", value_name = "URL", required = true)]
     pub sources: Vec<String>,
     /// NAME=HOST:PORT[,zone=ZONE][,roles=ledger+worker+store+query][,workers=N]. A node uses PORT and the two after it.
-    /// By default it has every role, the ledger's on the first five nodes only, or three in a smaller cluster
+    /// By default it has every role, the ledger's on only three to six nodes, taken from the zones in turn
     #[arg(long = "node", value_name = "NODE", required = true)]
     pub nodes: Vec<NodeSpec>,
 }
@@ -158,14 +158,9 @@ pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
 }
 
 fn plan(layout: &Layout, chain: Chain) -> Result<Vec<Config>> {
-    let wanted: usize = if layout.nodes.len() >= 5 { 5 } else { 3 };
-    let named =
-        layout.nodes.iter().filter(|node| node.roles.iter().flatten().any(|&role| role == Role::Ledger)).count();
-    let mut vacancies = 0..wanted.saturating_sub(named);
+    let members = super::layout::default_members(&layout.nodes);
     let cluster = format!("{:016x}", rand::random::<u64>());
-    let config = |node: &NodeSpec| {
-        node.clone().config(&cluster, node.roles.is_none() && vacancies.next().is_some(), chain, &layout.sources)
-    };
+    let config = |node: &NodeSpec| node.clone().config(&cluster, members.contains(&*node.name), chain, &layout.sources);
     let mut configs: Vec<Config> = layout.nodes.iter().map(config).collect();
     let ledger = ledger_addresses(&configs);
     configs.iter_mut().for_each(|config| config.ledger = ledger.clone());
@@ -188,6 +183,9 @@ fn check(configs: &[Config]) -> Result<()> {
         ensure!(names.insert(&config.name), "two nodes are named {}", config.name);
         let is_alone = (config.port..=config.peer_port()).all(|port| ports.insert((&config.host, port)));
         ensure!(is_alone, "the three ports of {} overlap another node's", config.name);
+    }
+    for warning in crate::zones::warnings(&Vec::from_iter(configs.iter().map(Config::info))) {
+        eprintln!("warning: {warning}");
     }
     Ok(())
 }

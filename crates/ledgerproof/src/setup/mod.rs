@@ -8,6 +8,7 @@ mod conflict;
 mod credentials;
 mod directory;
 mod init;
+mod layout;
 mod owner;
 mod pointer;
 mod restore;
