@@ -71,6 +71,7 @@ pub(crate) fn add_routes(store: &Arc<ClusterStore>, routes: &mut Routes) {
             async move {
                 let intake = node.meter.begin(upload.bytes_left());
                 let _place = admission.acquire().await;
+                node.check_room(&copies).await?;
                 node.write_here(copies, Priority::Bulk, |batch| batch.receive(upload, Some(intake))).await
             }
         });

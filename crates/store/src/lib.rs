@@ -26,6 +26,7 @@ mod read;
 mod refill;
 mod remote;
 mod repair;
+mod room;
 mod scrub;
 mod spares;
 mod strays;

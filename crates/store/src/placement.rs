@@ -81,10 +81,9 @@ pub(crate) fn write_order<'a>(set: &[NodeName], writer: &NodeName, nodes: &'a No
     stores
 }
 
-/// How many of `others` would fail with `node`'s zone. A node without a zone shares none.
+/// How many of `others` would fail with `node`'s zone.
 pub(crate) fn zone_mates<'a>(node: &Node, others: impl IntoIterator<Item = &'a Node>) -> usize {
-    let is_mate = |other: &&Node| other.info.name != node.info.name && other.info.zone == node.info.zone;
-    if node.info.zone.is_some() { others.into_iter().filter(is_mate).count() } else { 0 }
+    others.into_iter().filter(|other| node.info.shares_zone_with(&other.info)).count()
 }
 
 /// An evenly spread number that every node agrees on.

@@ -5,7 +5,7 @@ use crate::calls::Write;
 use crate::chunks::Sums;
 use crate::disk::{Batch, Stored};
 use crate::node::Local;
-use crate::placement::{write_order, zone_mates};
+use crate::placement::{names, write_order, zone_mates};
 use crate::{Priority, StoreError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -182,7 +182,7 @@ impl Local {
             let nodes = self.ledger.view().nodes.clone();
             let receipts: Vec<_> =
                 attempts.iter().filter_map(|attempt| Some((attempt.store.clone(), attempt.receipt(&nodes)?))).collect();
-            if receipts.len() >= nodes.copies_required() {
+            if are_enough(&Vec::from_iter(receipts.iter().map(|(store, _)| store)), &nodes) {
                 let stalled = attempts.iter().filter(|attempt| attempt.is_running() && !attempt.is_promising(parcel));
                 stalled.for_each(|attempt| self.suspect(&attempt.store.info.name));
                 return Ok(receipts);
@@ -197,7 +197,7 @@ impl Local {
             }
             waited += std::mem::replace(&mut looked, Instant::now()).elapsed().min(parcel.patience());
             second = second.or((receipts.len() >= 2).then_some(waited));
-            if counted(&attempts, &nodes, parcel).len() < nodes.copies_required() {
+            if !are_enough(&counted(&attempts, &nodes, parcel), &nodes) {
                 let has_receipt = |store: &NodeName| receipts.iter().any(|(other, _)| other.info.name == *store);
                 let late = attempts.iter().filter(|attempt| attempt.holds_up(parcel, waited, second));
                 let late = late.map(|attempt| &attempt.store.info.name).filter(|store| !has_receipt(store));
@@ -231,13 +231,16 @@ impl Local {
         parcel: &Parcel,
     ) -> Option<&'a Node> {
         let counted = counted(attempts, nodes, parcel);
-        if counted.len() >= nodes.copies_required() {
+        if are_enough(&counted, nodes) {
             return None;
         }
+        // The last place is kept for another zone, however suspect its stores are.
+        let is_last = counted.len() + 1 >= nodes.copies_required();
+        let helps = |store: &&Node| !is_last || nodes.are_apart_enough(names(&counted).chain([&store.info.name]));
         let is_free = |store: &&Node| {
             !attempts.iter().any(|attempt| attempt.store.info.name == store.info.name && attempt.bars_retry())
         };
-        let stores = write_order(set, self.name(), nodes).into_iter().filter(is_free);
+        let stores = write_order(set, self.name(), nodes).into_iter().filter(is_free).filter(helps);
         stores.min_by_key(|store| (self.is_suspect(&store.info.name), zone_mates(store, counted.iter().copied())))
     }
 
@@ -254,6 +257,11 @@ impl Local {
         let store = |batch: Batch| batch.store(parcel.bytes.clone(), sums.to_vec());
         self.write_here(parcel.copies.clone(), parcel.priority, store).await
     }
+}
+
+/// Whether the ledger would list a file with copies on these stores.
+fn are_enough(stores: &[&Node], nodes: &Nodes) -> bool {
+    stores.len() >= nodes.copies_required() && nodes.are_apart_enough(names(stores))
 }
 
 /// The stores that have answered or are likely to.
@@ -283,7 +291,8 @@ fn shortfall(attempts: &[Attempt], receipts: usize, required: usize) -> StoreErr
         }
     }
     let causes: String = causes.iter().map(|(store, cause)| format!("; {store}: {cause}")).collect();
-    StoreError::TooFewStores(format!("{receipts} of the {required} needed{causes}"))
+    let lack = if receipts < required { format!("of the {required} needed") } else { "in one zone".into() };
+    StoreError::TooFewStores(format!("{receipts} {lack}{causes}"))
 }
 
 #[cfg(test)]

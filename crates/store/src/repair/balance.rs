@@ -60,7 +60,7 @@ impl RepairPlanner {
     fn debts(&self) -> (Amounts<'_>, Amounts<'_>) {
         let writable = self.nodes.iter().filter(|node| node.takes_writes());
         let capacities: Amounts = writable.filter_map(|it| Some((&it.info.name, it.capacity_bytes? as f64))).collect();
-        let load = |store: &NodeName| self.bytes_on(store) as f64;
+        let load = |store: &NodeName| self.space.bytes_on(store) as f64;
         let share = capacities.keys().copied().map(load).sum::<f64>() / capacities.values().sum::<f64>();
         let excess: Amounts = capacities.iter().map(|(&store, all)| (store, load(store) - share * all)).collect();
         let own = excess.get(&self.node).copied().unwrap_or(0.0);
@@ -77,7 +77,7 @@ impl RepairPlanner {
 
     /// How far a store may be from its fair load.
     fn tolerance(&self, store: &NodeName, excess: f64) -> f64 {
-        IMBALANCE_BYTES.max((self.bytes_on(store) as f64 - excess) * IMBALANCE)
+        IMBALANCE_BYTES.max((self.space.bytes_on(store) as f64 - excess) * IMBALANCE)
     }
 
     fn pay(&self, state: &State, sets: &[CopySet], mut excess: Amounts, mut debts: Amounts) -> Vec<Step> {
@@ -138,7 +138,8 @@ impl RepairPlanner {
     /// Whether `set` has the room, and leaves the file in no fewer zones.
     fn may_move(&self, file: &File, set: &CopySet) -> bool {
         let crowding = |set: &[&Node]| set.iter().map(|node| zone_mates(node, set.iter().copied())).sum::<usize>();
-        newcomers(file, set).all(|store| self.has_room(store)) && crowding(set) <= crowding(&holders(&self.nodes, file))
+        let has_room = |store: &&Node| file.copy_on(&store.info.name).is_some() || self.has_room(store, file);
+        set.iter().all(has_room) && crowding(set) <= crowding(&holders(&self.nodes, file))
     }
 }
 

@@ -5,6 +5,7 @@
 mod balance;
 mod handover;
 mod plan;
+mod space;
 #[cfg(test)]
 mod tests;
 
@@ -54,6 +55,8 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
         let (state, steps);
         state = view.clone();
         (steps, planner) = blocking(move || (planner.plan(&state, Instant::now()), planner)).await;
+        let problem = || format!("{} has files that need another copy, and no store has room: add stores", node.name());
+        node.ledger.vitals().set_problem("repair", (!planner.space.waiting.is_empty()).then(problem));
         let rest = if steps.is_empty() {
             IDLE_REST
         } else {

@@ -6,6 +6,7 @@
 
 use super::balance::share_of;
 use super::handover::{Awaited, PATIENCE};
+use super::space::Space;
 use crate::changes::Seen;
 use crate::placement::{copy_sets, holders, lot, names, zone_mates};
 use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task, falls_to};
@@ -19,10 +20,7 @@ pub(crate) const GRACE: Duration = Duration::from_secs(22);
 pub(super) const QUIET: Duration = Duration::from_secs(30);
 
 /// A store with this share of its space free is as good for a repair as any. Favouring the emptiest would swamp them.
-const ROOMY: f64 = 0.1;
-
-/// With less than this share free, a store gets no copy merely for the sake of its set or of balance.
-const TIGHT: f64 = 0.03;
+const ROOMY: f64 = 0.3;
 
 /// How long a store that failed a repair is the last choice. It may be up and yet cut off from this node.
 const SHUNNING: Duration = Duration::from_secs(60);
@@ -39,6 +37,14 @@ pub(super) struct Step {
     pub drop: Vec<NodeName>,
 }
 
+/// Why a file gets no step.
+#[derive(PartialEq)]
+enum Idle {
+    /// It is in order, or must wait for nodes to change.
+    Settled,
+    NoRoom,
+}
+
 pub(super) struct RepairPlanner {
     pub node: NodeName,
     seen: Seen,
@@ -49,7 +55,7 @@ pub(super) struct RepairPlanner {
     /// The nodes that have been down for longer than [`GRACE`].
     gone: BTreeSet<NodeName>,
     shunned_since: BTreeMap<NodeName, Instant>,
-    bytes_on: BTreeMap<NodeName, u64>,
+    pub space: Space,
     pub own_files: BTreeSet<FileId>,
     /// How many of those each node holds too.
     shared_with: BTreeMap<NodeName, usize>,
@@ -68,7 +74,7 @@ pub(super) struct RepairPlanner {
 
 impl RepairPlanner {
     pub fn new(node: NodeName) -> Self {
-        let (seen, nodes, down_since, gone, shunned_since, bytes_on, own_files, unsettled, balance_rested) =
+        let (seen, nodes, down_since, gone, shunned_since, space, own_files, unsettled, balance_rested) =
             Default::default();
         let (sets, shared_with, blocked, awaited, strays) = Default::default();
         Self {
@@ -83,7 +89,7 @@ impl RepairPlanner {
             down_since,
             gone,
             shunned_since,
-            bytes_on,
+            space,
             own_files,
             unsettled,
             balance_rested,
@@ -102,13 +108,22 @@ impl RepairPlanner {
         self.follow_nodes(&state.nodes, now);
         let (mut steps, mut settled) = (Vec::new(), Vec::new());
         let mut round = Round::of(ROUND_BYTES);
+        self.unsettled.extend(self.space.begin_round(now));
         for &id in &self.unsettled {
             self.awaited.remove(id);
-            match state.files.get(id).and_then(|file| self.mend(file)) {
-                Some(step) if !self.looks_after(&step.file) => settled.push((id, true)),
-                Some(step) if round.takes(&step) => steps.push(step),
-                Some(_) => break,
-                None => settled.push((id, false)),
+            self.space.waiting.remove(&id);
+            let file = state.files.get(id);
+            match file.map_or(Err(Idle::Settled), |file| self.mend(file)) {
+                Ok(step) if !self.looks_after(&step.file) => settled.push((id, true)),
+                Ok(step) if round.takes(&step) => {
+                    step.add.iter().for_each(|store| self.space.plan(store, step.file.bytes));
+                    steps.push(step);
+                }
+                Ok(_) => break,
+                Err(idle) => {
+                    self.space.waiting.extend((idle == Idle::NoRoom && self.own_files.contains(&id)).then_some(id));
+                    settled.push((id, false));
+                }
             }
         }
         for (id, is_awaited) in settled {
@@ -142,7 +157,7 @@ impl RepairPlanner {
         let overdue = self.awaited.overdue(now).filter(|(id, _)| !self.unsettled.contains(id));
         let steps = overdue.filter_map(|(id, standstill)| {
             let file = state.files.get(id).filter(|file| falls_to(&self.node, &self.line(file), standstill, PATIENCE));
-            self.mend(file?)
+            self.mend(file?).ok()
         });
         steps.take_while(|step| round.takes(step)).collect()
     }
@@ -150,7 +165,7 @@ impl RepairPlanner {
     fn follow_files(&mut self, state: &State) {
         self.seen.advance(&state.files, |old, new| {
             if let Some(file) = old {
-                file.copies.iter().for_each(|copy| *self.bytes_on.entry(copy.node.clone()).or_default() -= file.bytes);
+                self.space.unlist(file);
                 if self.own_files.remove(&file.id) {
                     file.copies.iter().for_each(|copy| *self.shared_with.entry(copy.node.clone()).or_default() -= 1);
                     self.blocked.remove(&file.id);
@@ -159,7 +174,7 @@ impl RepairPlanner {
                 }
             }
             if let Some(file) = new {
-                file.copies.iter().for_each(|copy| *self.bytes_on.entry(copy.node.clone()).or_default() += file.bytes);
+                self.space.list(file);
                 if file.copy_on(&self.node).is_some() {
                     file.copies.iter().for_each(|copy| *self.shared_with.entry(copy.node.clone()).or_default() += 1);
                     self.own_files.insert(file.id);
@@ -208,9 +223,9 @@ impl RepairPlanner {
     }
 
     /// The next step towards three copies, in as many zones as can be had, on stores that are staying.
-    fn mend(&self, file: &File) -> Option<Step> {
+    fn mend(&self, file: &File) -> Result<Step, Idle> {
         if self.is_in_order(file) {
-            return None;
+            return Err(Idle::Settled);
         }
         let all: Vec<&Node> = file.copies.iter().filter_map(|copy| self.nodes.get(&copy.node)).collect();
         // A last copy cannot wait for the others to come back.
@@ -221,20 +236,23 @@ impl RepairPlanner {
         // The last among equals, which is the newest copy, so that a file stays with its writer.
         let crowded = staying.iter().copied().max_by_key(|node| zone_mates(node, staying.iter().copied()));
         let up = staying.iter().filter(|node| node.health.up).count();
+        let are_apart_with = |added: Option<&Node>| {
+            self.nodes.are_apart_enough(names(&staying).chain(added.map(|store| &store.info.name)))
+        };
         let (add, drop) = if staying.len() < COPIES {
-            (Some(self.target(file, &staying)?), leaving.filter(|_| up + 1 == COPIES))
+            let target = self.target(file, &staying, |_| true)?;
+            (Some(target), leaving.filter(|_| up + 1 == COPIES && are_apart_with(Some(target))))
         } else if up < staying.len() {
-            return None;
-        } else if leaving.is_some() || up > COPIES {
+            return Err(Idle::Settled);
+        } else if (leaving.is_some() || up > COPIES) && are_apart_with(None) {
             let is_surplus = |node: &&Node| self.is_set(names(&staying).filter(|name| **name != node.info.name));
             (None, leaving.or(staying.iter().copied().rfind(is_surplus)).or(crowded))
         } else {
-            crowded.filter(|node| zone_mates(node, staying.iter().copied()) > 0)?;
-            let target = self.target(file, &staying).filter(|node| zone_mates(node, staying.iter().copied()) == 0)?;
-            (Some(target), crowded)
+            crowded.filter(|node| zone_mates(node, staying.iter().copied()) > 0).ok_or(Idle::Settled)?;
+            (Some(self.target(file, &staying, |store| zone_mates(store, staying.iter().copied()) == 0)?), crowded)
         };
         let name = |node: &Node| node.info.name.clone();
-        Some(Step { file: file.clone(), add: Vec::from_iter(add.map(name)), drop: Vec::from_iter(drop.map(name)) })
+        Ok(Step { file: file.clone(), add: Vec::from_iter(add.map(name)), drop: Vec::from_iter(drop.map(name)) })
     }
 
     pub fn looks_after(&self, file: &File) -> bool {
@@ -248,21 +266,27 @@ impl RepairPlanner {
         line.into_iter().map(|node| &node.info.name).collect()
     }
 
-    /// Of the stores in the best zones, one that completes a set, or else a draw in which a full one has less chance.
-    fn target(&self, file: &File, beside: &[&Node]) -> Option<&Node> {
+    /// Of the stores with room in the best zones, one that completes a set, or else a draw in which a full one has less chance.
+    fn target(&self, file: &File, beside: &[&Node], suits: impl Fn(&Node) -> bool) -> Result<&Node, Idle> {
+        let free = self.nodes.iter().filter(|node| node.takes_writes() && file.copy_on(&node.info.name).is_none());
+        let (roomy, full): (Vec<_>, Vec<_>) = free.filter(|it| suits(it)).partition(|it| self.has_room(it, file));
+        if roomy.is_empty() {
+            return Err(if full.is_empty() { Idle::Settled } else { Idle::NoRoom });
+        }
         let company = self.company(file);
         let sets = self.sets.iter().filter(|set| names(beside).all(|holder| set.contains(holder)));
         let completing: BTreeSet<&NodeName> = sets.flatten().collect();
         let rank = |store: &Node| {
             let name = &store.info.name;
-            let completes = completing.contains(name) && self.has_room(name);
-            let weight = self.space(name).map_or(0.0, |(free, all)| free.min(all * ROOMY));
+            let completes = completing.contains(name);
+            // One that has not told its capacity yet is taken to be like this one.
+            let capacity = store.capacity_bytes.or_else(|| self.nodes.get(&self.node)?.capacity_bytes);
+            let weight = capacity.map_or(0.0, |all| (self.space.free(name, all) as f64).min(all as f64 * ROOMY));
             let seed = if completes { file.id.epoch.0 } else { company };
             let draw = -share_of(lot(seed, name)).ln() / (weight + 1.0);
             (self.is_shunned(store), zone_mates(store, beside.iter().copied()), !completes, draw.abs().to_bits())
         };
-        let free = self.nodes.iter().filter(|node| node.takes_writes() && file.copy_on(&node.info.name).is_none());
-        free.min_by_key(|store| rank(store))
+        roomy.into_iter().min_by_key(|store| rank(store)).ok_or(Idle::Settled)
     }
 
     /// This node's seed for the files that have these holders. They move together, so that sets of holders stay few.
@@ -270,19 +294,8 @@ impl RepairPlanner {
         lot(file.copies.iter().fold(0, |seed, copy| seed ^ lot(0, &copy.node)), &self.node)
     }
 
-    /// A store's free bytes and its capacity. One that has not told yet is taken to be like this one.
-    fn space(&self, store: &NodeName) -> Option<(f64, f64)> {
-        let capacity = |store| self.nodes.get(store)?.capacity_bytes;
-        let all = capacity(store).or(capacity(&self.node))?;
-        Some((all.saturating_sub(self.bytes_on(store)) as f64, all as f64))
-    }
-
-    pub fn has_room(&self, store: &NodeName) -> bool {
-        self.space(store).is_none_or(|(free, all)| free > all * TIGHT)
-    }
-
-    pub fn bytes_on(&self, store: &NodeName) -> u64 {
-        self.bytes_on.get(store).copied().unwrap_or(0)
+    pub fn has_room(&self, store: &Node, file: &File) -> bool {
+        self.space.has_room(store, file, &self.nodes)
     }
 
     pub fn is_shunned(&self, store: &Node) -> bool {

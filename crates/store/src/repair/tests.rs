@@ -309,3 +309,46 @@ fn a_drain_ends_although_a_link_between_two_stores_is_cut() {
     model.run(300);
     assert_eq!([0, 1, 2, 3].map(|nth| model.files_on(nth)), [20, 20, 20, 0]);
 }
+
+#[test]
+fn repair_after_a_zones_loss_leaves_room_for_the_tip_and_goes_on_when_there_is_more() {
+    let mut model = Model::new(6, 25);
+    let copies_up = |state: &State| Vec::from_iter(state.files.all().values().map(|it| it.copies_up(&state.nodes)));
+    (0..6).for_each(|nth| model.set_capacity(nth, 100 * FILE_BYTES));
+    [2, 5].into_iter().for_each(|nth| model.kill(nth));
+    model.run(120);
+    let loads = [0, 1, 3, 4].map(|nth| model.files_on(nth));
+    assert!(loads.iter().all(|load| (76..=90).contains(load)), "each had 75, and has room for 100: {loads:?}");
+    assert!(model.planners.values().all(|planner| !planner.space.waiting.is_empty()));
+
+    (0..6).for_each(|nth| model.set_capacity(nth, 200 * FILE_BYTES));
+    model.run(15);
+    assert_eq!(copies_up(&model.state), [3; 150]);
+    assert!(model.planners.values().all(|planner| planner.space.waiting.is_empty()));
+}
+
+#[test]
+fn a_last_copy_is_doubled_where_a_third_finds_no_room() {
+    let mut model = Model::new(6, 0);
+    (0..5).for_each(|_| model.write_to(&[0, 1, 2].map(name)));
+    (0..85).for_each(|_| model.write_to(&[3, 4, 5].map(name)));
+    (0..6).for_each(|nth| model.set_capacity(nth, if nth < 3 { 5 } else { 100 } * FILE_BYTES));
+    model.kill(1);
+    assert_eq!(model.run(60), 0);
+    model.kill(2);
+    assert_eq!(model.run(60), 5);
+    assert!(model.state.files.all().values().all(|file| file.copies_up(&model.state.nodes) >= 2));
+}
+
+#[test]
+fn a_drain_never_leaves_a_file_in_one_zone() {
+    let mut model = Model::new(8, 0);
+    (0..10).for_each(|_| model.write_to(&[0, 3, 1].map(name)));
+    [2, 4, 5, 7].into_iter().for_each(|nth| model.kill(nth));
+    model.apply(Command::SetDraining { node: name(1), draining: true });
+    model.run(60);
+    assert_eq!(model.files_on(1), 10, "only the first zone takes writes");
+    model.add_node(2);
+    model.run(10);
+    assert_eq!([1, 2].map(|nth| model.files_on(nth)), [0, 10]);
+}

@@ -106,3 +106,44 @@ async fn new_nodes_get_their_share() {
     until("each node has about 60 of the 300 copies", is_even).await;
     until("every file has three copies", || files.iter().all(|id| cluster.is_safe(*id, &bytes))).await;
 }
+
+#[tokio::test]
+async fn a_write_waits_for_a_second_zone_however_many_stores_its_own_has() {
+    let mut cluster = Cluster::of(&["a1", "a2", "a3", "b1", "c1"]).await;
+    cluster.kill("b1").await;
+    cluster.kill("c1").await;
+    let grant = cluster.grant("a1").await;
+    let put = cluster.store("a1").put(vec![(grant.next_name(), noise(9))], store::Priority::Tip).await;
+    assert!(put.is_err(), "{put:?}");
+    cluster.start("b1").await;
+    assert_eq!(zones_of(&cluster.publish("a1", &noise(9)).await), ["a", "b"].into());
+}
+
+#[tokio::test]
+async fn a_cluster_with_stores_in_two_zones_goes_on_writing_in_one() {
+    let mut cluster = Cluster::of(&["a1", "a2", "b1"]).await;
+    cluster.kill("b1").await;
+    cluster.list_as_down("b1");
+    assert_eq!(nodes_of(&cluster.publish("a1", &noise(9)).await), ["a1", "a2"]);
+}
+
+#[tokio::test]
+async fn a_store_that_is_nearly_full_takes_new_files_and_refuses_repairs() {
+    let mut cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let (grant, bytes) = (cluster.grant("n1").await, noise(1000));
+    cluster.kill("n3").await;
+    cluster.list_as_down("n3");
+    let short = cluster.publish("n1", &bytes).await.id;
+    // Its lease stands, so the store keeps this sparse file. The ledger does not list it, so the senders see room.
+    let ballast = cluster.path(&"n3".into(), grant.next_name());
+    let free = store::Space::of(&cluster.dir("n3")).unwrap().free;
+    std::fs::File::create(&ballast).unwrap().set_len(20 * free).unwrap();
+    cluster.start("n3").await;
+    assert_eq!(put_bulk(&cluster, "n1", 1000).await.copies.len(), 3);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.file(short).copies.len(), 2);
+    cluster.kill("n3").await;
+    std::fs::remove_file(ballast).unwrap();
+    cluster.start("n3").await;
+    until("it is repaired", || cluster.is_safe(short, &bytes)).await;
+}
