@@ -5,7 +5,7 @@ use crate::{Class, Ingest};
 use bytes::Bytes;
 use corvid::{Block, Checkpoint, Span, VerifiedBlock};
 use holdings_index::{FirstBlocks, Indexer};
-use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Refusal, Segment, State, Summary, Work};
+use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Segment, State, Summary, Work};
 use segment::{Decode, Outcomes, SealError, Sealed};
 use std::sync::Arc;
 use std::time::Duration;
@@ -222,10 +222,7 @@ impl Ingest {
                 result = grant.commit(files.clone(), work.clone()).await;
             }
             tracing::debug!(lease = grant.lease().epoch.0, ?result, "committed");
-            let needs_new_copies = matches!(
-                result,
-                Err(LedgerError::Refused(Refusal::StaleIncarnation(_) | Refusal::TooFewCopies { .. }))
-            );
+            let needs_new_copies = matches!(&result, Err(LedgerError::Refused(refusal)) if refusal.needs_new_copies());
             if !needs_new_copies || !pause(&mut attempt).await {
                 return Ok(result?);
             }

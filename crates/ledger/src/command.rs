@@ -250,6 +250,16 @@ pub enum Refusal {
     /// Ask for less at once.
     #[error("the request has {bytes} bytes, and the ledger takes {most} at most")]
     TooLarge { bytes: usize, most: usize },
+    /// Store the files again, under new names.
+    #[error("the copies of file {0} are all in one zone")]
+    InOneZone(FileId),
+}
+
+impl Refusal {
+    /// Whether the same work would be taken with its files stored again.
+    pub fn needs_new_copies(&self) -> bool {
+        matches!(self, Self::StaleIncarnation(_) | Self::TooFewCopies { .. } | Self::InOneZone(_))
+    }
 }
 
 /// Returns [`Refusal::Invalid`] with the formatted message unless the condition holds.

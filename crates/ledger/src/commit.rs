@@ -89,6 +89,9 @@ impl State {
             if file.copies.len() < required {
                 return Err(Refusal::TooFewCopies { file: file.id, copies: file.copies.len(), required });
             }
+            if !self.are_apart_enough(&file.copies) {
+                return Err(Refusal::InOneZone(file.id));
+            }
             self.files.list(file)?;
         }
         lease.next_seq = given.last().map_or(lease.next_seq, |id| id.seq + 1);
@@ -246,7 +249,8 @@ impl State {
         }
         for (id, node) in dropped {
             let others = self.files.get(id).into_iter().flat_map(|file| &file.copies).filter(|copy| copy.node != node);
-            if others.filter(|copy| self.nodes.is_up(&copy.node)).count() >= COPIES {
+            let up = Vec::from_iter(others.filter(|copy| self.nodes.is_up(&copy.node)));
+            if up.len() >= COPIES && self.are_apart_enough(up) {
                 self.files.drop_copies(id, |copy| copy.node == node, self.revision);
             }
         }

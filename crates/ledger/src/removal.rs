@@ -47,7 +47,7 @@ impl State {
                 "the ledger cannot do without {name}: first add a node with the ledger role"
             );
             if objections.is_empty() {
-                objections.extend(self.second_copy_on(name));
+                objections.extend(self.second_copy_on(name).or_else(|| self.second_zone_on(name)));
             }
             objections.extend(self.last_bytes_on(node).into_iter().chain(self.last_entries_on(name)));
             objections.extend(self.needs_of(node));
@@ -78,6 +78,15 @@ impl State {
         let is_one_of_two = |file: &&File| file.copy_on(node).is_some() && file.copies_up(&self.nodes) == 2;
         let file = self.files.all().values().find(is_one_of_two).filter(|_| self.nodes.is_up(node))?;
         Some(format!("without {node}, file {} would have a single copy that may be read: drain it", file.id))
+    }
+
+    fn second_zone_on(&self, node: &NodeName) -> Option<String> {
+        let is_needed = |file: &&File| {
+            let up = || file.copies.iter().filter(|copy| self.nodes.is_up(&copy.node));
+            self.are_apart_enough(up()) && !self.are_apart_enough(up().filter(|copy| copy.node != *node))
+        };
+        let file = self.files.all().values().find(is_needed)?;
+        Some(format!("without {node}, the copies of file {} would all be in one zone: drain it", file.id))
     }
 
     /// An entry of the query log is in two spools until it is collected, and the other one may be gone already.

@@ -1,6 +1,7 @@
 //! Which nodes fail together, and whether a file's holders are far enough apart.
 
-use crate::{Node, NodeInfo, NodeName, Nodes};
+use crate::stored::Rules;
+use crate::{FileCopy, Node, NodeInfo, NodeName, Nodes, State};
 use std::collections::BTreeSet;
 
 /// Nodes that may be lost at one stroke: a zone, or a node that has none.
@@ -35,6 +36,12 @@ impl Nodes {
     /// Whether the stores that take writes are enough for a commit.
     pub fn can_commit(&self) -> bool {
         can_commit(&Vec::from_iter(self.iter()))
+    }
+}
+
+impl State {
+    pub(crate) fn are_apart_enough<'a>(&self, copies: impl IntoIterator<Item = &'a FileCopy>) -> bool {
+        self.rules < Rules::Current || self.nodes.are_apart_enough(copies.into_iter().map(|copy| &copy.node))
     }
 }
 

@@ -5,7 +5,7 @@ use crate::{Error, Locator, schedule};
 use bytes::Bytes;
 use corvid::{B256, Span};
 use ledger::locator::{LocatorTask, LocatorWork, Run, is_settled};
-use ledger::{FileId, Grant, LedgerError, Refusal, State, Summary, Task, Work};
+use ledger::{FileId, Grant, LedgerError, State, Summary, Task, Work};
 use parking_lot::Mutex;
 use segment::PageKeys;
 use std::time::Duration;
@@ -160,8 +160,8 @@ impl Locator {
             let name = grant.next_name();
             let error = match self.files.store.put(vec![(name, bytes.clone())], Priority::Bulk).await {
                 Ok(files) => match grant.commit(files, Work::Locate(work(name))).await {
-                    Err(error @ LedgerError::Refused(Refusal::StaleIncarnation(_) | Refusal::TooFewCopies { .. })) => {
-                        error.into()
+                    Err(LedgerError::Refused(refusal)) if refusal.needs_new_copies() => {
+                        LedgerError::from(refusal).into()
                     }
                     result => return Ok(result.map(|()| name)?),
                 },

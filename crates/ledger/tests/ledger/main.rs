@@ -18,3 +18,4 @@ mod registries;
 mod removal;
 mod tip;
 mod waiting;
+mod zones;

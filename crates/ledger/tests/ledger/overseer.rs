@@ -279,3 +279,12 @@ fn the_reader_floor_waits_for_a_node_that_is_held_down_once_its_process_has_regi
     crash_for(&mut leader, 10);
     assert!(leader.ledger.state.files.reader_floor >= leader.ledger.state.files.last_unlisted);
 }
+
+#[test]
+fn complaints_never_leave_the_stores_of_one_zone_as_the_last_that_take_writes() {
+    let edit =
+        |heartbeat: &mut Heartbeat| ["a", "b"].into_iter().for_each(|it| complain(heartbeat, it, &["west", "north"]));
+    let mut leader = Leader { edit, ..Leader::new(crate::zones::in_zones(&["west", "north"])) };
+    leader.pass(10.0, &["a", "b", "c", "west", "north"]);
+    assert_eq!(leader.writable(), ["a", "b", "c", "west"]);
+}
