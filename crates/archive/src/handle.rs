@@ -69,7 +69,7 @@ impl Archive {
             Location::Folder(path) => Box::new(Folder::new(path)),
             Location::Bucket { name, prefix } => Box::new(
                 Bucket::new(settings, name, prefix)
-                    .map_err(|error| Error::Refused(format!("cannot use the archive {location}: {error}")))?,
+                    .map_err(|error| Error::Refused(format!("the archive {location} cannot be used: {error}")))?,
             ),
         };
         Ok(Self::new(location.to_string(), storage, key))

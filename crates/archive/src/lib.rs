@@ -23,6 +23,7 @@ pub use memory::{Fault, Image, Memory};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
+/// Each message begins with [`Error::PREFIX`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Try again. A write may have been made all the same, and repeating it is harmless.
@@ -32,9 +33,14 @@ pub enum Error {
     #[error("{0}")]
     Refused(String),
     /// The object is there, but is not what was written under its name.
-    #[error("{name} in the archive is damaged")]
+    #[error("the archive has a damaged {name}")]
     Damaged { name: String },
     /// A log's entry is absent, or another stands in its place.
     #[error("the archive lacks entry {number}, or has another in its place")]
     Lacks { number: u64 },
+}
+
+impl Error {
+    /// Tells the archive's problems from a node's others.
+    pub const PREFIX: &str = "the archive ";
 }

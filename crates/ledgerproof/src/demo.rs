@@ -1,7 +1,7 @@
 //! `ledgerproof demo`: a simulated chain and a real cluster, as child processes on loopback.
 
 use crate::cli::{Client, follow};
-use crate::setup::wrapping::WrappingKey;
+use crate::setup::archiving::{self, Choice};
 use crate::setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
 use anyhow::{Context, Result, bail, ensure};
 use corvid::Chain;
@@ -39,6 +39,8 @@ pub struct Demo {
     /// The chain's port. Each node takes three more after it. 0 picks free ones [default: 7400]
     #[arg(long)]
     port: Option<u16>,
+    #[command(flatten)]
+    archive: Choice,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +63,7 @@ impl Demo {
         fs::create_dir_all(dir.join("logs")).with_context(|| format!("cannot create {}", self.dir.display()))?;
         let lock = fs::File::open(&self.dir)?;
         lock.try_lock().ok().with_context(|| format!("a demo is running in {} already", self.dir.display()))?;
-        let settings = if dir.join(SETTINGS).exists() { self.resume(&dir)? } else { self.create(&dir)? };
+        let settings = if dir.join(SETTINGS).exists() { self.resume(&dir).await? } else { self.create(&dir).await? };
         fs::remove_file(dir.join("cluster.json")).ok();
 
         let mut children = Children::default();
@@ -84,7 +86,7 @@ impl Demo {
         self.profile.as_ref().map(absolute).transpose()
     }
 
-    fn resume(&self, dir: &Directory) -> Result<Settings> {
+    async fn resume(&self, dir: &Directory) -> Result<Settings> {
         let mut settings: Settings = serde_json::from_str(&dir.read_text(SETTINGS)?)?;
         let (nodes, port) = (settings.cluster.nodes.len(), settings.port);
         let is_same =
@@ -104,16 +106,20 @@ impl Demo {
         let cluster = &mut settings.cluster;
         // The folder may have been moved.
         (cluster.ca, cluster.funds_csv) = (dir.join("ca.pem"), Some(dir.join("funds.csv")));
-        if !WrappingKey::is_in(&self.dir) {
-            WrappingKey::generate().save(&self.dir)?;
+        let configs = dir.configs(cluster)?;
+        if configs.iter().any(|config| config.archive.is_none()) {
+            archiving::set(dir, &self.archive).await?;
+        } else if self.archive.archive.is_some() {
+            let (kept, named) = (configs[0].archive_location()?, self.archive.settle(dir, &configs)?);
+            let is_same = *kept == named.seen_from(&dir.join(""));
+            ensure!(is_same, "{} has the archive {kept}: keep it, or run `set-archive`", self.dir.display());
         }
-        let entry =
-            |config| dir.give_wrapping_key(config).and_then(|()| dir.entry(config, &cluster.user, &cluster.token));
+        let entry = |config| dir.entry(config, &cluster.user, &cluster.token);
         cluster.nodes = dir.configs(cluster)?.iter().map(entry).collect::<Result<_>>()?;
         Ok(settings)
     }
 
-    fn create(&self, dir: &Directory) -> Result<Settings> {
+    async fn create(&self, dir: &Directory) -> Result<Settings> {
         if let Some(name) = OWN_FILES.into_iter().find(|name| dir.join(name).exists()) {
             bail!("a new demo would overwrite {}: use another --dir", self.dir.join(name).display());
         }
@@ -137,7 +143,8 @@ impl Demo {
             workers: Some(crate::cores().div_ceil(nodes.into())),
         };
         let sources = vec![format!("http://127.0.0.1:{port}")];
-        let layout = Layout { dir: self.dir.clone(), sources, nodes: (1..=nodes).map(node).collect() };
+        let nodes = (1..=nodes).map(node).collect();
+        let layout = Layout { dir: self.dir.clone(), sources, nodes, archive: self.archive.clone() };
         let registries = Registries {
             funds: Some(chain.funds_csv.clone()),
             tokens: Some(chain.tokens_csv),
@@ -145,7 +152,7 @@ impl Demo {
             abis: chain.abis,
         };
         let backup = registries.into_backup(Chain { id: chain.chain_id, key: chain.chain_key })?;
-        let cluster = ClusterFile { funds_csv: Some(chain.funds_csv), ..found(&layout, backup, "admin")? };
+        let cluster = ClusterFile { funds_csv: Some(chain.funds_csv), ..found(&layout, backup, "admin").await? };
         let settings = Settings { profile, port, cluster };
         dir.write(SETTINGS, serde_json::to_vec_pretty(&settings)?)?;
         Ok(settings)

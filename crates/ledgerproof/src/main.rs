@@ -1,6 +1,7 @@
 //! The node, its HTTP interface and the command line.
 
 mod abi_repair;
+mod archive_watch;
 mod chain;
 mod cli;
 mod demo;

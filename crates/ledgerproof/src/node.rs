@@ -4,6 +4,7 @@ use crate::http::{Admission, export::Spool};
 use crate::setup::{Backup, Config, claim_data, wrapping};
 use crate::sql_holdings::SqlHoldings;
 use anyhow::{Context, Result, ensure};
+use archive::Archive;
 use consensus::Consensus;
 use holdings::Holdings;
 use ledger::Ledger;
@@ -57,6 +58,7 @@ pub struct Run {
 pub struct Node {
     pub ledger: Arc<Consensus>,
     pub peers: Peers,
+    pub archive: Archive,
     pub store: Arc<dyn Store>,
     pub holdings: Arc<Holdings>,
     pub engine: Arc<query::Engine>,
@@ -76,7 +78,7 @@ impl Node {
 
 impl Run {
     pub fn run(self) -> Result<()> {
-        let config = Config::load(&self.config)?;
+        let config = Config::load_for_node(&self.config)?;
         crate::become_server()?;
         let _lock = lock(&config)?;
         claim_data(&config)?;
@@ -132,6 +134,7 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 
 async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handle) -> Result<()> {
     let credentials = Credentials::load(&config.keys)?;
+    let archive = within(control, || config.open_archive())?;
     let peer_listener = within(control, || listen((config.bind, config.peer_port()).into()))?;
     let http_listener = within(clients, || listen((config.bind, config.port).into()))?;
     let postgres_listener = crate::postgres::bind(&config)?;
@@ -149,7 +152,7 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     let mut routes = Routes::of(&config.name);
     let ledger = within(control, || start_ledger(&config, Peers::new(&credentials)?, &mut routes))?;
     let peers = Peers::new(&credentials)?.limited_to(peer_connections()?);
-    let node = Arc::new(start(&config, workers, ledger, peers, &mut routes)?);
+    let node = Arc::new(start(&config, workers, ledger, peers, archive, &mut routes)?);
     within(control, || routes.serve(peer_listener, &credentials))?;
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");
 
@@ -162,6 +165,7 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     };
     tokio::select! {
         served = async { tokio::try_join!(async { http.await? }, postgres, prepared) } => served.map(drop),
+        refused = crate::archive_watch::watch(&node.archive, node.ledger.vitals(), config.info().roles.ledger) => refused,
         never = report_hangs(&node) => never,
         stopped = supervisor::watch(|problem| node.ledger.vitals().set_problem("tasks", problem)) => Err(stopped.into()),
     }
@@ -191,7 +195,14 @@ fn start_ledger(config: &Config, peers: Peers, routes: &mut Routes) -> Result<Ar
     Ok(consensus::start(config, peers, routes)?)
 }
 
-fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, routes: &mut Routes) -> Result<Node> {
+fn start(
+    config: &Config,
+    workers: usize,
+    ledger: Arc<Consensus>,
+    peers: Peers,
+    archive: Archive,
+    routes: &mut Routes,
+) -> Result<Node> {
     let roles = config.info().roles;
     let store_config = store::Config::new(config.store_dir(), roles.store);
     let store = store::start(store_config, ledger.clone(), peers.clone(), routes)?;
@@ -232,6 +243,7 @@ fn start(config: &Config, workers: usize, ledger: Arc<Consensus>, peers: Peers, 
     Ok(Node {
         ledger,
         peers,
+        archive,
         store,
         holdings,
         engine,

@@ -1,6 +1,7 @@
 //! One node's configuration file.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use archive::Location;
 use corvid::{B256, Chain};
 use ledger::{NodeInfo, Roles};
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,8 @@ pub struct Config {
     pub keys: PathBuf,
     /// A folder with the `node.pem` and `node.key` to show clients, and their issuer's `ca.pem`. By default, `keys`.
     pub client_keys: Option<PathBuf>,
+    /// Absent only from the files of 0.4.0 and earlier. No node runs without one.
+    pub archive: Option<Location>,
     /// The chain's native endpoints.
     pub sources: Vec<String>,
     pub chain: Chain,
@@ -58,6 +61,15 @@ fn loopback() -> IpAddr {
     Ipv4Addr::LOCALHOST.into()
 }
 
+fn bind_for(host: &str) -> IpAddr {
+    match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => loopback(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
 impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         let context = || format!("cannot use {} as a node's configuration", path.display());
@@ -67,7 +79,14 @@ impl Config {
         for path in [&mut config.data, &mut config.keys].into_iter().chain(&mut config.client_keys) {
             *path = base.join(&path);
         }
+        config.archive = config.archive.map(|archive| archive.seen_from(base));
         Ok(config)
+    }
+
+    /// Whether it and every node that it knows of are on this machine's loopback addresses.
+    pub fn is_all_on_loopback(&self) -> bool {
+        let hosts = self.ledger.values().filter_map(|address| Some(address.rsplit_once(':')?.0));
+        hosts.chain([&*self.host]).all(|host| bind_for(host).is_loopback())
     }
 
     /// The nodes that are known to share its machine, itself included.
@@ -178,12 +197,7 @@ pub struct NodeSpec {
 impl NodeSpec {
     /// Its configuration, without the ledger's addresses. `in_ledger` counts only if it names no roles.
     pub fn config(self, cluster: &str, in_ledger: bool, chain: Chain, sources: &[String]) -> Config {
-        let bind = match self.host.trim_matches(['[', ']']).parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ if self.host == "localhost" => loopback(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
+        let bind = bind_for(&self.host);
         let usual = in_ledger.then_some(Role::Ledger).into_iter().chain([Role::Worker, Role::Store, Role::Query]);
         Config {
             cluster: cluster.into(),
@@ -191,6 +205,7 @@ impl NodeSpec {
             data: self.name.clone().into(),
             keys: format!("{}.keys", self.name).into(),
             client_keys: None,
+            archive: None,
             name: self.name,
             host: self.host,
             bind,

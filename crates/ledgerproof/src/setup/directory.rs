@@ -1,8 +1,8 @@
 //! The folder that `init` writes, from which an operator hands each node its files.
 
-use super::Config;
 use super::config::Role;
 use super::wrapping::WrappingKey;
+use super::{Config, archiving};
 use anyhow::{Context, Result};
 use corvid::B256;
 use net::{Authority, durable};
@@ -77,13 +77,17 @@ impl Directory {
         let mut credentials = authority.issue(&config.name, &[config.host.trim_matches(['[', ']']).to_owned()])?;
         credentials.authorities = trusted;
         credentials.save(&self.join(&config.keys))?;
-        self.give_wrapping_key(config)
+        self.give_secrets(config)
     }
 
-    /// Only a query node gets it. A folder that 0.1.0 or 0.2.0 wrote has none, until its operator makes one.
-    pub fn give_wrapping_key(&self, config: &Config) -> Result<()> {
+    /// Only a query node gets the wrapping key. A folder of an earlier version may lack either key, until `set-archive`.
+    pub fn give_secrets(&self, config: &Config) -> Result<()> {
+        let (keys, archive_key) = (self.join(&config.keys), self.join(archiving::KEY_FILE));
         if config.has(Role::Query) && WrappingKey::is_in(&self.0) {
-            WrappingKey::load(&self.0)?.save(&self.join(&config.keys))?;
+            WrappingKey::load(&self.0)?.save(&keys)?;
+        }
+        if archive_key.exists() {
+            archiving::save_key(&archiving::read_key(&archive_key)?, &keys)?;
         }
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! Writing the files of a new cluster, or of one more node.
 
+use super::archiving::{self, Choice};
 use super::config::Role;
 use super::wrapping::{self, WrappingKey};
 use super::{Backup, ClusterFile, Config, Directory, NodeSpec, new_token, read};
 use anyhow::{Context, Result, ensure};
+use archive::Archive;
 use corvid::{B256, Chain};
 use jiff::Timestamp;
 use ledger::{Genesis, SigningSecret, User};
@@ -26,6 +28,8 @@ pub struct Layout {
     /// By default it has every role, the ledger's on only three to six nodes, taken from the zones in turn
     #[arg(long = "node", value_name = "NODE", required = true)]
     pub nodes: Vec<NodeSpec>,
+    #[command(flatten)]
+    pub archive: Choice,
 }
 
 /// What to register before the first block is fetched, which spares a second pass over history.
@@ -74,7 +78,7 @@ impl Registries {
 }
 
 /// Writes every file of a cluster that starts from `backup`, with a new admin named `admin`.
-pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<ClusterFile> {
+pub async fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<ClusterFile> {
     let dir = Directory::new(&layout.dir)?;
     let is_used = ["cluster.json", "authority.pem", wrapping::FILE].iter().any(|name| dir.join(name).exists());
     ensure!(!is_used, "{} holds a cluster already", layout.dir.display());
@@ -86,12 +90,17 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     for config in &configs {
         ensure!(!dir.join(&config.data).exists(), "{} exists already", dir.join(&config.data).display());
     }
+    let location = layout.archive.settle(&dir, &configs)?;
+    let (place, wrapping_key) = (location.seen_from(&dir.join("")), WrappingKey::generate());
+    let archive = Archive::open(&place, wrapping_key.archive_key())?;
+    ensure!(!archive.is_established().await?, "the archive {place} is another cluster's: name a new one");
+    configs.iter_mut().for_each(|config| config.archive = Some(location.clone()));
 
     let token = new_token();
     let user =
         User { name: admin.into(), role: ledger::Role::Admin, funds: None, token_hash: User::hash_token(&token) };
     backup.genesis.access.users.insert(admin.into(), user);
-    let (wrapping_key, secret) = (WrappingKey::generate(), &mut backup.genesis.access.signing_key);
+    let secret = &mut backup.genesis.access.signing_key;
     (*secret, _) = wrapping_key.wrap(&wrapping::of_backup(secret)?);
     if std::mem::take(&mut backup.has_shared_secret) {
         let (secret, public) = wrapping_key.wrap(&B256::new(rand::random()));
@@ -104,9 +113,12 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     let authority = Authority::generate()?;
     durable::create_dir(&layout.dir).with_context(|| format!("cannot create {}", layout.dir.display()))?;
     write_data(&dir, &configs, &genesis, backup.file.as_deref().zip(backup.genesis.restored))?;
+    archive.establish().await?;
+    publish_data(&dir, &configs)?;
     dir.write("authority.pem", authority.to_pem())?;
     dir.write("ca.pem", authority.certificate())?;
     wrapping_key.save(&layout.dir)?;
+    archiving::save_key(&wrapping_key.archive_key(), &layout.dir)?;
     configs.iter().try_for_each(|config| write_node(&dir, &authority, config))?;
     let cluster = ClusterFile {
         corvid: layout.sources[0].clone(),
@@ -121,7 +133,6 @@ pub fn found(layout: &Layout, mut backup: Backup, admin: &str) -> Result<Cluster
     Ok(cluster)
 }
 
-/// The folders get their names only once all are whole, so a run that is killed leaves no node that could start.
 fn write_data(dir: &Directory, configs: &[Config], genesis: &[u8], backup: Option<(&Path, Timestamp)>) -> Result<()> {
     let unfinished = dir.join(UNFINISHED);
     if unfinished.try_exists()? {
@@ -140,6 +151,12 @@ fn write_data(dir: &Directory, configs: &[Config], genesis: &[u8], backup: Optio
     if let Some((backup, restored)) = backup {
         query_log::json::restore(backup, restored, &spools)?;
     }
+    Ok(())
+}
+
+/// The folders get their names only once all are whole, so a run that is killed leaves no node that could start.
+fn publish_data(dir: &Directory, configs: &[Config]) -> Result<()> {
+    let unfinished = dir.join(UNFINISHED);
     configs.iter().try_for_each(|config| std::fs::rename(unfinished.join(&config.data), dir.join(&config.data)))?;
     std::fs::remove_dir(&unfinished)?;
     Ok(durable::sync_dir(&dir.join(""))?)
@@ -152,6 +169,8 @@ pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
     (config.ledger, config.genesis) = (ledger_addresses(&configs), configs[0].genesis);
     configs.push(config.clone());
     check(&configs)?;
+    let archive = Choice { archive: Some(configs[0].archive_location()?.clone()) };
+    config.archive = Some(archive.settle(dir, &configs)?);
     write_node(dir, &dir.authority("authority.pem")?, &config)?;
     cluster.nodes.push(dir.entry(&config, &cluster.user, &cluster.token)?);
     dir.write_cluster("cluster.json", &cluster)

@@ -1,5 +1,6 @@
 //! The commands that work on a cluster's files, with no cluster running.
 
+pub mod archiving;
 mod backup;
 mod checksum;
 mod claim;
@@ -51,6 +52,14 @@ pub enum Setup {
         /// NAME=HOST:PORT[,zone=ZONE][,roles=ledger+worker+store+query][,workers=N]
         node: NodeSpec,
     },
+    /// Gives an archive to a cluster that an earlier version wrote, names a moved one, or makes a lost one again
+    SetArchive {
+        /// The folder that `init` wrote
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        archive: archiving::Choice,
+    },
     /// Gives a node credentials for the `host` that its NAME.toml has now, so that clients accept it there
     Reissue {
         /// The folder that `init` wrote
@@ -88,13 +97,19 @@ impl Setup {
         match self {
             Setup::Init { layout, chain_id, chain_key, registries } => {
                 let backup = registries.into_backup(Chain { id: chain_id, key: chain_key })?;
-                initialise(&layout, backup, "admin")
+                crate::block_on(1, initialise(&layout, backup, "admin"))
             }
-            Setup::Restore(restore) => restore.run(),
+            Setup::Restore(restore) => crate::block_on(1, restore.run()),
             Setup::AddNode { dir, node } => {
                 let name = node.name.clone();
                 init::add_node(&Directory::new(&dir)?, node)?;
                 println!("Copy {name}.toml and {name}.keys from {} to the node, and start it.", dir.display());
+                Ok(())
+            }
+            Setup::SetArchive { dir, archive } => {
+                let (location, names) = crate::block_on(1, archiving::set(&Directory::new(&dir)?, &archive))?;
+                println!("The archive of {} is {location}.", names.join(", "));
+                println!("Stop every node, give each its NAME.toml and NAME.keys, and start them.");
                 Ok(())
             }
             Setup::Reissue { dir, name } => {
@@ -116,12 +131,12 @@ impl Setup {
     }
 }
 
-fn initialise(layout: &Layout, backup: Backup, admin: &str) -> Result<()> {
-    let (cluster, dir) = (found(layout, backup, admin)?, &layout.dir);
+async fn initialise(layout: &Layout, backup: Backup, admin: &str) -> Result<()> {
+    let (cluster, dir) = (found(layout, backup, admin).await?, &layout.dir);
     Directory::new(dir)?.write_cluster("cluster.json", &cluster)?;
     println!("Wrote {} nodes to {}. For each node NAME:", cluster.nodes.len(), dir.display());
     println!("  copy NAME.toml, NAME.keys and NAME to its machine, and run `ledgerproof node --config NAME.toml`.");
-    println!("cluster.json has the addresses and an admin's token. Keep it, authority.pem and wrapping.key secret.");
+    println!("cluster.json has the addresses and an admin's token. Keep it, authority.pem and both .key files secret.");
     Ok(())
 }
 

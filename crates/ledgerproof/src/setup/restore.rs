@@ -19,12 +19,12 @@ pub struct Restore {
 }
 
 impl Restore {
-    pub fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         let mut backup = Backup::read(&self.backup)?;
         backup.genesis.conflict.take_if(|_| self.dispute_resolved);
         backup.genesis.awaits_settled_tip = !self.allow_lower_watermark;
         let names = (1..).map(|nth| if nth == 1 { "recovery".into() } else { format!("recovery-{nth}") });
         let admin = { names }.find(|name| !backup.genesis.access.users.contains_key(name)).expect("users are finite");
-        super::initialise(&self.layout, backup, &admin)
+        super::initialise(&self.layout, backup, &admin).await
     }
 }

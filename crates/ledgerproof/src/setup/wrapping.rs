@@ -25,14 +25,17 @@ impl WrappingKey {
 
     pub fn load(dir: &Path) -> Result<Self> {
         let path = dir.join(FILE);
-        let read = || anyhow::Ok(Self(std::fs::read_to_string(&path)?.trim().parse()?));
-        read().with_context(|| format!("cannot use {}, which must be the same on every query node", path.display()))
+        let key = read_secret(&path).map(Self);
+        key.with_context(|| format!("cannot use {}, which must be the same on every query node", path.display()))
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
-        let path = dir.join(FILE);
-        net::durable::write(&path, format!("{:x}\n", self.0).as_bytes())
-            .with_context(|| format!("cannot write {}", path.display()))
+        write_secret(&dir.join(FILE), &self.0)
+    }
+
+    /// So that this key alone restores a cluster, while a node that has only the archive's cannot sign.
+    pub fn archive_key(&self) -> archive::Key {
+        archive::Key::derive(&self.0)
     }
 
     /// The secret in the form that the ledger keeps, and its public key.
@@ -45,6 +48,16 @@ impl WrappingKey {
     fn cipher(&self) -> AesKek {
         AesKek::new(&AES_256, self.0.as_slice()).expect("the key has 256 bits")
     }
+}
+
+/// A key's file has 64 hex digits.
+pub fn read_secret(path: &Path) -> Result<B256> {
+    Ok(std::fs::read_to_string(path)?.trim().parse()?)
+}
+
+pub fn write_secret(path: &Path, secret: &B256) -> Result<()> {
+    let written = net::durable::write(path, format!("{secret:x}\n").as_bytes());
+    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// The secret itself, unwrapped with the key in the folder `keys` if need be.
