@@ -20,13 +20,23 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "This node reaches no quorum of the ledger, though others do." }
+      - alert: WaitingForArchive
+        expr: max(ledgerproof_archive_wait) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Changes and W wait for the archive. `ledgerproof status` says why." }
+      - alert: NodeCannotUseArchive
+        expr: ledgerproof_archive_problem == 1 unless on () max(ledgerproof_archive_wait) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "This node finds the archive slow or unusable, so a start or a new leader may wait." }
       - alert: CertifiedBlocksLost
         expr: min(ledgerproof_lost_blocks) > 0
         for: 30s
         labels: { severity: page }
         annotations: { summary: "Blocks below W have no copy that can be read. `ledgerproof gaps` lists them." }
       - alert: WatermarkStalled
-        expr: min(ledgerproof_stalled) == 1 unless min(ledgerproof_lost_blocks) > 0
+        expr: min(ledgerproof_stalled) == 1 unless min(ledgerproof_lost_blocks) > 0 unless max(ledgerproof_archive_wait) == 1
         for: 1m
         labels: { severity: page }
         annotations: { summary: "W cannot advance. `ledgerproof status` says why." }

@@ -83,6 +83,10 @@ impl Archive {
         Log::new(self.clone(), name)
     }
 
+    pub fn location(&self) -> &str {
+        &self.0.location
+    }
+
     /// Why this handle's latest calls failed or are slow.
     pub fn problem(&self) -> Option<String> {
         self.0.problems.lock().iter().flatten().next().cloned()

@@ -73,7 +73,7 @@ pub enum SourceState {
     Behind,
     /// No endpoint gives a good reply. The example is only shown.
     Failing { example: String },
-    /// It has listened for long enough, and has heard of no checkpoint lately.
+    /// Each endpoint has given a checkpoint once, but none has lately.
     Quiet,
 }
 

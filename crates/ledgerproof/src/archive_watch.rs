@@ -6,9 +6,6 @@ use bytes::Bytes;
 use ledger::Vitals;
 use std::time::Duration;
 
-/// The key of the archive's problem among a node's vitals.
-pub const PROBLEM: &str = "archive";
-
 /// A cluster may have hundreds of nodes without the ledger role, and a bucket charges for each request.
 const OTHERS_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -34,10 +31,15 @@ pub async fn watch(archive: &Archive, vitals: &Vitals, is_member: bool) -> Resul
     }
 }
 
+/// The one among a node's problems that is about the archive.
+pub fn complaint(problems: &[String]) -> Option<&String> {
+    problems.iter().find(|problem| problem.starts_with(Error::PREFIX))
+}
+
 /// Apart from the looks, which take long just when there is something to report.
 async fn report(archive: &Archive, vitals: &Vitals) -> ! {
     loop {
-        vitals.set_problem(PROBLEM, archive.problem());
+        vitals.set_problem("archive", archive.problem());
         tokio::time::sleep(Archive::ROLL_CALL_INTERVAL / 4).await;
     }
 }

@@ -144,7 +144,7 @@ impl Demo {
         };
         let sources = vec![format!("http://127.0.0.1:{port}")];
         let nodes = (1..=nodes).map(node).collect();
-        let layout = Layout { dir: self.dir.clone(), sources, nodes, archive: self.archive.clone() };
+        let layout = Layout { dir: self.dir.clone(), sources, nodes };
         let registries = Registries {
             funds: Some(chain.funds_csv.clone()),
             tokens: Some(chain.tokens_csv),
@@ -152,7 +152,8 @@ impl Demo {
             abis: chain.abis,
         };
         let backup = registries.into_backup(Chain { id: chain.chain_id, key: chain.chain_key })?;
-        let cluster = ClusterFile { funds_csv: Some(chain.funds_csv), ..found(&layout, backup, "admin").await? };
+        let cluster =
+            ClusterFile { funds_csv: Some(chain.funds_csv), ..found(&layout, &self.archive, backup, "admin").await? };
         let settings = Settings { profile, port, cluster };
         dir.write(SETTINGS, serde_json::to_vec_pretty(&settings)?)?;
         Ok(settings)

@@ -15,9 +15,6 @@ const LINGER: Duration = Duration::from_secs(5);
 /// How long every endpoint must fail or be behind, with no good reply between, before the status says so.
 const OUTAGE: Duration = Duration::from_secs(1);
 
-/// How long a restore waits for an endpoint that gives no checkpoint. The slowest one that can be used answers sooner.
-const PATIENCE: Duration = Duration::from_secs(60);
-
 const TENDING_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Problems {
@@ -38,8 +35,6 @@ struct Seen {
     last_current: Option<Instant>,
     /// The endpoints that have ever given a checkpoint.
     heard: BTreeSet<usize>,
-    /// For how long the watcher has run, without the node's pauses.
-    listened: Duration,
     state: SourceState,
 }
 
@@ -110,9 +105,9 @@ impl Problems {
         }
     }
 
-    /// What the ledger is told. A restore ends on it, and an endpoint that is not heard yet may be ahead of the rest.
+    /// What the ledger is told. A restore with no record ends on it, and an endpoint that is not heard yet may be ahead of the rest.
     fn finding(&self, seen: &Seen) -> SourceState {
-        let has_listened = seen.heard.len() == self.names.len() || seen.listened >= PATIENCE;
+        let has_listened = seen.heard.len() == self.names.len();
         match seen.state {
             SourceState::Unknown if has_listened => SourceState::Quiet,
             _ if !has_listened && !seen.tips.is_empty() && self.ledger.view().awaits_settled_tip() => {
@@ -134,9 +129,6 @@ impl Problems {
             seen.failing.retain(|&endpoint, &mut (error, _)| seen.last.contains_key(&(endpoint, error)));
             seen.state = self.judge(seen);
             vitals.set_problem("source", seen.state.complaint());
-            if !seen.tips.is_empty() {
-                seen.listened += TENDING_INTERVAL;
-            }
             vitals.set_source(self.finding(seen));
         }
     }
@@ -148,13 +140,13 @@ mod tests {
     use ledger::{Command, LocalLedger, NodeInfo, Roles};
 
     #[tokio::test(start_paused = true)]
-    async fn a_restore_waits_for_every_endpoint_but_not_for_ever() {
+    async fn a_restore_with_no_record_waits_for_every_endpoint() {
         let tip = Some(Checkpoint { height: 63, hash: corvid::B256::ZERO, signature: Default::default() });
         // What the two endpoints give, and the findings after 5 s and after 65 s.
         for (is_restore, tips, findings) in [
             (true, [tip, tip], [SourceState::Current, SourceState::Current]),
-            (true, [tip, None], [SourceState::Unknown, SourceState::Current]),
-            (true, [None, None], [SourceState::Unknown, SourceState::Quiet]),
+            (true, [tip, None], [SourceState::Unknown, SourceState::Unknown]),
+            (true, [None, None], [SourceState::Unknown, SourceState::Unknown]),
             (false, [tip, None], [SourceState::Current, SourceState::Current]),
         ] {
             let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };

@@ -570,8 +570,7 @@ fn known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while(
 }
 
 #[test]
-#[should_panic(expected = "it ended at the outdated endpoint's checkpoint")]
-fn known_issue_a_restore_ends_too_low_if_only_an_outdated_endpoint_answers_for_a_minute() {
+fn a_restore_with_no_record_does_not_end_while_only_an_outdated_endpoint_answers() {
     on_virtual_time(async {
         let world = world(0);
         world.command(Command::AwaitSettledTip(true)).unwrap();
@@ -581,5 +580,8 @@ fn known_issue_a_restore_ends_too_low_if_only_an_outdated_endpoint_answers_for_a
         start(&world, &replicas);
         let is_too_low = |state: &State| !state.is_restoring() && state.log.watermark_end() == HISTORY - 256;
         assert!(!comes_true(&world, is_too_low).await, "it ended at the outdated endpoint's checkpoint");
+        replicas[1].mood.lock().failure = None;
+        world.until("restored", PATIENCE, |state| !state.is_restoring()).await;
+        assert_eq!(world.state().log.watermark_end(), HISTORY);
     });
 }

@@ -49,6 +49,7 @@ fn summary(status: &Status) -> Vec<String> {
         format!("{} blocks behind the settled tip", HumanCount(lag))
     });
     let (ranges, stored) = (status.ranges_left, HumanCount(status.stored_events));
+    let archive_wait = if status.archive.wait.is_some() { ": changes and W wait for it" } else { "" };
     lines.extend([
         format!("Lag          {lag}, {ranges} ranges left to backfill"),
         format!(
@@ -58,6 +59,7 @@ fn summary(status: &Status) -> Vec<String> {
         ),
         format!("Gaps         {}", status.gaps),
         format!("Copies       {} files under-replicated", status.under_replicated),
+        format!("Archive      {}{archive_wait}", status.archive.location),
         format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),
         format!("Versions     fund list {}, decoder {}", status.funds_version, status.decoder_version),
     ]);

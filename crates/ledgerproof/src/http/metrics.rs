@@ -54,7 +54,8 @@ pub async fn observe(
     response
 }
 
-/// Metrics for Prometheus. A node that cannot confirm the token gives only `stalled`, `has_quorum` and `ledger_conflict`.
+/// Metrics for Prometheus. A node that cannot confirm the token gives only `stalled`, `has_quorum`, `ledger_conflict`
+/// and `archive_problem`.
 #[utoipa::path(get, path = "/metrics", responses(
     (status = OK, body = String, content_type = "application/openmetrics-text"),
     ApiError,
@@ -75,6 +76,7 @@ async fn metrics(
         ("stalled", "1 if W cannot advance, or blocks below it are lost", is_stalled),
         ("has_quorum", "1 if this node reaches a quorum of the ledger", status.is_some()),
         ("ledger_conflict", "1 if nodes disagree on what was committed", node.ledger.conflict().is_some()),
+        ("archive_problem", "1 if this node finds the archive slow or unusable", node.archive.problem().is_some()),
     ] {
         registry.register(name, help, ConstGauge::new(u64::from(holds)));
     }
@@ -99,6 +101,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("settled_tip_block", "The newest checkpoint seen", watermark.and_then(|watermark| watermark.settled_tip)),
         ("lag_blocks", "Blocks from W to the settled tip. Absent while unknown", status.lag_blocks),
         ("conflict", "1 if two signed checkpoints conflict", Some(status.conflict.is_some().into())),
+        ("archive_wait", "1 if changes and W wait for the archive", Some(status.archive.wait.is_some().into())),
         ("is_leader", "1 on the ledger's leader", Some((status.leader.as_ref() == Some(&status.node)).into())),
         ("gaps", "Open gaps", Some(status.gaps)),
         ("lost_blocks", "Blocks through W that cannot be read", Some(status.lost_blocks)),

@@ -8,10 +8,16 @@ use std::time::Duration;
 const LAG_LIMIT: Duration = Duration::from_secs(10);
 
 /// The first known reason why W cannot advance or does not hold, and after a long `standstill` the block that it waits for.
-pub fn stall(view: &State, certified_losses: &[(Span, Loss)], standstill: Duration) -> Option<String> {
+pub fn stall(
+    view: &State,
+    certified_losses: &[(Span, Loss)],
+    archive_wait: Option<&str>,
+    standstill: Duration,
+) -> Option<String> {
     let awaited = (standstill >= LAG_LIMIT).then(|| view.awaited()).flatten();
     let awaited = awaited.map(|Awaited { block, cause }| format!("W waits for block {block}: {cause}"));
-    known_reason(view, certified_losses).into_iter().chain(awaited).reduce(|reason, block| format!("{reason}; {block}"))
+    let reasons = known_reason(view, certified_losses).into_iter().chain(archive_wait.map(String::from));
+    reasons.chain(awaited).reduce(|reason, block| format!("{reason}; {block}"))
 }
 
 /// The nodes that report new checkpoints.
@@ -70,8 +76,9 @@ mod tests {
         let node = |name: &str| NodeInfo { name: name.into(), address: String::new(), zone: None, roles: Roles::ALL };
         let mut view = (*LocalLedger::new(node("a")).join(node("b")).view()).clone();
         let (standstills, began) = (Standstills::default(), Instant::now());
-        let stalled =
-            |view: &State, seconds| stall(view, &[], standstills.note(view, began + Duration::from_secs(seconds)));
+        let stalled = |view: &State, seconds| {
+            stall(view, &[], None, standstills.note(view, began + Duration::from_secs(seconds)))
+        };
         assert_eq!(stalled(&view, 0), None);
         view.log.checkpoints.insert(63, Checkpoint { height: 63, hash: B256::ZERO, signature: Default::default() });
         assert_eq!([stalled(&view, 100), stalled(&view, 109)], [None, None]);

@@ -4,6 +4,7 @@ use super::App;
 use super::error::{ApiError, Result};
 use super::request::{self, Caller, NoParams, Params};
 use super::stall::{stall, watchers};
+use crate::archive_watch::complaint;
 use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
@@ -62,6 +63,7 @@ pub struct Status {
     /// Why W cannot advance, or why blocks below it cannot be read. Once the node has seen W stand for 10 s behind
     /// `settled_tip`, it always has `W waits for block B: ` and what that block waits on.
     pub stalled: Option<String>,
+    pub archive: ArchiveStatus,
     /// Null while the cluster is being restored.
     pub watermark: Option<Watermark>,
     /// Present while `watermark` is null: what the restore waits for.
@@ -99,6 +101,14 @@ pub struct Status {
     pub problems: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub leases: Vec<LeaseStatus>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct ArchiveStatus {
+    /// As the node that replied names it.
+    pub location: String,
+    /// Why the leader cannot write to it, or only slowly. Changes and W wait meanwhile.
+    pub wait: Option<String>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -141,7 +151,7 @@ pub fn check_restored(view: &ledger::State) -> Result<()> {
     }
     let mut goal = match view.restoring_to() {
         Some(block) => format!("block {block}"),
-        None => "the chain's newest checkpoint, which the endpoints have not confirmed yet".into(),
+        None => "the chain's newest checkpoint, which not every endpoint has given yet".into(),
     };
     // The backup's own W is waited for in any case.
     if view.issued.is_none_or(|issued| issued.end() <= view.log.watermark_end()) && !view.log.gaps.is_empty() {
@@ -178,7 +188,7 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
         tokio::time::sleep(CONFIRM_TIMEOUT - INQUIRY_TIME).await;
         tokio::join!(node.ledger.troubled_members(INQUIRY_TIME), tokio::time::sleep(INQUIRY_TIME)).0
     };
-    let troubles = tokio::select! {
+    let mut troubles = tokio::select! {
         biased;
         confirmed = node.ledger.confirmed_view() => match confirmed {
             Ok(view) => return Caller::identify(view, headers),
@@ -186,6 +196,7 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
         },
         troubles = inquiry => troubles,
     };
+    troubles.extend(node.archive.problem());
     Err(ApiError::unavailable(match node.ledger.conflict() {
         Some(conflict) => conflict.to_string(),
         None if troubles.is_empty() => NO_QUORUM.into(),
@@ -205,12 +216,16 @@ impl Status {
         let mut problems = BTreeSet::from_iter(nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems));
         problems.extend(crate::zones::warnings(view.nodes.iter().map(|node| &node.info)));
         let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
+        let leader = node.ledger.leader().map(|name| name.to_string());
+        let leading = nodes.iter().find(|node| Some(&node.name) == leader.as_ref());
+        let wait = leading.and_then(|leader| complaint(&leader.problems)).cloned();
         Self {
             node: node.ledger.vitals().node().to_string(),
             incarnation: node.ledger.vitals().incarnation().0,
-            leader: node.ledger.leader().map(|name| name.to_string()),
+            leader,
             tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
-            stalled: stall(&view, certified_losses, standstill),
+            stalled: stall(&view, certified_losses, wait.as_deref(), standstill),
+            archive: ArchiveStatus { location: node.archive.location().into(), wait },
             watermark: Watermark::of(&view).ok(),
             restoring: check_restored(&view).err().map(|refusal| refusal.message),
             lag_blocks: lag(&view),

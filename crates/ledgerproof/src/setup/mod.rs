@@ -8,6 +8,7 @@ mod config;
 mod conflict;
 mod credentials;
 mod directory;
+mod founding;
 mod init;
 mod layout;
 mod owner;
@@ -19,7 +20,8 @@ pub use backup::Backup;
 pub use claim::claim_data;
 pub use config::{Config, NodeSpec};
 pub use directory::{ClusterFile, Directory};
-pub use init::{Layout, Registries, found};
+pub use founding::found;
+pub use init::{Layout, Registries};
 pub use pointer::{announce_demo, last_demo};
 
 use anyhow::{Context, Result};
@@ -33,6 +35,8 @@ pub enum Setup {
     Init {
         #[command(flatten)]
         layout: Layout,
+        #[command(flatten)]
+        archive: archiving::Choice,
         /// The ID in the chain's headers
         #[arg(long)]
         chain_id: u64,
@@ -95,9 +99,9 @@ pub enum Setup {
 impl Setup {
     pub fn run(self) -> Result<()> {
         match self {
-            Setup::Init { layout, chain_id, chain_key, registries } => {
+            Setup::Init { layout, archive, chain_id, chain_key, registries } => {
                 let backup = registries.into_backup(Chain { id: chain_id, key: chain_key })?;
-                crate::block_on(1, initialise(&layout, backup, "admin"))
+                finish(&layout.dir, &crate::block_on(1, found(&layout, &archive, backup, "admin"))?)
             }
             Setup::Restore(restore) => crate::block_on(1, restore.run()),
             Setup::AddNode { dir, node } => {
@@ -131,9 +135,9 @@ impl Setup {
     }
 }
 
-async fn initialise(layout: &Layout, backup: Backup, admin: &str) -> Result<()> {
-    let (cluster, dir) = (found(layout, backup, admin).await?, &layout.dir);
-    Directory::new(dir)?.write_cluster("cluster.json", &cluster)?;
+/// The last step of `init` and `restore`.
+fn finish(dir: &Path, cluster: &ClusterFile) -> Result<()> {
+    Directory::new(dir)?.write_cluster("cluster.json", cluster)?;
     println!("Wrote {} nodes to {}. For each node NAME:", cluster.nodes.len(), dir.display());
     println!("  copy NAME.toml, NAME.keys and NAME to its machine, and run `ledgerproof node --config NAME.toml`.");
     println!("cluster.json has the addresses and an admin's token. Keep it, authority.pem and both .key files secret.");

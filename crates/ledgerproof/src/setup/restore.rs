@@ -10,6 +10,8 @@ pub struct Restore {
     backup: PathBuf,
     #[command(flatten)]
     layout: Layout,
+    #[command(flatten)]
+    archive: super::archiving::Choice,
     /// The chain's operator has settled the backup's dispute of checkpoints, and every source serves the branch that stands
     #[arg(long)]
     dispute_resolved: bool,
@@ -23,8 +25,7 @@ impl Restore {
         let mut backup = Backup::read(&self.backup)?;
         backup.genesis.conflict.take_if(|_| self.dispute_resolved);
         backup.genesis.awaits_settled_tip = !self.allow_lower_watermark;
-        let names = (1..).map(|nth| if nth == 1 { "recovery".into() } else { format!("recovery-{nth}") });
-        let admin = { names }.find(|name| !backup.genesis.access.users.contains_key(name)).expect("users are finite");
-        super::initialise(&self.layout, backup, &admin).await
+        backup.genesis.restored = Some(jiff::Timestamp::now());
+        super::finish(&self.layout.dir, &super::found(&self.layout, &self.archive, backup, "recovery").await?)
     }
 }

@@ -1,0 +1,150 @@
+//! Writing the files of a new cluster, which starts from nothing or takes over from another.
+
+use super::archiving::{self, Choice};
+use super::config::Role;
+use super::init::{plan, write_node};
+use super::wrapping::{self, WrappingKey};
+use super::{Backup, ClusterFile, Config, Directory, Layout, new_token};
+use anyhow::{Context, Result, ensure};
+use archive::{Archive, Key, Location};
+use corvid::{B256, Chain};
+use jiff::Timestamp;
+use ledger::User;
+use net::{Authority, durable};
+use std::path::PathBuf;
+
+/// Holds the data folders while they are written, and a new archive's secret.
+const UNFINISHED: &str = ".unfinished";
+
+/// The two secrets that a cluster hands on to the one that takes over its archive.
+pub struct Keys {
+    pub wrapping: WrappingKey,
+    pub archive: Key,
+}
+
+/// A cluster that is planned and checked, and has no files yet.
+pub struct Founding {
+    dir: Directory,
+    configs: Vec<Config>,
+    /// As seen from this process.
+    location: Location,
+}
+
+/// A new cluster's first admin.
+pub struct Admin {
+    name: String,
+    token: String,
+}
+
+/// Writes every file of a cluster that starts from `backup` on a new archive, with an admin named after `admin`.
+pub async fn found(layout: &Layout, archive: &Choice, mut backup: Backup, admin: &str) -> Result<ClusterFile> {
+    let founding = Founding::plan(layout, archive, backup.genesis.chain)?;
+    if let Some(file) = &backup.file {
+        let checked = query_log::json::read(std::fs::File::open(file)?, query_log::json::QUERY_LOG, |_| Ok(()));
+        checked.with_context(|| format!("cannot use {} as a backup", file.display()))?;
+    }
+    let (_, keys) = founding.new_archive().await?;
+    let admin = Admin::add(&mut backup, admin, &keys.wrapping)?;
+    founding.write(backup, admin, &keys)
+}
+
+impl Admin {
+    /// Adds an admin to `backup`, with a number after `name` if that is taken, and puts its signing secret under `key`.
+    pub fn add(backup: &mut Backup, name: &str, key: &WrappingKey) -> Result<Self> {
+        let access = &mut backup.genesis.access;
+        let mut names = (1..).map(|nth| if nth == 1 { name.into() } else { format!("{name}-{nth}") });
+        let (name, token) =
+            (names.find(|name| !access.users.contains_key(name)).expect("users are finite"), new_token());
+        let token_hash = User::hash_token(&token);
+        access
+            .users
+            .insert(name.clone(), User { name: name.clone(), role: ledger::Role::Admin, funds: None, token_hash });
+        (access.signing_key, _) = key.wrap(&wrapping::of_backup(&access.signing_key)?);
+        if std::mem::take(&mut backup.has_shared_secret) {
+            let (secret, public) = key.wrap(&B256::new(rand::random()));
+            access.rotate_key(secret, public);
+        }
+        Ok(Self { name, token })
+    }
+}
+
+impl Founding {
+    pub fn plan(layout: &Layout, archive: &Choice, chain: Chain) -> Result<Self> {
+        let dir = Directory::new(&layout.dir)?;
+        let is_used = ["cluster.json", "authority.pem", wrapping::FILE].iter().any(|name| dir.join(name).exists());
+        ensure!(!is_used, "{} holds a cluster already", layout.dir.display());
+        let mut configs = plan(layout, chain)?;
+        for config in &configs {
+            ensure!(!dir.join(&config.data).exists(), "{} exists already", dir.join(&config.data).display());
+        }
+        let location = archive.settle(&dir, &configs)?;
+        configs.iter_mut().for_each(|config| config.archive = Some(location.clone()));
+        Ok(Self { location: location.seen_from(&dir.join("")), dir, configs })
+    }
+
+    /// Shows that the folder can be written, before anything is done that cannot be undone.
+    pub fn begin(&self) -> Result<PathBuf> {
+        let unfinished = self.dir.join(UNFINISHED);
+        durable::create_dir(&unfinished).with_context(|| format!("cannot create {}", unfinished.display()))?;
+        Ok(unfinished)
+    }
+
+    /// Its key is saved first, so that a run that is killed can be repeated on the same archive.
+    async fn new_archive(&self) -> Result<(Archive, Keys)> {
+        let is_repeat = WrappingKey::is_in(&self.dir.join(UNFINISHED));
+        let wrapping = if is_repeat { WrappingKey::load(&self.dir.join(UNFINISHED))? } else { WrappingKey::generate() };
+        let archive = Archive::open(&self.location, wrapping.archive_key())?;
+        let is_taken = !is_repeat && archive.is_established().await?;
+        ensure!(!is_taken, "the archive {} is another cluster's: name a new place", self.location);
+        wrapping.save(&self.begin()?)?;
+        archive.establish().await?;
+        Ok((archive, Keys { archive: wrapping.archive_key(), wrapping }))
+    }
+
+    pub fn write(mut self, backup: Backup, admin: Admin, keys: &Keys) -> Result<ClusterFile> {
+        let (genesis, checksum) = backup.without_log();
+        self.configs.iter_mut().for_each(|config| config.genesis = Some(checksum));
+        let (dir, authority) = (&self.dir, Authority::generate()?);
+        self.write_data(&genesis, backup.file.clone().zip(backup.genesis.restored))?;
+        dir.write("authority.pem", authority.to_pem())?;
+        dir.write("ca.pem", authority.certificate())?;
+        keys.wrapping.save(&dir.join(""))?;
+        archiving::save_key(&keys.archive, &dir.join(""))?;
+        std::fs::remove_dir_all(dir.join(UNFINISHED))?;
+        self.configs.iter().try_for_each(|config| write_node(dir, &authority, config))?;
+        Ok(ClusterFile {
+            corvid: self.configs[0].sources[0].clone(),
+            nodes: self.configs.iter().map(|it| dir.entry(it, &admin.name, &admin.token)).collect::<Result<_>>()?,
+            user: admin.name,
+            token: admin.token,
+            chain_key: backup.genesis.chain.key,
+            cluster_key: *backup.genesis.access.cluster_keys.last().context("the backup has no signing key")?,
+            ca: dir.join("ca.pem"),
+            funds_csv: None,
+        })
+    }
+
+    /// The folders get their names only once all are whole, so a run that is killed leaves no node that could start.
+    fn write_data(&self, genesis: &[u8], backup: Option<(PathBuf, Timestamp)>) -> Result<()> {
+        let unfinished = self.begin()?;
+        let mut spools = Vec::new();
+        for config in &self.configs {
+            let config = Config { data: unfinished.join(&config.data), ..config.clone() };
+            if config.data.try_exists()? {
+                std::fs::remove_dir_all(&config.data)?;
+            }
+            durable::create_dir(&config.data)?;
+            if config.has(Role::Ledger) {
+                durable::write(&config.genesis_file(), genesis)?;
+                spools.push(config.query_log_dir());
+                consensus::mark_founder(&config.ledger_dir())?;
+            }
+        }
+        if let Some((backup, restored)) = backup {
+            query_log::json::restore(&backup, restored, &spools)?;
+        }
+        let publish = |config: &Config| std::fs::rename(unfinished.join(&config.data), self.dir.join(&config.data));
+        self.configs.iter().try_for_each(publish)?;
+        Ok(durable::sync_dir(&self.dir.join(""))?)
+    }
+}
