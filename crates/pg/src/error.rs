@@ -53,6 +53,7 @@ impl From<QueryError> for Error {
             QueryError::Forbidden(_) => "42501",
             QueryError::Unavailable(_) | QueryError::Busy(_) => "57P03",
             QueryError::Limit(_) => "54000",
+            QueryError::Internal(_) => "XX000",
             QueryError::Invalid(_) => "22000",
             QueryError::Mistaken(mistake, _) => match mistake {
                 Mistake::Syntax => "42601",
@@ -91,7 +92,7 @@ impl From<ArrowError> for Error {
 
 impl From<tokio::task::JoinError> for Error {
     fn from(error: tokio::task::JoinError) -> Self {
-        Self::new("XX000", "unavailable", error)
+        QueryError::from(&error).into()
     }
 }
 

@@ -112,6 +112,7 @@ impl Connection {
         };
         let session =
             self.backend.server.engine.session(snapshot, &self.backend.user(&self.backend.server.ledger.view())?);
+        let session = if self.transaction.settings().is_federated { session.with_hex_as_text() } else { session };
         let session = session.in_zone(self.transaction.settings().zone.clone());
         if reads_catalog {
             catalog::install(&session, self.transaction.settings())?;

@@ -39,6 +39,8 @@ pub struct Parameter {
     narrowed: Option<Type>,
     /// It stands in `ANY(..)` or `ALL(..)`.
     is_list: bool,
+    /// It is cast to `bytea`, `address` or `hash`.
+    is_bytes: bool,
 }
 
 /// A parameter is copied to each place that uses it. This has room for a list of any addresses that fit a message.
@@ -126,7 +128,8 @@ pub fn declare(query: Option<&mut Statement>, oids: &[u32]) -> Vec<Parameter> {
             parameters[nth].is_list = true
         }
         Expr::Cast { expr: operand, data_type, .. } if let Some(nth) = position(operand) => {
-            let Parameter { kind, narrowed, .. } = &mut parameters[nth];
+            let Parameter { kind, narrowed, is_bytes, .. } = &mut parameters[nth];
+            *is_bytes |= ["bytea", "address", "hash"].iter().any(|it| data_type.to_string().eq_ignore_ascii_case(it));
             // The engine never sees this type.
             if data_type.to_string().eq_ignore_ascii_case("oid[]") {
                 kind.get_or_insert(Type::OID_ARRAY);
@@ -265,6 +268,10 @@ pub fn decode(parameters: &mut [Parameter], formats: &Formats, values: Vec<Optio
     }
     let decode = |(nth, (value, parameter)): (usize, (Option<Bytes>, &mut Parameter))| match value {
         None => Ok(Param::Null),
+        // A client that has not been told to send text has sent the bytes themselves.
+        Some(bytes) if formats.is_binary(nth) && parameter.is_bytes && parameter.kind.is_none() => {
+            from_binary(&bytes, &Type::BYTEA)
+        }
         Some(bytes) if formats.is_binary(nth) => from_binary(&bytes, &parameter.kind()),
         Some(bytes) => match from_text(wire::utf8(&bytes)?, &parameter.kind()) {
             Err(_) if parameter.admit_fractions() => from_text(wire::utf8(&bytes)?, &parameter.kind()),

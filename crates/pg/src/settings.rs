@@ -19,6 +19,7 @@ const TOKENS_VERSION: &str = "ledgerproof.tokens_version";
 const DECODER_VERSION: &str = "ledgerproof.decoder_version";
 const TIMEOUT: &str = "statement_timeout";
 pub const TIME_ZONE: &str = "TimeZone";
+const SEARCH_PATH: &str = "search_path";
 const MESSAGES: &str = "client_min_messages";
 
 #[derive(Clone, Copy)]
@@ -62,7 +63,7 @@ const SETTINGS: &[(&str, &str, Change)] = &[
     ("lock_timeout", "0", Ignored),
     ("max_identifier_length", "63", Only(&[])),
     ("max_index_keys", "32", Only(&[])),
-    ("search_path", "public", Ignored),
+    (SEARCH_PATH, "public", Ignored),
     ("server_encoding", "UTF8", Only(&[])),
     ("server_version", SERVER_VERSION, Only(&[])),
     ("server_version_num", "140000", Only(&[])),
@@ -94,6 +95,9 @@ pub struct Settings {
     pub ask: Ask,
     pub zone: Zone,
     pub timeout: Option<Duration>,
+    /// The client is a PostgreSQL server. `postgres_fdw` always leaves only `pg_catalog` on its search path, as no
+    /// client would that expects to find a table by its name alone. Its `application_name` can be changed.
+    pub is_federated: bool,
 }
 
 fn find(name: &str) -> Result<(&'static str, &'static str, Change)> {
@@ -158,6 +162,9 @@ impl Settings {
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let (name, default, change) = find(name)?;
         let wrong = |why: &str| Error::invalid("22023", format_args!("{name} cannot be {value:?}: {why}"));
+        if name == SEARCH_PATH {
+            self.is_federated = value == "pg_catalog";
+        }
         match change {
             Only(spellings) if !spellings.contains(&value.to_lowercase().as_str()) && value != default => {
                 return Err(wrong(&format!("it is always {default}")));

@@ -3,7 +3,7 @@
 use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
 use crate::memory::{Pool, spilling::Disk, waits::DiskWaits};
 use crate::plan::functions::{ExactPlanner, deferred};
-use crate::plan::{keys::ForgetKeys, rules, using::SharedColumns};
+use crate::plan::{ctes::StepsAsFirstRows, keys::ForgetKeys, rules, using::SharedColumns};
 use crate::scatter::{self, Cluster, RunTask};
 use crate::stop::CheckStopped;
 use crate::tables::{holders::Holders, series::SeriesFunction};
@@ -33,6 +33,8 @@ const QUEUE: usize = 64;
 /// What a query that is not being read is charged for each thread that runs it, beside its rows.
 const QUICK_IDLE_BYTES: usize = 1 << 20;
 const WIDE_IDLE_BYTES: usize = 8 << 20;
+/// The rows that steps pass to each other at once.
+pub(crate) const BATCH_ROWS: usize = 8192;
 
 #[derive(Clone)]
 pub struct Config {
@@ -62,6 +64,10 @@ pub struct Config {
     pub quick_time: Duration,
     /// The size of a JSON reply, which is held whole. CSV and Parquet stream, and have no limit.
     pub json_bytes: usize,
+    /// Without the optional rules of the optimiser a query is slower, and must give the same rows. For tests.
+    pub optional_rules: bool,
+    /// Fewer rows in a batch must not change an answer either.
+    pub batch_rows: usize,
     /// Without it there is no `holdings('fund')`.
     pub holdings: Option<Arc<dyn HoldingsSource>>,
     /// Without it a filter on addresses or hashes reads every page.
@@ -86,6 +92,8 @@ impl Config {
             broadcast_share: 12,
             quick_time: Duration::from_secs(1),
             json_bytes: 256 << 20,
+            optional_rules: true,
+            batch_rows: BATCH_ROWS,
             holdings: None,
             locator: None,
         }
@@ -176,9 +184,10 @@ impl Engine {
             return share.clone();
         }
         let memory = self.memory(user);
-        let plain = plain_state(RuntimeEnv { memory_pool: Arc::new(Pool(memory.clone())), ..self.runtime.clone() });
+        let runtime = RuntimeEnv { memory_pool: Arc::new(Pool(memory.clone())), ..self.runtime.clone() };
+        let plain = plain_state(runtime, &self.config);
         let cluster = self.scattering.for_user(user, plain.task_ctx());
-        let share = Arc::new(Share { state: exact_state(plain), cluster, memory });
+        let share = Arc::new(Share { state: exact_state(plain, &self.config), cluster, memory });
         self.shares.lock().insert(user.into(), share.clone());
         share
     }
@@ -214,12 +223,13 @@ impl Engine {
 }
 
 /// What runs a fragment. It has no file formats or table factories: SQL has no way to name a file.
-fn plain_state(runtime: RuntimeEnv) -> SessionState {
+fn plain_state(runtime: RuntimeEnv, config: &Config) -> SessionState {
     let mut session = SessionConfig::new()
         .with_default_catalog_and_schema(crate::CATALOG, crate::SCHEMA)
         .with_create_default_catalog_and_schema(false)
         .with_information_schema(true)
         .with_target_partitions(1)
+        .with_batch_size(config.batch_rows)
         // Scans are split by segment already, and a shuffle above one would keep its filters from being shipped.
         .with_round_robin_repartition(false);
     let options = session.options_mut();
@@ -253,7 +263,7 @@ fn plain_state(runtime: RuntimeEnv) -> SessionState {
 }
 
 /// `plain`, planning with exact numbers.
-fn exact_state(plain: SessionState) -> SessionState {
+fn exact_state(plain: SessionState, config: &Config) -> SessionState {
     let scalars = deferred(Defaults::default_scalar_functions());
     let mut aggregates = Defaults::default_aggregate_functions();
     let summings = [Summing::Sum, Summing::Average].into_iter().chain(Spread::ALL.map(Summing::Spread));
@@ -273,10 +283,13 @@ fn exact_state(plain: SessionState) -> SessionState {
         .with_aggregate_functions(aggregates)
         .with_expr_planners(planners)
         .with_type_planner(Arc::new(ExactPlanner))
-        .with_relation_planners(vec![Arc::new(ForgetKeys)])
-        .with_optimizer_rules(rules::logical())
+        .with_relation_planners(vec![Arc::new(ForgetKeys), Arc::new(StepsAsFirstRows)])
+        .with_optimizer_rules(rules::logical(config.optional_rules))
         .with_physical_optimizer_rules(
-            rules::physical().into_iter().flat_map(|rule| [Arc::new(CheckStopped), rule]).collect(),
+            rules::physical(config.optional_rules)
+                .into_iter()
+                .flat_map(|rule| [Arc::new(CheckStopped), rule])
+                .collect(),
         )
         .build()
 }

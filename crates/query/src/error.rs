@@ -5,6 +5,7 @@ use datafusion::arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
 use serde::{Deserialize, Serialize};
 use std::{error::Error, fmt::Display};
+use tokio::task::JoinError;
 
 /// What DataFusion's messages call our types, and what users know them as.
 const TYPE_NAMES: [(&str, &str); 3] =
@@ -35,6 +36,9 @@ pub enum QueryError {
     Mistaken(Mistake, String),
     #[error("SQL is read-only here: only queries and EXPLAIN are run")]
     ReadOnly,
+    /// A panic. To ask again would not help.
+    #[error("the query met a fault in LedgerProof, and will fail again until it is written another way: {0}")]
+    Internal(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +75,7 @@ impl QueryError {
             Self::Forbidden(_) | Self::ReadOnly => "forbidden",
             Self::Unavailable(_) | Self::Busy(_) => "unavailable",
             Self::Limit(_) => "limit",
+            Self::Internal(_) => "internal",
         }
     }
 
@@ -81,6 +86,7 @@ impl QueryError {
             Self::Forbidden(_) | Self::ReadOnly => 403,
             Self::Unavailable(_) | Self::Busy(_) => 503,
             Self::Limit(_) => 422,
+            Self::Internal(_) => 500,
         }
     }
 }
@@ -88,6 +94,15 @@ impl QueryError {
 impl From<admission::Busy> for QueryError {
     fn from(busy: admission::Busy) -> Self {
         Self::Busy(busy.to_string())
+    }
+}
+
+impl From<&JoinError> for QueryError {
+    fn from(error: &JoinError) -> Self {
+        match error.is_panic() {
+            true => Self::Internal(error.to_string()),
+            false => Self::Unavailable(format!("the query was cut short: {error}")),
+        }
     }
 }
 
@@ -117,15 +132,18 @@ impl From<QueryError> for DataFusionError {
 
 impl From<DataFusionError> for QueryError {
     fn from(error: DataFusionError) -> Self {
-        let mut causes = std::iter::successors(Some(&error as &(dyn Error + 'static)), |&cause| cause.source());
+        let causes = || std::iter::successors(Some(&error as &(dyn Error + 'static)), |&cause| cause.source());
         let named = |message: String| {
             TYPE_NAMES.iter().fold(without_numbers(&message), |message, (arrow, sql)| message.replace(arrow, sql))
         };
         let root = error.find_root();
-        let mistake = match (causes.find_map(|cause| cause.downcast_ref::<Self>()), root) {
+        let mistake = match (causes().find_map(|cause| cause.downcast_ref::<Self>()), root) {
             (Some(Self::Invalid(message)), _) => return Self::Invalid(named(message.clone())),
             (Some(Self::Mistaken(mistake, message)), _) => return mistake.of(named(message.clone())),
             (Some(ours), _) => return ours.clone(),
+            (None, _) if let Some(task) = causes().find_map(|cause| cause.downcast_ref::<JoinError>()) => {
+                return task.into();
+            }
             (None, DataFusionError::ResourcesExhausted(cause)) => {
                 tracing::debug!(cause, "a query ran out of memory");
                 return Self::Limit(
@@ -136,7 +154,7 @@ impl From<DataFusionError> for QueryError {
                 tracing::warn!(%cause, "a query's rows cannot be spilled");
                 return Self::out_of_disk();
             }
-            (None, DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_)) => {
+            (None, DataFusionError::IoError(_)) => {
                 return Self::Unavailable(root.strip_backtrace());
             }
             (None, DataFusionError::SQL(..)) => Mistake::Syntax,

@@ -15,6 +15,7 @@ mod gaps;
 mod groups;
 mod memory;
 mod plan;
+mod recursion;
 mod render;
 mod scatter;
 mod session;

@@ -3,8 +3,8 @@
 use crate::engine::{QueryClass, Share};
 use crate::memory::Pool;
 use crate::plan::{
-    binder, exactness, finish::finished, limits, names, narrowing::narrow, parameters, passes, size, syntax, ties,
-    using, zones,
+    announced, binder, exactness, finish::finished, limits, names, narrowing::narrow, parameters, passes, size, syntax,
+    ties, using, zones,
 };
 use crate::scatter::Scattering;
 use crate::supervision::{Running, Supervisor};
@@ -20,7 +20,9 @@ use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList, SchemaProvider,
 };
 use datafusion::datasource::memory::MemorySourceConfig;
-use datafusion::execution::{SessionState, TaskContext, context::SQLOptions, runtime_env::RuntimeEnv};
+use datafusion::execution::{
+    SessionState, SessionStateBuilder, TaskContext, context::SQLOptions, runtime_env::RuntimeEnv,
+};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, displayable};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
@@ -86,6 +88,7 @@ pub struct Session {
     catalog: Arc<MemoryCatalogProvider>,
     state: Arc<SessionState>,
     zone: Zone,
+    hex_is_text: bool,
 }
 
 impl Session {
@@ -107,7 +110,8 @@ impl Session {
         catalogs.register_catalog(CATALOG.into(), catalog.clone());
         state.register_catalog_list(Arc::new(catalogs));
         let tables = Arc::new(Tables { snapshot, user: user.clone(), extra: Default::default() });
-        let session = Self { engine, share, memory, tables, catalog, state: Arc::new(state), zone: Zone::default() };
+        let (state, zone) = (Arc::new(state), Zone::default());
+        let session = Self { engine, share, memory, tables, catalog, state, zone, hex_is_text: false };
         session.add_schema(SCHEMA, session.tables.clone());
         session.in_zone(Zone::default())
     }
@@ -117,6 +121,13 @@ impl Session {
         let calls = Arc::new(CallPlanner(zone.clone()));
         Arc::make_mut(&mut self.state).register_relation_planner(calls).expect("a state takes any planner");
         Self { zone, ..self }
+    }
+
+    /// Addresses, hashes and bytes mean what their hex would as `text`, as a PostgreSQL server that imports them assumes.
+    pub fn with_hex_as_text(self) -> Self {
+        let planners = [&[Arc::new(announced::HexAsText) as _], self.state.expr_planners()].concat();
+        let state = SessionStateBuilder::new_from_existing(Arc::unwrap_or_clone(self.state));
+        Self { state: Arc::new(state.with_expr_planners(planners).build()), hex_is_text: true, ..self }
     }
 
     pub fn snapshot(&self) -> &Snapshot {
@@ -291,6 +302,7 @@ impl Session {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
+        let plan = if self.hex_is_text { announced::with_hex_as_text(plan)? } else { plan };
         Ok((using::with_keys(plan)?, memory))
     }
 

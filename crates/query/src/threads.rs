@@ -51,7 +51,7 @@ where
     async move {
         let outcome = task.join_next().await.expect("a task was spawned");
         scope.finish();
-        outcome.map_err(|error| QueryError::Unavailable(format!("the query was cut short: {error}")))?
+        outcome.map_err(|error| QueryError::from(&error))?
     }
 }
 

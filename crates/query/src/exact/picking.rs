@@ -10,9 +10,9 @@ use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::{Result, ScalarValue, utils::SingleRowListArrayBuilder};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::format_state_name;
-use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, Signature, Volatility};
+use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, Signature};
 use datafusion::physical_expr::expressions::Literal;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Picking {
@@ -27,13 +27,11 @@ impl AggregateUDFImpl for Picking {
     }
 
     fn signature(&self) -> &Signature {
-        static FLOATS: LazyLock<Signature> =
-            LazyLock::new(|| Signature::exact(vec![DataType::Float64; 2], Volatility::Immutable));
-        if *self == Self::Interpolated { &FLOATS } else { &AS_GIVEN }
+        &AS_GIVEN
     }
 
     fn return_type(&self, args: &[DataType]) -> Result<DataType> {
-        Ok(args[0].clone())
+        Ok(if *self == Self::Interpolated { DataType::Float64 } else { args[0].clone() })
     }
 
     fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {

@@ -229,7 +229,11 @@ fn parse(format: &str, text: &str) -> Result<i64, QueryError> {
         let date = jiff::civil::Date::new(time.year()?, time.month().unwrap_or(1), time.day().unwrap_or(1)).ok()?;
         // A separator would be read as the year's sign, and a leap second as the second before it.
         let is_plain = date.year() > 0 && !text.contains(":60") && !contradicts_itself(format, text.trim(), &time);
-        is_plain.then(|| date.at(hour, minute, second, 0).duration_since(EPOCH).as_micros() as i64)
+        // PostgreSQL reads a longer fraction as a whole number of its units.
+        let places = [("%6f", 6), ("%3f", 3)].into_iter().find(|(end, _)| format.ends_with(end));
+        let fits = places.is_none_or(|(_, most)| text.trim().rsplit('.').next().is_some_and(|it| it.len() <= most));
+        let nanos = time.subsec_nanosecond().unwrap_or_default();
+        (is_plain && fits).then(|| date.at(hour, minute, second, nanos).duration_since(EPOCH).as_micros() as i64)
     };
     micros().map_or_else(|| invalid!("'{text:.100}' is not a date with a year in the format that was given"), Ok)
 }

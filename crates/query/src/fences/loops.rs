@@ -2,16 +2,16 @@
 //!
 //! DataFusion would spill it instead. Each partition then gives the unmatched rows for itself.
 
-use super::{Fence, FenceExec, Plan};
+use super::{Fence, FenceExec, Plan, afresh};
 use crate::memory::Copying;
 use datafusion::arrow::array::RecordBatch;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DataFusionError, Result, internal_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{Partitioning, expressions::UnKnownColumn};
+use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
-use datafusion::physical_plan::execution_plan::{replace_children_if_necessary as over, reset_plan_states};
-use datafusion::physical_plan::{ExecutionPlanProperties, work_table::WorkTableExec};
+use datafusion::physical_plan::execution_plan::replace_children_if_necessary as over;
 use datafusion::physical_plan::{joins::NestedLoopJoinExec, repartition::RepartitionExec};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -29,8 +29,7 @@ pub(super) struct Run {
 pub(super) fn never_spilled(step: Plan) -> Result<Transformed<Plan>> {
     let Some(join) = step.downcast_ref::<NestedLoopJoinExec>() else { return Ok(Transformed::no(step)) };
     let sides = vec![fenced(join.left().clone(), Fence::Once), join.right().clone()];
-    // The rows of a recursion's last round can be taken only once.
-    let is_swappable = join.join_type().supports_swap() && !step.exists(|it| Ok(it.is::<WorkTableExec>()))?;
+    let is_swappable = join.join_type().supports_swap();
     let join = over(step, sides)?;
     Ok(Transformed::yes(if is_swappable { fenced(join, Fence::Swappable) } else { join }))
 }
@@ -69,8 +68,8 @@ fn swapped(join: &Plan) -> Result<Plan> {
     let [left, right] = join.children()[..] else { return internal_err!("a join has two sides") };
     let partitioning = join.output_partitioning().clone();
     let dealt = Partitioning::RoundRobinBatch(partitioning.partition_count());
-    let kept: Plan = Arc::new(CoalescePartitionsExec::new(reset_plan_states(bare(right))?));
-    let passing: Plan = Arc::new(RepartitionExec::try_new(reset_plan_states(bare(left))?, dealt)?);
+    let kept: Plan = Arc::new(CoalescePartitionsExec::new(afresh(bare(right))?));
+    let passing: Plan = Arc::new(RepartitionExec::try_new(afresh(bare(left))?, dealt)?);
     let copied = Copying::of(join).into_iter().flatten().zip([kept, passing]);
     let mut sides: Vec<_> = copied.map(|(copying, side)| fenced(side, Fence::Copied(copying))).collect();
     sides[0] = fenced(sides[0].clone(), Fence::Once);

@@ -9,24 +9,39 @@ pub(crate) use {orders::ForgetOrders, orders::derive_no_orders, restraint::Restr
 
 use crate::groups::with_quick_groups;
 use crate::memory::{Copying, Seen};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use crate::recursion::with_own_rounds;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, Statistics, resources_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs, execute_stream,
 };
+use datafusion::physical_plan::{sorts::sort::SortExec, stream::RecordBatchStreamAdapter};
 use futures::{StreamExt, stream};
 use std::sync::atomic::Ordering::SeqCst;
 use std::{fmt, sync::Arc, task::Poll};
 
-type Plan = Arc<dyn ExecutionPlan>;
+pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 
 /// Runs `plan`, with the steps that no rule knows, and that cannot be sent to another node.
 pub(crate) fn execute(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
     let fenced = plan.transform_up(pacing::paced)?.data.transform_up(loops::never_spilled)?.data;
-    execute_stream(with_quick_groups(fenced)?, context)
+    execute_stream(with_quick_groups(fenced.transform_up(with_own_rounds)?.data)?, context)
+}
+
+/// A copy of `plan` that has not run, and shares nothing with a run of `plan`.
+pub(crate) fn afresh(plan: Plan) -> Result<Plan> {
+    Ok(plan.transform_up(|step| with_own_state(step).map(Transformed::yes))?.data)
+}
+
+/// The same for one step. DataFusion's copy of a top-N shares the worst key that it still wants, so one run would drop
+/// rows for what another has seen.
+pub(crate) fn with_own_state(step: Plan) -> Result<Plan> {
+    match step.downcast_ref::<SortExec>() {
+        Some(sort) => Arc::new(sort.with_fetch(None).with_fetch(sort.fetch())).reset_state(),
+        None => step.reset_state(),
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -129,7 +144,7 @@ impl ExecutionPlan for FenceExec {
             Fence::Swappable => {
                 loops::either_way(self.input.clone(), self.run.clone(), batches, partition, context).boxed()
             }
-            Fence::Yielding => pacing::yielding(batches).boxed(),
+            Fence::Yielding => pacing::yielding(pacing::cut(batches, &context)).boxed(),
             Fence::Aside => pacing::aside(batches).boxed(),
             Fence::Copied(copying) => {
                 let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());

@@ -5,18 +5,19 @@
 //! runtime's threads, and its condition looks whether it has been stopped.
 
 use super::{Fence, FenceExec, Plan};
-use crate::stop;
 use crate::threads::{forward, preemptible, produce_on};
+use crate::{engine::BATCH_ROWS, stop};
 use datafusion::arrow::{array::RecordBatch, datatypes::Schema};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{JoinType, Result};
-use datafusion::execution::SendableRecordBatchStream;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::{PhysicalExpr, expressions::lit};
 use datafusion::physical_plan::joins::{
     HashJoinExec, NestedLoopJoinExec, NestedLoopJoinExecBuilder, utils::JoinFilter,
 };
 use datafusion::physical_plan::{coop::CooperativeExec, filter::FilterExec, projection::ProjectionExec};
+use datafusion::physical_plan::{metrics::SplitMetrics, stream::BatchSplitStream};
 use futures::{Stream, StreamExt, stream};
 use std::time::{Duration, Instant};
 use std::{fmt, sync::Arc};
@@ -56,6 +57,14 @@ fn with_stoppable_condition(step: &Plan) -> Result<Option<Plan>> {
         Ok(Some(Arc::new(NestedLoopJoinExecBuilder::from(join).with_filter(Some(condition)).build()?)))
     } else {
         Ok(None)
+    }
+}
+
+/// Scans and lists choose their own batches. These are cut only where [`Config::batch_rows`](crate::Config) is lowered.
+pub(super) fn cut(batches: SendableRecordBatchStream, context: &TaskContext) -> SendableRecordBatchStream {
+    match context.session_config().batch_size() {
+        BATCH_ROWS.. => batches,
+        rows => Box::pin(BatchSplitStream::new(batches, rows, SplitMetrics::new(&Default::default(), 0))),
     }
 }
 

@@ -5,6 +5,7 @@
 
 use super::lookups;
 use super::names::{hidden, own_name_of};
+use super::opaque::HiddenParts;
 use crate::error::{invalid, unsupported_subquery};
 use crate::exact::function::Exact;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -48,6 +49,9 @@ pub(super) fn scalar(mut subquery: Subquery) -> Result<Expr> {
         let value = when(having.predicate.clone(), result.clone().unalias()).end()?;
         let named = value.alias(results.schema.field(0).name());
         subquery.subquery = Arc::new(LogicalPlanBuilder::from(having.input.clone()).project([named])?.build()?);
+    }
+    if let Some(value) = lookups::total_taken_out(&subquery, scalar)? {
+        return Ok(value);
     }
     // DataFusion forgets that there may be no row.
     let mut value = Exact::Nullable;
@@ -128,7 +132,6 @@ fn check_step(plan: &LogicalPlan, above: Above) -> Result<()> {
 fn pass(plan: &LogicalPlan, above: Above) -> Result<Result<Above, &'static str>> {
     let stepped = Above { has_steps: true, ..above };
     let grouped = Above { has_grouping: true, is_test: false, ..stepped };
-    let has_limit = |plan: &LogicalPlan| plan.exists(|step| Ok(matches!(step, LogicalPlan::Limit(_))));
     Ok(match plan {
         LogicalPlan::SubqueryAlias(_) => Ok(above),
         LogicalPlan::Projection(results) => {
@@ -154,7 +157,6 @@ fn pass(plan: &LogicalPlan, above: Above) -> Result<Result<Above, &'static str>>
         LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => Err("ORDER BY, LIMIT or OFFSET"),
         LogicalPlan::Join(join) => {
             match (join.join_type, is_correlated(&join.left), !references_past_left(join).is_empty()) {
-                (_, true, _) if has_limit(&join.right)? => Err("a join with a LIMIT"),
                 (JoinType::Inner, ..) | (JoinType::Left, _, false) | (_, false, false) => Ok(stepped),
                 _ => Err("an outer join or a set operation"),
             }
@@ -201,10 +203,15 @@ pub(super) fn on_columns(filter: Filter) -> Result<LogicalPlan> {
     }
 }
 
-/// Type coercion can put a cast on a column that is compared, and simplifying can make a constant of a result.
+/// Type coercion can put a cast on a column that is compared. Simplifying can make a constant of a result, or of all
+/// that a lateral subquery asks of the outer row.
 fn check_simplified(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let with_columns = |step| match step {
+    let with_columns = |step: LogicalPlan| match step {
         LogicalPlan::Filter(filter) => on_columns(filter).map(Transformed::yes),
+        LogicalPlan::Join(_) | LogicalPlan::SubqueryAlias(_) => step.map_children(|input| match input {
+            LogicalPlan::Subquery(rows) => lateral(rows).map(Transformed::yes),
+            other => Ok(Transformed::no(other)),
+        }),
         other => Ok(Transformed::no(other)),
     };
     let plan = plan.transform_up_with_subqueries(with_columns)?.data;
@@ -212,14 +219,7 @@ fn check_simplified(plan: LogicalPlan) -> Result<LogicalPlan> {
         Expr::ScalarSubquery(value) => check(value, false).map(|()| TreeNodeRecursion::Continue),
         _ => Ok(TreeNodeRecursion::Continue),
     };
-    plan.apply_with_subqueries(|step| {
-        for input in step.inputs() {
-            if let LogicalPlan::Subquery(lateral) = input {
-                check(lateral, false)?;
-            }
-        }
-        step.apply_expressions(|expr| expr.apply(check_value))
-    })?;
+    plan.apply_with_subqueries(|step| step.apply_expressions(|expr| expr.apply(check_value)))?;
     Ok(plan)
 }
 
@@ -322,7 +322,13 @@ fn lateral_as_join(step: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Tr
     })
 }
 
-fn as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+fn as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    let mut parts = HiddenParts::default();
+    let plan = shown_as_joins(parts.hide(plan)?, config)?.data;
+    parts.show(plan, |part| as_joins(part, config))
+}
+
+fn shown_as_joins(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     plan.transform_up_with_subqueries(|step| {
         with_carried_columns(step)?.transform_data(|step| DecorrelatePredicateSubquery::new().rewrite(step, config))
     })?
@@ -350,12 +356,12 @@ impl OptimizerRule for Decorrelate {
             other => other?,
         };
         // A later pass would try again, after the conditions have moved to steps that were not checked.
-        plan.data.apply_with_subqueries(|step| match step {
+        plan.apply_with_subqueries(|step| match step {
             LogicalPlan::Filter(_) if step.contains_outer_reference() => unsupported_subquery(),
             LogicalPlan::Join(join) if names_farther_row(join) => unsupported_subquery(),
             _ => Ok(TreeNodeRecursion::Continue),
         })?;
-        Ok(plan)
+        Ok(Transformed::yes(plan))
     }
 }
 

@@ -1,18 +1,24 @@
 //! Where DataFusion would misread a `WITH`.
 
-use super::names::{all_of, normalized};
+use super::names::{all_of, normalized, table_alias};
 use super::walk::{Node, Step::*, Tree};
-use super::{lineage, widths};
+use super::{exactness::exact_cast, lineage, widths};
 use crate::exact::{NUMERIC, WHOLE, function::Exact, is_whole};
 use crate::{QueryError, error::invalid, type_name};
 use datafusion::arrow::datatypes::DataType::{Date32, Timestamp};
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::{Result, tree_node::Transformed};
+use datafusion::common::{DFSchema, Result, TableReference, tree_node::Transformed};
+use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection, RecursiveQuery};
-use datafusion::sql::sqlparser::ast::{Cte, Query, SetExpr, TableFactor};
-use std::fmt::Display;
+use datafusion::sql::sqlparser::ast::{Cte, Ident, Query, SetExpr, TableFactor};
+use std::{fmt::Display, sync::Arc};
+
+/// Begins the alias of a recursive step, before the name of its CTE.
+const STEP: &str = "\u{1f}step of ";
 
 pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
+    // It changes no row in PostgreSQL. DataFusion would plan a kind of step that no check here knows.
+    query.with.iter_mut().flat_map(|with| &mut with.cte_tables).for_each(|cte| cte.materialized = None);
     for cte in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
         let is_recursive = names_itself(cte);
         let Query { with, body, order_by, limit_clause, fetch, .. } = &mut *cte.query;
@@ -24,10 +30,11 @@ pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
                     Unsupported: "{} is recursive, so it cannot have its own WITH, ORDER BY or LIMIT", cte.alias.name
                 );
             }
-            // DataFusion casts the step's results to the first rows' types. In a subquery, they keep their own.
+            // In a subquery, the step's results keep their own types.
             SetExpr::SetOperation { right, .. } if is_recursive => {
-                let step =
-                    TableFactor::Derived { lateral: false, subquery: in_brackets(right), alias: None, sample: None };
+                let alias =
+                    Some(table_alias(Ident::with_quote('"', format!("{STEP}{}", normalized(&cte.alias.name))), []));
+                let step = TableFactor::Derived { lateral: false, subquery: in_brackets(right), alias, sample: None };
                 *right = all_of(Some(step)).body;
             }
             // It drops the clauses around any other union, unless that is in parentheses.
@@ -38,7 +45,39 @@ pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
     Ok(())
 }
 
-/// Refuses a step whose results would lose something in the types of the first rows, as PostgreSQL does.
+/// Tells DataFusion's planner that a recursive step has the types of the first rows. Its own rules would refuse steps
+/// that PostgreSQL takes, even text for text. [`with_first_types`] judges the true types, once those are known.
+#[derive(Debug)]
+pub(crate) struct StepsAsFirstRows;
+
+impl RelationPlanner for StepsAsFirstRows {
+    fn plan_relation(
+        &self,
+        mut relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        let TableFactor::Derived { alias, .. } = &mut relation else {
+            return Ok(RelationPlanning::Original(Box::new(relation)));
+        };
+        let Some(marked) = alias.take_if(|alias| alias.name.value.starts_with(STEP)) else {
+            return Ok(RelationPlanning::Original(Box::new(relation)));
+        };
+        let first =
+            context.get_cte(&TableReference::bare(&marked.name.value[STEP.len()..])).map(|rows| rows.schema().clone());
+        let mut step = context.plan(relation)?;
+        if let Some(first) = first.filter(|first| first.fields().len() == step.schema().fields().len()) {
+            let retyped = step.schema().iter().zip(first.fields()).map(|((table, own), first)| {
+                (table.cloned(), Arc::new(own.as_ref().clone().with_data_type(first.data_type().clone())))
+            });
+            let schema = DFSchema::new_with_metadata(retyped.collect(), step.schema().metadata().clone())?;
+            let columns = step.schema().iter().map(Expr::from).collect();
+            step = LogicalPlan::Projection(Projection::try_new_with_schema(columns, step.into(), schema.into())?);
+        }
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(step, None))))
+    }
+}
+
+/// Casts a step's results to the types of the first rows. Refuses one that would lose something, as PostgreSQL does.
 pub(super) fn with_first_types(mut query: RecursiveQuery) -> Result<LogicalPlan> {
     let (first, step) = (query.static_term.schema(), query.recursive_term.clone());
     for (to, from) in first.fields().iter().zip(step.inputs()[0].schema().fields()) {
@@ -55,14 +94,19 @@ pub(super) fn with_first_types(mut query: RecursiveQuery) -> Result<LogicalPlan>
         }
     }
     check_widths(&query)?;
-    let bounded = step.schema().iter().enumerate().map(|(nth, (table, field))| {
-        let (column, bits) = (Expr::from((table, field)), widths::bits_of(lineage::of_output(&query.static_term, nth)));
-        match (field.data_type().is_integer(), bits) {
-            (true, 16 | 32) => Exact::Within(bits).call(vec![column]).alias_qualified(table.cloned(), field.name()),
-            _ => column,
+    let fitted = step.schema().iter().zip(first.fields()).enumerate().map(|(nth, ((table, field), to))| {
+        let mut value = Expr::from((table, field));
+        if field.data_type() != to.data_type() {
+            value = exact_cast(value, to.data_type(), step.schema())?;
         }
+        let bits = widths::bits_of(lineage::of_output(&query.static_term, nth));
+        if to.data_type().is_integer() && matches!(bits, 16 | 32) {
+            value = Exact::Within(bits).call(vec![value]);
+        }
+        Ok(if value.try_as_col().is_some() { value } else { value.alias_qualified(table.cloned(), field.name()) })
     });
-    query.recursive_term = LogicalPlanBuilder::from(step.clone()).project(bounded.collect::<Vec<_>>())?.build()?.into();
+    let fitted: Vec<_> = fitted.collect::<Result<_>>()?;
+    query.recursive_term = LogicalPlanBuilder::from(step.clone()).project(fitted)?.build()?.into();
     Ok(LogicalPlan::RecursiveQuery(query))
 }
 

@@ -38,6 +38,13 @@ pub(crate) fn exact_constant(expr: Expr) -> Result<Expr> {
     Ok(expr.transform_up(|part| Ok(Transformed::yes(widths::bounded(exact(part)?, &[], &schema))))?.data)
 }
 
+/// The exact form of a cast of `value`, which is exact already.
+pub(super) fn exact_cast(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
+    let cast = datafusion::logical_expr::cast(value, to.clone());
+    supported::types::check(&cast, schema)?;
+    exact_expr(cast, schema)
+}
+
 /// `outer` has the final inputs of the enclosing queries.
 fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPlan>> {
     let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
@@ -104,7 +111,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
             }
             correlated::without_keys(&mut join);
             join.filter = join.filter.map(|filter| with_unknowns(filter, Place::Tested, &schema)).transpose()?;
-            repeats::counted(join)?
+            super::lookups::as_columns(&join)?.map_or_else(|| repeats::counted(join), Ok)?
         }
         other => other,
     };
@@ -249,6 +256,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarSubquery(subquery) => return correlated::scalar(subquery.clone()),
         Expr::Exists(test) => correlated::check(&test.subquery, true)?,
         Expr::AggregateFunction(call) => {
+            floats::interpolate_floats(call, schema)?;
             if matches!(call.func.name(), "string_agg" | "array_agg") {
                 intervals::order_by_length(&mut call.params.order_by, schema);
             }

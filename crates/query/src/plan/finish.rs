@@ -35,7 +35,9 @@ pub(super) fn rewritten(plan: LogicalPlan, rewrite: &mut Rewrite) -> Result<Logi
 /// Puts a kernel of ours in place of one that fails or is far slower on the chain's types. Refuses a subquery that has none.
 fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     match &mut expr {
-        Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) => unsupported_subquery(),
+        Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) | Expr::OuterReferenceColumn(..) => {
+            unsupported_subquery()
+        }
         Expr::ScalarSubquery(value) if !value.outer_ref_columns.is_empty() => unsupported_subquery(),
         Expr::AggregateFunction(call)
             if call.func.name() == "count"

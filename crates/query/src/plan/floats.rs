@@ -28,6 +28,16 @@ pub(super) fn keep_extremes_finite(call: &mut AggregateFunction, schema: &DFSche
     Ok(())
 }
 
+/// `percentile_cont` works on floats, to which it may not round an exact number unasked.
+pub(super) fn interpolate_floats(call: &mut AggregateFunction, schema: &DFSchema) -> Result<()> {
+    for arg in call.params.args.iter_mut().filter(|_| call.func.name() == "percentile_cont") {
+        if arg.get_type(schema)? != Float64 {
+            *arg = cast(std::mem::take(arg), Float64);
+        }
+    }
+    Ok(())
+}
+
 /// Spells an operand of `||`.
 pub(super) fn as_text(operand: &mut Expr, data_type: &DataType) {
     if data_type.is_floating() || *data_type == crate::exact::WHOLE {

@@ -33,7 +33,11 @@ pub(super) fn to_write(format: &str) -> Result<String> {
 
 /// For `to_date` and `to_timestamp`.
 pub(super) fn to_read(format: &str) -> Result<String> {
-    translated(format, &READ)
+    // A fraction is read only at the end, where no other field can take some of its digits.
+    match [(".US", ".%6f"), (".MS", ".%3f")].iter().find_map(|(end, it)| Some((format.strip_suffix(end)?, it))) {
+        Some((whole, fraction)) if !whole.is_empty() => Ok(translated(whole, &READ)? + fraction),
+        _ => translated(format, &READ),
+    }
 }
 
 fn translated(mut rest: &str, patterns: &[(&str, &str)]) -> Result<String> {

@@ -92,3 +92,26 @@ fn terms(expr: &Expr) -> Result<usize> {
     })?;
     Ok(terms)
 }
+
+/// The half of DataFusion's `ProjectionPushdown` that merges lists of results into the steps below them. Its other half
+/// computes parts of a join's condition below the join, for rows that their guards would have left out.
+#[derive(Debug)]
+pub(crate) struct MergeProjections;
+
+impl datafusion::physical_optimizer::PhysicalOptimizerRule for MergeProjections {
+    fn optimize(
+        &self,
+        plan: crate::fences::Plan,
+        _: &datafusion::common::config::ConfigOptions,
+    ) -> Result<crate::fences::Plan> {
+        Ok(plan.transform_down(datafusion::physical_plan::projection::remove_unnecessary_projections)?.data)
+    }
+
+    fn name(&self) -> &str {
+        "MergeProjections"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}

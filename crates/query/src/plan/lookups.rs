@@ -1,11 +1,12 @@
 //! Subqueries that DataFusion cannot plan as they are written, rewritten as ones that it can.
 
+use super::correlated::is_correlated;
 use super::names::{hidden, rewrite_step};
-use crate::exact::function::Exact;
-use datafusion::common::Result;
+use crate::{error::unsupported_subquery, exact::function::Exact};
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{JoinType, Result};
 use datafusion::functions_aggregate::expr_fn::{array_agg, first_value};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Subquery, ident, lit};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Subquery, ident, lit, when};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator as Op, SetExpr, TableAliasColumnDef, TableFactor};
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use std::sync::Arc;
@@ -42,6 +43,69 @@ fn is_total(plan: &LogicalPlan) -> bool {
         }
         other => matches!(other, LogicalPlan::Aggregate(rows) if rows.group_expr.is_empty()),
     }
+}
+
+/// Makes `(select sum(x) from ...) / (select ...)` of `(select sum(x) / (select ...) from ...)`, which is the same since a
+/// total has one row. DataFusion could not tell what such a result is where no row matches. `value` plans the total.
+pub(super) fn total_taken_out(subquery: &Subquery, value: fn(Subquery) -> Result<Expr>) -> Result<Option<Expr>> {
+    let LogicalPlan::Projection(results) = &*subquery.subquery else { return Ok(None) };
+    let (LogicalPlan::Aggregate(total), [result]) = (&*results.input, &results.expr[..]) else { return Ok(None) };
+    if !total.group_expr.is_empty() || !is_correlated(&results.input) || !has_subquery(result)? {
+        return Ok(None);
+    }
+    let mut totals = 0;
+    let outside = |part: Expr| match &part {
+        Expr::ScalarSubquery(inner) if is_correlated(&inner.subquery) => unsupported_subquery(),
+        Expr::OuterReferenceColumn(..) | Expr::Exists(_) | Expr::InSubquery(_) => unsupported_subquery(),
+        // Each would be a copy of the subquery, which the limits on a statement have not counted.
+        Expr::Column(_) if totals > 0 => unsupported_subquery(),
+        Expr::Column(_) => {
+            totals += 1;
+            let rows = LogicalPlanBuilder::from(results.input.clone()).project([part])?.build()?;
+            value(Subquery { subquery: Arc::new(rows), ..subquery.clone() }).map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(part)),
+    };
+    Ok(Some(result.clone().unalias().transform_up(outside)?.data))
+}
+
+fn has_subquery(expr: &Expr) -> Result<bool> {
+    expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_))))
+}
+
+/// Makes more columns of the left side of a lateral subquery that has only results, as in `lateral (select t.a + 1)`.
+pub(super) fn as_columns(join: &Join) -> Result<Option<LogicalPlan>> {
+    let right = if let LogicalPlan::SubqueryAlias(named) = &*join.right { &named.input } else { &join.right };
+    let (LogicalPlan::Subquery(lateral), JoinType::Inner | JoinType::Left) = (&**right, join.join_type) else {
+        return Ok(None);
+    };
+    let LogicalPlan::Projection(results) = &*lateral.subquery else { return Ok(None) };
+    if !matches!(&*results.input, LogicalPlan::EmptyRelation(rows) if rows.produce_one_row) {
+        return Ok(None);
+    }
+    let own = |part: Expr| match part {
+        Expr::OuterReferenceColumn(_, column) if join.left.schema().has_column(&column) => {
+            Ok(Transformed::yes(Expr::Column(column)))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    let (left, added) = (join.left.schema().columns(), join.right.schema().columns());
+    let with_left = |rows: LogicalPlanBuilder, values: Vec<Expr>| {
+        let named =
+            values.into_iter().zip(&added).map(|(value, it)| value.alias_qualified(it.relation.clone(), &it.name));
+        rows.project(left.iter().cloned().map(Expr::Column).chain(named))
+    };
+    let values = results.expr.iter().map(|result| Ok(result.clone().unalias().transform_up(own)?.data));
+    let rows = with_left(LogicalPlanBuilder::from(join.left.clone()), values.collect::<Result<_>>()?)?;
+    let rows = match (join.filter.clone().filter(|test| *test != lit(true)), join.join_type) {
+        (None, _) => rows,
+        (Some(test), JoinType::Inner) => rows.filter(test)?,
+        (Some(test), _) => {
+            let padded = added.iter().map(|column| when(test.clone(), column.clone().into()).end());
+            with_left(rows, padded.collect::<Result<_>>()?)?
+        }
+    };
+    rows.build().map(Some)
 }
 
 /// Works out the subqueries of an aggregate step below it, as results. DataFusion makes no joins for them within it.

@@ -8,12 +8,13 @@
 //! `finish` comes last. Most other modules each mend, or refuse, one kind of thing that DataFusion would answer
 //! differently from PostgreSQL.
 
+pub(crate) mod announced;
 pub(crate) mod binder;
 mod budget;
 pub(crate) mod coercion;
 mod conditions;
 mod correlated;
-mod ctes;
+pub(crate) mod ctes;
 mod dialect;
 pub(crate) mod exactness;
 mod expansion;
@@ -34,6 +35,7 @@ mod moves;
 pub(crate) mod names;
 pub(crate) mod narrowing;
 pub(crate) mod numerics;
+mod opaque;
 pub(crate) mod parameters;
 pub(crate) mod parsing;
 pub(crate) mod passes;

@@ -116,7 +116,8 @@ fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> 
         return Err(Mistake::Unsupported.of("MOVE is not supported"));
     }
     let (dialect, has_inner_join) = (Bounded::new(tokens.len()), has_inner_join(&tokens));
-    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+    // The type in a cast counts as one level more.
+    let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING + 1).with_tokens_with_locations(tokens);
     // It stops at an END after a statement, as if that closed a block.
     match parser.parse_statements().and_then(|all| parser.expect_token(&Token::EOF).map(|_| all)) {
         _ if dialect.is_spent() => Err(too_nested()),

@@ -1,9 +1,11 @@
 //! The optimiser rules that run. One that is not named here does not, also in a later version of DataFusion.
 //!
-//! Each is here because a query cannot run without it, or an ordinary one would read or hold far more.
+//! A query cannot run without some of them. The others are optional: each is here because an ordinary query would
+//! otherwise read or hold far more, and the tests compare answers with and without them.
 
 use super::correlated::Decorrelate;
 use super::floats::GroupByDistinctValue;
+use super::guards::MergeProjections;
 use super::keys::ForgetKeys;
 use super::logic::SimplifyWithUnknowns;
 use super::moves::{FindEqualKeys, PushFiltersToTotals, ReorderPlainJoins};
@@ -13,41 +15,58 @@ use datafusion::optimizer::{self as logical, OptimizerRule};
 use datafusion::physical_optimizer::{self as physical, PhysicalOptimizerRule};
 use std::sync::Arc;
 
-pub(crate) fn logical() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    vec![
-        Arc::new(logical::optimize_unions::OptimizeUnions::new()),
-        Arc::new(SimplifyWithUnknowns),
-        Arc::new(ForgetKeys),
-        Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()),
-        Arc::new(Decorrelate),
-        Arc::new(FindEqualKeys),
-        Arc::new(ForgetKeys),
-        Arc::new(logical::eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
-        Arc::new(logical::eliminate_filter::EliminateFilter::new()),
-        Arc::new(ReorderPlainJoins),
-        Arc::new(logical::eliminate_limit::EliminateLimit::new()),
-        Arc::new(logical::eliminate_outer_join::EliminateOuterJoin::new()),
-        Arc::new(logical::push_down_limit::PushDownLimit::new()),
-        Arc::new(PushFiltersToTotals),
-        Arc::new(GroupByDistinctValue),
-        Arc::new(ForgetKeys),
-        Arc::new(logical::optimize_projections::OptimizeProjections::new()),
-    ]
+type Logical = Arc<dyn OptimizerRule + Send + Sync>;
+type Physical = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
+
+#[derive(PartialEq)]
+enum Need {
+    Required,
+    Optional,
 }
 
-pub(crate) fn physical() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    vec![
-        Arc::new(ReadInOrder),
-        Arc::new(ForgetOrders),
-        Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),
-        Arc::new(CountFromLedger),
-        Arc::new(physical::join_selection::JoinSelection::new()),
-        Arc::new(physical::ensure_requirements::EnsureRequirements::new()),
-        Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new()),
-        Arc::new(physical::projection_pushdown::ProjectionPushdown::new()),
-        Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode()),
-        Arc::new(physical::limit_pushdown::LimitPushdown::new()),
-        Arc::new(physical::ensure_coop::EnsureCooperative::new()),
-        Arc::new(Restrain),
-    ]
+use Need::{Optional, Required};
+
+fn chosen<Rule>(rules: Vec<(Need, Rule)>, with_optional: bool) -> Vec<Rule> {
+    rules.into_iter().filter(|(need, _)| with_optional || *need == Required).map(|(_, rule)| rule).collect()
+}
+
+pub(crate) fn logical(with_optional: bool) -> Vec<Logical> {
+    let rules: Vec<(_, Logical)> = vec![
+        (Optional, Arc::new(logical::optimize_unions::OptimizeUnions::new())),
+        (Required, Arc::new(SimplifyWithUnknowns)),
+        (Required, Arc::new(ForgetKeys)),
+        (Required, Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new())),
+        (Required, Arc::new(Decorrelate)),
+        (Required, Arc::new(FindEqualKeys)),
+        (Required, Arc::new(ForgetKeys)),
+        (Optional, Arc::new(logical::eliminate_duplicated_expr::EliminateDuplicatedExpr::new())),
+        (Optional, Arc::new(logical::eliminate_filter::EliminateFilter::new())),
+        (Optional, Arc::new(ReorderPlainJoins)),
+        (Optional, Arc::new(logical::eliminate_limit::EliminateLimit::new())),
+        (Optional, Arc::new(logical::eliminate_outer_join::EliminateOuterJoin::new())),
+        (Optional, Arc::new(logical::push_down_limit::PushDownLimit::new())),
+        (Optional, Arc::new(PushFiltersToTotals)),
+        (Optional, Arc::new(GroupByDistinctValue)),
+        (Required, Arc::new(ForgetKeys)),
+        (Optional, Arc::new(logical::optimize_projections::OptimizeProjections::new())),
+    ];
+    chosen(rules, with_optional)
+}
+
+pub(crate) fn physical(with_optional: bool) -> Vec<Physical> {
+    let rules: Vec<(_, Physical)> = vec![
+        (Optional, Arc::new(ReadInOrder)),
+        (Required, Arc::new(ForgetOrders)),
+        (Required, Arc::new(physical::output_requirements::OutputRequirements::new_add_mode())),
+        (Optional, Arc::new(CountFromLedger)),
+        (Required, Arc::new(physical::join_selection::JoinSelection::new())),
+        (Required, Arc::new(physical::ensure_requirements::EnsureRequirements::new())),
+        (Optional, Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new())),
+        (Optional, Arc::new(MergeProjections)),
+        (Required, Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode())),
+        (Optional, Arc::new(physical::limit_pushdown::LimitPushdown::new())),
+        (Required, Arc::new(physical::ensure_coop::EnsureCooperative::new())),
+        (Required, Arc::new(Restrain)),
+    ];
+    chosen(rules, with_optional)
 }

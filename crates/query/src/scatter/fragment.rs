@@ -128,7 +128,8 @@ impl Runnable {
             let mut config = ConfigOptions::clone(context.session_config().options());
             config.optimizer.join_reordering = false;
             plan = plan.transform_up(with_smaller_side_built)?.data;
-            plan = rules::physical().iter().try_fold(plan, |plan, rule| rule.optimize(plan, &config))?;
+            let rules = rules::physical(fetcher.cluster.node.optional_rules);
+            plan = rules.iter().try_fold(plan, |plan, rule| rule.optimize(plan, &config))?;
         }
         // Only a fragment that was optimised elsewhere can promise an order.
         Ok(Self { fetcher, source, inputs, plan, may_halve: !is_optimized })
@@ -176,7 +177,7 @@ impl Runnable {
         let new: Vec<_> = old.iter().map(|input| self.for_part(input, part)).collect::<Result<_>>()?;
         let is_built = step.is::<HashJoinExec>() && Arc::ptr_eq(old[0], &new[0]);
         let copy = replace_children_if_necessary(step.clone(), new)?;
-        if is_built || Arc::ptr_eq(&copy, step) { Ok(copy) } else { copy.reset_state() }
+        if is_built || Arc::ptr_eq(&copy, step) { Ok(copy) } else { fences::with_own_state(copy) }
     }
 
     fn input(&self, number: usize, schema: SchemaRef, part: &Part) -> Result<Plan> {

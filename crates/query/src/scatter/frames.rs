@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::{io::Read, sync::Arc};
 
 /// The most rows in a frame or a batch.
-pub(super) const BATCH_ROWS: usize = 8192;
+pub(super) const BATCH_ROWS: usize = crate::engine::BATCH_ROWS;
 
 /// The schema of some frames.
 #[derive(Clone, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ mod spool;
 mod spread;
 mod stage;
 mod task;
+mod unoptimized;
 
 pub(crate) use task::RunTask;
 
@@ -35,7 +36,7 @@ use admission::{Limits, Turns};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::execution::{SessionState, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     gathered_bytes: usize,
     broadcast_bytes: usize,
     memory_bytes: usize,
+    optional_rules: bool,
     /// Bounds the parts that run at once, however many nodes send them.
     turns: Turns,
     outputs: shuffle::Outputs,
@@ -94,19 +96,16 @@ pub(crate) struct Scattering {
     pub state: SessionState,
     /// No exchange is run, and their sizes are guessed. Such a plan can only be shown.
     pub is_explained: bool,
-    /// `state`, without its physical optimiser.
-    direct: SessionState,
     job: Arc<Job>,
 }
 
 impl Scattering {
     pub fn new(mut state: SessionState, cluster: Arc<Cluster>, view: View) -> Self {
         state.config_mut().options_mut().execution.target_partitions = cluster.node.threads;
-        let direct = SessionStateBuilder::new_from_existing(state.clone()).with_physical_optimizer_rules(Vec::new());
         let (here, source) =
             (cluster.node.ledger.vitals().node().clone(), Source { store: cluster.node.store.clone(), view });
         let job = Arc::new(Job { cluster, source, here, failed: Mutex::default() });
-        Self { state, is_explained: false, direct: direct.build(), job }
+        Self { state, is_explained: false, job }
     }
 
     /// `plan` must have its types settled already.
@@ -117,7 +116,7 @@ impl Scattering {
     /// Runs all stages but the last, and gives what is left to run here.
     pub async fn plan(&self, plan: LogicalPlan) -> Result<Plan> {
         let plan = finished(&self.optimize(plan)?)?;
-        let plan = self.direct.query_planner().create_physical_plan(&plan, &self.direct).await?;
+        let plan = unoptimized::unoptimized(&plan, &self.state).await?;
         let config = self.state.config_options();
         let plan = CountFromLedger.optimize(ReadInOrder.optimize(plan, config)?, config)?;
         self.runnable(self.gather(self.place(plan).await?)?)
@@ -144,7 +143,7 @@ impl Node {
         let (home, workers, outputs) = (Handle::current(), workers.handle.clone(), shuffle::Outputs::default());
         let serving = outputs.clone();
         routes.handle_stream(move |call: shuffle::Fetch| serving.serve(call));
-        let &Config { part_segments, gathered_bytes, broadcast_share, memory_bytes, .. } = config;
+        let &Config { part_segments, gathered_bytes, broadcast_share, memory_bytes, optional_rules, .. } = config;
         let broadcast_bytes = memory_bytes / broadcast_share;
         Self {
             ledger,
@@ -158,6 +157,7 @@ impl Node {
             gathered_bytes,
             broadcast_bytes,
             memory_bytes,
+            optional_rules,
             turns,
             outputs,
         }

@@ -7,13 +7,13 @@ use super::codec::{can_be_sent, windows};
 use super::spread::{Key, Spread, column};
 use super::stage::{Manner, Stage};
 use super::{Plan, Scattering, distinct, exchange::Exchange, exec::ScatterExec, firsts::Firsts, input::guessed_bytes};
-use crate::tables::scan::ScanExec;
+use crate::{fences::afresh, tables::scan::ScanExec};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_err};
 use datafusion::physical_expr::{PhysicalExpr, scalar_subquery::ScalarSubqueryExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::execution_plan::{replace_children_if_necessary as over, reset_plan_states};
+use datafusion::physical_plan::execution_plan::replace_children_if_necessary as over;
 use datafusion::physical_plan::{filter::FilterExec, limit::LocalLimitExec, projection::ProjectionExec};
 use datafusion::physical_plan::{recursive_query::RecursiveQueryExec, sorts::sort::SortExec, union::UnionExec};
 use futures::{FutureExt, future::BoxFuture};
@@ -128,7 +128,7 @@ impl Scattering {
             return Ok(None);
         }
         let most_bytes = guessed_bytes(plan).saturating_mul(GUESS_ERROR).max(self.job.cluster.node.broadcast_bytes);
-        let plan = self.runnable(reset_plan_states(plan.clone())?)?;
+        let plan = self.runnable(afresh(plan.clone())?)?;
         let exchange = Exchange::guessed(&self.job, &plan, keys);
         if self.is_explained {
             return Ok(Some(Arc::new(exchange)));

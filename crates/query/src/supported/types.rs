@@ -111,6 +111,9 @@ fn check_operands(form: Form, name: &str, operands: &[Operand]) -> Result<()> {
     let given = operands.iter().take(8).map(Operand::described).collect::<Vec<_>>().join(", ");
     match form {
         Form::Type => invalid!("{given} cannot be cast to {name}"),
+        Form::Aggregate if name == "percentile_cont" && given.starts_with("numeric") => invalid!(
+            Unsupported: "percentile_cont would round an exact number: use percentile_disc, or cast it to double precision"
+        ),
         _ => {
             invalid!(
                 Unsupported: "{name} is not supported for ({given}): see its arguments in the manual, or cast them"

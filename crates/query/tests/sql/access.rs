@@ -133,7 +133,6 @@ async fn deep_nesting_is_refused_or_answered_at_once() {
         select("(X)", 5000, "1"),
         select("interval X", 9000, "1"),
         select("interval X day", 200, "1"),
-        select("cast(X)", 40, "1"),
         select("position(X)", 40, "'a'"),
         format!("select null::{}", nested("X[]", 9000, "int")),
         format!("select null::{}", nested("array<X>", 6000, "int")),
@@ -150,6 +149,7 @@ async fn deep_nesting_is_refused_or_answered_at_once() {
     ];
     let cluster = Cluster::new().await;
     cluster.expect(&refused.map(|sql| (sql, "!limit"))).await;
+    cluster.expect(&[(select("cast(X)", 40, "1"), "!invalid")]).await;
     let joins: String = (0..30).map(|n| format!(" full join (select fund from funds) f{n} using (fund)")).collect();
     let answered = [
         (select("abs(X)", 40, "block"), "3"),

@@ -89,7 +89,7 @@ pub async fn our_answer(cluster: &Cluster, sql: &str, ask: query::Ask) -> Result
 
 pub fn difference(sql: &str, ours: &[String], theirs: &[String]) -> Option<String> {
     let row = (0..ours.len().max(theirs.len())).find(|&row| ours.get(row) != theirs.get(row))?;
-    Some(format!("{}\n  row {row}: {:?}\n  PostgreSQL: {:?}", sql.trim(), ours.get(row), theirs.get(row)))
+    Some(format!("{}\n  row {row}: {:?}\n  expected: {:?}", sql.trim(), ours.get(row), theirs.get(row)))
 }
 
 /// The amount, token and recipient of each transfer.

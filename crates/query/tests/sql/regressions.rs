@@ -1,0 +1,137 @@
+//! Queries that a release of DataFusion answered wrongly here. Each runs on one node, and scattered.
+
+use crate::fixture::*;
+
+async fn expect(cases: &[(impl AsRef<str>, impl AsRef<str>)]) {
+    Cluster::new().await.expect(cases).await;
+    Cluster::wide().await.expect(cases).await;
+}
+
+/// A query for the values of `rows`' column `v` in one text.
+fn listed(rows: &str) -> String {
+    format!("select string_agg(v::text, ',' order by v) from ({rows}) listed")
+}
+
+#[tokio::test]
+async fn a_page_that_is_sorted_again_keeps_its_rows() {
+    let page = "(select block / 10 v, count(*) n from blocks group by 1 order by v desc limit 3 offset 4) page";
+    let cluster = Cluster::new().await;
+    for order in ["v desc", "v desc, n"] {
+        let rows = cluster.rows(&format!("select v from {page} order by {order}")).await;
+        assert_eq!(rows, serde_json::json!([[47], [46], [45]]), "{order}");
+    }
+    expect(&[(listed(&format!("select v + rank() over (order by v desc) * 100 v from {page}")), "147,246,345")]).await;
+}
+
+#[tokio::test]
+async fn a_sort_above_a_limit_keeps_the_rows_that_the_limit_takes() {
+    let largest_of = |rows: &str| format!("select * from (select v from {rows} limit 3) first order by v desc");
+    expect(&[
+        (largest_of("(values (20), (10), (30), (900), (800), (700)) list(v)"), "30"),
+        (largest_of("generate_series(1, 100) series(v)"), "3"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_recursive_union_keeps_the_rows_after_two_that_mirror_each_other() {
+    let trace = "with recursive paid(payer, payee) as (values (1, 2), (1, 3), (2, 3), (3, 2), (3, 4), (3, 5), (5, 6)),
+        flow(token, payer, payee) as (
+            select 7, * from paid where payer = 1 union select token, p.* from flow f join paid p on p.payer = f.payee)
+        select payer * 10 + payee v from flow";
+    let first_rows = "with recursive r(x, a, b) as (values (0, 1, 2), (0, 2, 1), (0, 3, 4) union select * from r)
+        select a * 10 + b v from r";
+    expect(&[(listed(trace), "12,13,23,32,34,35,56"), (listed(first_rows), "12,21,34")]).await;
+}
+
+#[tokio::test]
+async fn each_round_of_a_recursion_starts_afresh() {
+    // The best row of one round is better than all rows of the next.
+    let next_block = "with recursive r(v) as (select 100::bigint union all
+        (select block from r join blocks on block > v and block < 105 order by block limit 1)) select v from r";
+    expect(&[(listed(next_block), "100,101,102,103,104")]).await;
+}
+
+#[tokio::test]
+async fn the_step_of_a_recursion_takes_the_types_of_its_first_rows() {
+    let ends_in = |first: &str, next: &str, last: &str| {
+        let rounds = format!("select 1, {first} union all select n + 1, {next} from r where n < 3");
+        (format!("with recursive r(n, v) as ({rounds}) select v = '{last}' from r where n = 3"), "true")
+    };
+    expect(&[
+        ends_in("'a'", "v || n::text", "a12"),
+        ends_in("0.5", "n", "2"),
+        ends_in("0.5::float8", "n", "2"),
+        ends_in("timestamp '2025-01-01 10:00'", "v::date + 1", "2025-01-03"),
+        ends_in(&format!("'{ALICE}'::address"), &format!("'{BOB}'"), BOB),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_total_beside_the_correlated_rows_of_a_subquery_changes_no_row() {
+    let own = "(select token, count(*) n from transfers where sender = f.wallet group by 1) own";
+    let total = "(select count(*) all_rows from blocks) total";
+    let mut cases = Vec::new();
+    for sides in [format!("{own}, {total}"), format!("{total}, {own}")] {
+        let rows = format!("(select n, all_rows from {sides}) x");
+        cases.extend([
+            (
+                format!("select count(*), min(fund), max(all_rows) from funds f cross join lateral {rows}"),
+                "1 alpha 512",
+            ),
+            (format!("select count(*), count(all_rows) from funds f left join lateral {rows} on n > 0"), "2 1"),
+            (format!("select count(*), min(fund) from funds f where exists (select 1 from {rows})"), "1 alpha"),
+            (format!("select sum((select max(all_rows) from {rows})) from funds f"), "512"),
+        ]);
+    }
+    expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_range_frame_has_all_null_peers_whatever_batches_they_are_in() {
+    let sizes = |frame: &str| {
+        let rows = "(select case when g < 4 then g end k from generate_series(1, 20003) g) keyed";
+        let size = format!("select k, count(*) over (order by k {frame}) n from {rows}");
+        format!("select min(n), max(n) from ({size}) sizes where k is null")
+    };
+    expect(&[
+        (sizes("range between 2 preceding and 1 preceding"), "20000 20000"),
+        (sizes("nulls first range between 2 preceding and 1 preceding"), "20000 20000"),
+        (sizes("range between unbounded preceding and 1 preceding"), "20003 20003"),
+        (sizes("desc range between 1 following and 2 following"), "20000 20000"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn case_labels_addresses_and_hashes() {
+    let label = |subject: &str, first: &str, second: &str| {
+        format!("case {subject} when '{first}' then 'first' when '{second}' then 'second' else 'other' end")
+    };
+    let labels = ["sender", "recipient", "token"].map(|party| label(party, ALICE, BOB)).join(", ");
+    let hashes = label("hash", &header(3).hash().to_string(), &header(4).hash().to_string());
+    expect(&[
+        (format!("select distinct {labels} from transfers where token = '{EDGE}'"), "first second other"),
+        (
+            listed(&format!("select block || {hashes} v from blocks where block between 2 and 4")),
+            "2other,3first,4second",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_guard_holds_in_the_condition_of_a_join_with_no_equality() {
+    let matches = |join: &str, test: &str| {
+        let rows = "(select block b, block % 2 d from blocks where block < 4) b";
+        format!("select count(low) from {rows} {join} (values (0, 1), (2, 9)) band(low, high) on {test}")
+    };
+    expect(&[
+        (matches("join", "case when d > 0 then b / d between low and high else false end"), "2"),
+        (matches("left join", "d > 0 and b / d between low and high"), "2"),
+        (matches("left join", "d = 0 or b / d between low and high"), "6"),
+        (matches("full join", "high > 99 and b / d > 0 or low = 0"), "5"),
+    ])
+    .await;
+}
