@@ -12,6 +12,9 @@ SWAP = "0xd78ad95fa46c994b6551d0da85fc275fe613ce37657fb8d5e3d130840159d822"
 SYNC = "0x1c411e9a96e071241c2f21f7726b17ae89e3cab4c78be50e062b03a9fffbbad1"
 HARMLESS = (APPROVAL, SWAP, SYNC)
 """Those of the manual's list that Corvid emits."""
+TRANSFER_BATCH = "0x4a39dc06d4c0dbc64b70af90fd698a233a518aa5d07e595d983b8c0526c8f7fb"
+MOVING = (TRANSFER, DEPOSIT, TRANSFER_BATCH)
+"""Likewise, of the standard events that show a contract to be a token."""
 LEAST_ADDRESS = 2**96
 
 
@@ -105,7 +108,7 @@ def _unexplained_marks(case: Case, listed_tokens: list[Json]) -> Marks:
     since = {
         event.contract: event.block
         for event in reversed(case.chain.events)
-        if event.topics[:1] == [TRANSFER] or _is_deposit(event)
+        if event.topics and event.topics[0] in MOVING
     }
     since |= {token: 0 for (token,) in listed_tokens}
     counted = {transfer[:3] for transfer in case.chain.transfers}
@@ -115,11 +118,6 @@ def _unexplained_marks(case: Case, listed_tokens: list[Json]) -> Marks:
         if event.contract in since and event[:3] not in counted and not (event.topics and event.topics[0] in HARMLESS)
     ]
     return Marks("unexplained", events, _named_anywhere, since)
-
-
-def _is_deposit(event: Event) -> bool:
-    topics = event.topics
-    return len(topics) == 2 and topics[0] == DEPOSIT and bool(address_in(topics[1])) and len(event.data) == 66
 
 
 def _named_anywhere(event: Event) -> set[str | None]:

@@ -12,8 +12,48 @@ const DEPOSIT: Word = alloy_primitives::hex!("e1fffcc4923d04b559f4d29a8bfc6cda04
 /// Of `Withdrawal(address,uint256)`.
 const WITHDRAWAL: Word = alloy_primitives::hex!("7fcf532c15f0a6db0bd6d0e038bea71d30d808c7d98cb3bf7268a95bf5081b65");
 
-/// The version of [`HARMLESS`]. Stored indexes depend on the list, so a new one needs them built again.
-pub const HARMLESS_VERSION: u64 = 1;
+/// The version of [`HARMLESS`] and [`MOVING`]. Stored indexes depend on both, so a new one needs them built again.
+pub const HARMLESS_VERSION: u64 = 2;
+
+/// The events by which token standards move assets. A contract that emits one, in whatever form, is a token.
+pub const MOVING: [&str; 24] = [
+    // ERC-20 and ERC-721
+    "Transfer(address,address,uint256)",
+    // Wrapped tokens
+    "Deposit(address,uint256)",
+    "Withdrawal(address,uint256)",
+    // ERC-223 and ERC-677
+    "Transfer(address,address,uint256,bytes)",
+    // ERC-777
+    "Sent(address,address,address,uint256,bytes,bytes)",
+    "Minted(address,address,uint256,bytes,bytes)",
+    "Burned(address,address,uint256,bytes,bytes)",
+    // ERC-1155
+    "TransferSingle(address,address,address,uint256,uint256)",
+    "TransferBatch(address,address,address,uint256[],uint256[])",
+    // ERC-1410, whose issuance is in use in two forms
+    "TransferByPartition(bytes32,address,address,address,uint256,bytes,bytes)",
+    "IssuedByPartition(bytes32,address,uint256,bytes)",
+    "IssuedByPartition(bytes32,address,address,uint256,bytes,bytes)",
+    "RedeemedByPartition(bytes32,address,address,uint256,bytes)",
+    // ERC-2309
+    "ConsecutiveTransfer(uint256,uint256,address,address)",
+    // ERC-3475
+    "Transfer(address,address,address,(uint256,uint256,uint256)[])",
+    "Issue(address,address,(uint256,uint256,uint256)[])",
+    "Redeem(address,address,(uint256,uint256,uint256)[])",
+    "Burn(address,address,(uint256,uint256,uint256)[])",
+    // ERC-4626, whose shares may be another contract's
+    "Deposit(address,address,uint256,uint256)",
+    "Withdraw(address,address,address,uint256,uint256)",
+    // ERC-6909
+    "Transfer(address,address,address,uint256,uint256)",
+    // ERC-7540
+    "DepositRequest(address,address,uint256,address,uint256)",
+    "RedeemRequest(address,address,uint256,address,uint256)",
+    // ERC-7984
+    "ConfidentialTransfer(address,address,bytes32)",
+];
 
 /// Events that move no balance of the contract that emits them. `Mint` and `Burn` are left out, since the signatures
 /// that pools use are also those of tokens that rebase.
@@ -40,6 +80,7 @@ pub const HARMLESS: [&str; 19] = [
 ];
 
 static HARMLESS_TOPICS: LazyLock<[Word; HARMLESS.len()]> = LazyLock::new(|| HARMLESS.map(|text| keccak256(text).0));
+static MOVING_TOPICS: LazyLock<[Word; MOVING.len()]> = LazyLock::new(|| MOVING.map(|text| keccak256(text).0));
 
 type Address = [u8; 20];
 
@@ -96,10 +137,10 @@ impl<'a> Event<'a> {
         }
     }
 
-    /// Whether it shows its contract to be a token: it has a transfer's signature, or it wraps.
+    /// Whether it shows its contract to be a token: its signature is in [`MOVING`].
     #[inline]
     pub fn is_of_token(&self) -> bool {
-        self.topics.first() == Some(&TRANSFER) || self.movement().is_some()
+        self.topics.first().is_some_and(|topic0| MOVING_TOPICS.contains(topic0))
     }
 
     /// The addresses that it names, some perhaps twice.
@@ -166,6 +207,15 @@ mod tests {
         for (topics, data, form) in cases {
             assert_eq!(event(topics, data).form(), form, "{topics:?}");
         }
+    }
+
+    #[test]
+    fn a_standard_event_shows_a_token_whatever_its_form_and_is_never_harmless() {
+        for text in MOVING {
+            let topics = [keccak256(text).0];
+            assert!(event(&topics, &[]).is_of_token() && event(&topics, &[]).form() == Some(Form::Other), "{text}");
+        }
+        assert!(!event(&[keccak256("Seized(address)").0], &[]).is_of_token() && !event(&[], &[]).is_of_token());
     }
 
     #[test]

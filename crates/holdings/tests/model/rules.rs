@@ -4,6 +4,7 @@ use crate::naive::{Naive, Transfer};
 use crate::world::{HISTORY, Layout, World};
 use crate::{Trial, ready};
 use alloy_primitives::{Address, B256, U256, hex, keccak256};
+use corvid::token::{HARMLESS, MOVING};
 use corvid::{Block, Height, Position};
 use holdings::{Amount, AsOf, Cursor, Subject};
 use holdings_index::FirstBlocks;
@@ -28,23 +29,25 @@ fn wallets() -> Vec<Address> {
     (0xa0..0xa8).map(Address::repeat_byte).collect()
 }
 
-/// The last two never show themselves to be tokens, and the one before emits only transfers and approvals.
+/// The eighth emits only transfers and approvals, and the next two never show themselves to be tokens. The last two do
+/// so only by events that no rule counts.
 fn contracts() -> Vec<Address> {
-    (0xb0..0xba).map(Address::repeat_byte).collect()
+    (0xb0..0xbc).map(Address::repeat_byte).collect()
 }
 
 fn random_events(rng: &mut StdRng) -> String {
     let mut lines = String::new();
-    for _ in 0..500 {
+    for _ in 0..600 {
         let [from, to] = [(); 2].map(|()| wallets().choose(rng).unwrap().into_word());
         let (value, nth) =
-            (B256::from(U256::from(rng.random_range(0..4)) << rng.random_range(0..150)), rng.random_range(0..10));
+            (B256::from(U256::from(rng.random_range(0..4)) << rng.random_range(0..150)), rng.random_range(0..12));
         let (mut dirty, unknown) = (to, topic("Seized(address)"));
         dirty[3] = 1;
         let kind = match nth {
             7 => rng.random_range(0..2),
             8 | 9 => rng.random_range(7..12),
-            _ => rng.random_range(0..12),
+            10 | 11 => rng.random_range(7..14),
+            _ => rng.random_range(0..14),
         };
         let (topics, data) = match kind {
             0 => (vec![transfer(), from, to], vec![value]),
@@ -58,7 +61,9 @@ fn random_events(rng: &mut StdRng) -> String {
             8 => (vec![unknown], [vec![value; 40], vec![to]].concat()),
             9 => (vec![unknown, dirty], vec![]),
             10 => (vec![from], vec![value]),
-            _ => (vec![topic("Rebase(uint256)")], vec![value]),
+            11 => (vec![topic("Rebase(uint256)")], vec![value]),
+            12 => (vec![topic(MOVING[3..].choose(rng).unwrap()), from, B256::ZERO, to], vec![value, value]),
+            _ => (vec![topic(MOVING[3..].choose(rng).unwrap())], vec![from, to, value]),
         };
         let (block, data) = (rng.random_range(0..HISTORY), hex::encode_prefixed(data.concat()));
         lines += &format!("{}\n", json!({"block": block, "address": contracts()[nth], "topics": topics, "data": data}));
@@ -77,7 +82,7 @@ struct Reading {
 
 impl Reading {
     fn new(blocks: &[Block], as_of: &AsOf) -> Self {
-        let harmless = corvid::token::HARMLESS.map(topic);
+        let (harmless, moving) = (HARMLESS.map(topic), MOVING.map(topic));
         let [transfer, deposit, withdrawal] =
             [transfer(), topic("Deposit(address,uint256)"), topic("Withdrawal(address,uint256)")];
         let mut reading = Self::default();
@@ -104,7 +109,7 @@ impl Reading {
                 _ => None,
             };
             let moved = moved.filter(|(from, to, _)| is_address(from) && is_address(to));
-            reading.tokens.extend((signature == Some(transfer) || moved.is_some()).then_some(token));
+            reading.tokens.extend(signature.is_some_and(|it| moving.contains(&it)).then_some(token));
             if let Some((from, to, true)) = moved {
                 let amount = if rule == TokenRule::NonFungible { Amount::ONE } else { words[words.len() - 1].into() };
                 let (tx_hash, sender, recipient) = (event.tx_hash.into(), address(from), address(to));

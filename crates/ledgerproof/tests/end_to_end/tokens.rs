@@ -83,7 +83,7 @@ async fn no_abi_removes_a_mark_and_a_rule_gives_the_true_balance() -> Result<()>
 
     let before = ask(&world, "reconcile books.csv --at 255")?;
     assert_eq!((&before["breaks"], &before["undecoded"]["wallet_events"]), (&json!([]), &json!(0)));
-    assert_eq!(before["unexplained"], json!({"wallet_events": 1, "tokens": 1, "harmless_version": 1}));
+    assert_eq!(before["unexplained"], json!({"wallet_events": 1, "tokens": 1, "harmless_version": 2}));
     assert_eq!(column(&ask(&world, "unexplained Two")?, "events", "data"), json!([number(750)]));
     assert_eq!(
         column(&ask(&world, &format!("unexplained --of-token {wrapped}"))?, "events", "block"),
@@ -95,7 +95,7 @@ async fn no_abi_removes_a_mark_and_a_rule_gives_the_true_balance() -> Result<()>
     ask(&world, "tokens import tokens.csv")?;
     let after = ask(&world, "reconcile books.csv --at 255")?;
     assert_eq!(column(&after, "breaks", "chain"), json!(["750"]));
-    assert_eq!(after["unexplained"], json!({"wallet_events": 0, "tokens": 0, "harmless_version": 1}));
+    assert_eq!(after["unexplained"], json!({"wallet_events": 0, "tokens": 0, "harmless_version": 2}));
     assert_eq!(
         column(&ask(&world, "statement One --movements")?, "movements", "balance"),
         json!(["1000", "700", "500"])
