@@ -10,8 +10,9 @@ import json
 import re
 import struct
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from itertools import pairwise
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -34,6 +35,7 @@ SMALL_ORDER = {0, 1, PRIME - 1, ORDER_8, PRIME - ORDER_8}
 
 Json = dict[str, Any]
 Form = Callable[[Any], bool]
+Span = tuple[int, int]
 
 
 class Rejected(Exception):
@@ -81,29 +83,30 @@ MARKS: dict[str, Form] = dict.fromkeys(["undecoded", "unexplained"], lambda valu
 LABEL: dict[str, Form] = {"symbol": STRING, "decimals": below(256)} | MARKS
 
 
-def rows(amounts: str, **others: Form) -> Form:
-    return array(record(LABEL, token=ADDRESS, **others, **dict.fromkeys(amounts.split(), AMOUNT)))
+def rows(amounts: str, optional: dict[str, Form] | None = None, /, **others: Form) -> Form:
+    return array(record(LABEL | (optional or {}), token=ADDRESS, **others, **dict.fromkeys(amounts.split(), AMOUNT)))
 
 
+KIND = text("differs|only_in_books|only_on_chain|wallet_not_owned")
 ANSWERS = {
     "holdings": record(rows=rows("amount")),
     "statement": record(rows=rows("opening in out joined left closing internal"), from_block=NUMBER),
     "reconciliation": record(
-        {"books_hash": HASH},
-        rows=rows("books chain difference", fund=STRING, kind=text("differs|only_in_books|only_on_chain")),
+        {"books_hash": HASH, "omitted_funds": NUMBER, "not_in_books": array(STRING)},
+        rows=rows("books chain difference", {"wallet": ADDRESS}, fund=STRING, kind=KIND),
         books=array(record(fund=STRING, token=ADDRESS, amount=AMOUNT)),
         books_sha256=HASH,
         matched=NUMBER,
-        not_in_books=array(STRING),
     ),
 }
 HOLD = record(wallet=ADDRESS, from_block=NUMBER, to_block=nullable(NUMBER))
+CHECKPOINT = record(height=NUMBER, hash=HASH, signature=SIGNATURE)
 BOUND = record(
     {"cut_off_ms": NUMBER},
     block=NUMBER,
     time_ms=NUMBER,
     block_hash=HASH,
-    checkpoint=record(height=NUMBER, hash=HASH, signature=SIGNATURE),
+    checkpoint=CHECKPOINT,
     headers=array(hexadecimal(160)),
     inclusion=array(HASH),
 )
@@ -111,6 +114,7 @@ PARTS = {
     "since": record(size=NUMBER, root=HASH, proof=array(HASH)),
     "bound": BOUND,
     "opening": BOUND,
+    "dispute": record(lower=CHECKPOINT, other=CHECKPOINT),
     "event": record(
         tx_index=NUMBER,
         event_index=NUMBER,
@@ -128,6 +132,7 @@ PARTS = {
             "decoder_digest": HASH,
             "token_rules": array(record(token=ADDRESS, rule=text("wrapped|non_fungible|indexed_amount|unread"))),
             "unexplained": record(wallet_events=NUMBER, tokens=NUMBER, harmless_version=NUMBER),
+            "shared_wallets": array(record(wallet=ADDRESS, funds=array(STRING), other_funds=NUMBER)),
         },
         funds_version=NUMBER,
         decoder_version=NUMBER,
@@ -165,7 +170,8 @@ def parse(file: bytes) -> Json:
         raise Rejected(f"the file is not JSON: {error}") from error
     require(FILE(document), "a member is missing, unknown or not in its one valid form")
     parts = (PARTS.keys() & document.keys()) - {"opening"}
-    require(parts == {"since"} or parts - {"since"} in ({"bound", "report"}, {"bound", "event"}), "it claims nothing")
+    is_bounded = parts - {"since"} in ({"bound", "report"}, {"bound", "event"})
+    require(is_bounded or parts in ({"since"}, {"dispute"}), "it claims nothing")
     return document
 
 
@@ -191,34 +197,42 @@ def check_signature(key: str, signature: str, message: bytes, signer: str) -> No
         raise Rejected(f"the {signer}'s signature does not match") from error
 
 
-def climb(index: int, last: int, seed: bytes, proof: Sequence[bytes]) -> tuple[bytes, bytes]:
-    """Climbs from node `index` of a level that ends at `last`: the roots without and with what is right of it."""
+def halves(start: int, end: int) -> tuple[Span, Span]:
+    middle = start + 2 ** ((end - start - 1).bit_length() - 1)
+    return (start, middle), (middle, end)
+
+
+def path(leaf: int, node: Span, to_edge: bool = False) -> list[Span]:
+    """The subtrees whose hashes prove `leaf`, or else the log that ends with it, from the lowest up."""
+    if node[1] == leaf + 1 and (to_edge or node[0] == leaf):
+        return [node] if to_edge and node[0] else []
+    left, right = halves(*node)
+    return [*path(leaf, left, to_edge), right] if leaf < left[1] else [*path(leaf, right, to_edge), left]
+
+
+def steps(nodes: list[Span], proof: list[str]) -> list[tuple[Span, bytes]]:
+    require(len(nodes) == len(proof), "a proof is too long or too short")
+    return list(zip(nodes, map(raw, proof), strict=True))
+
+
+def climb(leaf: int, seed: bytes, proof: list[tuple[Span, bytes]]) -> tuple[bytes, bytes]:
+    """Climbs from a subtree that ends with `leaf`: the roots without and with what is right of it."""
     left = whole = seed
-    for sibling in proof:
-        require(last > 0, "a proof is too long")
-        while index == last and index % 2 == 0:
-            index, last = index // 2, last // 2
-        if index % 2:
+    for (start, _), sibling in proof:
+        if start < leaf:
             left, whole = sha256(b"\1", sibling, left), sha256(b"\1", sibling, whole)
         else:
             whole = sha256(b"\1", whole, sibling)
-        index, last = index // 2, last // 2
-    require(last == 0, "a proof is too short")
     return left, whole
 
 
 def check_since(since: Json, log: Json) -> None:
-    old, proof = since["size"], [raw(node) for node in since["proof"]]
+    old = since["size"]
     require(1 <= old <= log["size"], "the earlier log is empty or longer")
-    if old == log["size"]:
-        require(not proof and since["root"] == log["root"], "two logs of one size differ")
-        return
-    if old.bit_count() == 1:
-        proof.insert(0, raw(since["root"]))
-    require(bool(proof), "a proof is too short")
-    width = old & -old
-    roots = climb((old - 1) // width, (log["size"] - 1) // width, proof[0], proof[1:])
-    require(roots == (raw(since["root"]), raw(log["root"])), "the log does not extend the earlier one")
+    proof = steps(path(old - 1, (0, log["size"]), to_edge=True), since["proof"])
+    seed = proof.pop(0)[1] if proof and proof[0][0][1] == old else raw(since["root"])
+    roots = raw(since["root"]), raw(log["root"])
+    require(climb(old - 1, seed, proof) == roots, "the log does not extend the earlier one")
 
 
 class Header(NamedTuple):
@@ -230,10 +244,28 @@ class Header(NamedTuple):
     hash: bytes
 
 
+def read_header(leaf: bytes) -> Header:
+    return Header._make((*struct.unpack("<QQ32sQ40x32s32x", leaf), sha256(leaf)))
+
+
+def check_checkpoint(checkpoint: Json, document: Json) -> None:
+    require(checkpoint["height"] % 64 == 63, "no checkpoint stands at that height")
+    place = struct.pack("<QQ", int(document["chain_id"]), checkpoint["height"])
+    message = b"corvid-checkpoint-v1" + place + raw(checkpoint["hash"])
+    check_signature(document["chain_key"], checkpoint["signature"], message, "chain")
+
+
+def check_dispute(lower: Json, other: Json, document: Json) -> None:
+    check_checkpoint(lower, document)
+    check_checkpoint(other, document)
+    require(lower["height"] <= other["height"] and lower["hash"] != other["hash"], "the checkpoints do not conflict")
+    require(document["log"] == {"size": 0, "root": f"0x{sha256().hex()}"}, "a dispute's log is not empty")
+
+
 def check_bound(bound: Json, document: Json) -> Header:
     chain_id, log, checkpoint = int(document["chain_id"]), document["log"], bound["checkpoint"]
     leaves = [raw(header) for header in bound["headers"]]
-    headers = [Header._make((*struct.unpack("<QQ32sQ40x32s32x", leaf), sha256(leaf))) for leaf in leaves]
+    headers = list(map(read_header, leaves))
     require(bool(headers), "there are no headers")
     first, last = headers[0], headers[-1]
     require((first.hash, first.time) == (raw(bound["block_hash"]), bound["time_ms"]), "the first header is another")
@@ -241,15 +273,14 @@ def check_bound(bound: Json, document: Json) -> Header:
         require((header.chain_id, header.height) == (chain_id, height), "a header is of another block")
     require(all(child.parent == parent.hash for parent, child in pairwise(headers)), "the headers do not link")
     require((last.height, last.hash) == (checkpoint["height"], raw(checkpoint["hash"])), "the checkpoint is another")
-    require(last.height % 64 == 63, "no checkpoint stands at that height")
-    message = b"corvid-checkpoint-v1" + struct.pack("<QQ", chain_id, last.height) + last.hash
-    check_signature(document["chain_key"], checkpoint["signature"], message, "chain")
+    check_checkpoint(checkpoint, document)
     cut_off = bound.get("cut_off_ms", first.time)
     require(first.time <= cut_off, "the block is later than its cut-off")
     is_last = first.time == cut_off or (len(headers) > 1 and headers[1].time > cut_off)
     require(is_last, "nothing shows that the block is the last by its cut-off")
     require(first.height < log["size"], "the block is past the log")
-    _, root = climb(first.height, log["size"] - 1, sha256(b"\0", leaves[0]), [raw(node) for node in bound["inclusion"]])
+    proof = steps(path(first.height, (0, log["size"])), bound["inclusion"])
+    _, root = climb(first.height, sha256(b"\0", leaves[0]), proof)
     require(root == raw(log["root"]), "the block is not in the log")
     return first
 
@@ -288,14 +319,25 @@ def total(row: Json, names: str) -> int:
     return sum(int(row[name]) for name in names.split())
 
 
+def check_wallets(breaks: list[Json], funds: list[Json], block: int) -> None:
+    holds = ((fund["name"], hold) for fund in funds for hold in fund["wallets"] if hold["from_block"] <= block)
+    owned = {(name, hold["wallet"]) for name, hold in holds if hold["to_block"] is None or block < hold["to_block"]}
+    for row in breaks:
+        require(("wallet" in row) == (row["kind"] == "wallet_not_owned"), "a break's wallet does not fit its kind")
+        if "wallet" in row:
+            require(row["chain"] == "0" and (row["fund"], row["wallet"]) not in owned, "a wallet's break is false")
+
+
 def check_report(report: Json, block: int) -> None:
     ((kind, answer),) = report["answer"].items()
     lines, funds = answer["rows"], report["funds"]
-    require(rises(lines, "fund", "token"), "a row is repeated or out of order")
+    require(rises(lines, "fund", "token", "wallet"), "a row is repeated or out of order")
     require(len(lines) == report["row_count"], "a row was removed or added")
     require(digest(lines) == raw(report["rows_hash"]), "a row was altered")
     require(rises(report.get("token_rules", []), "token"), "a token's rule is repeated or out of order")
+    require(rises(report.get("shared_wallets", []), "wallet"), "a shared wallet is repeated or out of order")
     if kind == "reconciliation":
+        check_wallets(lines, funds, block)
         require(all(total(row, "books") == total(row, "chain difference") for row in lines), "a row does not add up")
         require(all(fund["name"] is not None for fund in funds) and rises(funds, "name"), "the funds are out of order")
         require(rises(answer["books"], "fund", "token"), "the books are out of order")
@@ -328,22 +370,61 @@ def verify(file: bytes, chain_key: bytes, cluster_keys: list[bytes]) -> Json:
         require("cut_off_ms" in document["opening"], "the opening has no cut-off")
     if "since" in document:
         check_since(document["since"], document["log"])
+    if "dispute" in document:
+        check_dispute(**document["dispute"], document=document)
     signed = {name: member for name, member in document.items() if name != "signature"}
     check_signature(document["cluster_key"], document["signature"], FORMAT.encode() + digest(signed), "cluster")
     return document
 
 
-def check_one_log(documents: list[Json]) -> None:
-    def head(part: Json) -> tuple[int, str]:
-        return part["size"], part["root"]
+def bounds(document: Json) -> list[Json]:
+    return [document[name] for name in ("bound", "opening") if name in document]
 
-    require(len({document["chain_id"] for document in documents}) == 1, "the files are of different chains")
+
+def hashes(document: Json) -> Iterator[tuple[Span | int, bytes]]:
+    """Those that a file gives to subtrees of the log, and to blocks."""
+    whole = 0, document["log"]["size"]
+    yield whole, raw(document["log"]["root"])
+    for bound in bounds(document):
+        yield from steps(path(bound["block"], whole), bound["inclusion"])
+        for height, leaf in enumerate(map(raw, bound["headers"]), bound["block"]):
+            yield (height, height + 1), sha256(b"\0", leaf)
+            yield from [(height, sha256(leaf)), (height - 1, read_header(leaf).parent)][: height + 1]
+    if since := document.get("since"):
+        yield (0, since["size"]), raw(since["root"])
+        yield from steps(path(since["size"] - 1, whole, to_edge=True), since["proof"])
+
+
+def check_no_conflict(documents: list[Json]) -> None:
+    """They are of one chain."""
+    known: dict[Span | int, bytes] = {}
+
+    def from_parts(start: int, end: int) -> bytes | None:
+        if end - start < 2:
+            return None
+        left, right = halves(start, end)
+        first = known.get(left) or from_parts(*left)
+        second = first and (known.get(right) or from_parts(*right))
+        return sha256(b"\1", first, second) if first and second else None
+
+    for blocks, value in (pair for document in documents for pair in hashes(document)):
+        require(known.setdefault(blocks, value) == value, "the files are of two histories")
+    for blocks, value in known.items():
+        require(isinstance(blocks, int) or from_parts(*blocks) in (None, value), "the files are of two histories")
+    highest = max((bound["checkpoint"]["height"] for document in documents for bound in bounds(document)), default=-1)
+    for dispute in (document["dispute"] for document in documents if "dispute" in document):
+        require(highest < dispute["lower"]["height"], "a file rests on blocks that are disputed")
+
+
+def is_one_log(documents: list[Json]) -> bool:
+    head = itemgetter("size", "root")
     documents = sorted(documents, key=lambda document: head(document["log"]), reverse=True)
-    reached = {head(documents[0]["log"])}
+    reached = {head(documents[0]["log"]), (0, f"0x{sha256().hex()}")}
     for document in documents:
-        require(head(document["log"]) in reached, "nothing links the files into one log")
-        if "since" in document:
-            reached.add(head(document["since"]))
+        if head(document["log"]) not in reached or document["chain_id"] != documents[0]["chain_id"]:
+            return False
+        reached.add(head(document.get("since") or document["log"]))
+    return True
 
 
 def claims(document: Json) -> str:
@@ -356,9 +437,21 @@ def claims(document: Json) -> str:
         proved.append("that the log extends the earlier one")
     if "event" in document:
         proved.append("that the event is in its block")
+    if dispute := document.get("dispute"):
+        proved.append("that the chain signed both checkpoints")
+        is_proved = dispute["lower"]["height"] == dispute["other"]["height"]
+        (proved if is_proved else attested).append("that no one history has both")
     if "report" in document:
         attested.append("the whole report: its rows, wallets, tokens' rules, books, versions and counts")
-    return f"  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}."
+    report = document.get("report", {})
+    other_funds = report.get("answer", {}).get("reconciliation", {}).get("not_in_books", [])
+    counts = {
+        "funds that it names and does not certify": len(other_funds),
+        "wallets that several funds own at once": len(report.get("shared_wallets", [])),
+        "tokens' events that are in no balance": report.get("unexplained", {}).get("wallet_events"),
+    }
+    warnings = "".join(f"  WARNING: {what}: {count}.\n" for what, count in counts.items() if count)
+    return f"{warnings}  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}."
 
 
 def key(argument: str) -> bytes:
@@ -367,38 +460,38 @@ def key(argument: str) -> bytes:
     return bytes.fromhex(argument[-64:])
 
 
-def keys(argument: str) -> list[bytes]:
-    return [key(part) for part in argument.split(",")]
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("files", nargs="+", type=Path)
     parser.add_argument("--chain-key", required=True, type=key, action="append")
-    parser.add_argument("--cluster-key", required=True, type=keys, action="extend")
+    parser.add_argument("--cluster-key", required=True, type=lambda it: [*map(key, it.split(","))], action="extend")
     parser.add_argument("--one-log", action="store_true")
     arguments = parser.parse_intermixed_args()
     if len(arguments.chain_key) > 1:
         parser.error("a chain has one key")
     # The first file that is not accepted decides the status.
-    documents, status = [], 0
-    for path in arguments.files:
+    documents, lines, status = [], [], 0
+    for name in arguments.files:
         try:
-            with path.open("rb") as file:
+            with name.open("rb") as file:
                 documents.append(verify(file.read(MAX_FILE_BYTES + 1), arguments.chain_key[0], arguments.cluster_key))
-            print(f"ACCEPTED: {path}\n{claims(documents[-1])}")
+            lines.append(f"ACCEPTED: {name}\n{claims(documents[-1])}")
         except (OSError, MemoryError, UnicodeEncodeError) as error:
-            print(f"error: cannot check {path}: {error}", file=sys.stderr)
+            print(f"error: cannot check {name}: {error}", file=sys.stderr)
             status = status or 2
         except Rejected as reason:
-            print(f"REJECTED: {path}: {reason}")
+            lines.append(f"REJECTED: {name}: {reason}")
             status = status or 1
-    if arguments.one_log and status == 0:
+    if status == 0:
         try:
-            check_one_log(documents)
+            for chain_id in {document["chain_id"] for document in documents}:
+                check_no_conflict([document for document in documents if document["chain_id"] == chain_id])
+            if not is_one_log(documents):
+                require(not arguments.one_log, "nothing links the files into one log")
+                lines.append("No file contradicts another, but nothing here shows that all are of one history.")
         except Rejected as reason:
-            print(f"REJECTED: {reason}")
-            status = 1
+            lines, status = [f"REJECTED: {reason}"], 1
+    print("\n".join(lines))
     return status
 
 

@@ -1,10 +1,10 @@
-//! The one file format, which holds a certificate, an event's proof or a link between two sizes of the log.
+//! The one file format, which holds a certificate, an event's proof, a link between two sizes of the log or a dispute.
 
 use crate::canonical::Members;
 use crate::rejection::Rejection;
 use crate::{Report, canonical};
 use alloy_primitives::{Bytes, FixedBytes};
-use corvid::{Address, B256, B512, Checkpoint, Header, Height, Millis, body};
+use corvid::{Address, B256, B512, CHECKPOINT_INTERVAL, Checkpoint, Header, Height, Millis, body};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub struct Document {
     /// The block before a statement's first, if its start was given as a date.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub opening: Option<Bound>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dispute: Option<Dispute>,
     /// The cluster's, over everything else.
     pub signature: B512,
 }
@@ -44,6 +46,13 @@ pub struct Document {
 pub struct Head {
     pub size: u64,
     pub root: B256,
+}
+
+impl Head {
+    /// A dispute's, which vouches for no block.
+    pub fn empty() -> Self {
+        Self { size: 0, root: ledger::merkle::CompactRange::default().root() }
+    }
 }
 
 /// An earlier head, and the proof that the file's log extends it.
@@ -127,12 +136,31 @@ impl Event {
     }
 }
 
+/// Two checkpoints that the chain's key has signed, and that cannot both be true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dispute {
+    #[serde(with = "StrictCheckpoint")]
+    pub lower: Checkpoint,
+    /// At the same height, or above it and not its descendant.
+    #[serde(with = "StrictCheckpoint")]
+    pub other: Checkpoint,
+}
+
+impl Dispute {
+    /// The one after the checkpoint before `lower`.
+    pub fn first_block(&self) -> Height {
+        self.lower.end() - CHECKPOINT_INTERVAL
+    }
+}
+
 /// What a file is for.
 #[derive(Clone, Copy)]
 pub enum Claim<'a> {
     Certificate(&'a Bound, &'a Report),
     Event(&'a Bound, &'a Event),
     Link(&'a Since),
+    Dispute(&'a Dispute),
 }
 
 impl Document {
@@ -142,11 +170,12 @@ impl Document {
     }
 
     pub fn claim(&self) -> Result<Claim<'_>, Rejection> {
-        match (&self.bound, &self.report, &self.event, &self.since) {
-            (Some(bound), Some(report), None, _) => Ok(Claim::Certificate(bound, report)),
-            (Some(bound), None, Some(event), _) => Ok(Claim::Event(bound, event)),
-            (None, None, None, Some(since)) => Ok(Claim::Link(since)),
-            _ => Err(Rejection("the file is neither a certificate, an event's proof nor a link".into())),
+        match (&self.bound, &self.report, &self.event, &self.since, &self.dispute) {
+            (Some(bound), Some(report), None, _, None) => Ok(Claim::Certificate(bound, report)),
+            (Some(bound), None, Some(event), _, None) => Ok(Claim::Event(bound, event)),
+            (None, None, None, Some(since), None) => Ok(Claim::Link(since)),
+            (None, None, None, None, Some(dispute)) => Ok(Claim::Dispute(dispute)),
+            _ => Err(Rejection("the file is neither a certificate, an event's proof, a link nor a dispute".into())),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Signing a file, and checking it before it is handed out.
 
 use crate::document::{Format, digest, message};
-use crate::{Bound, Document, Event, Head, MAX_FILE_BYTES, Rejection, Report, Signed, Since, canonical};
+use crate::{Bound, Dispute, Document, Event, Head, MAX_FILE_BYTES, Rejection, Report, Signed, Since, canonical};
 use corvid::{B256, B512, Chain};
 use ed25519_dalek::{Signer, SigningKey};
 
@@ -15,6 +15,7 @@ pub struct Draft {
     pub opening: Option<Bound>,
     pub report: Option<Report>,
     pub event: Option<Event>,
+    pub dispute: Option<Dispute>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -27,8 +28,13 @@ pub enum IssueError {
 }
 
 impl Draft {
+    /// One that claims nothing yet.
+    pub fn new(chain: Chain, log: Head) -> Self {
+        Self { chain, log, since: None, bound: None, opening: None, report: None, event: None, dispute: None }
+    }
+
     fn unsigned(self, key: &SigningKey) -> Document {
-        let Self { chain: Chain { id, key: chain_key }, log, since, bound, opening, report, event } = self;
+        let Self { chain: Chain { id, key: chain_key }, log, since, bound, opening, report, event, dispute } = self;
         let (format, chain_id, cluster_key) = (Format::V1, id.to_string(), key.verifying_key().to_bytes().into());
         Document {
             format,
@@ -41,6 +47,7 @@ impl Draft {
             event,
             bound,
             opening,
+            dispute,
             signature: B512::ZERO,
         }
     }
@@ -52,7 +59,11 @@ impl Draft {
     }
 
     /// Signs, and checks the file as its reader will, so that a cluster never hands out one that would be rejected.
+    /// Nor one that names a fund which it does not certify.
     pub fn issue(self, secret: &B256) -> Result<(Vec<u8>, Signed), IssueError> {
+        if self.report.as_ref().is_some_and(|report| !report.other_funds().is_empty()) {
+            return Err(Rejection("it names a fund that it does not certify".into()).into());
+        }
         let key = SigningKey::from_bytes(&secret.0);
         let document = self.unsigned(&key);
         // Signing takes several times the file's size in memory, and does not change that size.

@@ -6,6 +6,7 @@ mod amount;
 mod books;
 mod canonical;
 mod document;
+mod history;
 mod issue;
 mod page;
 pub mod proof;
@@ -20,12 +21,15 @@ mod verify;
 pub use amount::Amount;
 pub use books::{BookEntry, BooksHasher, MAX_LISTED_ENTRIES};
 pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
-pub use document::{Bound, Claim, Document, Event, Head, Since};
+pub use document::{Bound, Claim, Dispute, Document, Event, Head, Since};
+pub use history::{Conflict, check_no_conflict, check_one_log};
 pub use issue::{Draft, IssueError};
 pub use page::PAGE_STYLE;
 pub use prover::{ProofError, Prover, Tree};
 pub use rejection::Rejection;
 pub use replay::{ReplayError, Replayed, replay};
-pub use report::{Answer, Break, BreakKind, Fund, Holding, Line, Report, RuledToken, Undecoded, Unexplained, Wallet};
+pub use report::{
+    Answer, Break, BreakKind, Fund, Holding, Line, Report, RuledToken, SharedWallet, Undecoded, Unexplained, Wallet,
+};
 pub use verdict::Verdict;
-pub use verify::{Keys, Signed, check_one_log, verify};
+pub use verify::{Keys, Signed, verify};

@@ -1,15 +1,15 @@
-//! A verified file as a page fit to print. The template engine escapes all text.
+//! A verified file as a page fit to print. It shows all that the file has, so that its sender knows what is sent.
+//!
+//! The template engine escapes all text.
 
 use crate::verdict::rule_in_words;
-use crate::{Amount, Answer, BreakKind, Claim, Event, Fund, Report, Signed, Verdict};
+use crate::{Amount, Answer, BreakKind, Claim, Document, Fund, Report, SharedWallet, Signed, Verdict};
 use corvid::Address;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
+use serde_json::{Value, json};
 
 /// The page's inline style. Whatever shows the page under a security policy must allow it.
 pub const PAGE_STYLE: &str = include_str!("page.css");
-
-/// Wallets that the page lists. A giant fund's would fill hundreds of sheets, and the file has them all.
-const PRINTED_WALLETS: usize = 200;
 
 impl Signed {
     /// One HTML file that runs no script and fetches nothing.
@@ -36,15 +36,17 @@ impl Signed {
                         "This page only shows the signed file. Check the file with " code { "ledgerproof verify" }
                         " and keys from a source that you trust. Its " code { "--html" } " option draws the page again."
                     }
+                    @if !verdict.warnings.is_empty() {
+                        h2 { "Warnings" }
+                        ul { @for line in &verdict.warnings { li { b { (line) } } } }
+                    }
                     h2 { "Proved by the file" }
                     ul { @for line in &verdict.proved { li { (line) } } }
                     h2 { "Only attested by the cluster" }
                     ul { @for line in &verdict.attested { li { (line) } } }
-                    @match self.claim() {
-                        Claim::Certificate(_, report) => (rows(report)),
-                        Claim::Event(_, event) => (fields(event)),
-                        Claim::Link(_) => {}
-                    }
+                    @if let Claim::Certificate(_, report) = self.claim() { (lists(report)) }
+                    h2 { "The rest of the file" }
+                    dl.rest { (members("", &rest(document))) }
                 }
             }
         }
@@ -52,7 +54,7 @@ impl Signed {
     }
 }
 
-fn rows(report: &Report) -> Markup {
+fn lists(report: &Report) -> Markup {
     html! {
         @match &report.answer {
             Answer::Holdings { rows } => {
@@ -75,7 +77,7 @@ fn rows(report: &Report) -> Markup {
                 (table(&["Fund", "Token", "Break"], &["Books", "Chain", "Difference"], rows.iter().map(|row| html! {
                     td { (row.fund) }
                     td { (token(row.token, &row.symbol, row.decimals, [row.undecoded, row.unexplained])) }
-                    td { (words(row.kind)) }
+                    td { (words(row.kind)) @if let Some(wallet) = row.wallet { " " (format!("{wallet:#x}")) } }
                     (amounts([&row.books, &row.chain, &row.difference]))
                 })))
             }
@@ -83,6 +85,17 @@ fn rows(report: &Report) -> Markup {
         p {
             "Amounts are in each token's smallest unit. † marks a token that has emitted undecoded events"
             @if report.unexplained.is_some() { ", and ‡ one whose unexplained events may have moved a balance" } "."
+        }
+        (shared_wallets(report.shared_wallets.as_deref().unwrap_or_default()))
+        @if let Answer::Reconciliation { books, not_in_books, .. } = &report.answer {
+            @if let Some(names) = not_in_books.as_ref().filter(|names| !names.is_empty()) {
+                h2 { "Funds that are not in the books: " (names.len()) }
+                (table(&["Fund"], &[], names.iter().map(|name| html! { td { (name) } })))
+            }
+            h2 { "Listed entries of the books: " (books.len()) }
+            (table(&["Fund", "Token"], &["Amount"], books.iter().map(|entry| html! {
+                td { (entry.fund) } td { (format!("{:#x}", entry.token)) } (amounts([&entry.amount]))
+            })))
         }
         @if !report.rules().is_empty() {
             h2 { "Tokens with a rule: " (report.rules().len()) }
@@ -98,25 +111,103 @@ fn wallets(funds: &[Fund]) -> Markup {
     let all = || funds.iter().flat_map(|fund| fund.wallets.iter().map(move |wallet| (fund, wallet)));
     html! {
         h2 { "Wallets: " (all().count()) }
-        @let printed = all().take(PRINTED_WALLETS);
-        (table(&["Fund", "Wallet"], &["From block", "Until before"], printed.map(|(fund, held)| html! {
+        (table(&["Fund", "Wallet"], &["From block", "Until before"], all().map(|(fund, held)| html! {
             td { (fund.name.as_deref().unwrap_or_default()) }
             td { (format!("{:#x}", held.wallet)) }
             td.number { (held.from_block) }
             td.number { @if let Some(block) = held.to_block { (block) } }
         })))
-        @if all().count() > PRINTED_WALLETS {
-            p { "These are the first " (PRINTED_WALLETS) ". The file lists them all." }
+    }
+}
+
+fn shared_wallets(shared: &[SharedWallet]) -> Markup {
+    html! {
+        @if !shared.is_empty() {
+            h2 { "Wallets that several funds own at once: " (shared.len()) }
+            (table(&["Wallet", "Certified funds"], &["Other funds"], shared.iter().map(|it| html! {
+                td { (format!("{:#x}", it.wallet)) }
+                td { @for name in &it.funds { div { (name) } } }
+                td.number { (it.other_funds) }
+            })))
         }
     }
 }
 
-fn fields(event: &Event) -> Markup {
+/// The file without what [`lists`] shows. Each member is named here, so a new one does not compile until it has a place.
+fn rest(document: &Document) -> Value {
+    let Document {
+        format,
+        chain_id,
+        chain_key,
+        cluster_key,
+        log,
+        since,
+        report,
+        event,
+        bound,
+        opening,
+        dispute,
+        signature,
+    } = document;
+    json!({
+        "format": format, "chain_id": chain_id, "chain_key": chain_key, "cluster_key": cluster_key, "log": log,
+        "since": since, "report": report.as_ref().map(rest_of_report), "event": event, "bound": bound,
+        "opening": opening, "dispute": dispute, "signature": signature,
+    })
+}
+
+fn rest_of_report(report: &Report) -> Value {
+    let Report {
+        funds_version,
+        decoder_version,
+        tokens_version,
+        funds_digest,
+        tokens_digest,
+        decoder_digest,
+        token_rules: _,
+        unexplained,
+        undecoded,
+        shared_wallets: _,
+        row_count,
+        rows_hash,
+        answer,
+        funds,
+    } = report;
+    let answer = match answer {
+        Answer::Holdings { rows: _ } => Value::Null,
+        Answer::Statement { from_block, rows: _ } => json!({"from_block": from_block}),
+        Answer::Reconciliation {
+            books_sha256,
+            matched,
+            rows: _,
+            omitted_funds,
+            not_in_books: _,
+            books_hash,
+            books: _,
+        } => {
+            json!({"books_sha256": books_sha256, "matched": matched, "omitted_funds": omitted_funds, "books_hash": books_hash})
+        }
+    };
+    let without_wallets = Vec::from_iter(funds.iter().filter(|fund| fund.wallets.is_empty()).map(|fund| &fund.name));
+    json!({
+        "funds_version": funds_version, "decoder_version": decoder_version, "tokens_version": tokens_version,
+        "funds_digest": funds_digest, "tokens_digest": tokens_digest, "decoder_digest": decoder_digest,
+        "unexplained": unexplained, "undecoded": undecoded, "row_count": row_count, "rows_hash": rows_hash,
+        "answer": answer, "funds with no wallet": without_wallets,
+    })
+}
+
+/// Every value below `path`, each under its own.
+fn members(path: &str, value: &Value) -> Markup {
     html! {
-        h2 { "The event" }
-        dl {
-            @for (nth, topic) in event.topics.iter().enumerate() { dt { "Topic " (nth) } dd { (topic) } }
-            dt { "Data" } dd { (event.data) }
+        @match value {
+            Value::Null => {}
+            Value::Object(all) => {
+                @for (name, member) in all { (members(format!("{path}.{name}").trim_start_matches('.'), member)) }
+            }
+            Value::Array(all) => { @for (nth, item) in all.iter().enumerate() { (members(&format!("{path}[{nth}]"), item)) } }
+            Value::String(text) => { dt { (path) } dd { (text) } }
+            other => { dt { (path) } dd { (other.to_string()) } }
         }
     }
 }
@@ -154,5 +245,6 @@ fn words(kind: BreakKind) -> &'static str {
         BreakKind::Differs => "differs",
         BreakKind::OnlyInBooks => "only in books",
         BreakKind::OnlyOnChain => "only on chain",
+        BreakKind::WalletNotOwned => "wallet not owned",
     }
 }

@@ -44,6 +44,8 @@ pub enum ReplayError {
 pub struct Replayed {
     pub blocks: u64,
     pub events: u64,
+    /// Standard token events that name the report's wallets and are in no balance, once for each fund.
+    pub unexplained: u64,
 }
 
 /// Consecutive, linked blocks.
@@ -76,7 +78,8 @@ impl Run {
         for event in block.events() {
             rules.count(height, &event?, &mut self.tally);
         }
-        self.link(block.header.parent, block.hash(), Replayed { blocks: 1, events: block.header.event_count.into() })
+        let read = Replayed { blocks: 1, events: block.header.event_count.into(), ..Replayed::default() };
+        self.link(block.header.parent, block.hash(), read)
     }
 }
 
@@ -154,8 +157,8 @@ pub async fn replay(
                     "they do not lead to the certified block".into(),
                 ));
             }
-            whole.tally.check(nth, report).map_err(|reason| ReplayError::Rejected(nth, reason))?;
-            replayed[nth] = whole.read;
+            let unexplained = whole.tally.check(nth, report).map_err(|reason| ReplayError::Rejected(nth, reason))?;
+            replayed[nth] = Replayed { unexplained, ..whole.read };
         }
     }
     Ok(replayed)

@@ -6,6 +6,7 @@ use crate::{Amount, BookEntry, canonical};
 use corvid::{Address, B256, Height};
 use ledger::TokenRule;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Not;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,9 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unexplained: Option<Unexplained>,
     pub undecoded: Undecoded,
+    /// In order of wallet. Absent for a lone wallet, and from the certificates of 0.4.0 and earlier.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shared_wallets: Option<Vec<SharedWallet>>,
     /// With `rows_hash`, it lets a verifier say what happened to the rows. The signature alone could not.
     pub row_count: u64,
     pub rows_hash: B256,
@@ -49,7 +53,7 @@ pub struct RuledToken {
 pub struct Unexplained {
     pub wallet_events: u64,
     pub tokens: u64,
-    /// Of the list of events that are taken to move none.
+    /// Of the lists of standard events, and of those that are taken to move none.
     pub harmless_version: u64,
 }
 
@@ -71,6 +75,16 @@ pub struct Fund {
     pub wallets: Vec<Wallet>,
 }
 
+/// A wallet that a certified fund and another own at once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SharedWallet {
+    pub wallet: Address,
+    /// The certified funds among its owners, in order.
+    pub funds: Vec<String>,
+    pub other_funds: u64,
+}
+
 /// A fund's hold on a wallet. Those on one wallet may overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -79,6 +93,12 @@ pub struct Wallet {
     pub from_block: Height,
     /// Exclusive.
     pub to_block: Option<Height>,
+}
+
+impl Wallet {
+    pub(crate) fn covers(&self, block: Height) -> bool {
+        self.from_block <= block && self.to_block.is_none_or(|to| block < to)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +115,12 @@ pub enum Answer {
         books_sha256: B256,
         matched: u64,
         rows: Vec<Break>,
-        /// Registered funds that were not compared.
-        not_in_books: Vec<String>,
+        /// How many registered funds the books omit, of those that the user may see. Absent if one fund was asked about.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        omitted_funds: Option<u64>,
+        /// Their names, which 0.4.0 and earlier gave in its place.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        not_in_books: Option<Vec<String>>,
         /// The digest of all the books, if `books` has only their entries of zero.
         #[serde(skip_serializing_if = "Option::is_none")]
         books_hash: Option<B256>,
@@ -146,6 +170,8 @@ row!(Break {
     pub fund: String,
     pub token: Address,
     pub kind: BreakKind,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wallet: Option<Address>,
     pub books: Amount,
     pub chain: Amount,
     pub difference: Amount,
@@ -158,6 +184,8 @@ pub enum BreakKind {
     Differs,
     OnlyInBooks,
     OnlyOnChain,
+    /// An entry of the books that is in no other comparison. Only this kind has a `wallet`.
+    WalletNotOwned,
 }
 
 impl Line {
@@ -168,12 +196,12 @@ impl Line {
 }
 
 impl Answer {
-    /// What the rows are ordered by: the fund, where there can be several, and the token.
-    fn keys(&self) -> Vec<(&str, Address)> {
+    /// What the rows are ordered by: the fund, where there can be several, the token, and a break's wallet.
+    fn keys(&self) -> Vec<(&str, Address, Option<Address>)> {
         match self {
-            Self::Holdings { rows } => rows.iter().map(|row| ("", row.token)).collect(),
-            Self::Statement { rows, .. } => rows.iter().map(|row| ("", row.token)).collect(),
-            Self::Reconciliation { rows, .. } => rows.iter().map(|row| (&*row.fund, row.token)).collect(),
+            Self::Holdings { rows } => rows.iter().map(|row| ("", row.token, None)).collect(),
+            Self::Statement { rows, .. } => rows.iter().map(|row| ("", row.token, None)).collect(),
+            Self::Reconciliation { rows, .. } => rows.iter().map(|row| (&*row.fund, row.token, row.wallet)).collect(),
         }
     }
 
@@ -209,7 +237,7 @@ impl Report {
         decoder_version: u64,
     ) -> Self {
         let (row_count, rows_hash) = (answer.keys().len() as u64, answer.rows_hash());
-        let (tokens_version, funds_digest, tokens_digest, decoder_digest, token_rules, unexplained) =
+        let (tokens_version, funds_digest, tokens_digest, decoder_digest, token_rules, unexplained, shared_wallets) =
             Default::default();
         Self {
             funds_version,
@@ -221,6 +249,7 @@ impl Report {
             token_rules,
             unexplained,
             undecoded,
+            shared_wallets,
             row_count,
             rows_hash,
             answer,
@@ -230,6 +259,37 @@ impl Report {
 
     pub(crate) fn rules(&self) -> &[RuledToken] {
         self.token_rules.as_deref().unwrap_or_default()
+    }
+
+    /// The funds that it names anywhere, and does not certify.
+    pub(crate) fn other_funds(&self) -> BTreeSet<&str> {
+        let mut named = BTreeSet::from_iter(self.shared_wallets.iter().flatten().flat_map(|it| &it.funds));
+        if let Answer::Reconciliation { rows, not_in_books, books, .. } = &self.answer {
+            named.extend(not_in_books.iter().flatten());
+            named.extend(rows.iter().map(|row| &row.fund).chain(books.iter().map(|entry| &entry.fund)));
+        }
+        self.funds.iter().flat_map(|fund| &fund.name).for_each(|name| _ = named.remove(name));
+        named.into_iter().map(String::as_str).collect()
+    }
+
+    /// Each break of a wallet must be of one that the listed holds do not cover, and no other break may name one.
+    fn check_wallets_of(&self, rows: &[Break], block: Height) -> Result<(), Rejection> {
+        let claimed = BTreeSet::from_iter(rows.iter().filter_map(|row| Some((Some(&row.fund), row.wallet?))));
+        for fund in &self.funds {
+            let is_claimed = |hold: &&Wallet| claimed.contains(&(fund.name.as_ref(), hold.wallet));
+            if let Some(hold) = fund.wallets.iter().filter(|hold| hold.covers(block)).find(is_claimed) {
+                return Err(Rejection(format!(
+                    "a break says that a fund does not own {:#x}, and it does",
+                    hold.wallet
+                )));
+            }
+        }
+        let is_sound = |row: &Break| match row.kind {
+            BreakKind::WalletNotOwned => row.wallet.is_some() && row.chain.is_zero(),
+            _ => row.wallet.is_none(),
+        };
+        require!(rows.iter().all(is_sound), "a break's wallet or amount on the chain does not fit its kind");
+        Ok(())
     }
 
     pub(crate) fn check(&self, block: Height) -> Result<(), Rejection> {
@@ -255,7 +315,10 @@ impl Report {
         if let Answer::Statement { from_block, .. } = self.answer {
             require!(from_block <= block, "the statement starts after its bound");
         }
-        if let Answer::Reconciliation { books, books_hash, .. } = &self.answer {
+        let shared = self.shared_wallets.as_deref().unwrap_or_default();
+        require!(shared.is_sorted_by(|a, b| a.wallet < b.wallet), "a shared wallet is repeated or out of order");
+        if let Answer::Reconciliation { rows, books, books_hash, .. } = &self.answer {
+            self.check_wallets_of(rows, block)?;
             let is_whole_or_zeros = books_hash.is_none() || books.iter().all(|entry| entry.amount.is_zero());
             require!(is_whole_or_zeros, "books that are named by their digest list an entry that is not zero");
             let is_in_order = self.funds.is_sorted_by(|a, b| a.name < b.name)

@@ -2,11 +2,14 @@
 
 use crate::rejection::{Rejection, require};
 use crate::{Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Line, Report, Wallet};
-use corvid::{Address, B256, Height, body::Event};
+use corvid::{Address, B256, Height, body::Event, token::Form};
 use foldhash::HashMap;
 use ledger::TokenRule;
 use num_bigint::{BigInt, Sign};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The first version of the lists under which a cluster counts every standard token event.
+const COUNTS_STANDARD_EVENTS: u64 = 2;
 
 /// A report's place among those replayed, and a fund's in the report.
 type FundId = (usize, usize);
@@ -21,7 +24,12 @@ struct Holds {
 
 impl Holds {
     fn owns(&self, block: Height) -> bool {
-        self.holds.iter().any(|hold| hold.from_block <= block && hold.to_block.is_none_or(|to| block < to))
+        self.holds.iter().any(|hold| hold.covers(block))
+    }
+
+    /// Whether the wallet has joined by `last`, and had not left by `block`.
+    fn answers_for(&self, block: Height, last: Height) -> bool {
+        self.holds.iter().any(|hold| hold.from_block <= last && hold.covers(block.max(hold.from_block)))
     }
 }
 
@@ -30,6 +38,12 @@ struct Asked {
     tokens: HashMap<Address, TokenRule>,
     first: Option<Height>,
     last: Height,
+}
+
+impl Asked {
+    fn rule(&self, token: &Address) -> TokenRule {
+        self.tokens.get(token).copied().unwrap_or_default()
+    }
 }
 
 /// What all the reports ask. A transfer costs two look-ups, however many they are.
@@ -48,6 +62,8 @@ pub struct Tally(HashMap<FundId, Sums>);
 struct Sums {
     balances: HashMap<Address, Amount>,
     lines: HashMap<Address, Line>,
+    /// Standard token events that name the fund's wallets, and that no rule counts.
+    unexplained: u64,
 }
 
 impl Rules {
@@ -72,13 +88,33 @@ impl Rules {
     }
 
     pub fn count(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
+        self.count_unexplained(block, event, tally);
+        self.count_movement(block, event, tally);
+    }
+
+    /// A token's other events are unexplained too, but a replay does not have the token list, which says what is a token.
+    fn count_unexplained(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
+        let Some(form) = event.form().filter(|&form| form != Form::Transfer && event.is_of_token()) else { return };
+        let named = event.names().filter_map(|name| self.wallets.get(&Address::from(name))).flatten();
+        let is_unexplained = |holds: &&Holds| {
+            let asked = &self.reports[holds.fund.0];
+            block <= asked.last
+                && holds.answers_for(block, asked.last)
+                && !asked.rule(event.contract.into()).counts(form)
+        };
+        for fund in BTreeSet::from_iter(named.filter(is_unexplained).map(|holds| holds.fund)) {
+            tally.0.entry(fund).or_default().unexplained += 1;
+        }
+    }
+
+    fn count_movement(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
         let Some(movement) = event.movement() else { return };
         let [token, sender, recipient] = [*event.contract, *movement.sender, *movement.recipient].map(Address::from);
         let [senders, recipients] = [sender, recipient].map(|it| self.wallets.get(&it).map_or(&[][..], Vec::as_slice));
         for (sign, side, other_side) in [(Sign::Minus, senders, recipients), (Sign::Plus, recipients, senders)] {
             for holds in side {
-                let &Asked { ref tokens, first, last } = &self.reports[holds.fund.0];
-                let rule = tokens.get(&token).copied().unwrap_or_default();
+                let asked = &self.reports[holds.fund.0];
+                let (rule, first, last) = (asked.rule(&token), asked.first, asked.last);
                 if block > last || !rule.counts(movement.form) {
                     continue;
                 }
@@ -121,6 +157,7 @@ type Balances<'a> = BTreeMap<Address, &'a Amount>;
 
 impl Sums {
     fn add(&mut self, other: Sums) {
+        self.unexplained += other.unexplained;
         other.balances.into_iter().for_each(|(token, more)| self.balances.entry(token).or_default().0 += more.0);
         for (token, more) in other.lines {
             let Line { opening, inflow, outflow, joined, left, closing, internal, .. } =
@@ -144,7 +181,22 @@ impl Tally {
     }
 
     /// Compares the `nth` report with its sums, which must be of all blocks through its bound, and forgets them.
-    pub fn check(&mut self, nth: usize, report: &Report) -> Result<(), Rejection> {
+    ///
+    /// Gives the number of standard token events that name its wallets and are in no balance.
+    pub fn check(&mut self, nth: usize, report: &Report) -> Result<u64, Rejection> {
+        let found = (0..report.funds.len()).filter_map(|fund| self.0.get(&(nth, fund))).map(|it| it.unexplained).sum();
+        self.check_rows(nth, report)?;
+        if let Some(said) = report.unexplained.filter(|it| it.harmless_version >= COUNTS_STANDARD_EVENTS) {
+            let said = said.wallet_events;
+            require!(
+                found <= said,
+                "the certificate counts {said} unexplained events, and the chain has at least {found}"
+            );
+        }
+        Ok(found)
+    }
+
+    fn check_rows(&mut self, nth: usize, report: &Report) -> Result<(), Rejection> {
         let mut funds = report.funds.iter().enumerate().map(|(fund, listed)| {
             (listed.name.as_deref().unwrap_or("the wallet"), self.0.remove(&(nth, fund)).unwrap_or_default())
         });
@@ -179,6 +231,8 @@ fn reconcile<'a>(
         let (own_rows, listed);
         (own_rows, rows) = rows.split_at(rows.iter().take_while(|row| row.fund == name).count());
         (listed, books) = books.split_at(books.iter().take_while(|entry| entry.fund == name).count());
+        // The chain has no say in these, and the offline checks have compared them with the holds.
+        let own_rows = Vec::from_iter(own_rows.iter().filter(|row| row.kind != BreakKind::WalletNotOwned));
         let (chain, mut booked) = (sums.held(), Balances::new());
         if books_hash.is_some() {
             booked.extend(&chain);
@@ -187,7 +241,7 @@ fn reconcile<'a>(
         }
         booked.extend(listed.iter().map(|entry| (entry.token, &entry.amount)));
         booked.iter().for_each(|(&token, amount)| hasher.add(name, token, amount));
-        agreeing += reconcile_fund(name, own_rows, booked, chain)?;
+        agreeing += reconcile_fund(name, &own_rows, booked, chain)?;
     }
     require!(rows.is_empty() && books.is_empty(), "the rows or the books have a fund with no list of wallets");
     require!(
@@ -199,7 +253,7 @@ fn reconcile<'a>(
 }
 
 /// Gives the number of entries that agree.
-fn reconcile_fund(name: &str, rows: &[Break], books: Balances<'_>, mut chain: Balances<'_>) -> Result<u64, Rejection> {
+fn reconcile_fund(name: &str, rows: &[&Break], books: Balances<'_>, mut chain: Balances<'_>) -> Result<u64, Rejection> {
     let figures = |kind: BreakKind, books: &Amount, chain: &Amount| format!("{kind:?}, books {books}, chain {chain}");
     let (zero, mut breaks, mut agreeing) = (Amount::default(), Figures::new(), 0);
     for (token, amount) in books {

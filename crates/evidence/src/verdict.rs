@@ -1,6 +1,6 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
-use crate::{Answer, Bound, Claim, Replayed, Report, RuledToken, Signed, Unexplained};
+use crate::{Answer, Bound, Claim, Dispute, Replayed, Report, RuledToken, Signed, Unexplained};
 use corvid::{B256, Millis};
 use ledger::TokenRule;
 use serde::Serialize;
@@ -11,6 +11,8 @@ const NAMED_RULES: usize = 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Verdict {
     pub title: String,
+    /// What a reader must not miss, though the file is valid.
+    pub warnings: Vec<String>,
     /// True even if the cluster is faulty or lies.
     pub proved: Vec<String>,
     /// The cluster's signed word.
@@ -44,10 +46,15 @@ impl Signed {
             Claim::Certificate(bound, report) => {
                 let complete = claim_of_rows(report);
                 match replayed {
-                    Some(Replayed { blocks, events }) => proved.push(format!(
-                        "{complete}: they were recomputed from all {events} events of {blocks} blocks, each \
-                         checked against the chain's commitments."
-                    )),
+                    Some(Replayed { blocks, events, unexplained }) => proved.extend([
+                        format!(
+                            "{complete}: they were recomputed from all {events} events of {blocks} blocks, each \
+                             checked against the chain's commitments."
+                        ),
+                        format!(
+                            "Standard token events that name these wallets and that no rule counts: {unexplained}."
+                        ),
+                    ]),
                     None => attested.push(format!("{complete}. `ledgerproof verify --replay` proves or refutes this.")),
                 }
                 attested.extend(beyond_replay(report));
@@ -70,6 +77,17 @@ impl Signed {
                 place
             }
             Claim::Link(since) => format!("Link from the log of {} blocks to that of {}", since.size, log.size),
+            Claim::Dispute(dispute @ Dispute { lower, other }) => {
+                proved.push(format!(
+                    "The chain key signed that block {} of chain {} has the hash {}, and that block {} has the hash {}.",
+                    lower.height, self.document.chain_id, lower.hash, other.height, other.hash
+                ));
+                let lines = if lower.height == other.height { &mut proved } else { &mut attested };
+                lines.push("No one history has both.".into());
+                let title = format!("Dispute of the blocks from {} on", dispute.first_block());
+                attested.push("The cluster had stopped certifying those blocks.".into());
+                return Verdict { title, warnings: Vec::new(), proved, attested };
+            }
         };
         // A proof leads to the same root for several sizes.
         attested
@@ -82,8 +100,31 @@ impl Signed {
             "The cluster knew of no second history of these blocks. No file can show that the chain key will not sign one."
                 .into(),
         );
-        Verdict { title, proved, attested }
+        Verdict {
+            title,
+            warnings: self.document.report.iter().flat_map(|it| warnings(it, replayed)).collect(),
+            proved,
+            attested,
+        }
     }
+}
+
+fn warnings(report: &Report, replayed: Option<&Replayed>) -> impl Iterator<Item = String> {
+    let attested = report.unexplained.map_or(0, |it| it.wallet_events);
+    let counts = [
+        (report.other_funds().len() as u64, "Funds that the file names and does not certify", "Its page lists them"),
+        (
+            report.shared_wallets.iter().flatten().count() as u64,
+            "Wallets that several funds own at once",
+            "Each of those funds counts such a wallet in full",
+        ),
+        (
+            replayed.map_or(0, |it| it.unexplained).max(attested),
+            "Tokens' events that name these wallets and are in no balance",
+            "They may have moved assets that the rows leave out",
+        ),
+    ];
+    counts.into_iter().filter(|&(count, ..)| count > 0).map(|(count, what, more)| format!("{what}: {count}. {more}."))
 }
 
 /// What a replay proves.
@@ -125,15 +166,18 @@ fn beyond_replay(report: &Report) -> Vec<String> {
         ),
         false => format!("The question named {list}, which has no bearing on one wallet's rows."),
     }];
-    if let Answer::Reconciliation { books_sha256, books_hash, not_in_books, .. } = &report.answer {
+    attested.extend(report.shared_wallets.as_ref().map(|shared| {
+        format!("Wallets that a listed fund and any other fund of that list own at once: {}.", shared.len())
+    }));
+    if let Answer::Reconciliation { books_sha256, books_hash, omitted_funds, not_in_books, .. } = &report.answer {
         let books = books_hash.map_or("listed books".into(), |hash| format!("books with the digest {hash}"));
         attested.push(format!(
             "The {books} come from the file whose SHA-256 is {books_sha256:x}. Only the listed funds were compared."
         ));
-        // The list lacks the funds that its user could not see, and is empty if one fund was asked about.
-        if !not_in_books.is_empty() {
-            attested.push(format!("Registered funds that the file omits: at least {}.", not_in_books.len()));
-        }
+        // Both lack the funds that the user could not see.
+        let omitted =
+            omitted_funds.or(not_in_books.as_ref().map(|names| names.len() as u64)).filter(|&count| count > 0);
+        attested.extend(omitted.map(|count| format!("Registered funds that the file omits: at least {count}.")));
     }
     attested.push(format!(
         "The decoder version is {decoder_version}{}. Events that none of its ABIs decodes, and that name these \

@@ -3,10 +3,9 @@
 use crate::document::{digest, message};
 use crate::proof::{root_from_consistency, root_from_inclusion};
 use crate::rejection::{Rejection, require};
-use crate::{Answer, Bound, Claim, Document, Event, Head, canonical};
+use crate::{Answer, Bound, Claim, Dispute, Document, Event, Head, canonical};
 use corvid::{B256, Chain, Header};
 use ed25519_dalek::{Signature, VerifyingKey};
-use std::cmp::Reverse;
 
 /// The public keys that the reader trusts. They must not come from the file.
 #[derive(Clone, Debug)]
@@ -59,6 +58,7 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
         Claim::Certificate(bound, report) => check_bound(bound, &chain, log).and_then(|_| report.check(bound.block))?,
         Claim::Event(bound, event) => check_event(event, &check_bound(bound, &chain, log)?)?,
         Claim::Link(_) => {}
+        Claim::Dispute(dispute) => check_dispute(dispute, &chain, log)?,
     }
     if let Some(opening) = &document.opening {
         check_bound(opening, &chain, log)?;
@@ -112,6 +112,14 @@ fn check_bound(bound: &Bound, chain: &Chain, log: Head) -> Result<Header, Reject
     Ok(*first)
 }
 
+fn check_dispute(dispute: &Dispute, chain: &Chain, log: Head) -> Result<(), Rejection> {
+    let Dispute { lower, other } = dispute;
+    require!(lower.is_signed_by(chain) && other.is_signed_by(chain), "a checkpoint is not signed with the chain key");
+    require!(lower.height <= other.height && lower.hash != other.hash, "the checkpoints are the same or out of order");
+    require!(log == Head::empty(), "a dispute's log is not empty");
+    Ok(())
+}
+
 fn check_event(event: &Event, header: &Header) -> Result<(), Rejection> {
     let Event { tx_index, event_index, block_body, .. } = event;
     require!(
@@ -122,25 +130,4 @@ fn check_event(event: &Event, header: &Header) -> Result<(), Rejection> {
     let is_there = Event::find(block_body.clone(), *tx_index, *event_index).as_ref() == Some(event);
     require!(is_there, "the block has no such event at transaction {tx_index}, event {event_index}");
     Ok(())
-}
-
-/// Checks that every file's log is a beginning of the longest one, by the proofs among them. Gives that one.
-pub fn check_one_log(files: &[Signed]) -> Result<Head, Rejection> {
-    let mut documents: Vec<&Document> = files.iter().map(Signed::document).collect();
-    documents.sort_by_key(|document| Reverse(document.log.size));
-    let longest = documents.first().ok_or_else(|| Rejection("there are no files".into()))?;
-    let mut beginnings = vec![longest.log];
-    for document in &documents {
-        let Head { size, root } = document.log;
-        require!(document.chain_id == longest.chain_id, "the files are of different chains");
-        let has_rival = beginnings.iter().any(|known| known.size == size && known.root != root);
-        require!(!has_rival, "the files give two different roots for the first {size} blocks");
-        require!(
-            beginnings.contains(&document.log),
-            "nothing here links the log of {size} blocks to that of {}: add the file that `prove link` makes",
-            longest.log.size
-        );
-        beginnings.extend(document.since.as_ref().map(|since| since.head()));
-    }
-    Ok(longest.log)
 }

@@ -161,13 +161,21 @@ impl Definition {
     }
 
     pub fn stakes_on(&self, wallet: Address) -> impl Iterator<Item = &Ownership> {
-        let first = self.stakes.partition_point(|stake| stake.wallet < wallet);
-        self.stakes[first..].iter().take_while(move |stake| stake.wallet == wallet)
+        stakes_on(&self.stakes, wallet)
     }
 
     pub fn owns(&self, wallet: Address, block: Height) -> bool {
-        self.stakes_on(wallet).any(|stake| stake.covers(block))
+        owns(&self.stakes, wallet, block)
     }
+}
+
+fn stakes_on(sorted: &[Ownership], wallet: Address) -> impl Iterator<Item = &Ownership> {
+    let first = sorted.partition_point(|stake| stake.wallet < wallet);
+    sorted[first..].iter().take_while(move |stake| stake.wallet == wallet)
+}
+
+pub fn owns(sorted: &[Ownership], wallet: Address, block: Height) -> bool {
+    stakes_on(sorted, wallet).any(|stake| stake.covers(block))
 }
 
 /// The first block at which a wallet is no longer owned.
@@ -175,7 +183,8 @@ pub fn end_of(stake: &Ownership) -> Height {
     stake.to_block.unwrap_or(Height::MAX)
 }
 
-fn united(sorted: &[Ownership]) -> Vec<Ownership> {
+/// Joins the stakes on one wallet that overlap or touch.
+pub fn united(sorted: &[Ownership]) -> Vec<Ownership> {
     let mut stakes: Vec<Ownership> = Vec::with_capacity(sorted.len());
     for next in sorted.iter().filter(|stake| stake.from_block < end_of(stake)) {
         match stakes.last_mut() {

@@ -71,7 +71,7 @@ pub struct Unexplained {
     pub wallet_events: u64,
     /// How many of the answer's tokens have emitted any. Their rows are marked `unexplained`.
     pub tokens: u64,
-    /// The version of the list of harmless events.
+    /// The version of the lists of standard and of harmless events.
     pub harmless_version: u64,
 }
 
@@ -238,7 +238,7 @@ pub struct Reconciliation {
     pub funds: u64,
     /// How many balances agree.
     pub matched: u64,
-    /// By fund, then token.
+    /// By fund, token and wallet.
     pub breaks: Vec<Break>,
     /// Registered funds that were not compared, because the books do not mention them.
     pub not_in_books: Vec<String>,
@@ -252,6 +252,8 @@ pub enum BreakKind {
     Differs,
     OnlyInBooks,
     OnlyOnChain,
+    /// The books put an amount in a wallet that the fund does not own at the bound. It is in no other comparison.
+    WalletNotOwned,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -259,6 +261,9 @@ pub struct Break {
     pub fund: String,
     pub token: Address,
     pub kind: BreakKind,
+    /// Of [`BreakKind::WalletNotOwned`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wallet: Option<Address>,
     pub books: Amount,
     pub chain: Amount,
     /// `books - chain`.

@@ -3,6 +3,7 @@
 //! `openings` and `emitters` remember what was summed, on the nodes that `keepers` names, and `tokens` applies the rules.
 
 mod answer;
+mod books;
 mod by_wallet;
 mod cursor;
 mod emitters;
@@ -15,6 +16,7 @@ mod pick;
 mod question;
 mod reconcile;
 mod service;
+mod sharing;
 mod sheet;
 mod statement_pages;
 mod times;
@@ -23,6 +25,7 @@ mod totals;
 mod unexplained;
 
 pub use answer::*;
+pub use books::{BookEntry, Books, FundBooks};
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
 pub use holdings_index::cpu::LARGE_NICENESS;
 pub use holdings_index::gather::Limits;
@@ -30,7 +33,7 @@ pub use holdings_index::{Amount, HoldingsError, NotAnAmount, Subject, is_being_i
 pub use movements::MOVEMENT_BYTES;
 pub use parts::{MOST_PARTS_AHEAD, Parts};
 pub use question::AsOf;
-pub use reconcile::Books;
 pub use service::{Config, Holdings};
+pub use sharing::{SharedWallet, shared_wallets};
 pub use sheet::Rows;
 pub use tokens::Rules;

@@ -4,7 +4,8 @@ use crate::keepers;
 use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{
-    Amount, AsOf, Break, BreakKind, Holding, Holdings, HoldingsError, Label, Marks, Reconciliation, Subject, Warnings,
+    Amount, AsOf, BookEntry, Books, Break, BreakKind, FundBooks, Holding, Holdings, HoldingsError, Label, Marks,
+    Reconciliation, Subject, Warnings,
 };
 use admission::Account;
 use corvid::{Address, Height};
@@ -15,7 +16,6 @@ use holdings_index::section::rank;
 use holdings_index::shard::Shard;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use store::blocking;
@@ -31,15 +31,8 @@ const MAX_BREAKS: usize = 2_000_000;
 /// Each break is held twice by the time that it is sent: its JSON is about as large as it is.
 const BREAK_COPIES: usize = 2;
 
-/// A client's own record of what each fund holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Books {
-    /// By fund. A fund's balances are in token order, and no token is there twice.
-    pub funds: BTreeMap<String, Vec<(Address, Amount)>>,
-}
-
-/// A fund's name, and its balances in the books.
-type Booked = Arc<(String, Vec<(Address, Amount)>)>;
+/// A fund's name, and its part of the books.
+type Booked = (String, FundBooks);
 
 /// Some small funds, or one shard of a large one.
 type Batch = (Shard, Vec<(Arc<Definition>, Booked)>);
@@ -111,17 +104,18 @@ impl Holdings {
         let tally = Arc::new(Tally { memory: memory.clone(), kept: Mutex::new(Ok((0, 0))), block: as_of.block });
         let compare_batch = |(shard, batch): Batch| {
             let (tokens, marked, tally) = (future::ok(tokens.clone()), marked.clone(), tally.clone());
-            let (definitions, books): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let (definitions, block) =
+                (batch.iter().map(|(definition, _)| definition.clone()).collect_vec(), as_of.block);
             async move {
                 let (sheets, tokens) = self.openings.sheets(as_of, &definitions, shard, tokens).await?;
-                let compare = move |(sheet, booked): (Sheet, Booked)| {
-                    let (fund, books) = &*booked;
-                    let books = &books[..books.partition_point(|it| !shard.is_below(&it.0))];
-                    let books = &books[books.partition_point(|it| !shard.has(&it.0))..];
-                    Ok(((fund.clone(), shard), compare(&tokens, fund, books, sheet, &marked, &tally)?))
+                let compare = move |(sheet, (definition, (fund, books))): (Sheet, (Arc<Definition>, Booked))| {
+                    let holds = &definition.stakes;
+                    let booked = (books.owned(shard, holds, block), books.not_owned(shard, holds, block));
+                    let compared = compare(&tokens, &fund, booked, sheet, &marked, &tally)?;
+                    Ok(((fund, shard), compared))
                 };
                 let bytes = sheets.iter().map(Sheet::bytes).sum();
-                let all = || sheets.into_iter().zip(books).map(compare).collect::<Result<Vec<_>, HoldingsError>>();
+                let all = || sheets.into_iter().zip(batch).map(compare).collect::<Result<Vec<_>, HoldingsError>>();
                 compute(bytes, shard, all).await
             }
             .boxed()
@@ -140,7 +134,7 @@ impl Holdings {
     ) -> Result<Vec<Batch>, HoldingsError> {
         let asked =
             future::try_join_all(definitions.into_iter().map(|definition| self.asked_of(as_of, definition))).await?;
-        let funds = asked.into_iter().zip(books.funds.into_iter().map(Arc::new));
+        let funds = asked.into_iter().zip(books.funds);
         let (small, large): (Vec<_>, Vec<_>) = funds.partition(|(asked, _)| asked.shards.len() == 1);
         let shards = large.iter().flat_map(|(asked, booked)| {
             asked.shards.iter().map(|&shard| (shard, vec![(asked.definition.clone(), booked.clone())]))
@@ -152,39 +146,43 @@ impl Holdings {
     }
 }
 
-fn compare(
+fn compare<'a>(
     tokens: &Tokens,
     fund: &str,
-    books: &[(Address, Amount)],
+    (owned, not_owned): (impl Iterator<Item = (Address, Amount)>, impl Iterator<Item = (Address, &'a BookEntry)>),
     chain: Sheet,
     all_marked: &Marked,
     tally: &Tally,
 ) -> Result<Compared, HoldingsError> {
     let (mut compared, mut marked, mut unheld) = (Compared::default(), Vec::new(), Vec::new());
     compared.warnings.add_wallets(&chain.warnings);
-    let mut note = |kind, books: Amount, Holding { token, amount: chain, label }| {
+    let mut note = |kind, wallet: Option<Address>, books: Amount, Holding { token, amount: chain, label }| {
         marked.extend((label.marks != Marks::default()).then_some((token, label.marks)));
-        if books == chain {
+        if books == chain && wallet.is_none() {
             compared.matched += 1;
         } else {
             tally.add(fund, &label)?;
             let (fund, difference) = (fund.to_owned(), books - chain);
-            compared.breaks.push(Break { fund, token, kind, books, chain, difference, label });
+            compared.breaks.push(Break { fund, token, kind, wallet, books, chain, difference, label });
         }
         Ok::<_, HoldingsError>(())
     };
-    for pair in books.iter().merge_join_by(chain.rows(tokens), |books, chain| rank(&books.0).cmp(&rank(&chain.token))) {
+    for pair in owned.merge_join_by(chain.rows(tokens), |books, chain| rank(&books.0).cmp(&rank(&chain.token))) {
         match pair {
-            EitherOrBoth::Both((_, books), chain) => note(BreakKind::Differs, *books, chain)?,
-            EitherOrBoth::Left(books) => unheld.push(*books),
-            EitherOrBoth::Right(chain) => note(BreakKind::OnlyOnChain, Amount::ZERO, chain)?,
+            EitherOrBoth::Both((_, books), chain) => note(BreakKind::Differs, None, books, chain)?,
+            EitherOrBoth::Left(books) => unheld.push(books),
+            EitherOrBoth::Right(chain) => note(BreakKind::OnlyOnChain, None, Amount::ZERO, chain)?,
         }
     }
     for (&(token, books), label) in unheld.iter().zip(tokens.labels(unheld.iter().map(|it| it.0))) {
-        note(BreakKind::OnlyInBooks, books, Holding { token, amount: Amount::ZERO, label })?;
+        note(BreakKind::OnlyInBooks, None, books, Holding { token, amount: Amount::ZERO, label })?;
+    }
+    for (wallet, &BookEntry { token, amount: books, .. }) in not_owned {
+        let label = tokens.label(&token, tokens.marks(&[token])[0]);
+        note(BreakKind::WalletNotOwned, Some(wallet), books, Holding { token, amount: Amount::ZERO, label })?;
     }
     compared.breaks.shrink_to_fit();
-    compared.breaks.sort_by_key(|it| rank(&it.token));
+    compared.breaks.sort_by_key(|it| (rank(&it.token), it.wallet));
     all_marked.add(&marked);
     Ok(compared)
 }

@@ -157,11 +157,24 @@ interface UnexplainedEvent {
 
 interface Break extends Token {
   fund: string;
-  kind: "differs" | "only_in_books" | "only_on_chain";
+  kind: "differs" | "only_in_books" | "only_on_chain" | "wallet_not_owned";
+  wallet?: string;
   books: string;
   chain: string;
   difference: string;
 }
 
-type Reconciliation = Answer & { funds: number; matched: number; breaks: Break[]; not_in_books: string[] };
+interface SharedWallet {
+  wallet: string;
+  funds: string[];
+  other_funds: number;
+}
+
+type Reconciliation = Answer & {
+  funds: number;
+  matched: number;
+  breaks: Break[];
+  not_in_books: string[];
+  shared_wallets: SharedWallet[];
+};
 type SqlAnswer = Stamp & { columns: string[]; types: string[]; rows: unknown[][] };

@@ -1,10 +1,10 @@
 //! Each signed field is proved, or is shown to the reader as only attested.
 
 use crate::log::{Log, headers};
-use crate::world::{LEAD, SECRET, WORLD, file, holdings, reconciliation};
+use crate::world::{LEAD, SECRET, WORLD, file, holdings, reconciliation, wallet};
 use corvid::{Address, Chain, Checkpoint, Header};
 use ed25519_dalek::SigningKey;
-use evidence::{Bound, Document, Draft, Replayed, Report, RuledToken, verify};
+use evidence::{Answer, Bound, Document, Draft, Replayed, Report, RuledToken, verify};
 use ledger::TokenRule;
 
 /// What is left as the cluster's word once a replay has agreed.
@@ -25,6 +25,16 @@ fn a_wallet_that_is_named_by_its_address_counts_at_every_block() {
             Ok(_) => assert!(is_sound, "{nth}"),
             Err(reason) => assert!(!is_sound && reason.0.contains("one wallet"), "{nth}: {reason}"),
         }
+    }
+}
+
+#[test]
+fn a_break_of_a_wallet_is_checked_against_the_listed_holds() {
+    for (nth, is_owned) in [(1, true), (2, true), (3, false), (4, false)] {
+        let mut answer = reconciliation();
+        let Answer::Reconciliation { rows, .. } = &mut answer else { unreachable!() };
+        rows[0].wallet = Some(wallet(nth));
+        assert_eq!(verify(&file(WORLD.certificate(answer)), &WORLD.keys()).is_err(), is_owned, "{nth}");
     }
 }
 
@@ -54,9 +64,10 @@ fn a_token_that_is_left_out_is_named_where_the_rows_are_called_complete() {
 /// A replay reads none of these.
 #[test]
 fn a_field_that_nothing_proves_is_shown_as_attested() {
-    let changes: [fn(&mut Report); 11] = [
+    let changes: [fn(&mut Report); 12] = [
         |report| report.funds_version += 1,
         |report| report.decoder_version += 1,
+        |report| report.shared_wallets = Some(Vec::new()),
         |report| report.tokens_version = Some(77),
         |report| report.funds_digest = None,
         |report| report.tokens_digest = None,

@@ -10,7 +10,7 @@ use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 use std::sync::LazyLock;
 
-static FILES: LazyLock<[Vec<u8>; 6]> = LazyLock::new(|| WORLD.files());
+static FILES: LazyLock<[Vec<u8>; 8]> = LazyLock::new(|| WORLD.files());
 
 fn accepted(file: &[u8]) -> Signed {
     verify(file, &WORLD.keys()).unwrap()
@@ -157,7 +157,7 @@ fn the_page_shows_text_as_text_and_fetches_nothing() {
         let page = signed.page(&signed.verdict(None));
         assert!(["<script", "<b>Ü", "src=", "href=", "url("].iter().all(|markup| !page.contains(markup)));
         assert!(page.contains(&signed.digest().to_string()) && page.contains("Only attested"));
-        assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 3 || nth == 5);
+        assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 5);
     }
 }
 
@@ -166,8 +166,8 @@ fn a_verdict_never_says_that_the_books_omit_no_fund() {
     let attested = |answer| accepted(&file(WORLD.certificate(answer))).verdict(None).attested.concat();
     assert!(attested(reconciliation()).contains("omits: at least 1."));
     let mut of_one_fund = reconciliation();
-    let Answer::Reconciliation { not_in_books, .. } = &mut of_one_fund else { unreachable!() };
-    not_in_books.clear();
+    let Answer::Reconciliation { omitted_funds, .. } = &mut of_one_fund else { unreachable!() };
+    *omitted_funds = None;
     let attested = attested(of_one_fund);
     assert!(attested.contains("Only the listed funds were compared") && !attested.contains("omits"));
 }
@@ -189,7 +189,7 @@ proptest! {
 
     #[test]
     fn damaged_bytes_are_rejected_or_mean_the_same(
-        nth in 0..6usize,
+        nth in 0..8usize,
         edits in vec((any::<prop::sample::Index>(), 0..4usize, vec(any::<u8>(), 0..3)), 1..3),
     ) {
         let mut file = FILES[nth].clone();

@@ -1,6 +1,8 @@
 mod claims;
+mod disclosure;
 mod files;
 mod forgeries;
+mod histories;
 mod log;
 mod proofs;
 mod python;

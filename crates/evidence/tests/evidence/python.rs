@@ -1,6 +1,7 @@
 //! The Python verifier accepts and rejects the same files.
 
 use crate::forgeries::{changed, reformatted, signed_again};
+use crate::histories::cases;
 use crate::log::{Log, headers};
 use crate::world::{BLOCKS, SECRET, WORLD, file};
 use corvid::{B256, B512, Chain, Checkpoint, Header, body};
@@ -72,6 +73,17 @@ fn both_verifiers_join_the_same_files_into_one_log() {
     }
 }
 
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn both_verifiers_find_the_same_conflicts() {
+    for (what, files, conflicts) in cases() {
+        let keys = Document::parse(&files[0]).unwrap().own_keys();
+        let output = python(&Vec::from_iter(files.iter().map(Vec::as_slice)), &keys, &[]);
+        let says_accepted = String::from_utf8_lossy(&output.stdout).contains("ACCEPTED");
+        assert_eq!((output.status.code(), says_accepted), (Some(conflicts.into()), !conflicts), "{what}");
+    }
+}
+
 /// Whether each verifier accepts the file under its own keys.
 fn verdicts(file: &[u8]) -> [bool; 2] {
     let keys = Document::parse(file).unwrap().own_keys();
@@ -91,7 +103,7 @@ fn both_verifiers_read_a_malformed_body_that_the_chain_signed_alike() {
         let bound = Some(Bound::new(&headers[63..], Checkpoint::sign(&key, 0, 63, headers[63].hash()), inclusion));
         let event = Some(Event { block_body: body.into(), ..Event::find(claimed.clone().into(), 0, 0).unwrap() });
         let chain = Chain { id: 0, key: key.verifying_key().to_bytes().into() };
-        file(Draft { chain, log, since: None, bound, opening: None, report: None, event })
+        file(Draft { bound, event, ..Draft::new(chain, log) })
     };
     let longer = body::encode(&[event(b"claimed, and more")]);
     let mut five_topics = body::encode(&[body::Event { tx_index: 1, ..event(b"") }]);

@@ -1,8 +1,10 @@
 //! Replay catches what a signature cannot: a cluster that signs a false report.
 
-use crate::world::{BOUND, GOLD, WORLD, amount, file, holdings, reconciliation, reconciliation_by_digest, statement};
+use crate::world::{
+    BOUND, GOLD, UNEXPLAINED, WORLD, amount, file, holdings, reconciliation, reconciliation_by_digest, statement,
+};
 use corvid_sim::{Profile, Simulator};
-use evidence::{Answer, Claim, Draft, Holding, ReplayError, Replayed, verify};
+use evidence::{Answer, Claim, Draft, Holding, ReplayError, Replayed, Unexplained, verify};
 use serde_json::json;
 
 async fn serve(chain: &Simulator) -> String {
@@ -23,7 +25,10 @@ async fn true_reports_are_proved_from_every_event() {
     let url = serve(&WORLD.chain).await;
     let events = WORLD.log.headers[..=BOUND as usize].iter().map(|header| u64::from(header.event_count)).sum();
     for answer in [holdings(), statement(), reconciliation(), reconciliation_by_digest()] {
-        assert_eq!(replay(answer, &url).await.unwrap(), Replayed { blocks: BOUND + 1, events });
+        assert_eq!(
+            replay(answer, &url).await.unwrap(),
+            Replayed { blocks: BOUND + 1, events, unexplained: UNEXPLAINED }
+        );
     }
 }
 
@@ -60,7 +65,7 @@ async fn false_reports_are_refuted() {
     });
     let hidden = lie(reconciliation(), |answer| {
         let Answer::Reconciliation { rows, .. } = answer else { unreachable!() };
-        rows.pop();
+        rows.remove(2);
     });
     let padded = lie(reconciliation(), |answer| {
         let Answer::Reconciliation { matched, .. } = answer else { unreachable!() };
@@ -68,7 +73,7 @@ async fn false_reports_are_refuted() {
     });
     let hidden_by_digest = lie(reconciliation_by_digest(), |answer| {
         let Answer::Reconciliation { rows, .. } = answer else { unreachable!() };
-        rows.pop();
+        rows.remove(2);
     });
     let cases = [
         (hidden_by_digest, "differ from the chain in more than the listed breaks"),
@@ -85,6 +90,25 @@ async fn false_reports_are_refuted() {
             matches!(&outcome, Err(ReplayError::Rejected(0, reason)) if reason.0.contains(expected)),
             "{outcome:?}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_replay_warns_of_standard_events_in_no_balance_and_refutes_a_count_that_hides_one() {
+    let url = serve(&WORLD.chain).await;
+    let counted = |wallet_events, harmless_version| Some(Unexplained { wallet_events, tokens: 1, harmless_version });
+    for (unexplained, is_sound) in [(counted(UNEXPLAINED - 1, 2), false), (counted(0, 1), true), (None, true)] {
+        let mut draft = WORLD.certificate(holdings());
+        draft.report.as_mut().unwrap().unexplained = unexplained;
+        let signed = verify(&file(draft), &WORLD.keys()).unwrap();
+        let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
+        match evidence::replay(&[(bound, report)], &url, 3, drop).await {
+            Ok(read) => {
+                let warnings = signed.verdict(Some(&read[0])).warnings.concat();
+                assert!(is_sound && warnings.contains(&format!("in no balance: {UNEXPLAINED}.")), "{warnings}");
+            }
+            Err(error) => assert!(!is_sound && error.to_string().contains("at least 4"), "{error}"),
+        }
     }
 }
 

@@ -1,12 +1,13 @@
 //! A simulated chain with a few known transfers, and true files about them, worked out by hand.
 
 use crate::log::Log;
+use alloy_primitives::keccak256;
 use corvid::{Address, B256, Height, Span, U256};
 use corvid_sim::{Profile, Simulator};
 use ed25519_dalek::SigningKey;
 use evidence::{
-    Amount, Answer, BookEntry, Bound, Break, BreakKind, Draft, Event, Fund, Holding, Keys, Line, Report, RuledToken,
-    Undecoded, Unexplained, Wallet,
+    Amount, Answer, BookEntry, Bound, Break, BreakKind, Dispute, Draft, Event, Fund, Head, Holding, Keys, Line, Report,
+    RuledToken, SharedWallet, Undecoded, Unexplained, Wallet,
 };
 use ledger::TokenRule;
 use serde_json::json;
@@ -21,7 +22,11 @@ pub const FUND: &str = "<b>Ünï\"\\\u{7}\u{7f} 🦉</b>";
 pub const GOLD: Address = Address::repeat_byte(0xa1);
 pub const LEAD: Address = Address::repeat_byte(0xa2);
 const TIN: Address = Address::repeat_byte(0xa3);
+const ITEMS: Address = Address::repeat_byte(0xa5);
 const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
+
+/// The transfers of `ITEMS` that name the fund, and one of `GOLD` that is badly padded.
+pub const UNEXPLAINED: u64 = 4;
 
 /// Twice the largest transfer, below zero.
 const OVERDRAWN: &str = "-231584178474632390847141970017375815706539969331281128078915168015826259279870";
@@ -35,7 +40,7 @@ pub struct World {
 }
 
 /// Wallet 1 is always the fund's, 2 from block 120, 3 until block 200, and 4 never.
-fn wallet(nth: u8) -> Address {
+pub fn wallet(nth: u8) -> Address {
     Address::repeat_byte(0xb0 + nth)
 }
 
@@ -50,7 +55,14 @@ fn extra_events() -> String {
         gold.map(|(block, from, to, amount)| event(block, GOLD, wallet(from).into_word(), to, U256::from(amount)));
     let lead = [150, 151].map(|block| event(block, LEAD, wallet(1).into_word(), 4, U256::MAX));
     let badly_padded = event(160, GOLD, B256::repeat_byte(1), 1, U256::from(5));
-    gold.chain(lead).chain([badly_padded]).map(|event| format!("{event}\n")).collect()
+    // Three count: one names two of the fund's wallets, and one a wallet that joins later. Wallet 3 has left by block 200.
+    let single = keccak256("TransferSingle(address,address,address,uint256,uint256)");
+    let items =
+        [(30, 1, 2), (40, 4, 2), (199, 4, 3), (200, 4, 3), (60, 4, 4), (BOUND + 1, 4, 1)].map(|(block, from, to)| {
+            let topics = json!([single, wallet(4).into_word(), wallet(from).into_word(), wallet(to).into_word()]);
+            json!({"block": block, "address": ITEMS, "topics": topics, "data": format!("0x{:064x}{:064x}", 7, 530)})
+        });
+    gold.chain(lead).chain([badly_padded]).chain(items).map(|event| format!("{event}\n")).collect()
 }
 
 pub fn amount(text: &str) -> Amount {
@@ -61,6 +73,7 @@ fn report(answer: Answer) -> Report {
     let holds = [(1, 0, Some(150)), (1, 140, None), (2, 120, None), (3, 0, Some(200))];
     let wallets = holds.map(|(nth, from_block, to_block)| Wallet { wallet: wallet(nth), from_block, to_block });
     let funds = vec![Fund { name: Some(FUND.into()), wallets: wallets.into() }];
+    let shared = |nth, other_funds| SharedWallet { wallet: wallet(nth), funds: vec![FUND.into()], other_funds };
     let rules = [(LEAD, TokenRule::Wrapped), (TIN, TokenRule::NonFungible)];
     Report {
         tokens_version: Some(3),
@@ -68,7 +81,8 @@ fn report(answer: Answer) -> Report {
         tokens_digest: Some(B256::repeat_byte(0xd2)),
         decoder_digest: Some(B256::repeat_byte(0xd3)),
         token_rules: Some(rules.map(|(token, rule)| RuledToken { token, rule }).into()),
-        unexplained: Some(Unexplained { wallet_events: 1, tokens: 1, harmless_version: 1 }),
+        unexplained: Some(Unexplained { wallet_events: UNEXPLAINED, tokens: 1, harmless_version: 2 }),
+        shared_wallets: Some(vec![shared(1, 1), shared(2, 7001)]),
         ..Report::new(answer, funds, Undecoded { wallet_events: 1, tokens: 1 }, 1, 2)
     }
 }
@@ -108,13 +122,24 @@ pub fn reconciliation() -> Answer {
         books_sha256: B256::repeat_byte(0xbc),
         matched: 1,
         rows: vec![
+            Break { wallet: Some(wallet(4)), ..row(GOLD, BreakKind::WalletNotOwned, ["90", "0", "90"]) },
             row(LEAD, BreakKind::OnlyOnChain, ["0", OVERDRAWN, &OVERDRAWN[1..]]),
             row(TIN, BreakKind::OnlyInBooks, ["1", "0", "1"]),
+            Break { wallet: Some(wallet(3)), ..row(TIN, BreakKind::WalletNotOwned, ["0", "0", "0"]) },
         ],
-        not_in_books: vec!["another".into()],
+        omitted_funds: Some(1),
+        not_in_books: None,
         books_hash: None,
         books: vec![entry(GOLD, "81203"), entry(TIN, "1")],
     }
+}
+
+/// As 0.4.0 and earlier made it.
+pub fn reconciliation_with_other_names() -> Answer {
+    let mut answer = reconciliation();
+    let Answer::Reconciliation { omitted_funds, not_in_books, .. } = &mut answer else { unreachable!() };
+    (*omitted_funds, *not_in_books) = (None, Some(vec!["Another Client".into()]));
+    answer
 }
 
 /// The same with two entries of zero more, one of which is a break, and with the books named by their digest.
@@ -124,7 +149,7 @@ pub fn reconciliation_by_digest() -> Answer {
     let zero = |token| BookEntry { fund: FUND.into(), token, amount: amount("0") };
     books.insert(1, zero(LEAD));
     books.push(zero(Address::repeat_byte(0xa4)));
-    (*matched, rows[0].kind) = (2, BreakKind::Differs);
+    (*matched, rows[1].kind) = (2, BreakKind::Differs);
     let mut whole = json!(books);
     whole.sort_all_objects();
     *books_hash = Some(B256::new(Sha256::digest(whole.to_string()).into()));
@@ -152,15 +177,13 @@ impl World {
 
     pub fn link(&self, since: u64, size: u64) -> Draft {
         let (log, _, since) = self.log.prove(since - 1, size);
-        Draft {
-            chain: self.chain.chain(),
-            log,
-            since: Some(since),
-            bound: None,
-            opening: None,
-            report: None,
-            event: None,
-        }
+        Draft { since: Some(since), ..Draft::new(self.chain.chain(), log) }
+    }
+
+    /// The cluster's word that two checkpoints conflict, though these do not.
+    fn dispute(&self) -> Draft {
+        let dispute = Dispute { lower: self.chain.checkpoint(191), other: self.chain.checkpoint(255) };
+        Draft { dispute: Some(dispute), ..Draft::new(self.chain.chain(), Head::empty()) }
     }
 
     fn at(&self, block: Height, size: u64) -> Draft {
@@ -204,12 +227,14 @@ impl World {
     }
 
     /// One true file of each kind.
-    pub fn files(&self) -> [Vec<u8>; 6] {
+    pub fn files(&self) -> [Vec<u8>; 8] {
         let holdings = Draft { since: self.link(192, BLOCKS).since, ..self.certificate(holdings()) };
         let (opening, bound) = (self.dated(99, self.time(99), 127), self.dated(BOUND, self.time(BOUND + 1) - 1, 255));
         let statement = Draft { opening, bound, ..self.certificate(statement()) };
         let [listed, by_digest] = [reconciliation(), reconciliation_by_digest()].map(|answer| self.certificate(answer));
-        [holdings, statement, listed, self.event(120, 256), self.link(128, 256), by_digest].map(file)
+        let earlier = self.certificate(reconciliation_with_other_names());
+        [holdings, statement, listed, by_digest, earlier, self.event(120, 256), self.link(128, 256), self.dispute()]
+            .map(file)
     }
 
     /// Certificates with a cut-off around a checkpoint's block, and whether each proves it.

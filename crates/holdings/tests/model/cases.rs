@@ -4,16 +4,16 @@ use crate::world::{Layout, World};
 use crate::{holdings_of, memory, ready};
 use alloy_primitives::{Address, U256, keccak256};
 use corvid::{Height, Span};
-use holdings::{AsOf, Books, BreakKind, Cursor, HoldingsError, Subject};
+use holdings::{AsOf, Books, Cursor, FundBooks, HoldingsError, Subject};
 use ledger::{Command, FundsVersion, Ownership, Token};
 use serde_json::json;
 
-const TOKEN: Address = Address::repeat_byte(0xaa);
-const OTHER_TOKEN: Address = Address::repeat_byte(0xbb);
-const ONE: Address = Address::repeat_byte(1);
-const TWO: Address = Address::repeat_byte(2);
-const STRANGER: Address = Address::repeat_byte(3);
-const TWICE_THE_LARGEST: &str = "231584178474632390847141970017375815706539969331281128078915168015826259279870";
+pub const TOKEN: Address = Address::repeat_byte(0xaa);
+pub const OTHER_TOKEN: Address = Address::repeat_byte(0xbb);
+pub const ONE: Address = Address::repeat_byte(1);
+pub const TWO: Address = Address::repeat_byte(2);
+pub const STRANGER: Address = Address::repeat_byte(3);
+pub const TWICE_THE_LARGEST: &str = "231584178474632390847141970017375815706539969331281128078915168015826259279870";
 
 fn event(block: Height, token: Address, sender: Address, recipient: Address, data: String) -> String {
     let topics = [keccak256("Transfer(address,address,uint256)"), sender.into_word(), recipient.into_word()];
@@ -29,7 +29,7 @@ pub fn owns(wallet: Address, from_block: Height, to_block: Option<Height>) -> Ow
 }
 
 /// Fund `oak` owns `ONE` until block 40, and `TWO` from block 20.
-async fn oak() -> World {
+pub async fn oak() -> World {
     let events = [
         transfer(5, TOKEN, Address::ZERO, ONE, U256::from(100)),
         transfer(10, TOKEN, ONE, TWO, U256::from(30)),
@@ -56,7 +56,7 @@ async fn oak() -> World {
     world
 }
 
-fn at(world: &World, block: Height) -> AsOf {
+pub fn at(world: &World, block: Height) -> AsOf {
     world.as_of(block, FundsVersion(1))
 }
 
@@ -73,7 +73,7 @@ async fn a_statement_shows_joining_leaving_and_internal_moves_apart() {
         "opening": "100", "in": "0", "out": "32", "joined": "30", "left": "65", "closing": "33", "internal": "6",
     });
     let undecoded = json!({"wallet_events": 0, "tokens": 0});
-    let unexplained = json!({"wallet_events": 0, "tokens": 0, "harmless_version": 1});
+    let unexplained = json!({"wallet_events": 0, "tokens": 0, "harmless_version": 2});
     assert_eq!(
         json!(statement),
         json!({"from_block": 8, "lines": [line], "undecoded": undecoded, "unexplained": unexplained})
@@ -91,7 +91,9 @@ async fn small_questions_are_answered_at_the_first_try() {
             node.holdings(&as_of, &Subject::Wallet(STRANGER)).await.map(drop),
             node.statement(&as_of, &fund("oak"), 8).await.map(drop),
             node.movements(&as_of, &Cursor::first(&as_of, Some(fund("oak")), 0, None), 1).await.map(drop),
-            node.reconcile(&as_of, Books { funds: [("yew".into(), Vec::new())].into() }, &memory()).await.map(drop),
+            node.reconcile(&as_of, Books { funds: [("yew".into(), FundBooks::default())].into() }, &memory())
+                .await
+                .map(drop),
         ];
         if !answers.iter().any(|answer| matches!(answer, Err(HoldingsError::NotReady(_)))) {
             return answers.into_iter().for_each(Result::unwrap);
@@ -124,46 +126,6 @@ async fn an_answer_is_qualified_from_the_block_of_an_undecoded_event() {
         assert_eq!(answer.warnings.undecoded, holdings::Undecoded { wallet_events, tokens }, "{subject:?} at {block}");
         assert!(answer.holdings.iter().all(|row| row.label.marks.undecoded == (row.token == TOKEN && block >= 50)));
     }
-}
-
-#[tokio::test]
-async fn reconciliation_lists_every_break() {
-    let world = oak().await;
-    let (node, as_of) = (&world.nodes[1], at(&world, 600));
-    let books = |fund: &str, rows: &[(Address, u64)]| Books {
-        funds: [(fund.into(), rows.iter().map(|&(token, amount)| (token, U256::from(amount).into())).collect())].into(),
-    };
-    let rows = [(ONE, 7), (TWO, 0), (TOKEN, 34)];
-    let report = ready(async || node.reconcile(&as_of, books("oak", &rows), &memory()).await).await;
-    let breaks: Vec<_> = report.breaks.iter().map(|row| (row.token, row.kind, row.difference.to_string())).collect();
-    let expected = [
-        (ONE, BreakKind::OnlyInBooks, "7".into()),
-        (TOKEN, BreakKind::Differs, "1".into()),
-        (OTHER_TOKEN, BreakKind::OnlyOnChain, format!("-{TWICE_THE_LARGEST}")),
-    ];
-    assert_eq!((&breaks[..], report.matched, report.not_in_books), (&expected[..], 1, vec!["yew".to_owned()]));
-
-    let only_yew = ready(async || node.reconcile(&as_of, books("yew", &[]), &memory()).await).await;
-    assert_eq!(only_yew.breaks.iter().map(|row| row.chain.to_string()).collect::<Vec<_>>(), ["65"]);
-    let unknown = node.reconcile(&as_of, books("ash", &[(TOKEN, 1)]), &memory()).await;
-    assert_eq!(unknown, Err(HoldingsError::UnknownFund { name: "ash".into(), version: FundsVersion(1) }));
-}
-
-#[tokio::test]
-async fn breaks_are_charged_as_they_are_found() {
-    let (world, budget) = (oak().await, admission::Budget::new("memory", 1 << 20));
-    let reconcile = async |lines: u32, memory: &admission::Account| {
-        let rows = (1..=lines).map(|nth| (Address::left_padding_from(&nth.to_be_bytes()), U256::ONE.into())).collect();
-        world.nodes[0].reconcile(&at(&world, 600), Books { funds: [("yew".into(), rows)].into() }, memory).await
-    };
-    let [first, second] = [(); 2].map(|()| budget.account("ann").for_request());
-    let breaks = ready(async || reconcile(2000, &first).await).await.breaks;
-    assert!(first.used() >= size_of_val(&*breaks) + json!(breaks).to_string().len());
-    assert!(matches!(reconcile(2000, &second).await, Err(HoldingsError::Busy(_))));
-    drop(first);
-    assert_eq!(second.used(), 0);
-    assert!(matches!(reconcile(10_000, &second).await, Err(HoldingsError::Limit(_))));
-    assert_eq!(reconcile(2000, &second).await.unwrap().breaks, breaks);
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod cluster;
 mod crowding;
 mod lagging;
 mod naive;
+mod reconciling;
 mod rules;
 mod stranded;
 mod upkeep;
@@ -293,17 +294,17 @@ impl Trial {
 
     async fn check_reconciliation(&self, as_of: &AsOf, transfers: &[Transfer]) {
         let true_books = |(name, stakes): (&str, Arc<[Ownership]>)| {
-            (name.to_owned(), Naive::new(&stakes, transfers).holdings(as_of.block).into_iter().collect::<Vec<_>>())
+            (name.to_owned(), Naive::new(&stakes, transfers).holdings(as_of.block).into_iter().collect())
         };
         let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };
         let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone(), &memory()).await).await;
         assert_eq!(report.breaks, []);
         let skipped = self.skipped(as_of);
         let wallet_events = as_of.view.funds.iter(as_of.funds).map(|(_, stakes)| skipped.naming(&stakes)).sum();
-        let tokens: BTreeSet<Address> = books.funds.values().flatten().map(|&(token, _)| token).collect();
+        let tokens: BTreeSet<Address> = books.compared(as_of).map(|(_, token, _)| token).collect();
         let tokens = tokens.intersection(&skipped.contracts).count() as u64;
         assert_eq!(report.warnings.undecoded, Undecoded { wallet_events, tokens });
-        assert_eq!(report.matched, books.funds.values().map(|rows| rows.len() as u64).sum::<u64>());
+        assert_eq!(report.matched, books.compared(as_of).count() as u64);
     }
 
     /// Follows the tip onto a doomed branch, and off it again by a fork or by a backfill that overtakes it.

@@ -21,11 +21,12 @@ use crate::{ImportError, Options};
 use amounts::Amounts;
 use corvid::Address;
 use foldhash::{HashMap, HashSet};
-use holdings::{Amount, Books};
+use holdings::{Amount, BookEntry, Books, FundBooks};
 use lists::{FundNames, TokenNames};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::{LazyLock, OnceLock};
+use std::num::NonZeroU32;
+use std::sync::{Arc, LazyLock, OnceLock};
 
 const COLUMNS: [Column; 7] = [
     crate::funds::FUND,
@@ -123,10 +124,10 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let unlisted_funds = (funds.iter().filter(|(fund, _)| !listed.contains(fund.as_str())))
         .filter_map(|(fund, parts)| Some((fund.clone(), parts.iter().flatten().map(|row| row.line.into()).min()?)))
         .collect();
-    let funds = Mutex::new(funds.into_iter());
+    let (funds, (wallets, places)) = (Mutex::new(funds.into_iter()), in_order(shared.wallets.into_inner()));
     let sum = |(fund, parts): (String, Vec<Vec<_>>)| {
         let rows = parts.into_iter().reduce(|mut all, part| (all.extend(part), all).1).unwrap_or_default();
-        sum_by_token(&fund, rows).map(|sums| (fund, sums))
+        entries(&fund, rows, &places).map(|entries| (fund, FundBooks::new(entries, wallets.clone())))
     };
     let sum_some = || std::iter::from_fn(|| funds.lock().next()).map(sum).collect::<Vec<_>>();
     let mut sums: Vec<_> = in_parallel((0..input.threads()).map(|_| sum_some)).into_iter().flatten().collect();
@@ -223,15 +224,23 @@ fn is_total(fund: Cell, token: Cell, wallet: Cell, funds: &FundNames, tokens: &T
     is_label && cell::hex_digits(wallet.text).is_none()
 }
 
-/// Adds up the rows of a fund's wallets. Any other repeat of a token may be a mistake, or a subtotal.
-fn sum_by_token(fund: &str, mut rows: Vec<Balance>) -> Result<Vec<(Address, Amount)>, ImportError> {
+/// The wallets by address, and for each number of a [`Balance`] its place among them. So the threads leave no trace.
+fn in_order(numbers: HashMap<Address, u32>) -> (Arc<[Address]>, Vec<u32>) {
+    let (mut places, mut wallets) = (vec![0; numbers.len() + 1], Vec::from_iter(numbers));
+    wallets.sort_unstable();
+    wallets.iter().zip(1..).for_each(|(&(_, number), place)| places[number as usize] = place);
+    (wallets.into_iter().map(|(wallet, _)| wallet).collect(), places)
+}
+
+/// A fund's rows in order. A token may stand once for each wallet. Any other repeat may be a mistake, or a subtotal.
+fn entries(fund: &str, mut rows: Vec<Balance>, places: &[u32]) -> Result<Vec<BookEntry>, ImportError> {
+    rows.iter_mut().for_each(|row| row.wallet = places[row.wallet as usize]);
     let prefix = |row: &Balance| u128::from_be_bytes(*row.token.first_chunk().expect("16 of 20 bytes"));
     let rest = |row: &Balance| (row.token, row.wallet, row.line);
     // A stable sort merges the runs that a sorted file gives each thread.
     rows.sort_by(|a, b| prefix(a).cmp(&prefix(b)).then_with(|| rest(a).cmp(&rest(b))));
-    let mut sums = Vec::with_capacity(rows.chunk_by(|a, b| a.token == b.token).count());
     for rows in rows.chunk_by(|a, b| a.token == b.token) {
-        let (token, mut sum) = (rows[0].token, rows[0].amount);
+        let token = rows[0].token;
         for [earlier, row] in rows.array_windows() {
             let (first, last) = (earlier.line.min(row.line), earlier.line.max(row.line).into());
             if earlier.wallet == row.wallet || earlier.wallet == 0 {
@@ -241,11 +250,16 @@ fn sum_by_token(fund: &str, mut rows: Vec<Balance>) -> Result<Vec<(Address, Amou
                     format!("{fund} has token {token:#x} on line {first} too: {advice}"),
                 ));
             }
-            sum = add(sum, row.amount).ok_or_else(|| ImportError::at(last, format!("the sum {TOO_LONG}")))?;
         }
-        sums.push((token, sum));
+        // Any of the rows may be left out of the sum, and what remains lies between these two.
+        let (mut by_sign, last) = ([Amount::ZERO; 2], rows.iter().fold(0, |last, row| last.max(row.line.into())));
+        for row in rows {
+            let sum = &mut by_sign[usize::from(row.amount.is_negative())];
+            *sum = add(*sum, row.amount).ok_or_else(|| ImportError::at(last, format!("the sum {TOO_LONG}")))?;
+        }
     }
-    Ok(sums)
+    let entry = |&Balance { token, amount, wallet, .. }| BookEntry { token, wallet: NonZeroU32::new(wallet), amount };
+    Ok(rows.iter().map(entry).collect())
 }
 
 /// `None` if the sum is longer than an amount may be.

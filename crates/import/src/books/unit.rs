@@ -1,7 +1,7 @@
 //! The unit of a books file, and a check of an assumed one against the chain.
 
 use crate::ImportError;
-use holdings::{Amount, Books, Break};
+use holdings::{Amount, Books, Break, FundBooks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,13 +31,14 @@ pub struct UnitCheck {
 
 impl UnitCheck {
     pub fn new(assumed: Unit, books: &Books) -> Self {
-        Self { assumed, booked: books.funds.values().flatten().filter(|(_, amount)| !amount.is_zero()).count() }
+        let totals = books.funds.values().flat_map(FundBooks::totals);
+        Self { assumed, booked: totals.filter(|(_, amount)| !amount.is_zero()).count() }
     }
 
     /// Refuses the books if the other unit would mend more breaks than there are balances that agree.
     pub fn judge(&self, breaks: &[Break]) -> Result<(), ImportError> {
         let booked = || breaks.iter().filter(|row| !row.books.is_zero());
-        let agreed = self.booked - booked().count();
+        let agreed = self.booked.saturating_sub(booked().count());
         let is_mended = |row: &&Break| match (self.assumed, row.label.decimals) {
             (_, None | Some(0)) => false,
             (Unit::Base, Some(decimals)) => is_in_tokens(row.books, row.chain, decimals),

@@ -80,13 +80,13 @@ proptest! {
 fn an_assumed_unit_is_refused_if_the_chain_agrees_better_with_the_other() {
     let judge = |cash: &str, gold: &str, chain: [&str; 2]| {
         let file = pair(cash, gold, None).unwrap();
-        let compare = |((&(token, books), chain), decimals): ((&(Address, Amount), &str), u8)| {
+        let compare = |(((token, books), chain), decimals): (((Address, Amount), &str), u8)| {
             let (fund, chain, label) =
                 ("Yew".into(), chain.parse().unwrap(), Label { decimals: Some(decimals), ..Label::default() });
             let (kind, difference) = (BreakKind::Differs, books - chain);
-            (books != chain).then_some(Break { fund, token, kind, books, chain, difference, label })
+            (books != chain).then_some(Break { fund, token, kind, wallet: None, books, chain, difference, label })
         };
-        let breaks: Vec<_> = file.books.funds["Yew"].iter().zip(chain).zip([6, 18]).filter_map(compare).collect();
+        let breaks: Vec<_> = file.books.funds["Yew"].totals().zip(chain).zip([6, 18]).filter_map(compare).collect();
         UnitCheck::new(file.assumed_unit.unwrap(), &file.books).judge(&breaks)
     };
     for chain in ["2500000000", "2500999999", "2499500000"] {

@@ -35,7 +35,7 @@ fn rows_are_the_same_however_lines_end_and_wherever_stretches_do() {
         let mut rows = rows(is_quoted);
         rows.push(format!("Total;;{};;;", ROWS * (ROWS - 1) / 2));
         let file = read_both_ways(rows.join(ending).as_bytes()).unwrap();
-        assert_eq!(file.books.funds.values().map(Vec::len).sum::<usize>(), ROWS / 2);
+        assert_eq!(file.books.funds.values().map(|books| books.totals().count()).sum::<usize>(), ROWS / 2);
     }
 }
 

@@ -59,7 +59,13 @@ fn funds(file: impl AsRef<[u8]>) -> Result<BTreeMap<String, Vec<Ownership>>, Imp
 /// Every balance in base units, by fund and token.
 #[track_caller]
 fn amounts(read: Result<BooksFile, ImportError>) -> Vec<String> {
-    read.unwrap().books.funds.into_values().flatten().map(|(_, amount)| amount.to_string()).collect()
+    read.unwrap()
+        .books
+        .funds
+        .values()
+        .flat_map(holdings::FundBooks::totals)
+        .map(|(_, amount)| amount.to_string())
+        .collect()
 }
 
 #[track_caller]

@@ -11,7 +11,7 @@ const LARGE: &str = "1200000000000000000001";
 
 fn amount(cell: &str) -> Result<String, ImportError> {
     let file = books(format!("fund;token;amount\nA;{WALLET};{cell}\n"))?;
-    Ok(file.books.funds["A"][0].1.to_string())
+    Ok(file.books.funds["A"].totals().next().unwrap().1.to_string())
 }
 
 #[test]

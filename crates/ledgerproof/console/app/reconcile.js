@@ -5,20 +5,26 @@ import { boundFields, bounded, markWhileEdited } from "./bound.js";
 import { certificateTools } from "./certificate.js";
 import { field, fill, form, h, submitButton } from "./dom.js";
 import { count, plural, visible } from "./format.js";
-import { behind } from "./links.js";
+import { addressLink, behind } from "./links.js";
 import { filePicker } from "./picker.js";
 import { current, markAsked } from "./route.js";
+import { sharing } from "./sharing.js";
 import { empty, load, notice } from "./states.js";
 import { pagedTable } from "./table.js";
 import { amount, text, tokenColumn, tokenWords } from "./values.js";
 
-const KINDS = { differs: "Amounts differ", only_in_books: "Only in the books", only_on_chain: "Only on the chain" };
+const KINDS = {
+  differs: "Amounts differ",
+  only_in_books: "Only in the books",
+  only_on_chain: "Only on the chain",
+  wallet_not_owned: "Wallet not owned",
+};
 
 /** @type {(stamp: Stamp) => Column<Break>[]} */
 const columns = (stamp) => [
   { title: "Fund", cell: (row) => text(row.fund) },
   tokenColumn(stamp),
-  { title: "Break", cell: (row) => KINDS[row.kind] },
+  { title: "Break", cell: (row) => h("span", {}, KINDS[row.kind], " ", addressLink(row.wallet ?? null)) },
   { title: "Books", numeric: true, cell: (row) => amount(row.books, row) },
   { title: "Chain", numeric: true, cell: (row) => amount(row.chain, row) },
   { title: "Books − chain", numeric: true, cell: (row) => h("strong", {}, amount(row.difference, row)) },
@@ -65,11 +71,12 @@ function breaks({ answer, headers, params, body }, signal) {
     columns: columns(answer).slice(isOfAll ? 0 : 1),
     rows: answer.breaks,
     none: "There is no break.",
-    words: (row) => `${row.fund} ${tokenWords(row)} ${KINDS[row.kind]}`,
+    words: (row) => `${row.fund} ${tokenWords(row)} ${KINDS[row.kind]} ${row.wallet ?? ""}`,
     tools: buttons,
   });
   element.classList.add("many-amounts");
-  return bounded(answer, verdict(answer, body.name, isOfAll), ...unread(headers), outcome, element);
+  const remarks = [verdict(answer, body.name, isOfAll), ...unread(headers), sharing(answer.shared_wallets)];
+  return bounded(answer, ...remarks, outcome, element);
 }
 
 /** @type {(headers: Headers) => Child[]} What the node left out of the file. */

@@ -290,6 +290,15 @@ test("a reconciliation is not shown again once the fund list has changed, and it
   await user.sees("2 breaks");
 });
 
+test("a wallet that the fund does not own is a break, and one that it shares is named", async () => {
+  await demo.api("funds", `fund,wallet\nrival,${WALLET}`);
+  await reconcile(`fund,wallet,token,amount\nknown,${WALLET},${KEPT},700\nknown,${OTHER},${KEPT},5`);
+  await user.sees("1 break");
+  await user.sees(/Wallet not owned 0xa2a2/);
+  await user.sees("Several funds own 1 wallet at once");
+  await user.sees(/^rival$/);
+});
+
 test("the lines of a file that were not read are named", async () => {
   await reconcile(`Quarter end\n\nDraft\n${books(700)}`);
   await user.sees("These lines stand above the header, and were not read: 1, 3.");

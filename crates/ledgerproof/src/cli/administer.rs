@@ -193,6 +193,7 @@ impl Administer {
         };
         let reply: Value = serde_json::from_slice(&body)?;
         options.format.print(&reply, &Rows::pick(list.map_or(&reply, |list| &reply[list]), columns))?;
+        options.format.remark_on_shared_wallets(&reply)?;
         Ok(ExitCode::SUCCESS)
     }
 

@@ -254,8 +254,10 @@ fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {
     if let Some(commands) = behind_first_break(reply) {
         totals += &commands;
     }
-    let columns = "fund token kind books chain difference symbol undecoded unexplained";
-    let printed = print_answer(format, reply, "breaks", columns).and_then(|()| format.remark(&totals));
+    let columns = "fund token kind books chain difference symbol undecoded unexplained wallet";
+    let printed = print_answer(format, reply, "breaks", columns)
+        .and_then(|()| format.remark_on_shared_wallets(reply))
+        .and_then(|()| format.remark(&totals));
     // A closed pipe must not turn a break into a success.
     if breaks > 0 { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
 }

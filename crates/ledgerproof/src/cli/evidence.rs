@@ -7,7 +7,9 @@ use super::print::Format;
 use crate::setup::read_start;
 use anyhow::{Context, Result, bail, ensure};
 use corvid::{B256, Height};
-use evidence::{Claim, Document, Head, Keys, MAX_FILE_BYTES, Rejection, ReplayError, Replayed, Signed, Verdict};
+use evidence::{
+    Claim, Conflict, Document, Head, Keys, MAX_FILE_BYTES, Rejection, ReplayError, Replayed, Signed, Verdict,
+};
 use reqwest::{Method, Url};
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -22,7 +24,7 @@ pub enum Evidence {
     /// Makes a signed proof about the log
     #[command(subcommand)]
     Prove(Prove),
-    /// Checks certificates and proofs with no cluster, and exits 1 if one is rejected
+    /// Checks certificates and proofs with no cluster, and exits 1 if one is rejected or two conflict
     Verify(Verify),
 }
 
@@ -50,6 +52,9 @@ pub struct Certify {
     /// Adds the proof that the log has only been appended to since this certificate
     #[arg(long, value_name = "EARLIER_CERTIFICATE")]
     since: Option<PathBuf>,
+    /// Signs the log of this many blocks, so that certificates of one size pass `verify --one-log` with no link [default: W + 1]
+    #[arg(long, value_name = "BLOCKS")]
+    log_size: Option<u64>,
     #[command(flatten)]
     versions: super::ask::VersionOptions,
     #[command(flatten)]
@@ -73,6 +78,11 @@ pub enum Prove {
     Link {
         first: PathBuf,
         second: PathBuf,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Proves that the chain has signed two histories. Given it, `verify` rejects the certificates of the disputed blocks
+    Dispute {
         #[command(flatten)]
         output: Output,
     },
@@ -128,7 +138,7 @@ impl Certify {
         };
         let call =
             call.with("fund", self.fund).with("wallet", self.wallet).with("at", self.at).with("after", self.after);
-        let call = self.versions.add_to(call);
+        let call = self.versions.add_to(call).with("log_size", self.log_size);
         self.output.fetch(options, call, since, None).await
     }
 }
@@ -147,6 +157,7 @@ impl Prove {
                 heads.sort_by_key(|head| head.size);
                 output.fetch(options, call("link"), Some(heads[0]), Some(heads[1])).await
             }
+            Self::Dispute { output } => output.fetch(options, call("dispute"), None, None).await,
         }
     }
 }
@@ -170,17 +181,26 @@ impl Output {
         self.html.map(|path| write(&path, signed.page(&verdict).as_bytes())).transpose()?;
         let (path, Document { chain_key, cluster_key, .. }) = (self.out.display(), document);
         if options.format == Format::Json {
-            let summary = json!({"file": path.to_string(), "title": verdict.title, "digest": signed.digest()});
+            let summary = json!({"file": path.to_string(), "title": verdict.title, "warnings": verdict.warnings, "digest": signed.digest()});
             return Ok(writeln!(std::io::stdout(), "{summary}")?);
         }
         let command = format!("ledgerproof verify {path} --chain-key {chain_key} --cluster-key {cluster_key}");
         Ok(writeln!(
             std::io::stdout(),
-            "{}\nWrote {path}. Anyone who has the two keys can check it:\n  {command}",
-            verdict.title
+            "{}\n{}Wrote {path}. Anyone who has the two keys can check it:\n  {command}",
+            verdict.title,
+            warning_lines(&verdict)
         )?)
     }
 }
+
+fn warning_lines(verdict: &Verdict) -> String {
+    verdict.warnings.iter().map(|line| format!("WARNING: {line}\n")).collect()
+}
+
+/// What `verify` says of several files that it accepts, unless it has shown them to be of one history.
+const UNLINKED: &str = "No file contradicts another, but nothing here shows that all are of one history. \
+    To have that proved, add the files that `prove link` makes, and --one-log.";
 
 /// Why `verify` does not accept its files.
 enum Failure {
@@ -228,10 +248,16 @@ impl Verify {
         for path in &self.files {
             files.push(evidence::verify(&read_limited(path)?, &keys).map_err(|reason| Failure::of(path, reason))?);
         }
+        evidence::check_no_conflict(&files).map_err(|Conflict { files, reason }| {
+            let [one, other] = files.map(|nth| self.files[nth].display());
+            Failure::Rejected(format!("{one} conflicts with {other}: {reason}"))
+        })?;
         let replayed = self.replay(&files).await?;
         let verdicts: Vec<_> = files.iter().enumerate().map(|(nth, file)| file.verdict(replayed.get(&nth))).collect();
-        let log = self.one_log.then(|| evidence::check_one_log(&files)).transpose();
-        let log = log.map_err(|Rejection(reason)| Failure::Rejected(reason))?;
+        let log = match evidence::check_one_log(&files) {
+            Err(Rejection(reason)) if self.one_log => return Err(Failure::Rejected(reason)),
+            log => log.ok().filter(|_| self.one_log || files.len() > 1),
+        };
         if let Some(path) = &self.html {
             write(path, files[0].page(&verdicts[0]).as_bytes())?;
         }
@@ -243,7 +269,7 @@ impl Verify {
         let Some(url) = &self.replay else { return Ok(BTreeMap::new()) };
         let certificates = files.iter().enumerate().filter_map(|(nth, file)| match file.claim() {
             Claim::Certificate(bound, report) => Some((nth, (bound, report))),
-            Claim::Event(..) | Claim::Link(_) => None,
+            Claim::Event(..) | Claim::Link(_) | Claim::Dispute(_) => None,
         });
         let (places, certificates): (Vec<_>, Vec<_>) = certificates.unzip();
         let blocks = certificates.iter().map(|(bound, _)| bound.block + 1).max().unwrap_or(0);
@@ -258,15 +284,19 @@ impl Verify {
 
     fn print(&self, verdicts: &[Verdict], log: Option<Head>) -> std::io::Result<()> {
         let mut out = std::io::stdout().lock();
-        for (path, Verdict { title, proved, attested }) in self.files.iter().zip(verdicts) {
-            writeln!(out, "ACCEPTED: {}: {title}", path.display())?;
+        for (path, verdict @ Verdict { title, proved, attested, .. }) in self.files.iter().zip(verdicts) {
+            write!(out, "ACCEPTED: {}: {title}\n{}", path.display(), warning_lines(verdict))?;
             for (heading, lines) in [("It proves", proved), ("It only attests, on the cluster's word", attested)] {
                 writeln!(out, "{heading}:\n  - {}", lines.join("\n  - "))?;
             }
         }
-        log.map_or(Ok(()), |Head { size, root }| {
-            writeln!(out, "All belong to one append-only log, of {size} blocks with the root {root}.")
-        })
+        match log {
+            Some(Head { size, root }) => {
+                writeln!(out, "All belong to one append-only log, of {size} blocks with the root {root}.")
+            }
+            None if self.files.len() > 1 => writeln!(out, "{UNLINKED}"),
+            None => Ok(()),
+        }
     }
 }
 

@@ -72,6 +72,18 @@ impl Format {
         Ok(())
     }
 
+    /// Lists the reply's `shared_wallets`, if it has any. JSON has them already.
+    pub fn remark_on_shared_wallets(self, reply: &Value) -> Result<()> {
+        match &reply["shared_wallets"] {
+            shared @ Value::Array(all) if !all.is_empty() && self != Format::Json => self.remark(&format!(
+                "Wallets that several funds own at once, and that count in full in each: {}.\n{}",
+                all.len(),
+                Rows::pick(shared, "wallet funds other_funds").table()
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Prints a remark where a program that reads the rows will not trip over it.
     pub fn remark(self, remark: &str) -> Result<()> {
         match self {

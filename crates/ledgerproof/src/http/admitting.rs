@@ -86,7 +86,9 @@ impl Admission {
             "/v1/holdings/wallets" | "/v1/console/movements.csv" | "/v1/console/wallets.csv" => {
                 Kind::Question(&self.reports)
             }
-            "/v1/reconcile" | "/v1/certificate" | "/v1/proof/event" | "/v1/proof/link" => Kind::Question(&self.reports),
+            "/v1/reconcile" | "/v1/certificate" | "/v1/proof/event" | "/v1/proof/link" | "/v1/proof/dispute" => {
+                Kind::Question(&self.reports)
+            }
             _ => Kind::Other,
         }
     }

@@ -18,8 +18,9 @@ use axum::http::{Uri, Version, header::CONTENT_TYPE};
 use axum::response::Response;
 use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use corvid::Span;
 use futures::TryStreamExt;
-use holdings::{Books, Cursor, MAX_PAGE_ROWS, MOVEMENT_BYTES};
+use holdings::{Books, Cursor, MAX_PAGE_ROWS, MOVEMENT_BYTES, Reconciliation, SharedWallet};
 use ledger::Pin;
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
@@ -164,7 +165,7 @@ async fn sql(
 
 fn books_table(books: Books) -> Result<Extra> {
     let lines = books.funds.iter().flat_map(|(fund, balances)| {
-        balances.iter().map(move |(token, amount)| (fund.clone(), *token, amount.to_string()))
+        balances.totals().map(move |(token, amount)| (fund.clone(), token, amount.to_string()))
     });
     Ok(Extra::books(lines)?)
 }
@@ -301,12 +302,20 @@ async fn unexplained(State(node): App, caller: Caller, Params(question): Params<
     stamped(&bound, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
 }
 
+#[derive(Serialize)]
+struct Reconciled {
+    #[serde(flatten)]
+    result: Reconciliation,
+    shared_wallets: Vec<SharedWallet>,
+}
+
 /// Compares a books file with the chain: every fund in it, or only `fund`.
 #[utoipa::path(post, path = "/v1/reconcile", params(Question, FileParams),
     request_body(content = String, content_type = "text/csv", description = "Books, as CSV or .xlsx."),
     responses(
-        (status = OK, body = Object, description = "The bound, `funds`, `matched`, `not_in_books`, `undecoded`, \
-            `unexplained`, and `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of each."),
+        (status = OK, body = Object, description = "The bound, `funds`, `matched`, `not_in_books`, `shared_wallets`, \
+            `undecoded`, `unexplained`, and `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of \
+            each, and the `wallet` of one that the fund does not own."),
         ApiError,
     ),
 )]
@@ -321,7 +330,18 @@ async fn reconcile(
     let caller = &upload.caller;
     entry.rename(with_sha256(uri, upload.sha256));
     let read = question.books(caller, &params, &upload)?;
-    let unread = Unread::of(&read);
-    let (bound, result) = question.reconcile(&node, caller, read, &pass.memory()).await?;
-    block_in_place(|| stamped(&bound, result)).map(|reply| unread.noted_on(reply))
+    let (unread, books, memory) = (Unread::of(&read), read.books.clone(), pass.memory());
+    let (bound, result) = question.reconcile(&node, caller, read, &memory).await?;
+    let shared_wallets = block_in_place(|| {
+        let (registry, block) = ((&bound.view.funds, bound.funds_version), Span::single(bound.block));
+        holdings::shared_wallets(
+            registry,
+            block,
+            |fund| books.funds.contains_key(fund),
+            |fund| caller.user.may_see(fund),
+        )
+    });
+    // Once as they are, and once as JSON.
+    memory.try_take(2 * shared_wallets.iter().map(SharedWallet::bytes).sum::<usize>())?;
+    block_in_place(|| stamped(&bound, Reconciled { result, shared_wallets })).map(|reply| unread.noted_on(reply))
 }

@@ -44,8 +44,8 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
     let scripts = files!("text/javascript; charset=utf-8":
         "api.js", "bound.js", "certificate.js", "chart.js", "cluster.js", "dom.js", "export.js", "find.js", "format.js",
         "fund.js", "funds.js", "gaps.js", "holdings.js", "links.js", "login.js", "main.js", "map.js", "movements.js",
-        "overview.js", "paging.js", "picker.js", "progress.js", "reconcile.js", "route.js", "sql.js", "statement.js",
-        "states.js", "table.js", "transaction.js", "unexplained.js", "values.js", "wallets.js"
+        "overview.js", "paging.js", "picker.js", "progress.js", "reconcile.js", "route.js", "sharing.js", "sql.js",
+        "statement.js", "states.js", "table.js", "transaction.js", "unexplained.js", "values.js", "wallets.js"
     );
     let mut router = OpenApiRouter::new()
         .routes(routes!(chain))

@@ -11,17 +11,17 @@ use super::error::{ApiError, Result};
 use super::files::{FileParams, Unread, WithFileParams};
 use super::logging::Entry;
 use super::question::Question;
-use super::request::{Caller, Params};
+use super::request::{Caller, NoParams, Params};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use axum::Extension;
 use axum::extract::State;
-use axum::http::Uri;
-use axum::response::Response;
+use axum::http::{Uri, header::CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
 use corvid::{Address, Height, Millis};
-use evidence::Event;
+use evidence::{Dispute, Draft, Event, Head};
 use issuer::{Content, CutOffs, Form, Format, Issuer};
-use ledger::Pin;
+use ledger::{Conflict, Pin};
 use query::{Ask, At, Bound};
 use serde::Deserialize;
 use std::sync::Arc;
@@ -37,6 +37,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(certify, certify_books))
         .routes(routes!(prove_event))
         .routes(routes!(prove_link))
+        .routes(routes!(prove_dispute))
         .layer(Extension(Arc::new(Issuer::default())))
 }
 
@@ -158,11 +159,12 @@ async fn certify_books(
     entry.rename(with_sha256(uri, upload.sha256));
     let (question, _, form) = order.split()?;
     let read = question.books(caller, &params, &upload)?;
-    let (books, unread) = (block_in_place(|| report::KeptBooks::of(&read.books)), Unread::of(&read));
+    let (books, unread) = (read.books.clone(), Unread::of(&read));
     let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
     let (bound, result) = question.reconcile(&node, caller, read, &pass.memory()).await?;
     charge_rows(&pass, result.breaks.len())?;
-    let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, books, result));
+    let is_all = question.fund.is_none();
+    let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, &books, is_all, result));
     let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
     Ok(unread.noted_on(reply))
 }
@@ -229,6 +231,15 @@ async fn prove_link(
     let bound = certified(&node, &caller, log_size.and_then(|size| size.checked_sub(1))).await?;
     let form = Form { log_size, since: Some(since), format: Format::Json };
     issuer.issue(&node, &bound, Content::Link, form).await
+}
+
+/// The proof that the chain's key has signed two histories. `verify` then rejects the certificates of the disputed blocks.
+#[utoipa::path(get, path = "/v1/proof/dispute", responses((status = OK, body = Object, description = "The signed file."), ApiError))]
+async fn prove_dispute(State(node): App, Caller { view, .. }: Caller, _: Params<NoParams>) -> Result<Response> {
+    let (chain, Conflict { lower, other }) =
+        view.chain.zip(view.log.conflict).ok_or_else(|| ApiError::not_found("the cluster knows of no dispute"))?;
+    let draft = Draft { dispute: Some(Dispute { lower, other }), ..Draft::new(chain, Head::empty()) };
+    Ok(([(CONTENT_TYPE, "application/json")], draft.issue(&issuer::secret(&node, &view)?)?.0).into_response())
 }
 
 /// The moment, if a bound is given as one.

@@ -6,7 +6,7 @@ use crate::node::Node;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use bytes::Bytes;
-use corvid::{Header, Height, Millis, Span};
+use corvid::{B256, Header, Height, Millis, Span};
 use evidence::{Draft, Event, IssueError, ProofError, Prover, Report};
 use futures::future::{OptionFuture, try_join_all};
 use ledger::State;
@@ -70,12 +70,7 @@ impl Issuer {
         if size.max(form.since.unwrap_or(0)) > end {
             return Err(QueryError::PastWatermark(format!("the certified log has only {end} blocks")).into());
         }
-        if matches!(view.access.signing_key, ledger::SigningSecret::Plain(_)) {
-            return Err(ApiError::forbidden(
-                "the signing secret is from 0.2.0 or earlier, so every node has it: an admin must run `ledgerproof keys rotate`",
-            ));
-        }
-        let (store, secret) = (&*node.store, node.signing_secret(view).map_err(ApiError::unavailable)?);
+        let (store, secret) = (&*node.store, secret(node, view)?);
         let _turn = self.turns.acquire().await;
         let cut_offs = if let Content::Report(_, cut_offs) = content { cut_offs } else { CutOffs::default() };
         let edges = [block + 1, size].into_iter().chain(form.since).filter_map(|end| end.checked_sub(1));
@@ -95,7 +90,8 @@ impl Issuer {
             };
             let (chain, log) = (view.chain.expect("a bound has a chain"), tree.head()?);
             let since = form.since.map(|size| tree.since(size)).transpose()?;
-            let (file, signed) = Draft { chain, log, since, bound, opening, report, event }.issue(&secret)?;
+            let (file, signed) =
+                Draft { chain, log, since, bound, opening, report, event, dispute: None }.issue(&secret)?;
             Ok::<_, ApiError>(match form.format {
                 Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
                 Format::Html => Html(signed.page(&signed.verdict(None))).into_response(),
@@ -111,6 +107,15 @@ impl Issuer {
         let (blocks, _) = Reader::new(store, &bound.view, segment).blocks().await.map_err(ApiError::unavailable)?;
         Ok(blocks[(bound.block - segment.span().start) as usize].body.clone())
     }
+}
+
+pub fn secret(node: &Node, view: &State) -> Result<B256> {
+    if matches!(view.access.signing_key, ledger::SigningSecret::Plain(_)) {
+        return Err(ApiError::forbidden(
+            "the signing secret is from 0.2.0 or earlier, so every node has it: an admin must run `ledgerproof keys rotate`",
+        ));
+    }
+    node.signing_secret(view).map_err(ApiError::unavailable)
 }
 
 async fn records(store: &dyn Store, view: &State, span: Span) -> Result<Vec<segment::Record>> {

@@ -1,13 +1,15 @@
 //! Copies an answer into the certificate's own types, field by field, so that a change to answers cannot change the
 //! signed format.
 
-use corvid::B256;
+use crate::sql_holdings::as_of;
+use corvid::{B256, Span};
 use evidence::{
     Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Fund, Holding, Line, MAX_LISTED_ENTRIES, MAX_NUMBER,
-    Report, RuledToken, Undecoded, Unexplained, Wallet,
+    Report, RuledToken, SharedWallet, Undecoded, Unexplained, Wallet,
 };
 use holdings::{Balances, Books, Reconciliation, Rules, Statement, Subject};
 use query::Bound;
+use std::collections::BTreeSet;
 
 pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Report {
     let row = |row: holdings::Holding| Holding {
@@ -41,33 +43,27 @@ pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Re
     report(bound, [subject], Answer::Statement { from_block, rows }, statement.warnings)
 }
 
-/// What a certificate keeps of the books of the funds that are compared.
-pub struct KeptBooks {
-    funds: Vec<String>,
-    entries: Vec<BookEntry>,
-    /// Of all entries, if they are too many to list.
-    hash: Option<B256>,
+/// The balances that were compared, and the digest of them all if they are too many to list.
+fn kept_books(bound: &Bound, books: &Books) -> (Vec<BookEntry>, Option<B256>) {
+    let as_of = as_of(bound);
+    let all = || books.compared(&as_of);
+    let hash = all().nth(MAX_LISTED_ENTRIES).map(|_| {
+        let mut hasher = BooksHasher::default();
+        all().for_each(|(fund, token, booked)| hasher.add(fund, token, booked));
+        hasher.finish()
+    });
+    let listed = all().filter(|(.., booked)| hash.is_none() || booked.is_zero());
+    (listed.map(|(fund, token, booked)| BookEntry { fund: fund.into(), token, amount: amount(booked) }).collect(), hash)
 }
 
-impl KeptBooks {
-    pub fn of(books: &Books) -> Self {
-        let all = || {
-            books.funds.iter().flat_map(|(fund, held)| held.iter().map(move |&(token, booked)| (fund, token, booked)))
-        };
-        let hash = all().nth(MAX_LISTED_ENTRIES).map(|_| {
-            let mut hasher = BooksHasher::default();
-            all().for_each(|(fund, token, booked)| hasher.add(fund, token, booked));
-            hasher.finish()
-        });
-        let listed = all().filter(|(.., booked)| hash.is_none() || booked.is_zero());
-        let entries =
-            listed.map(|(fund, token, booked)| BookEntry { fund: fund.clone(), token, amount: amount(booked) });
-        Self { funds: books.funds.keys().cloned().collect(), entries: entries.collect(), hash }
-    }
-}
-
-/// `books_sha256` is of the file that `books` were read from.
-pub fn of_reconciliation(bound: &Bound, books_sha256: B256, books: KeptBooks, result: Reconciliation) -> Report {
+/// `books_sha256` is of the file that `books` were read from. They are all of it, or else one fund was asked about.
+pub fn of_reconciliation(
+    bound: &Bound,
+    books_sha256: B256,
+    books: &Books,
+    is_all: bool,
+    result: Reconciliation,
+) -> Report {
     let row = |row: holdings::Break| Break {
         fund: row.fund,
         token: row.token,
@@ -75,7 +71,9 @@ pub fn of_reconciliation(bound: &Bound, books_sha256: B256, books: KeptBooks, re
             holdings::BreakKind::Differs => BreakKind::Differs,
             holdings::BreakKind::OnlyInBooks => BreakKind::OnlyInBooks,
             holdings::BreakKind::OnlyOnChain => BreakKind::OnlyOnChain,
+            holdings::BreakKind::WalletNotOwned => BreakKind::WalletNotOwned,
         },
+        wallet: row.wallet,
         books: amount(row.books),
         chain: amount(row.chain),
         difference: amount(row.difference),
@@ -84,15 +82,17 @@ pub fn of_reconciliation(bound: &Bound, books_sha256: B256, books: KeptBooks, re
         undecoded: row.label.marks.undecoded,
         unexplained: row.label.marks.unexplained,
     };
+    let (entries, books_hash) = kept_books(bound, books);
     let answer = Answer::Reconciliation {
         books_sha256,
         matched: result.matched,
         rows: result.breaks.into_iter().map(row).collect(),
-        not_in_books: result.not_in_books,
-        books_hash: books.hash,
-        books: books.entries,
+        omitted_funds: is_all.then_some(result.not_in_books.len() as u64),
+        not_in_books: None,
+        books_hash,
+        books: entries,
     };
-    report(bound, books.funds.into_iter().map(Subject::Fund), answer, result.warnings)
+    report(bound, books.funds.keys().cloned().map(Subject::Fund), answer, result.warnings)
 }
 
 fn report(
@@ -101,7 +101,7 @@ fn report(
     answer: Answer,
     holdings::Warnings { undecoded, unexplained }: holdings::Warnings,
 ) -> Report {
-    let funds = subjects.into_iter().map(|subject| fund(bound, subject)).collect();
+    let funds = Vec::from_iter(subjects.into_iter().map(|subject| fund(bound, subject)));
     let undecoded = Undecoded { wallet_events: undecoded.wallet_events, tokens: undecoded.tokens };
     let holdings::Unexplained { wallet_events, tokens, harmless_version } = unexplained;
     let rules = Rules::new(&bound.view, bound.tokens_version, bound.decoder_version);
@@ -113,8 +113,20 @@ fn report(
         decoder_digest: Some(stamp.decoder_digest),
         token_rules: Some(rules.map(|(token, rule)| RuledToken { token, rule }).collect()),
         unexplained: Some(Unexplained { wallet_events, tokens, harmless_version }),
+        shared_wallets: shared_wallets(bound, &funds, &answer),
         ..Report::new(answer, funds, undecoded, stamp.funds_version.0, stamp.decoder_version.0)
     }
+}
+
+/// At every block whose ownership enters the answer. Funds that are not certified are only counted.
+fn shared_wallets(bound: &Bound, funds: &[Fund], answer: &Answer) -> Option<Vec<SharedWallet>> {
+    let certified: BTreeSet<&str> = funds.iter().map(|fund| fund.name.as_deref()).collect::<Option<_>>()?;
+    let first =
+        if let Answer::Statement { from_block, .. } = answer { from_block.saturating_sub(1) } else { bound.block };
+    let (registry, blocks) = ((&bound.view.funds, bound.funds_version), Span::new(first, bound.block + 1));
+    let is_certified = |fund: &str| certified.contains(fund);
+    let copy = |holdings::SharedWallet { wallet, funds, other_funds }| SharedWallet { wallet, funds, other_funds };
+    Some(holdings::shared_wallets(registry, blocks, is_certified, is_certified).into_iter().map(copy).collect())
 }
 
 fn fund(bound: &Bound, subject: Subject) -> Fund {
