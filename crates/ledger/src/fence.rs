@@ -71,6 +71,22 @@ impl Command {
 }
 
 impl State {
+    /// Whether a command could replace or undo an earlier change. One that only adds what never was there cannot.
+    ///
+    /// The fence does not know what was founded, restored or stored by an earlier release, so the registries are asked too.
+    pub fn could_replace(&self, subjects: &[Subject], command: &Command) -> bool {
+        let is_new = match command {
+            Command::ImportFunds(funds) => {
+                funds.keys().all(|fund| self.funds.since(fund, self.funds.version).is_none())
+            }
+            Command::ImportTokens(_) => self.tokens.iter(self.tokens.version).next().is_none(),
+            Command::AddAbi(_) => self.decoders.history().next().is_none(),
+            Command::PutUser(user) => !self.access.users.contains_key(&user.name),
+            _ => false,
+        };
+        !is_new || subjects.iter().any(|subject| self.fence.0.contains_key(subject))
+    }
+
     /// Lets an admin's command through the fence, and shuts out all others on its subjects that were checked before.
     ///
     /// It does so whatever then becomes of the command. An admin who was told that a user does not exist, or that an

@@ -73,8 +73,8 @@ impl UserEntry {
 
 /// Whose token this is.
 #[utoipa::path(get, path = "/v1/me", responses(
-    (status = OK, body = UserEntry, headers(("Ledger-Revision" = u64, description = "Sent with a change, it keeps that \
-        from undoing any made after this reply."))),
+    (status = OK, body = UserEntry, headers(("Ledger-Revision" = u64, description = "Send it with a change, which then \
+        cannot undo any made after this reply."))),
     ApiError,
 ))]
 async fn me(caller: Caller, _: Params<NoParams>) -> impl IntoResponse {

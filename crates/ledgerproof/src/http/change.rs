@@ -1,7 +1,6 @@
 //! The one way in which an admin changes the ledger: logged first, and fenced against later changes.
 
 use super::LEDGER_REVISION;
-use super::arrival::Arrived;
 use super::error::{ApiError, Result};
 use super::logging::Entry;
 use super::request::{Admin, Caller};
@@ -15,8 +14,8 @@ use std::sync::Arc;
 pub struct Change {
     admin: User,
     pub view: View,
-    /// The revision at the request's arrival, or one that the client names, since it may also have been long on its way.
-    checked_at: Revision,
+    /// The revision that the client had seen. Only this tells a request that was long on its way from a new one.
+    named: Option<Revision>,
     entry: Entry,
 }
 
@@ -31,15 +30,9 @@ impl FromRequestParts<Arc<Node>> for Change {
                 ApiError::invalid(format!("the header {LEDGER_REVISION} must be as this cluster's /v1/me gave it"))
             })
         };
-        let checked_at = match parts.headers.get(LEDGER_REVISION) {
-            Some(named) => parse(named)?,
-            None => {
-                let Arrived(arrived) = *parts.extensions.get().expect("every connection notes it");
-                node.ledger.revision_at(arrived, view.revision).await
-            }
-        };
+        let named = parts.headers.get(LEDGER_REVISION).map(parse).transpose()?;
         let entry = parts.extensions.get::<Entry>().expect("every route is admitted").clone();
-        Ok(Self { admin, view, checked_at, entry })
+        Ok(Self { admin, view, named, entry })
     }
 }
 
@@ -48,7 +41,11 @@ impl Change {
     ///
     /// `subjects` are what the command changes, and whatever else of an admin's making its checks have read.
     pub async fn make(self, node: &Node, request: String, subjects: Vec<Subject>, command: Command) -> Result<Outcome> {
-        let Self { admin, view, checked_at, entry } = self;
+        let Self { admin, view, named, entry } = self;
+        if named.is_none() && view.could_replace(&subjects, &command) {
+            return Err(ApiError::revision_required());
+        }
+        let checked_at = named.unwrap_or(view.revision);
         drop(view);
         entry.note(node, &admin.name, request).await?;
         let change = AdminChange { admin: admin.name.clone(), checked_at, subjects, command };

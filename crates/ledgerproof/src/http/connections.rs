@@ -1,7 +1,6 @@
 //! Accepts HTTP connections, as many as the node has descriptors for, and closes those that serve nobody.
 
 use super::Service;
-use super::arrival::{Arrived, Pulse, TimedSocket};
 use super::flushing::flushed_after;
 use axum_server::accept::Accept;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
@@ -121,7 +120,6 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     let tls = tls.map(|tls| RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls))));
     let open = Arc::new(Mutex::new(HashMap::new()));
-    let pulse = Pulse::start();
     let mut number = 0u64;
     loop {
         // A client whose replies are late opens more connections, which cost more than requests and make replies later
@@ -143,10 +141,10 @@ pub async fn serve(
         let connection = Connection::new();
         number += 1;
         open.lock().insert(number, connection.clone());
-        let (open, service, tls, pulse) = (open.clone(), service.clone(), tls.clone(), pulse.clone());
+        let (open, service, tls) = (open.clone(), service.clone(), tls.clone());
         tokio::spawn(async move {
             tokio::select! {
-                _ = attend(socket, pulse, tls, service, connection.clone()) => {}
+                _ = attend(socket, tls, service, connection.clone()) => {}
                 () = connection.evicted.notified() => {}
                 () = connection.expire() => {}
             }
@@ -182,31 +180,27 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 async fn attend(
     socket: TcpStream,
-    pulse: Arc<Pulse>,
     tls: Option<RustlsAcceptor>,
     service: Arc<Service>,
     connection: Arc<Connection>,
 ) -> Result<(), Failure> {
     socket.set_nodelay(true)?;
-    let (socket, arrived) = TimedSocket::new(socket, pulse);
     match tls {
-        Some(tls) => converse(tls.accept(socket, ()).await?.0, arrived, service, connection).await,
-        None => converse(socket, arrived, service, connection).await,
+        Some(tls) => converse(tls.accept(socket, ()).await?.0, service, connection).await,
+        None => converse(socket, service, connection).await,
     }
 }
 
 async fn converse(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    arrived: Arc<Mutex<Arrived>>,
     service: Arc<Service>,
     connection: Arc<Connection>,
 ) -> Result<(), Failure> {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(BUFFER_BYTES);
     builder.http2().max_header_list_size(BUFFER_BYTES as u32);
-    let answer = hyper::service::service_fn(|mut request: hyper::Request<_>| {
+    let answer = hyper::service::service_fn(|request: hyper::Request<_>| {
         connection.touch();
-        request.extensions_mut().insert(*arrived.lock());
         service.call(request, &connection)
     });
     flushed_after(socket, |socket| builder.serve_connection(TokioIo::new(socket), answer)).await

@@ -79,6 +79,12 @@ impl ApiError {
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, "limit", message)
     }
 
+    pub fn revision_required() -> Self {
+        let message = "this change could undo another if it was delayed on its way, so it was not made: \
+            get /v1/me, and send that reply's header Ledger-Revision with the change";
+        Self::new(StatusCode::PRECONDITION_REQUIRED, "revision_required", message)
+    }
+
     pub fn unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
     }
@@ -100,7 +106,7 @@ impl utoipa::IntoResponses for ApiError {
     fn responses() -> BTreeMap<String, RefOr<utoipa::openapi::Response>> {
         let content = Content::new(Some(<ErrorBody as utoipa::PartialSchema>::schema()));
         let description = "400 invalid, 401 unauthorized, 403 forbidden, 404 not_found or unknown_fund, \
-            409 past_watermark, 413 or 422 limit, 503 unavailable or not_ready";
+            409 past_watermark, 413 or 422 limit, 428 revision_required, 503 unavailable or not_ready";
         let response = ResponseBuilder::new().description(description).content("application/json", content).build();
         [("default".to_owned(), response.into())].into()
     }

@@ -4,7 +4,6 @@ mod admin;
 mod admitting;
 mod ahead;
 mod answers;
-mod arrival;
 mod books;
 mod change;
 mod connections;

@@ -168,7 +168,9 @@ async fn add_abi(
     let binding = abi.contracts.map_or(String::new(), |list| format!(" for {list}"));
     let request = with_file(format!("add the ABI {}{binding}", abi.name), &file);
     let Some((abi, tables)) = admitted else {
-        return Ok(Json(AbiAdded { decoder_version: decoders.newest().0, tables: Vec::new() }));
+        let decoder_version = decoders.newest().0;
+        change.make(&node, request, vec![Subject::Abis], Command::Noop).await?;
+        return Ok(Json(AbiAdded { decoder_version, tables: Vec::new() }));
     };
     if abi.json.len() > MAX_ABI_BYTES {
         return Err(ApiError::too_large("the events and contracts of an ABI", MAX_ABI_BYTES));

@@ -20,7 +20,7 @@ impl Decoder {
         let mut abi = Abi { name: name.into(), json: json.into() };
         let before = Self::of(decoders, decoders.newest())?;
         let after = Self::new(before.version.next(), decoders.abis(before.version).chain([&abi]))?;
-        if after.claims == before.claims {
+        if after.claims == before.claims && after.affirmed == before.affirmed {
             return Ok(None);
         }
         if let Some(clash) = after.clashes.get(before.clashes.len()) {

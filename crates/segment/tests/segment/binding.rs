@@ -207,9 +207,14 @@ fn erc_20s_transfer_and_one_that_is_indexed_otherwise_cannot_both_be_bound_to_a_
 }
 
 #[test]
-#[should_panic(expected = "the clashing ABI was bound too")]
-fn known_issue_an_erc_20_abi_that_adds_nothing_guards_no_contract() {
-    let mut decoders = Decoders::default();
-    add(&mut decoders, "true", "Transfer(address indexed from, address indexed to, uint256 value)", &[3]).unwrap();
-    assert!(add(&mut decoders, "odd", ODD_TRANSFERS[0], &[3]).is_err(), "the clashing ABI was bound too");
+fn an_abi_that_only_affirms_a_built_in_event_keeps_a_clashing_one_from_its_contract_in_either_order() {
+    let usual = "Transfer(address indexed from, address indexed to, uint256 value)";
+    for (first, second) in [(usual, ODD_TRANSFERS[0]), (ODD_TRANSFERS[0], usual)] {
+        let mut decoders = Decoders::default();
+        assert!(add(&mut decoders, "first", first, &[3]).unwrap().is_some());
+        assert_eq!(add(&mut decoders, "again", first, &[3]), Ok(None));
+        let refusal = add(&mut decoders, "second", second, &[3]).unwrap_err();
+        assert!(refusal.contains("both claim one of these contracts"), "{refusal}");
+        add(&mut decoders, "second", second, &[4]).unwrap();
+    }
 }

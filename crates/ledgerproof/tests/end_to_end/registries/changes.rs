@@ -12,7 +12,6 @@ use serde_json::{Value, json};
 use std::process::Output;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -232,73 +231,83 @@ async fn reply(connection: &mut (impl AsyncReadExt + Unpin)) -> Result<String> {
     while !head.ends_with("\r\n\r\n") {
         head.push(connection.read_u8().await?.into());
     }
-    let mut body = vec![0; header(&head, "content-length").context(head.clone())?.parse()?];
+    let mut body = vec![0; header(&head, "content-length").map_or(Ok(0), str::parse)?];
     connection.read_exact(&mut body).await?;
     Ok(head + std::str::from_utf8(&body)?)
 }
 
-/// The test plays the proxy, which holds the request back. Nothing tells it from a new one.
+/// The test plays a proxy that holds each request back until a later change has been made.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the later import was undone")]
-async fn known_issue_a_change_with_no_revision_that_is_delayed_in_a_proxy_undoes_a_later_one() {
-    let world = World::certified(SMALL_CHAIN).await.unwrap();
-    let (admin, client) = (&world.cluster.manifest, world.client());
-    let [old, new] = [1, 2].map(|nth| format!("fund,wallet\nOak,{}\n", wallet(nth)));
-    let held = import_with_no_revision(&admin.token, &old);
-    let import = || async { client.upload("/v1/funds", &[], new.clone().into()).await?.ok() };
-    until("the later import", import).await.unwrap();
-    // For 0.11 s the two count as concurrent, and a busy node may refuse anything.
-    let pass_on = || async {
-        let reply = deliver(client.url().trim_start_matches("http://"), &held).await?;
-        require(!reply.contains(" 503 "), reply)
-    };
-    until("the delayed import", pass_on).await.unwrap();
-    let listed = until("the fund", || cli(admin, &["sql", "select wallet from funds where fund = 'Oak'"])).await;
-    assert_eq!(listed.unwrap()["rows"], json!([[wallet(2)]]), "the later import was undone");
-}
-
-fn import_with_no_revision(token: &str, file: &str) -> Vec<u8> {
-    let head = format!("POST /v1/funds HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}");
-    format!("{head}\r\nContent-Length: {}\r\n\r\n{file}", file.len()).into()
-}
-
-/// A node that wakes may refuse the change for another reason, so there are several tries.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision() -> Result<()> {
+async fn a_delayed_change_undoes_no_later_one_on_any_route_whether_or_not_it_names_a_revision() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
-    let (paused, other) = (&world.cluster.nodes[0].process, &world.cluster.clients[1]);
     let (node, token) = (world.client().url().trim_start_matches("http://"), &world.cluster.manifest.token);
-    let [old, new] = [1, 2].map(|nth| format!("fund,wallet\nOak,{}\n", wallet(nth)));
-    // It does not fit in the socket's buffer.
-    let long = old.clone() + &"\n".repeat(1 << 20);
-    let next = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
-    // The body, what follows it after the later import, and whether the connection was in use before the pause.
-    let ways = [(&old, "", false), (&long, "", false), (&old, next, false), (&old, next, true)];
-    let mut fenced = 0;
-    for (old, later_bytes, is_open) in ways.into_iter().cycle().take(12) {
-        let request = import_with_no_revision(token, old);
-        let used = || async {
-            let mut connection = TcpStream::connect(node).await?;
-            revision(&mut connection, token).await.map(|_| connection)
+    let fund = |nth| format!("POST /v1/funds fund,wallet\nOak,{}\n", wallet(nth));
+    let tokens = |symbol| format!("POST /v1/tokens token,symbol,decimals\n{},{symbol},18\n", wallet(1));
+    let abi = |name| format!("POST /v1/abis?name=pool {}", json!([{"type": "event", "name": name, "inputs": []}]));
+    let user = |role| format!("PUT /v1/users/kim {}", json!({"role": role}));
+    let pairs = [
+        (fund(1), fund(2)),
+        (tokens("OLD"), tokens("NEW")),
+        (abi("Old"), abi("New")),
+        (user("admin"), user("analyst")),
+        (user("admin"), "DELETE /v1/users/kim ".into()),
+        ("DELETE /v1/users/kim ".into(), user("analyst")),
+        ("POST /v1/keys ".into(), "POST /v1/keys ".into()),
+        ("PUT /v1/nodes/n3/drain ".into(), "DELETE /v1/nodes/n3/drain ".into()),
+        ("DELETE /v1/nodes/n3/drain ".into(), "PUT /v1/nodes/n3/drain ".into()),
+        ("DELETE /v1/nodes/n3?force=true ".into(), "DELETE /v1/nodes/n3/drain ".into()),
+    ];
+    let now = || async { revision(&mut TcpStream::connect(node).await?, token).await };
+    for (delayed, later) in pairs {
+        let before = until("the revision", now).await?;
+        let make = || async {
+            let reply = send(node, token, &later, Some(now().await?)).await?;
+            require(reply.starts_with("HTTP/1.1 20"), reply)
         };
-        let used = until("the node to answer", used).await?;
-        paused.signal("STOP")?;
-        let (mut replies, mut sender) = if is_open { used } else { TcpStream::connect(node).await? }.into_split();
-        let sent = sender.write(&request).await?;
-        // A change within 0.11 s of another is concurrent with it.
-        tokio::time::sleep(Duration::from_millis(120)).await;
-        until("the later import", || async { other.upload("/v1/funds", &[], new.clone().into()).await?.ok() }).await?;
-        sender.write_all(later_bytes.as_bytes()).await?;
-        let sending = tokio::spawn(async move { sender.write_all(&request[sent..]).await.map(|()| sender) });
-        paused.signal("CONT")?;
-        let reply = reply(&mut replies).await?;
-        assert!(reply.starts_with("HTTP/1.1 503 "), "{reply}");
-        fenced += usize::from(reply.contains("the fund"));
-        sending.abort();
-        let listed = || cli(&world.cluster.manifest, &["sql", "select wallet from funds where fund = 'Oak'"]);
-        assert_eq!(until("the fund", listed).await?["rows"], json!([[wallet(2)]]));
+        until(&later, make).await?;
+        for (named, refusal) in [(None, "revision_required"), (Some(before), "came first")] {
+            // A busy node may refuse anything, for another reason.
+            let pass_on = || async {
+                let reply = send(node, token, &delayed, named).await?;
+                assert!(!reply.starts_with("HTTP/1.1 20"), "{delayed} was made after {later}");
+                require(reply.contains(refusal), reply)
+            };
+            until(&delayed, pass_on).await?;
+        }
     }
-    assert!(fenced > 0, "every refusal had another reason");
+    let listed = || cli(&world.cluster.manifest, &["sql", "select wallet from funds where fund = 'Oak'"]);
+    assert_eq!(until("the fund", listed).await?["rows"], json!([[wallet(2)]]));
+    Ok(())
+}
+
+/// `change` is a method, a path and a body, with a space between each. Returns the whole reply.
+async fn send(node: &str, token: &str, change: &str, revision: Option<u64>) -> Result<String> {
+    let [method, path, body] = Vec::from_iter(change.splitn(3, ' '))[..] else { panic!("{change} lacks a part") };
+    let named = revision.map_or(String::new(), |revision| format!("Ledger-Revision: {revision}\r\n"));
+    let head = format!("{method} {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n{named}");
+    let mut connection = TcpStream::connect(node).await?;
+    connection.write_all(format!("{head}Content-Length: {}\r\n\r\n{body}", body.len()).as_bytes()).await?;
+    reply(&mut connection).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_needs_no_revision_only_if_it_adds_what_was_never_there() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (node, token) = (world.client().url().trim_start_matches("http://"), &world.cluster.manifest.token);
+    let status = async |change: &str| {
+        let attempt = || async {
+            let reply = send(node, token, change, None).await?;
+            require(!reply.contains("retry-after"), &reply).map(|()| reply[9..12].to_owned())
+        };
+        until(change, attempt).await
+    };
+    let fund = |name| format!("POST /v1/funds fund,wallet\n{name},{}\n", wallet(1));
+    for change in [fund("Oak"), r#"PUT /v1/users/kim {"role": "analyst"}"#.into()] {
+        assert_eq!([status(&change).await?, status(&change).await?], ["200", "428"], "{change}");
+    }
+    // The cluster was founded with this user, so no change has had it as its subject.
+    let admin = format!("PUT /v1/users/admin {}", json!({"role": "admin", "token": token}));
+    assert_eq!(status(&admin).await?, "428");
     Ok(())
 }
 
