@@ -27,7 +27,7 @@ def judge(options: argparse.Namespace) -> bool:
     corvid = options.corvid or recorded.setting["corvid"]
     if not corvid:
         raise ValueError("the record names no chain: give --corvid")
-    return check(Case(recorded, read_chain(recorded, corvid.rstrip("/"))))
+    return check(Case(recorded, read_chain(recorded, corvid.rstrip("/")), options.allow_named_losses))
 
 
 def extremes(options: argparse.Namespace) -> bool:
@@ -52,6 +52,11 @@ def parser() -> argparse.ArgumentParser:
     command = commands.add_parser("check", help="judge a record")
     command.add_argument("record", type=Path)
     command.add_argument("--corvid", help="a replica of the chain (default: the one that cluster.json named)")
+    command.add_argument(
+        "--allow-named-losses",
+        action="store_true",
+        help="excuse the losses that the query log names, for a run in which most disks or the archive go back",
+    )
     command.set_defaults(action=judge)
 
     command = commands.add_parser("extremes", help="print extreme events, for a profile's extra_events")

@@ -13,7 +13,9 @@ MANY_FUNDS = 70
 """Enough to have a small cluster's index written anew, and not patched."""
 MOST_ABIS = 5
 """Each costs the cluster a pass over all of its events."""
-MOST_USERS = 40
+FIRST_USERS = 20
+SECONDS_PER_USER = 3.0
+"""After the first, users come slowly, so that a long run still has some to revoke and its end is not all about them."""
 NEEDED_REPLIES = {
     *((kind, 200) for kind in ("add_abi_again", "import", "rotate_key", "add_user", "revoke")),
     ("late_import", 503),
@@ -30,6 +32,7 @@ class Admin(Visitor):
         self.users: list[tuple[User, str]] = []
         self._given_funds = list(shared.funds)
         self._abis = self._names = 0
+        self._began = time.monotonic()
 
     def step(self) -> None:
         steps = [self.import_fund, self.import_many, self.add_abi, self.add_user, self.revoke, self.list_registry]
@@ -97,7 +100,7 @@ class Admin(Visitor):
                 self.shared.deposit_version = entry.reply["decoder_version"]
 
     def add_user(self) -> None:
-        if len(self.users) == MOST_USERS:
+        if len(self.users) >= FIRST_USERS + (time.monotonic() - self._began) / SECONDS_PER_USER:
             return
         self._names += 1
         name, fund = f"analyst-{self.tag}-{self._names}", self.random.choice(self._given_funds)

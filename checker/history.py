@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -51,7 +52,7 @@ class Entry:
 
 @dataclass
 class History:
-    """`setting` has the public keys, the nodes' names and the earlier funds."""
+    """`setting` has the public keys, the nodes' names, the earlier funds, and the Unix time at the clock's zero."""
 
     setting: Json
     entries: list[Entry]
@@ -69,7 +70,7 @@ class Recorder:
     def __init__(self, path: Path, setting: Json) -> None:
         self._path = path
         self._lock = threading.Lock()
-        path.write_text(json.dumps({"format": FORMAT, **setting}) + "\n")
+        path.write_text(json.dumps({"format": FORMAT, "epoch": time.time() - time.monotonic(), **setting}) + "\n")
 
     def add(self, entry: Entry) -> None:
         line = json.dumps(asdict(entry)) + "\n"

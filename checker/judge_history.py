@@ -6,7 +6,9 @@ import re
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
+from datetime import datetime
 from itertools import accumulate
+from math import inf
 
 from checker.analyst import PINS, pinned
 from checker.case import Case, Verdicts, differ
@@ -79,6 +81,22 @@ def registries_survive(case: Case) -> Verdicts:
         yield entry, differ([name for name in added if name in listed], added)
 
 
+def versions_stand(case: Case) -> Verdicts:
+    """A version's number is given once: it always has the same funds, or the same ABI."""
+    first: dict[Hashable, Json] = {}
+    claims: list[tuple[Hashable, Json]]
+    for entry in case.history.answers("funds", "import", "abis", "add_abi"):
+        if entry.kind == "abis":
+            claims = [(("abi", abi["decoder_version"]), abi["name"]) for abi in entry.reply["abis"]]
+        elif entry.kind == "add_abi":
+            claims = [(("abi", entry.reply["decoder_version"]), entry.ask["name"])]
+        else:
+            content = entry.reply["funds"] if entry.kind == "funds" else entry.ask["body"]
+            claims = [((entry.kind, entry.reply["funds_version"], entry.user), content)]
+        for version, content in claims:
+            yield entry, differ(content, first.setdefault(version, content))
+
+
 def backups(case: Case) -> Verdicts:
     """A backup has each version of the funds, each ABI and each valid user that was acknowledged."""
     revoked = {change.ask["subject"] for change in case.history.of("revoke")}
@@ -148,12 +166,28 @@ def fund_limits(case: Case) -> Verdicts:
                 yield entry, differ(entry.status, 200 if asked == own and entry.kind != "users" else 403)
 
 
-def _logged(listing: Entry, rows: Iterable[Hashable], wanted: list[tuple[Entry, Hashable]]) -> Verdicts:
-    """Takes a row for each entry. A loss that the log names is no excuse."""
+def _is_excused(case: Case, listing: Entry, entry: Entry) -> bool:
+    """Whether the log names a loss at that time, in a run whose faults may cause one."""
+
+    def moment(loss: Json, name: str, otherwise: float) -> float:
+        return (
+            datetime.fromisoformat(loss[name]).timestamp() - case.history.setting["epoch"] if loss[name] else otherwise
+        )
+
+    return case.allows_named_losses and any(
+        moment(loss, "since", -inf) <= entry.done and entry.sent <= moment(loss, "until", inf)
+        for loss in listing.reply["losses"]
+    )
+
+
+def _logged(case: Case, listing: Entry, rows: Iterable[Hashable], wanted: list[tuple[Entry, Hashable]]) -> Verdicts:
+    """Takes a row for each entry that is not excused."""
     left = Counter(rows)
     for entry, key in wanted:
-        left[key] -= 1
-        yield entry, None if left[key] >= 0 else f"is not in the query log, whose losses are {listing.reply['losses']}"
+        if not _is_excused(case, listing, entry):
+            left[key] -= 1
+            fault = f"is not in the query log, whose losses are {listing.reply['losses']}"
+            yield entry, None if left[key] >= 0 else fault
 
 
 def query_log(case: Case) -> Verdicts:
@@ -166,7 +200,7 @@ def query_log(case: Case) -> Verdicts:
         if listing.user is None and "user" in listing.ask:
             rows = ((row["node"], bound(row)) for row in listing.reply["entries"])
             asked = [entry for entry in case.history.entries if entry.user == listing.ask["user"] and entry.bounded]
-            yield from _logged(listing, rows, [(entry, (entry.node, bound(entry.reply))) for entry in asked])
+            yield from _logged(case, listing, rows, [(entry, (entry.node, bound(entry.reply))) for entry in asked])
 
 
 def _whole_logs(case: Case) -> list[Entry]:
@@ -182,6 +216,7 @@ def admin_log(case: Case) -> Verdicts:
             e for e in case.history.answers("sql", "csv", "pg") if not e.user and e.bounded and e.done < listing.sent
         ]
         yield from _logged(
+            case,
             listing,
             ((row["node"], row["request"].removeprefix("postgres: "), row["block"]) for row in rows),
             [(entry, (entry.node, entry.ask["sql"], entry.reply["block"])) for entry in asked],
@@ -190,7 +225,7 @@ def admin_log(case: Case) -> Verdicts:
         for entry in case.history.answers("add_user", "import", "add_abi"):
             digest = hashlib.sha256(entry.ask["body"].encode()).hexdigest()
             mark = f"{entry.ask['subject']}:" if entry.kind == "add_user" else digest
-            yield entry, None if mark in changes else "is not in the query log"
+            yield entry, None if mark in changes or _is_excused(case, listing, entry) else "is not in the query log"
 
 
 def log_windows(case: Case) -> Verdicts:

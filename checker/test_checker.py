@@ -261,6 +261,12 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(judge_history.registries_survive, "status", lambda e: e.reply.update(funds_version=1))
         self.caught(judge_history.registries_survive, "abis", lambda e: e.reply.update(abis=[]))
 
+    def test_a_version_whose_number_is_given_again(self) -> None:
+        first = self.honest.answers("import")[0].reply["funds_version"]
+        self.caught(judge_history.versions_stand, "import", lambda e: e.reply.update(funds_version=first))
+        self.caught(judge_history.versions_stand, "funds", lambda e: add_one(e.reply["funds"][0], "wallets"))
+        self.caught(judge_history.versions_stand, "abis", lambda e: e.reply["abis"][-1].update(name="other"))
+
     def test_a_late_import_that_is_made(self) -> None:
         late = self.honest.of("late_import")[-1]
         self.caught_in(judge_history.late_changes, late, lambda e: setattr(e, "status", 200))
@@ -292,6 +298,16 @@ class DoctoredRecords(unittest.TestCase):
         fullest = max(self.honest.answers("log"), key=lambda e: len(e.reply["entries"]) * ("user" in e.ask))
         losses = [{"since": None, "until": "2999-01-01T00:00:00Z"}]
         self.caught_in(judge_history.query_log, fullest, lambda e: e.reply.update(entries=[], losses=losses))
+
+    def test_where_losses_are_allowed_one_excuses_only_its_own_time(self) -> None:
+        def is_broken(until: str) -> bool:
+            emptied = {"entries": [], "losses": [{"since": None, "until": until}]}
+            entries = [replace(e, reply=emptied) if e.kind == "log" else e for e in self.honest.entries]
+            case = Case(History(self.honest.setting, entries), self.chain, allows_named_losses=True)
+            return any(fault for _, fault in judge_history.query_log(case))
+
+        self.assertFalse(is_broken("2999-01-01T00:00:00Z"))
+        self.assertTrue(is_broken("2001-01-01T00:00:00Z"))
 
     def test_a_log_with_an_entry_repeated_or_lost(self) -> None:
         self.caught(judge_history.admin_log, "log", lambda e: e.reply["entries"].append(e.reply["entries"][0]))

@@ -13,6 +13,8 @@ use std::time::Duration;
 /// How soon a node that ends by itself is noticed.
 const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+const LOOPBACK: &str = "127.0.0.1";
+
 /// `cluster.json`, as `init` and `demo` write it.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Manifest {
@@ -62,7 +64,7 @@ pub struct NodeSpec {
 
 impl NodeSpec {
     pub fn on_loopback(options: &str) -> Self {
-        Self { host: "127.0.0.1".into(), options: options.into() }
+        Self { host: LOOPBACK.into(), options: options.into() }
     }
 }
 
@@ -78,6 +80,13 @@ pub struct Node {
     pub client: Option<Client>,
 }
 
+/// Kills nodes at one moment, so that none sees another go.
+pub fn kill_together<'a>(nodes: impl Iterator<Item = &'a Node> + Clone) -> Result<()> {
+    nodes.clone().try_for_each(|node| node.process.signal("STOP"))?;
+    nodes.for_each(|node| node.process.kill());
+    Ok(())
+}
+
 #[derive(Debug)]
 pub struct Cluster {
     pub manifest: Manifest,
@@ -89,6 +98,21 @@ pub struct Cluster {
 impl Cluster {
     /// Runs `init` for nodes named `n1`, `n2` and so on. Nothing runs until [`Cluster::start`].
     pub fn init(site: &Site, chain: &Chain, specs: &[NodeSpec]) -> Result<Self> {
+        Self::init_with(site, chain, specs, |init| {
+            // On loopback this folder is the default.
+            if specs.iter().any(|spec| spec.host != LOOPBACK) {
+                init.arg("--archive").arg(site.dir.join("cluster/archive"));
+            }
+        })
+    }
+
+    /// The same, where `name_archive` completes the command.
+    pub fn init_with(
+        site: &Site,
+        chain: &Chain,
+        specs: &[NodeSpec],
+        name_archive: impl FnOnce(&mut Command),
+    ) -> Result<Self> {
         let (dir, about) = (site.dir.join("cluster"), &chain.description);
         let ports: Vec<_> = specs.iter().map(|_| free_ports(3)).collect();
         let mut init = Command::new(&site.binary);
@@ -100,6 +124,7 @@ impl Cluster {
             let node = format!("n{}={}:{port},{}", index + 1, spec.host, spec.options);
             init.args(["--node", node.trim_end_matches(',')]);
         }
+        name_archive(&mut init);
         run(&mut init)?;
         let manifest = Manifest::read(&dir)?;
         let listed = manifest.nodes.iter().zip(manifest.clients()?).zip(ports);
@@ -121,11 +146,8 @@ impl Cluster {
         self.nodes.iter().try_for_each(|node| node.process.start())
     }
 
-    /// Kills every node at one moment, so that none sees another go.
     pub fn kill(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(|node| node.process.signal("STOP"))?;
-        self.nodes.iter().for_each(|node| node.process.kill());
-        Ok(())
+        kill_together(self.nodes.iter())
     }
 
     pub fn node(&self, name: &str) -> Result<&Node> {

@@ -94,7 +94,11 @@ pub struct Proxy {
 
 impl Proxy {
     pub async fn start(target: SocketAddr) -> Result<Self> {
-        let (listener, mut task) = (TcpListener::bind(("127.0.0.1", free_ports(1))).await?, JoinSet::new());
+        Self::start_on("127.0.0.1", target).await
+    }
+
+    pub async fn start_on(host: &str, target: SocketAddr) -> Result<Self> {
+        let (listener, mut task) = (TcpListener::bind((host, free_ports(1))).await?, JoinSet::new());
         let (address, (link, state)) = (listener.local_addr()?, watch::channel(Link::SOUND));
         task.spawn(async move {
             let mut connections = JoinSet::new();

@@ -85,6 +85,7 @@ pub enum Reach {
     /// Part of normal life, such as a fork.
     Nothing,
     OneNode,
+    OneZone,
     /// Every node was down until `to`.
     AllNodes,
     /// The chain's data could not be had, or several nodes were hit, so no limit holds.

@@ -81,15 +81,16 @@ impl Timing {
     }
 
     fn add_lag(&mut self, block: u64, published: Time, served: Time, caught_up: bool, faults: &[&Fault]) {
-        let aftermath = |fault: &Fault| if fault.reach == Reach::OneNode { AFTERMATH } else { RESTART_LIMIT };
+        let is_one_loss = |fault: &Fault| matches!(fault.reach, Reach::OneNode | Reach::OneZone);
+        let aftermath = |fault: &Fault| if is_one_loss(fault) { AFTERMATH } else { RESTART_LIMIT };
         let near: Vec<_> =
             faults.iter().filter(|fault| fault.from < served && published < fault.to + aftermath(fault)).collect();
-        // Faults that follow one another still leave only one node failing at a time.
+        // Faults that follow one another still leave only one node or zone failing at a time.
         let overlap = near.iter().any(|a| near.iter().any(|b| a.from < b.from && b.from < a.to));
         let waits = match near[..] {
             _ if !caught_up => &mut self.other_lag,
             [] => &mut self.healthy_lag,
-            _ if !overlap && near.iter().all(|fault| fault.reach == Reach::OneNode) => &mut self.one_fault_lag,
+            _ if !overlap && near.iter().all(|fault| is_one_loss(fault)) => &mut self.one_fault_lag,
             _ => &mut self.other_lag,
         };
         let causes: String = near.iter().map(|fault| format!(", {}", fault.what)).collect();
@@ -106,7 +107,7 @@ impl Timing {
     fn with_limits(&self) -> [(&str, &Waits, f64); 4] {
         [
             ("lag, healthy", &self.healthy_lag, HEALTHY_LAG_LIMIT),
-            ("lag, one node failing", &self.one_fault_lag, ONE_FAULT_LAG_LIMIT),
+            ("lag, one node or zone failing", &self.one_fault_lag, ONE_FAULT_LAG_LIMIT),
             ("lag, otherwise", &self.other_lag, f64::INFINITY),
             ("serving after a total restart", &self.restart, RESTART_LIMIT),
         ]

@@ -48,8 +48,9 @@ impl<'a> Checker<'a> {
     }
 
     /// Returns the report, which is the error if a promise was broken or never put to the test.
-    pub async fn judge(&self, chain: &Chain) -> Result<String> {
-        let arguments = [self.record.display().to_string(), format!("--corvid={}", chain.rpc().url())];
+    pub async fn judge(&self, chain: &Chain, allows_named_losses: bool) -> Result<String> {
+        let mut arguments = vec![self.record.display().to_string(), format!("--corvid={}", chain.rpc().url())];
+        arguments.extend(allows_named_losses.then(|| "--allow-named-losses".into()));
         outcome(&start(self.site, "check", &arguments)?).await
     }
 }

@@ -52,6 +52,19 @@ pub struct Lane {
     pub before_checkpoint: bool,
     /// How many faults in all. By default each is used once.
     pub times: Option<usize>,
+    /// Runs on the other nodes once `lasts` is up, and each fault goes on until it has ended.
+    pub meanwhile: Option<Box<Lane>>,
+    /// Each fault goes on until the other nodes have given this.
+    pub serves: Option<Service>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Service {
+    /// Questions at W are answered.
+    Answers,
+    /// W also advances, and an admin's change is acknowledged.
+    Everything,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -60,7 +73,18 @@ pub enum Aim {
     Leader,
     TipOwner,
     Random,
+    /// Every node of a random zone.
+    Zone,
+    LeadersZone,
+    /// Just over half of the nodes.
+    Most,
     All,
+}
+
+impl Aim {
+    pub fn is_wide(self) -> bool {
+        !matches!(self, Self::Leader | Self::TipOwner | Self::Random)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -87,6 +111,12 @@ pub enum Action {
     /// This many bits flip on its disk. At the end it restarts, so that it reads even the files that only a start reads.
     FlipBits(usize),
     FullDisk,
+    /// No node reaches the archive.
+    ArchiveGone,
+    /// Whatever is sent to the archive is held up for this many seconds.
+    SlowArchive(f64),
+    /// At the end the archive goes back to what it held when the fault began.
+    OlderArchive,
     /// A doomed branch of this depth.
     Fork(u64),
     /// Every source holds back some events of a coming block.
@@ -104,12 +134,16 @@ impl Action {
         }
     }
 
-    pub fn hits_a_node(&self) -> bool {
-        !matches!(self, Self::Fork(_) | Self::Withhold | Self::KillSource | Self::Source(_))
+    pub fn hits_the_sources(&self) -> bool {
+        matches!(self, Self::Fork(_) | Self::Withhold | Self::KillSource | Self::Source(_))
+    }
+
+    pub fn hits_the_archive(&self) -> bool {
+        matches!(self, Self::ArchiveGone | Self::SlowArchive(_) | Self::OlderArchive)
     }
 
     pub fn loses_data(&self) -> bool {
-        matches!(self, Self::Wipe | Self::OlderDisk | Self::FlipBits(_))
+        matches!(self, Self::Wipe | Self::OlderDisk | Self::FlipBits(_) | Self::OlderArchive)
     }
 }
 
@@ -132,18 +166,53 @@ impl Scenario {
         corvid_sim::Profile::parse(&scenario.chain.to_string())?;
         ensure!((2..=super::network::MAX_NODES).contains(&scenario.nodes.len()), "too few or too many nodes");
         ensure!(scenario.sources > 0 && scenario.calm >= 0.0, "it needs a source, and `calm` cannot be negative");
-        for lane in &scenario.lanes {
+        for lane in scenario.lanes.iter().flat_map(Lane::with_inner) {
             ensure!(!lane.faults.is_empty() && !lane.targets.is_empty(), "a lane needs faults and targets");
             ensure!(0.0 <= lane.lasts.0 && lane.lasts.0 <= lane.lasts.1, "`lasts` must be [least, most]");
             ensure!(lane.gap >= 0.0 && lane.after >= 0.0, "`gap` and `after` cannot be negative");
-            let destroys_all = lane.targets.contains(&Aim::All) && lane.faults.iter().any(Action::loses_data);
-            ensure!(!destroys_all, "losing every disk at once is outside the fault model");
+            let aims = |aims: [Aim; 2]| aims.iter().any(|aim| lane.targets.contains(aim));
+            let destroys = lane.faults.iter().any(|action| matches!(action, Action::Wipe | Action::FlipBits(_)));
+            ensure!(!(destroys && aims([Aim::Most, Aim::All])), "losing most disks at once is outside the fault model");
+            let has_zones = scenario.zones().iter().all(Option::is_some);
+            ensure!(has_zones || !aims([Aim::Zone, Aim::LeadersZone]), "to aim at a zone, give every node one");
+            let is_plain = lane.meanwhile.is_none() && lane.serves.is_none();
+            ensure!(
+                is_plain || !lane.faults.iter().any(Action::hits_the_sources),
+                "`meanwhile` and `serves` go with faults of nodes and of the archive"
+            );
+            ensure!(
+                is_plain || !lane.targets.contains(&Aim::All),
+                "`meanwhile` and `serves` need a node that is spared"
+            );
         }
         Ok(scenario)
     }
 
     pub fn uses(&self, wanted: impl Fn(&Action) -> bool) -> bool {
-        self.lanes.iter().flat_map(|lane| &lane.faults).any(wanted)
+        self.lanes.iter().any(|lane| lane.uses(&wanted))
+    }
+
+    /// Whether all copies of the query log's newest entries may go back together. The log must then name the loss.
+    pub fn may_lose_log_entries(&self) -> bool {
+        let takes_back_most = |lane: &Lane| {
+            lane.faults.contains(&Action::OlderDisk) && lane.targets.iter().any(|it| matches!(it, Aim::Most | Aim::All))
+        };
+        self.lanes.iter().flat_map(Lane::with_inner).any(takes_back_most) || self.uses(|it| *it == Action::OlderArchive)
+    }
+
+    /// Each node's.
+    pub fn zones(&self) -> Vec<Option<&str>> {
+        self.nodes.iter().map(|options| options.split(',').find_map(|option| option.strip_prefix("zone="))).collect()
+    }
+}
+
+impl Lane {
+    fn with_inner(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |lane| lane.meanwhile.as_deref())
+    }
+
+    pub fn uses(&self, wanted: &impl Fn(&Action) -> bool) -> bool {
+        self.with_inner().flat_map(|lane| &lane.faults).any(wanted)
     }
 }
 

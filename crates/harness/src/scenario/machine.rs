@@ -19,9 +19,9 @@ const FILLER: &str = ".filler";
 
 /// Moves a stopped node's data onto a file system of its own.
 pub fn mount_small_disk(dir: &Path) -> Result<()> {
-    let saved = snapshot(dir)?;
+    snapshot(dir)?;
     run(Command::new("mount").args(["-t", "tmpfs", "-o", SMALL_DISK, "tmpfs"]).arg(dir))?;
-    restore(dir, &saved)
+    restore(dir)
 }
 
 pub fn fill(dir: &Path) -> Result<()> {
@@ -50,15 +50,15 @@ fn remount(dir: &Path, size: &str) -> Result<()> {
 }
 
 /// Copies a disk that nothing is writing to.
-pub fn snapshot(dir: &Path) -> Result<PathBuf> {
-    let saved = dir.with_extension("snapshot");
-    copy(dir, &saved)?;
-    Ok(saved)
+pub fn snapshot(dir: &Path) -> Result<()> {
+    copy(dir, &dir.with_extension("snapshot"))
 }
 
-pub fn restore(dir: &Path, saved: &Path) -> Result<()> {
+/// Puts the last snapshot back.
+pub fn restore(dir: &Path) -> Result<()> {
+    let saved = dir.with_extension("snapshot");
     wipe(dir)?;
-    copy(saved, dir)?;
+    copy(&saved, dir)?;
     Ok(fs::remove_dir_all(saved)?)
 }
 

@@ -1,10 +1,14 @@
 //! Runs a real cluster through a scenario's faults under load, and checks the record. Linux only.
 
+mod archive;
 mod checker;
 mod file;
 mod machine;
 mod nemesis;
 mod network;
+mod node_faults;
+mod service;
+mod source_faults;
 mod voters;
 
 pub use file::Scenario;
@@ -17,7 +21,8 @@ use crate::load::Load;
 use crate::question::{Outcome, Question, Subject};
 use crate::record::{Entry, Recorder, now};
 use crate::wait::{require, until};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use archive::Archive;
 use checker::Checker;
 use file::{Action, Lane};
 use futures::future::{OptionFuture, join_all, try_join_all};
@@ -57,7 +62,8 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     }
     let profile = site.write("profile.toml", &profile.to_string())?;
     let chain = Chain::prepare(site, profile, network::ROUTER, scenario.sources)?;
-    let cluster = build_cluster(scenario, site, &chain)?;
+    let archive = Archive::start(scenario, site).await?;
+    let cluster = build_cluster(scenario, site, &chain, &archive)?;
     let recorder = Recorder::to_file(&site.dir.join(RECORD_FILE))?;
     chain.start().await?;
     cluster.start()?;
@@ -66,7 +72,7 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     let start_checker = || Checker::start(site, &chain, &manifest, scenario.seed, scenario.analysts);
     let checker = (scenario.analysts > 0).then(start_checker).transpose()?;
     let trial = async {
-        inflict(scenario, &chain, &cluster, &recorder).await?;
+        inflict(scenario, &chain, &cluster, &archive, &recorder).await?;
         heal(&chain, &cluster, &recorder).await
     };
     let outcome = tokio::select! {
@@ -79,10 +85,12 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     let recorded = OptionFuture::from(checker.as_ref().map(Checker::finish)).await;
     cluster.kill()?;
     let report = check_against_chain(&recorder.take(), chain.rpc(), chain.funds()?).await?;
-    report.full_verdict()?;
-    recorded.transpose()?;
-    let judged = checker.as_ref().map(|checker| checker.judge(&chain));
-    let second = OptionFuture::from(judged).await.transpose()?;
+    let judged = checker.as_ref().map(|checker| checker.judge(&chain, scenario.may_lose_log_entries()));
+    let second = recorded.transpose().and(OptionFuture::from(judged).await.transpose());
+    let second = match (report.full_verdict(), second) {
+        (Err(first), Err(second)) => bail!("{first:#}\n{second:#}"),
+        (first, second) => first.and(second)?,
+    };
     // To a client, a panic in one request looks like any other 503.
     for node in &cluster.nodes {
         let log = std::fs::read(site.log(&node.name))?;
@@ -95,15 +103,18 @@ fn clock_file(node_dir: &Path) -> PathBuf {
     node_dir.with_extension("clock")
 }
 
-fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain) -> Result<Cluster> {
+fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain, archive: &Archive) -> Result<Cluster> {
     let spec = |(node, options): (usize, &String)| NodeSpec { host: network::address(node), options: options.clone() };
-    let mut cluster = Cluster::init(site, chain, &scenario.nodes.iter().enumerate().map(spec).collect::<Vec<_>>())?;
+    let specs: Vec<_> = scenario.nodes.iter().enumerate().map(spec).collect();
+    let mut cluster = Cluster::init_with(site, chain, &specs, |init| archive.name_in(init))?;
     let members = cluster.manifest.nodes.iter().filter(|node| node.has_role("ledger")).count();
-    ensure!(members <= MAX_VOTERS, "only {MAX_VOTERS} nodes may have the ledger role, so that all of them vote");
+    let do_all_vote = members <= MAX_VOTERS;
+    ensure!(do_all_vote || !scenario.uses(|it| *it == Action::Withhold), "`withhold` needs every ledger node to vote");
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
         if scenario.uses(|action| matches!(action, Action::Clock(_))) {
             node.process.wrap(machine::with_fake_clock(&clock_file(&node.dir))?);
         }
+        node.process.wrap(archive.wrapper());
         node.process.wrap(network::enter(index));
         if scenario.uses(|action| *action == Action::FullDisk) {
             machine::mount_small_disk(&node.dir)?;
@@ -112,9 +123,15 @@ fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain) -> Result<Clus
     Ok(cluster)
 }
 
-async fn inflict(scenario: &Scenario, chain: &Chain, cluster: &Cluster, recorder: &Recorder) -> Result<()> {
+async fn inflict(
+    scenario: &Scenario,
+    chain: &Chain,
+    cluster: &Cluster,
+    archive: &Archive,
+    recorder: &Recorder,
+) -> Result<()> {
     let history_events = corvid_sim::Profile::load(&chain.profile)?.history_events as f64;
-    let nemesis = Nemesis::new(chain, cluster, recorder);
+    let nemesis = Nemesis::new(scenario, chain, cluster, archive, recorder);
     let calm = || async {
         cluster.clients[0].certified(chain.history_end()).await?;
         sleep(Duration::from_secs_f64(scenario.calm)).await;
@@ -130,7 +147,7 @@ async fn inflict(scenario: &Scenario, chain: &Chain, cluster: &Cluster, recorder
         } else {
             calm().await?;
         }
-        nemesis.run(lane, rng).await
+        nemesis.run(lane, None, rng).await
     };
     let mut rng = StdRng::seed_from_u64(scenario.seed);
     let lanes = try_join_all(scenario.lanes.iter().map(|lane| run_lane(lane, StdRng::from_rng(&mut rng))));

@@ -12,7 +12,7 @@ pub enum Standing {
     Starting(Time),
 }
 
-/// `None` for a node without the ledger role. All others vote, since a scenario may not have more than there are seats.
+/// `None` for a node without the ledger role. All others vote, in a scenario that withholds events.
 pub struct Voters(Mutex<Vec<Option<Standing>>>);
 
 impl Voters {

@@ -1,0 +1,81 @@
+//! A scenario's archive, and what can be done to it.
+
+use super::file::{Action, Scenario};
+use super::{machine, network};
+use crate::chain::Site;
+use crate::minio::{self, BUCKET, Link, Minio, Proxy};
+use anyhow::{Result, bail};
+use std::path::{Path, PathBuf};
+use std::{fs, process::Command, time::Duration};
+
+pub enum Archive {
+    Folder(PathBuf),
+    /// Only a bucket can be made slow.
+    Bucket(Box<Minio>, Proxy),
+}
+
+impl Archive {
+    pub async fn start(scenario: &Scenario, site: &Site) -> Result<Self> {
+        if !scenario.uses(|action| matches!(action, Action::SlowArchive(_))) {
+            return Ok(Self::Folder(site.dir.join("archive")));
+        }
+        let minio = Minio::start(&site.family, &site.dir).await?;
+        let proxy = Proxy::start_on(network::ROUTER, minio.address).await?;
+        Ok(Self::Bucket(minio.into(), proxy))
+    }
+
+    pub fn name_in(&self, init: &mut Command) {
+        match self {
+            Self::Folder(dir) => init.arg("--archive").arg(dir),
+            Self::Bucket(_, proxy) => {
+                init.arg(format!("--archive=s3://{BUCKET}/cluster")).envs(minio::environment(proxy.address))
+            }
+        };
+    }
+
+    /// What to put before a node's command.
+    pub fn wrapper(&self) -> Vec<String> {
+        if let Self::Bucket(_, proxy) = self { minio::wrapper(proxy.address) } else { Vec::new() }
+    }
+
+    /// Undoes the fault once `hold` has ended. A rollback comes only then, and is the cluster's to mend.
+    pub async fn strike(&self, action: &Action, hold: impl Future<Output = Result<()>>) -> Result<()> {
+        match (self, action) {
+            (_, Action::OlderArchive) => {
+                self.while_stopped(machine::snapshot).await?;
+                hold.await?;
+                self.while_stopped(machine::restore).await
+            }
+            (Self::Folder(dir), Action::ArchiveGone) => while_away(dir, async |_| hold.await).await,
+            (Self::Bucket(_, proxy), _) => {
+                proxy.set(match *action {
+                    Action::SlowArchive(seconds) => Link::Delayed(Duration::try_from_secs_f64(seconds)?),
+                    _ => Link::Cut,
+                });
+                hold.await.map(|()| proxy.set(Link::SOUND))
+            }
+            _ => bail!("a folder cannot suffer that"),
+        }
+    }
+
+    /// Gives `work` the archive's files while nothing writes to them.
+    async fn while_stopped(&self, work: fn(&Path) -> Result<()>) -> Result<()> {
+        let work = |dir: &Path| tokio::task::block_in_place(|| work(dir));
+        match self {
+            Self::Folder(dir) => while_away(dir, async |away| work(away)).await,
+            Self::Bucket(minio, _) => {
+                minio.process.kill();
+                work(&minio.data)?;
+                minio.restart().await
+            }
+        }
+    }
+}
+
+/// Takes a folder away, as if it were unmounted, and tells `work` where it is.
+async fn while_away(dir: &Path, work: impl AsyncFnOnce(&Path) -> Result<()>) -> Result<()> {
+    let away = dir.with_extension("away");
+    fs::rename(dir, &away)?;
+    work(&away).await?;
+    Ok(fs::rename(&away, dir)?)
+}

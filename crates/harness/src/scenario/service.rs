@@ -1,0 +1,43 @@
+//! What a cluster must still do while a fault lasts. Otherwise one that merely waits for its end would pass.
+
+use super::file::Service;
+use crate::chain::Chain;
+use crate::client::Client;
+use crate::question::{Question, Subject};
+use crate::record::Recorder;
+use crate::wait::{require, until};
+use anyhow::Result;
+use futures::future::try_join_all;
+use serde_json::json;
+
+/// Waits until each of `clients` gives `service`, and, if `is_archive_blamed`, names the archive in its status.
+pub async fn demand(
+    service: Service,
+    is_archive_blamed: bool,
+    clients: &[&Client],
+    chain: &Chain,
+    recorder: &Recorder,
+) -> Result<()> {
+    let fund = chain.funds()?.names().swap_remove(0);
+    // The head is not settled yet, so only a W that still moves gets there.
+    let block = if service == Service::Everything { chain.rpc().head().await?.number } else { chain.history_end() };
+    let ask = async |client: &Client| {
+        let block = client.certified(block).await?;
+        for subject in [Subject::TransferSum { from: 0 }, Subject::Holdings { owner: fund.clone() }] {
+            recorder.insist(client, Question::at(subject, block)).await?;
+        }
+        if service == Service::Everything {
+            let change = || async { client.put("/v1/users/witness", &json!({"role": "analyst"})).await?.ok() };
+            until("a change to be acknowledged", change).await?;
+        }
+        if is_archive_blamed {
+            let is_named = || async {
+                let stalled = client.status().await?.stalled;
+                require(stalled.iter().any(|reason| reason.contains("archive")), format!("it has {stalled:?}"))
+            };
+            until("the status to name the archive", is_named).await?;
+        }
+        anyhow::Ok(())
+    };
+    try_join_all(clients.iter().map(|client| ask(client))).await.map(drop)
+}
