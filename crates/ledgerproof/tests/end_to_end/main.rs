@@ -1,5 +1,6 @@
 //! Real node processes against a simulated chain, judged by the harness's oracle.
 
+mod archives;
 mod backups;
 mod benchmarks;
 mod books;

@@ -130,6 +130,15 @@ async fn clients_are_shown_the_client_keys_while_nodes_keep_their_own() -> Resul
             let refusal = format!("{:#}", refusal.expect_err("the other authority should not do"));
             assert!(refusal.contains("UnknownIssuer"), "{refusal}");
         }
+        // The command line trusts --ca alone, whatever the system's authorities are.
+        let status = |ca| {
+            let mut command = std::process::Command::new(&world.turn.site.binary);
+            command.args(["status", "--url", &url[0], "--token", &cluster.manifest.token, "--ca"]).arg(ca);
+            harness::process::run(command.env("SSL_CERT_FILE", issuer))
+        };
+        status(issuer)?;
+        let refusal = format!("{:#}", status(stranger).expect_err("the system's authority should not do"));
+        assert!(refusal.contains("UnknownIssuer"), "{refusal}");
     }
     Ok(())
 }

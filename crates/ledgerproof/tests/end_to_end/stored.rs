@@ -6,6 +6,7 @@
 //! In `0.1.0-miscounted`, an ABI took over during backfill, and a fold has counts that are too high, though its segments
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
+use crate::archives::setting_up::remove_archive;
 use crate::backups::{cluster_keys, restore};
 use crate::operations::{assert_refused, cli, cli_as, start_nodes, text};
 use crate::world::{NoSource, Turn};
@@ -87,6 +88,9 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
                 fs::copy(site.dir.join("wrapping.key"), dir.join(format!("{}.keys/wrapping.key", node.name)))?;
             }
         }
+        // The nodes are on loopback, so they give themselves an archive.
+        remove_archive(&dir)?;
+        fs::remove_file(dir.join("wrapping.key"))?;
         let started = Timestamp::now();
         let format = if is_first_format { b'1' } else { b'2' };
         ensure!(files_in_format(&manifest, format)? > 0, "no segment is in its release's format");

@@ -1,0 +1,5 @@
+//! What the archive promises, in a folder and in a bucket.
+//!
+//! The tests of a bucket need `minio` on `PATH`: `cargo test --test end_to_end -- --ignored in_a_bucket`.
+
+pub mod setting_up;
