@@ -39,7 +39,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub(crate) fn set_bound(&mut self, stamp: Option<query::Stamp>) {
+    pub(crate) fn set_bound(&mut self, stamp: Option<ledger::Stamp>) {
         self.block = stamp.and_then(|stamp| stamp.block);
         self.block_hash = stamp.and_then(|stamp| stamp.block_hash);
         self.certified = stamp.map(|stamp| stamp.certified);

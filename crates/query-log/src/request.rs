@@ -3,7 +3,7 @@
 use crate::entry::{Entry, abridged};
 use crate::{Claim, QueryLog};
 use anyhow::Result;
-use query::Stamp;
+use ledger::Stamp;
 use std::sync::Arc;
 
 const ABANDONED: &str = "the client left before the end of the answer";

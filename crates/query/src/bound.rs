@@ -3,9 +3,9 @@
 use crate::{At, QueryError, error::invalid};
 use corvid::{B256, Height, Millis};
 use jiff::Timestamp;
-use ledger::{DecoderVersion, DigestPrefix, FundsVersion, Pin, Segment, State, TokensVersion, View};
+use ledger::{DecoderVersion, DigestPrefix, FundsVersion, Pin, Segment, Stamp, State, TokensVersion, View};
 use segment::Reader;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use store::Store;
 
 /// What a client may say about the bound. The default is W and the current versions.
@@ -38,54 +38,7 @@ pub struct Bound {
     pub decoder_version: DecoderVersion,
 }
 
-/// How an answer names its bound. Only `gaps`, `funds` and provisional `blocks` can be answered with no block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    pub certified: bool,
-    pub block: Option<Height>,
-    pub block_hash: Option<B256>,
-    #[serde(serialize_with = "rfc3339")]
-    pub time: Option<Timestamp>,
-    pub funds_version: FundsVersion,
-    pub tokens_version: TokensVersion,
-    pub decoder_version: DecoderVersion,
-    /// The content of each version. Another cluster may have the same number for other content.
-    pub funds_digest: B256,
-    pub tokens_digest: B256,
-    pub decoder_digest: B256,
-}
-
-impl Stamp {
-    /// For an answer with no block.
-    pub(crate) fn unbounded(view: &State, (funds, tokens, decoder): Versions) -> Self {
-        Self {
-            certified: false,
-            block: None,
-            block_hash: None,
-            time: None,
-            funds_version: funds,
-            tokens_version: tokens,
-            decoder_version: decoder,
-            funds_digest: view.funds.digest(funds),
-            tokens_digest: view.tokens.digest(tokens),
-            decoder_digest: view.decoders.digest(decoder),
-        }
-    }
-
-    /// The three versions with their digests, as a request would name them.
-    pub fn pins(&self) -> String {
-        let [funds, tokens, decoder] =
-            [self.funds_digest, self.tokens_digest, self.decoder_digest].map(DigestPrefix::short);
-        let Self { funds_version, tokens_version, decoder_version, .. } = self;
-        format!("funds {funds_version}:{funds} tokens {tokens_version}:{tokens} decoder {decoder_version}:{decoder}")
-    }
-}
-
 type Versions = (FundsVersion, TokensVersion, DecoderVersion);
-
-fn rfc3339<S: serde::Serializer>(time: &Option<Timestamp>, out: S) -> Result<S::Ok, S::Error> {
-    time.map(|time| time.to_string()).serialize(out)
-}
 
 impl Bound {
     /// `view` must come from [`ledger::Ledger::confirmed_view`].

@@ -27,7 +27,8 @@ mod tables;
 mod threads;
 
 pub use at::At;
-pub use bound::{Ask, Bound, Stamp};
+pub use bound::{Ask, Bound};
+pub use ledger::Stamp;
 pub use engine::{Config, Engine};
 pub use error::{Mistake, QueryError};
 pub use exact::interval::{intervals, postgres_interval};
