@@ -1,4 +1,6 @@
-//! The query log's pieces, and how far each node's spool has been moved into them.
+//! The query log of 0.4.0 and earlier: its pieces in the stores, and how far each node's spool was moved into them.
+//!
+//! The log is now in the archive. An upgrade moves this one there, and leaves no piece and no spool listed.
 
 use crate::{FileId, NodeName, Refusal};
 use imbl::{OrdMap, OrdSet};
@@ -96,6 +98,10 @@ impl Loss {
     /// The period between a backup and its restore. It follows the restored log, and so shows that all of that is there.
     pub fn restore_gap(since: Option<Timestamp>, restored: Timestamp) -> Self {
         Self { since: since.min(Some(restored)), until: restored, node: None, error: RESTORE_GAP.into() }
+    }
+
+    pub fn is_uncollected(&self) -> bool {
+        self.error == UNCOLLECTED
     }
 
     pub fn is_restore_gap(&self) -> bool {

@@ -237,9 +237,10 @@ fn start(
     supervisor::vital_thread("backstop", || backstop.run())?;
 
     crate::rotation::serve(config.keys.clone(), routes);
-    let query_log = QueryLog::open(config.query_log_dir(), ledger.clone(), store.clone(), peers.clone(), routes)?;
-    let maintained = query_log.clone();
-    tokio::spawn(supervisor::restarting("query log", move || maintained.clone().maintain()));
+    let log_config = query_log::Config::new(config.query_log_dir(), archive.clone());
+    let query_log = QueryLog::open(log_config, ledger.clone(), peers.clone(), routes)?;
+    let (maintained, old_pieces) = (query_log.clone(), store.clone());
+    tokio::spawn(supervisor::restarting("query log", move || maintained.clone().maintain(old_pieces.clone())));
     Ok(Node {
         ledger,
         peers,

@@ -95,7 +95,7 @@ pub struct Connection {
     pub request: Option<Arc<str>>,
     /// What the client was last told of each of [`REPORTED`].
     reported: [Option<String>; REPORTED.len()],
-    /// Its entry in the query log instead, once its answer has begun.
+    /// Its entry in the query log instead, once that has been opened.
     pub answering: Option<query_log::Request>,
 }
 

@@ -26,15 +26,22 @@ impl Connection {
         self.backend.server.query_log.request(&self.backend.name, format!("postgres: {statement}"))
     }
 
-    /// For a statement whose answer can no longer fail.
+    /// Opens the entry of a query before any work on it, so that it has one if this node stops.
+    ///
+    /// The entry stays with the connection, so that it gets the reason if the statement is interrupted.
+    pub fn open_entry(&mut self, statement: &str) {
+        let request = self.logged(statement);
+        self.answering.insert(request).open();
+    }
+
+    /// For a statement that has no entry yet, and whose answer can no longer fail.
     pub async fn record(&mut self, statement: &str, outcome: Outcome) -> Result<()> {
         Ok(self.logged(statement).record(outcome).await.map_err(|error| QueryError::Unavailable(error.to_string()))?)
     }
 
-    /// The entry stays with the connection, so that it gets the reason if the statement is interrupted.
-    pub async fn begin_answer(&mut self, statement: &str, bound: Option<Stamp>) -> Result<()> {
-        let request = self.logged(statement);
-        let begun = self.answering.insert(request).begin(bound).await;
+    /// Must succeed before any of the answer is sent.
+    pub async fn begin_answer(&mut self, bound: Option<Stamp>) -> Result<()> {
+        let begun = self.answering.as_mut().expect("its entry is open").begin(bound).await;
         Ok(begun.map_err(|error| QueryError::Unavailable(error.to_string()))?)
     }
 
@@ -43,12 +50,10 @@ impl Connection {
     }
 
     pub async fn record_failure(&mut self, statement: Option<&str>, error: &Error) {
-        if let Some(request) = self.answering.take() {
-            request.end(Err(error.message.clone()));
-        } else if let Some(statement) = statement
-            && let Err(unrecorded) = self.record(statement, Err(error.message.clone())).await
+        if let Some(request) = self.answering.take().or_else(|| statement.map(|statement| self.logged(statement)))
+            && let Err(error) = request.record(Err(error.message.clone())).await
         {
-            tracing::warn!(error = unrecorded.message, "a failed statement is not in the query log");
+            tracing::warn!(%error, "a failed statement is not in the query log");
         }
     }
 }

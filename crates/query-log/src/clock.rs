@@ -1,11 +1,12 @@
 //! The log's time: this node's clock, unless most of the nodes that it asks agree that it is wrong.
 
-use crate::{QueryLog, takes_entries};
+use crate::links::Links;
 use futures::future::join_all;
 use jiff::{SignedDuration, Timestamp};
 use net::{Call, Routes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// Clocks that are this close agree.
@@ -60,35 +61,32 @@ impl Clock {
     }
 }
 
-impl QueryLog {
+impl Links {
     /// Waits for a comparison only after a start, or after the clock was set.
-    pub(crate) async fn check_clock(&self) {
+    pub(crate) async fn check_clock(self: &Arc<Self>) {
         self.compare_clocks_unless(|_| true).await;
     }
 
     /// Other clocks may be set too, and other nodes come up.
-    pub(crate) async fn recheck_clock(&self) {
+    pub(crate) async fn recheck_clock(self: &Arc<Self>) {
         self.compare_clocks_unless(|last| last.had_majority && last.made.elapsed() < COMPARISON_INTERVAL).await;
     }
 
-    async fn compare_clocks_unless(&self, will_do: fn(Comparison) -> bool) {
+    async fn compare_clocks_unless(self: &Arc<Self>, will_do: fn(Comparison) -> bool) {
         let clock = &self.clock;
         if clock.comparison().is_some_and(will_do) {
             return;
         }
         let _comparing = clock.comparing.lock().await;
-        let view = self.ledger.view();
-        let others = view.nodes.iter().filter(|node| takes_entries(node) && node.info.name != *self.name());
-        let others = Vec::from_iter(others.take(ASKED_NODES).map(|node| node.info.callee()));
-        drop(view);
+        let others = Vec::from_iter(self.others().into_iter().take(ASKED_NODES));
         if others.is_empty() || clock.comparison().is_some_and(will_do) {
             return;
         }
         let (made, shown) = (Instant::now(), (clock.own)());
-        let lead = |address: String| {
-            let peers = self.peers.clone();
+        let lead = |node| {
+            let links = self.clone();
             self.home.spawn(async move {
-                let theirs = peers.call(&address, &ReadClock, REPLY_TIME).await.ok()?;
+                let theirs = links.call(&node, &ReadClock, REPLY_TIME).await.ok()?;
                 let taken = Some(made.elapsed()).filter(|taken| *taken <= REPLY_TIME)?;
                 Some(theirs.duration_since(shown.checked_add(taken / 2).ok()?))
             })

@@ -15,7 +15,7 @@ const FIXED_BYTES: usize = 320;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 #[schema(as = LogEntry)]
 pub struct Entry {
-    /// When it failed or its answer began, by the node's clock, or by most nodes' if that is wrong.
+    /// When it arrived, by the node's clock, or by most nodes' if that is wrong.
     #[schema(value_type = String)]
     pub time: Timestamp,
     /// Tells equal questions apart.
@@ -33,9 +33,17 @@ pub struct Entry {
     pub tokens_version: Option<u64>,
     pub decoder_version: Option<u64>,
     pub error: Option<String>,
-    /// No end is recorded: the answer is still being sent, or its node stopped. Left out if false.
+    /// No end is recorded: it is still being answered, or its node stopped. Left out if false.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unfinished: bool,
+    /// Counts the records of one request. Readers are not shown it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    #[schema(ignore)]
+    pub step: u8,
+}
+
+fn is_zero(step: &u8) -> bool {
+    *step == 0
 }
 
 impl Entry {
@@ -55,22 +63,16 @@ impl Entry {
 
     /// The same for every record of one request. It is never stored.
     fn key(&self) -> Key {
-        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((&self.node, &self.user, &self.request));
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((&self.node, &self.user));
         Key { time: self.time.as_nanosecond(), tie: i128::from(self.nonce) << 64 | i128::from(hash) }
     }
 
-    /// The same for every copy of one record. It is never stored.
-    pub(crate) fn record_id(&self) -> u64 {
-        let Key { time, tie } = self.key();
-        BuildHasherDefault::<DefaultHasher>::default().hash_one((time, tie, self.rank()))
+    /// Of two records of one request, an end outranks a start, a failure a success, and otherwise the later one wins.
+    fn rank(&self) -> (bool, bool, u8) {
+        (!self.unfinished, self.error.is_some(), self.step)
     }
 
-    /// Of two records of one request, an end outranks a start, and a failure a success.
-    fn rank(&self) -> (bool, bool) {
-        (!self.unfinished, self.error.is_some())
-    }
-
-    fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         FIXED_BYTES + self.request.len() + self.error.as_ref().map_or(0, String::len)
     }
 }
@@ -126,17 +128,14 @@ impl Sorted {
         }
     }
 
-    pub fn len(&self) -> usize {
-        self.entries.len()
-    }
-
-    pub fn pop_last(&mut self) -> Option<Key> {
-        let (key, entry) = self.entries.pop_last()?;
+    /// The first entry, if its [`Key::time`] is below `end`.
+    pub fn pop_before(&mut self, end: i128) -> Option<(Key, Entry)> {
+        let (key, entry) = self.entries.first_entry().filter(|first| first.key().time < end)?.remove_entry();
         self.bytes -= entry.bytes();
-        Some(key)
+        Some((key, entry))
     }
 
-    pub fn into_vec(self) -> Vec<Entry> {
-        self.entries.into_values().collect()
+    pub fn into_entries(self) -> impl Iterator<Item = Entry> {
+        self.entries.into_values()
     }
 }

@@ -1,164 +1,152 @@
-//! The stored form of entries: zstd frames of JSON lines in order of time, and then an [`Index`] in postcard.
+//! The stored form of entries: zstd frames of JSON lines, in order of time.
 
-use crate::Entry;
+use crate::entry::{Entry, Order, Sorted};
 use anyhow::Result;
+use archive::Archive;
 use bytes::Bytes;
-use jiff::Timestamp;
-use ledger::File;
-use ledger::query_log::Piece;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::ops::Range;
-use store::Store;
 use tokio::task::block_in_place;
+use xxhash_rust::xxh3::xxh3_64;
 
-/// A frame ends with the entry that brings its text to this size. It is the least that a reader reads.
+/// A frame ends with the entry that brings it to this size. It is the least that a reader decodes.
 const FRAME_BYTES: usize = 256 << 10;
 
-const ZSTD_LEVEL: i32 = 1;
+/// Entries that are sorted at a time. Before compression, a piece has no more.
+const SORT_BYTES: usize = 32 << 20;
 
-/// How every frame begins.
-pub(crate) const MAGIC: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+/// A piece up to this size is kept in its round, so a quiet cluster writes one object for each.
+const INLINE_BYTES: usize = 32 << 10;
 
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Index {
-    pub users: BTreeSet<String>,
-    pub frames: Vec<Frame>,
+/// Entries this far apart go in different pieces, so that a wrong clock or a late end does not widen the others' period.
+const GAP: SignedDuration = SignedDuration::from_mins(2);
+
+/// A sparse log is not cut at every gap.
+const MOST_CUTS: usize = 8;
+
+const ZSTD_LEVEL: i32 = 3;
+
+/// The times and the users of some entries, by which a reader passes them over.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub first: Timestamp,
+    pub last: Timestamp,
+    /// Short hashes of their names.
+    users: BTreeSet<u16>,
+}
+
+impl Extent {
+    pub fn join(mut self, other: Self) -> Self {
+        self.users.extend(other.users);
+        Self { first: self.first.min(other.first), last: self.last.max(other.last), users: self.users }
+    }
+
+    pub fn may_have(&self, user: &str) -> bool {
+        self.users.contains(&user_hash(user))
+    }
+}
+
+/// It is stored. Postcard takes two bytes for 14 bits.
+fn user_hash(user: &str) -> u16 {
+    xxh3_64(user.as_bytes()) as u16 >> 2
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub extent: Extent,
+    pub content: Content,
+}
+
+/// A piece's [`Frame`]s, in postcard.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Inline(Bytes),
+    /// The name of an object in the archive.
+    Object(String),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Frame {
     pub first: Timestamp,
     pub last: Timestamp,
-    bytes: Range<u64>,
-}
-
-/// Where a piece's bytes are.
-#[derive(Clone, Copy)]
-pub(crate) enum Source<'a> {
-    Stored(&'a dyn Store, &'a File),
-    Held(&'a Bytes),
-}
-
-impl Source<'_> {
-    async fn read(self, range: Range<u64>) -> Result<Bytes> {
-        Ok(match self {
-            Self::Stored(store, file) => store.read(file, range).await?,
-            Self::Held(bytes) => bytes.slice(range.start as usize..range.end as usize),
-        })
-    }
-}
-
-impl Index {
-    pub async fn read(source: Source<'_>, piece: &Piece) -> Result<Self> {
-        let end = match source {
-            Source::Stored(_, file) => file.bytes,
-            Source::Held(bytes) => bytes.len() as u64,
-        };
-        Ok(postcard::from_bytes(&source.read(piece.index_at..end).await?)?)
-    }
-
-    /// That of a file which no ledger describes. `None` unless it is a piece, and was written to its end.
-    pub fn find(bytes: &[u8]) -> Option<Self> {
-        let (mut ranges, mut at) = (Vec::new(), 0);
-        while let Ok(length) = zstd::zstd_safe::find_frame_compressed_size(bytes.get(at..)?) {
-            ranges.push(at as u64..(at + length) as u64);
-            at += length;
-        }
-        let index: Self = postcard::from_bytes(&bytes[at..]).ok()?;
-        index.frames.iter().map(|frame| &frame.bytes).eq(&ranges).then_some(index)
-    }
+    compressed: Bytes,
 }
 
 impl Frame {
-    pub async fn read(&self, source: Source<'_>) -> Result<Vec<Entry>> {
-        let frame = source.read(self.bytes.clone()).await?;
-        block_in_place(|| {
-            let text = zstd::decode_all(&*frame)?;
-            Ok(serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?)
-        })
+    pub fn entries(&self) -> Result<Vec<Entry>> {
+        let text = zstd::decode_all(&*self.compressed)?;
+        Ok(serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?)
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Builder {
-    bytes: Vec<u8>,
-    index: Index,
-    text_bytes: u64,
-    /// The next frame, and its first and last time.
-    text: Vec<u8>,
-    period: Option<(Timestamp, Timestamp)>,
-}
-
-impl Builder {
-    /// They must be in order, and follow those added before.
-    pub fn add(&mut self, entries: Vec<Entry>) -> Result<()> {
-        for entry in entries {
-            serde_json::to_writer(&mut self.text, &entry)?;
-            self.text.push(b'\n');
-            self.period = Some((self.period.map_or(entry.time, |(first, _)| first), entry.time));
-            self.index.users.insert(entry.user);
-            if self.text.len() >= FRAME_BYTES {
-                self.end_frame()?;
+impl Piece {
+    /// `entries` are in order, and there is at least one.
+    fn of(entries: &[Entry]) -> Result<Self> {
+        let (mut frames, mut text, mut start) = (Vec::new(), Vec::new(), 0);
+        for (nth, entry) in entries.iter().enumerate() {
+            serde_json::to_writer(&mut text, entry)?;
+            text.push(b'\n');
+            if text.len() >= FRAME_BYTES || nth + 1 == entries.len() {
+                let compressed = zstd::bulk::compress(&text, ZSTD_LEVEL)?.into();
+                frames.push(Frame { first: entries[start].time, last: entry.time, compressed });
+                text.clear();
+                start = nth + 1;
             }
         }
-        Ok(())
+        let users = entries.iter().map(|entry| user_hash(&entry.user)).collect();
+        let extent = Extent { first: entries[0].time, last: entries[entries.len() - 1].time, users };
+        Ok(Self { extent, content: Content::Inline(postcard::to_stdvec(&frames)?.into()) })
     }
 
-    fn end_frame(&mut self) -> Result<()> {
-        let Some((first, last)) = self.period.take() else { return Ok(()) };
-        let start = self.bytes.len() as u64;
-        let mut compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL)?;
-        // The file's hash is in the ledger, and may be lost with it.
-        compressor.include_checksum(true)?;
-        self.bytes.extend(compressor.compress(&self.text)?);
-        self.index.frames.push(Frame { first, last, bytes: start..self.bytes.len() as u64 });
-        self.text_bytes += self.text.len() as u64;
-        self.text.clear();
-        Ok(())
-    }
-
-    /// `None` if it has no entries.
-    pub fn finish(mut self) -> Result<Option<(Piece, Bytes)>> {
-        self.end_frame()?;
-        let Some((oldest, newest)) = self.index.frames.first().zip(self.index.frames.last()) else { return Ok(None) };
-        let (text_bytes, index_at) = (self.text_bytes, self.bytes.len() as u64);
-        let piece = Piece { first: oldest.first, last: newest.last, text_bytes, index_at };
-        Ok(Some((piece, postcard::to_extend(&self.index, self.bytes)?.into())))
+    pub fn inline_bytes(&self) -> usize {
+        if let Content::Inline(bytes) = &self.content { bytes.len() } else { 0 }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use ledger::{CopyName, Epoch};
-    use store::{MemoryStore, Priority};
+/// Turns records in any order into pieces, in bounded memory.
+pub(crate) struct Packer {
+    entries: Sorted,
+    pub pieces: Vec<Piece>,
+    /// Where large pieces go. Without it they stay in memory.
+    archive: Option<Archive>,
+}
 
-    async fn read(piece: &Piece, bytes: Vec<u8>) -> Result<Vec<Entry>> {
-        let (store, mut entries) = (MemoryStore::default(), Vec::new());
-        let file =
-            store.put(vec![(CopyName { epoch: Epoch(1), seq: 0 }, bytes.into())], Priority::Bulk).await?.remove(0);
-        for frame in Index::read(Source::Stored(&store, &file), piece).await?.frames {
-            entries.extend(frame.read(Source::Stored(&store, &file)).await?);
-        }
-        Ok(entries)
+impl Packer {
+    pub fn new(archive: Option<&Archive>) -> Self {
+        Self { entries: Sorted::default(), pieces: Vec::new(), archive: archive.cloned() }
     }
 
-    /// The store's hashes catch such damage, so a changed text may pass here.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_damaged_piece_is_refused_or_gives_no_more_entries_than_it_had() -> Result<()> {
-        let entry = |nonce| Entry { nonce, user: "ana".into(), request: format!("select {nonce}"), ..Entry::default() };
-        let (entries, mut builder) = (Vec::from_iter((0..9).map(entry)), Builder::default());
-        builder.add(entries.clone())?;
-        let (piece, sound) = builder.finish()?.expect("it has entries");
-        assert_eq!(read(&piece, sound.to_vec()).await?, entries);
-        for at in 0..sound.len() {
-            assert!(read(&piece, sound[..at].to_vec()).await.is_err(), "cut at {at}");
-            for run in [&[sound[at] ^ 1][..], &[sound[at] ^ 0xf0], &[0xff, 0xff, 0xff, 0xff, 0x0f]] {
-                let mut bytes = sound.to_vec();
-                bytes[at..].iter_mut().zip(run).for_each(|(byte, new)| *byte = *new);
-                assert!(read(&piece, bytes).await.map_or(0, |read| read.len()) <= entries.len(), "byte {at}");
+    /// Call [`Self::pack_if_full`] now and then.
+    pub fn add(&mut self, entry: Entry) {
+        self.entries.insert(Order::OldestFirst.key(&entry), entry);
+    }
+
+    pub async fn pack_if_full(&mut self) -> Result<()> {
+        if self.entries.bytes >= SORT_BYTES { self.pack().await } else { Ok(()) }
+    }
+
+    pub async fn finish(mut self) -> Result<Vec<Piece>> {
+        self.pack().await.map(|()| self.pieces)
+    }
+
+    async fn pack(&mut self) -> Result<()> {
+        let (entries, mut cuts) = (Vec::from_iter(std::mem::take(&mut self.entries).into_entries()), 0);
+        let runs = entries.chunk_by(|a, b| {
+            let is_cut = cuts < MOST_CUTS && b.time.duration_since(a.time) > GAP;
+            cuts += usize::from(is_cut);
+            !is_cut
+        });
+        for mut piece in block_in_place(|| runs.map(Piece::of).collect::<Result<Vec<_>>>())? {
+            if let (Some(archive), Content::Inline(bytes)) = (&self.archive, &piece.content)
+                && bytes.len() > INLINE_BYTES
+            {
+                let name =
+                    format!("query-log/pieces/{}/{:032x}", piece.extent.first.strftime("%F"), rand::random::<u128>());
+                archive.create(&name, bytes.clone()).await?;
+                piece.content = Content::Object(name);
             }
+            self.pieces.push(piece);
         }
         Ok(())
     }

@@ -1,109 +1,127 @@
 //! Reads the log for a user, with all that it may lack.
 
+use crate::collect::Collected;
 use crate::entry::{Entry, Key, Order};
-use crate::replicate::WRITE_TIMEOUT;
+use crate::piece::Packer;
+use crate::round::{self, Head};
 use crate::scan::{Filter, Scan};
-use crate::writer::Writer;
-use crate::{Loss, QueryLog};
-use anyhow::{Result, ensure};
+use crate::{Loss, QueryLog, legacy};
+use anyhow::{Context, Result, anyhow};
 use jiff::Timestamp;
-use ledger::FileId;
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use store::StoreError;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
 
-/// Entries, oldest first. It holds no view, or a reader that stalls would keep every node from deleting files.
+/// How long a reader waits for a round, for the archive alone, and for the log of an earlier version to be moved.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Times that the spools are read while other nodes' rounds empty them.
+const ATTEMPTS: usize = 3;
+
+/// Entries, oldest first, as the log was when the reading began.
 pub struct Reading {
-    log: Arc<QueryLog>,
+    filter: Filter,
     scan: Scan,
     left: usize,
     /// The whole answer, if finding its start has read it already.
     found: Option<Vec<Entry>>,
-    losses: BTreeSet<Loss>,
-    /// An entry with a later time may have been written too late for it.
-    pub(crate) whole_until: Timestamp,
+    losses: Vec<Loss>,
 }
 
 impl QueryLog {
-    /// The entries that `filter` admits, or the newest `limit` of them. Those still in spools are collected first.
+    /// The entries that `filter` admits, or the newest `limit` of them. Those still in spools are archived first.
+    ///
+    /// If they cannot be, they are read from there. If the archive cannot be read either, that is one of the losses.
     pub async fn read(self: &Arc<Self>, filter: Filter, limit: Option<usize>) -> Result<Reading> {
-        self.check_clock().await;
-        let whole_until = self.clock.now() - WRITE_TIMEOUT;
-        let (losses, Writer { inherited, held, has_overflowed, .. }) = self.collect_or_hold().await?;
-        ensure!(!has_overflowed, "too much of the query log waits for room in the stores");
-        let mut losses = BTreeSet::from_iter(losses);
-        self.sort_old_pieces().await.or_else(|error| error.downcast::<StoreError>().map(drop))?;
-        let view = self.ledger.view();
-        let mut listed = view.query_log.clone();
-        listed.inherit(inherited);
-        let began = view.query_log.spools.began.unwrap_or_else(|| self.clock.now());
-        // The old cluster may have gone on answering after `restore` had run.
-        let until_began = |loss: Loss| match view.restored {
-            Some(restored) if loss.until == restored => Loss { until: restored.max(began), ..loss },
-            _ => loss,
-        };
-        losses.extend(listed.inherited.into_iter().map(until_began));
-        let unsorted = view.query_log.pieces.iter().filter(|(_, piece)| piece.is_none());
-        losses
-            .extend(unsorted.map(|(&id, _)| loss(id, None, began, "it could not be read, or not be stored in order")));
-        drop(view);
-        let scan = Scan { filter, held: held.unwrap_or_default(), ..Scan::default() };
-        let mut reading =
-            Reading { log: self.clone(), scan, left: limit.unwrap_or(usize::MAX), found: None, losses, whole_until };
-        if limit.is_some() {
-            reading.find_start().await;
+        let (began, mut collected) = (Instant::now(), self.collect_for(&filter).await?);
+        while began.elapsed() < PATIENCE && legacy::is_under_way(&self.links, &collected) {
+            sleep(PATIENCE / 50).await;
+            collected = self.collect_for(&filter).await?;
         }
-        Ok(reading)
+        let (round, now) = (&collected.round, self.links.clock.now());
+        let mut losses = legacy::losses(&self.links.ledger.view(), &collected, now);
+        losses.extend(round.books.accounts.losses(now).chain(round.books.losses.iter().cloned()));
+        let scan = |order, after| Scan::new(&self.links.archive, round, &filter, order, after);
+        let Some(limit) = limit else {
+            return Ok(Reading { scan: scan(Order::OldestFirst, None), filter, left: usize::MAX, found: None, losses });
+        };
+        // It reads back from the newest entry, only as far as the limit.
+        let mut backwards = scan(Order::NewestFirst, None);
+        let mut newest = backwards.next_page(limit).await;
+        let mut count = newest.len();
+        while let further @ 1.. = backwards.next_page(limit - count).await.len() {
+            count += further;
+        }
+        losses.append(&mut backwards.losses);
+        let just_before = |oldest: Key| Key { time: -oldest.time, tie: -oldest.tie - 1 };
+        let (scan, is_found) = (scan(Order::OldestFirst, backwards.after.map(just_before)), count == newest.len());
+        newest.reverse();
+        Ok(Reading { scan, filter, left: if is_found { 0 } else { count }, found: is_found.then_some(newest), losses })
+    }
+
+    async fn collect_for(self: &Arc<Self>, filter: &Filter) -> Result<Collected> {
+        // In a task, so that a round which is too slow for this reader goes on.
+        let log = self.clone();
+        let archived = self.links.home.spawn(async move { log.archive_spools().await });
+        if let Ok(Ok(Ok(collected))) = timeout(PATIENCE, archived).await {
+            return Ok(collected);
+        }
+        let (archive, mut failure) = (&self.links.archive, anyhow!("other nodes keep collecting the query log"));
+        for _ in 0..ATTEMPTS {
+            let held = async {
+                let head = in_time(Head::load(archive, self.links.clock.now())).await?;
+                let held = self.hold_spools(Ok(&head), filter).await?;
+                anyhow::Ok(in_time(head.is_newest(archive)).await?.then_some(held))
+            };
+            match held.await {
+                Ok(Some(held)) => return Ok(held),
+                Ok(None) => {}
+                Err(error) => {
+                    failure = error;
+                    break;
+                }
+            }
+        }
+        self.hold_spools(Err(format!("the archive has them, and cannot be read now: {failure}")), filter).await
+    }
+
+    /// Logs that `user` takes a backup, brings the archive up to date, and returns all that it may lack.
+    ///
+    /// A backup is wanted most before work on full disks, so its entry goes straight to the archive if no spool takes it.
+    pub async fn back_up(self: &Arc<Self>, user: &str) -> Result<Vec<Loss>> {
+        let (entry, links) = (self.entry(user, "take a backup".into()), &self.links);
+        let (writer, line) = self.line(&entry);
+        if let Err(refusal) = writer.write(line).await {
+            let mut packer = Packer::new(Some(&links.archive));
+            packer.add(entry);
+            round::add(&links.archive, packer.finish().await?, || links.clock.now(), |_| {}).await.context(refusal)?;
+        }
+        Ok(self.read(Filter::default(), Some(0)).await?.losses())
     }
 }
 
+async fn in_time<T>(call: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(PATIENCE, call).await.context("it is too slow")?
+}
+
 impl Reading {
-    /// Reads back from the newest entry, only as far as the limit.
-    async fn find_start(&mut self) {
-        let mut left = self.left;
-        self.scan.order = Order::NewestFirst;
-        while left > 0 && !self.scan.is_done {
-            let mut page = self.page(left).await;
-            if left == self.left && (self.scan.is_done || page.len() == left) {
-                page.reverse();
-                (self.found, self.left) = (Some(page), 0);
-                return;
-            }
-            left -= page.len();
-        }
-        let just_before = |oldest: Key| Key { time: -oldest.time, tie: -oldest.tie - 1 };
-        (self.scan.order, self.scan.is_done) = (Order::OldestFirst, false);
-        (self.scan.after, self.left) = (self.scan.after.map(just_before), self.left - left);
-    }
-
-    async fn page(&mut self, max_entries: usize) -> Vec<Entry> {
-        let view = self.log.ledger.view();
-        let has_copy = |id| view.files.get(id).is_some_and(|file| !file.copies.is_empty());
-        let lost =
-            view.query_log.pieces.iter().filter_map(|(&id, piece)| Some(id).zip(piece.filter(|_| !has_copy(id))));
-        self.losses.extend(lost.map(|(id, piece)| loss(id, Some(piece.first), piece.last, "it has lost every copy")));
-        self.scan.next_page(&*self.log.store, &view, has_copy, max_entries).await
-    }
-
     pub async fn next_page(&mut self) -> Option<Vec<Entry>> {
-        if self.left == 0 || self.scan.is_done {
-            return self.found.take();
-        }
-        let page = self.page(self.left).await;
+        let page = self.scan.next_page(self.left).await;
         self.left -= page.len();
-        Some(page)
+        if page.is_empty() { self.found.take() } else { Some(page) }
     }
 
     /// The periods that were asked for, and in which entries may be missing. They are complete after the last page.
     pub fn losses(mut self) -> Vec<Loss> {
-        self.losses.extend(
-            self.scan.unreadable.iter().map(|(&id, (piece, why))| loss(id, Some(piece.first), piece.last, why)),
-        );
-        let is_asked = |loss: &Loss| self.scan.filter.overlaps(loss.since.unwrap_or(Timestamp::MIN), loss.until);
-        self.losses.into_iter().filter(is_asked).collect()
+        self.losses.append(&mut self.scan.losses);
+        self.losses.retain(|loss| self.filter.overlaps(loss.since.unwrap_or(Timestamp::MIN), loss.until));
+        self.losses.sort_by(|a, b| (&a.error, &a.node, a.since).cmp(&(&b.error, &b.node, b.since)));
+        self.losses.dedup_by(|next, kept| {
+            let is_joined = (&next.error, &next.node) == (&kept.error, &kept.node) && next.since <= Some(kept.until);
+            kept.until = if is_joined { kept.until.max(next.until) } else { kept.until };
+            is_joined
+        });
+        self.losses.sort();
+        self.losses
     }
-}
-
-fn loss(id: FileId, since: Option<Timestamp>, until: Timestamp, why: &str) -> Loss {
-    Loss { since, until, node: None, error: format!("piece {id} of the query log: {why}") }
 }

@@ -1,20 +1,22 @@
-//! Reads pieces in order of time, a page at a time.
-//!
-//! Between pages it keeps only the last key, so it needs no view meanwhile and pieces may be merged under it. A page has
-//! a bounded size however the pieces overlap.
+//! Reads the log in order of time, opening a span, a piece or a frame only when its period is reached.
 
+use crate::Loss;
 use crate::entry::{Entry, Key, Order, Sorted};
-use crate::piece::{Index, Source};
-use anyhow::Result;
-use bytes::Bytes;
+use crate::piece::{Content, Extent, Frame};
+use crate::round::{MOST_UNREADABLE, Round};
+use anyhow::{Context, Result};
+use archive::Archive;
+use futures::future::join_all;
 use jiff::Timestamp;
-use ledger::query_log::Piece;
-use ledger::{FileId, State};
 use std::collections::BTreeMap;
-use store::Store;
+use std::ops::RangeInclusive;
+use tokio::task::block_in_place;
 
-/// A page is larger only if it is one entry.
-const PAGE_BYTES: usize = 8 << 20;
+/// A page is larger only by its last entry.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// The most rounds that are fetched at once. A scan begins with one, so that a short one fetches nothing in vain.
+const FETCHES: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct Filter {
@@ -30,99 +32,189 @@ impl Filter {
         self.since.is_none_or(|since| since <= last) && self.until.is_none_or(|until| first < until)
     }
 
-    fn admits(&self, entry: &Entry) -> bool {
+    pub(crate) fn admits(&self, entry: &Entry) -> bool {
         self.user.as_ref().is_none_or(|user| *user == entry.user) && self.overlaps(entry.time, entry.time)
     }
 }
 
-#[derive(Default)]
+/// Entries that have not been read yet.
+struct Part {
+    first: Timestamp,
+    last: Timestamp,
+    source: Source,
+}
+
+enum Source {
+    /// With the number of rounds after them that could not be read.
+    Rounds(RangeInclusive<u64>, u64),
+    Piece(Content),
+    Frame(Frame),
+}
+
+enum Opened {
+    /// `None` if the last of the rounds cannot be read.
+    Round(Option<Box<Round>>),
+    Frames(Vec<Frame>),
+    Entries(Vec<Entry>),
+}
+
 pub(crate) struct Scan {
-    pub filter: Filter,
-    pub order: Order,
+    archive: Archive,
+    filter: Filter,
+    order: Order,
     /// Entries up to this key have been given.
     pub after: Option<Key>,
-    pub is_done: bool,
-    /// Pieces that could not be stored. They are read as well.
-    pub held: Vec<(Piece, Bytes)>,
-    /// The pieces that were needed and passed over, with the reason.
-    pub unreadable: BTreeMap<FileId, (Piece, String)>,
-}
-
-/// The lowest entries met so far.
-struct Page {
+    /// By their lowest [`Key::time`], and then as they came.
+    parts: BTreeMap<(i128, usize), Part>,
+    added: usize,
+    fetched: usize,
     entries: Sorted,
-    max_entries: usize,
-    /// The lowest key that there was no room for.
-    end: Option<Key>,
-}
-
-impl Page {
-    fn offer(&mut self, key: Key, entry: Entry) {
-        if self.end.is_none_or(|end| key < end) {
-            self.entries.insert(key, entry);
-            while self.entries.len() > self.max_entries || (self.entries.len() > 1 && self.entries.bytes > PAGE_BYTES) {
-                self.end = self.entries.pop_last();
-            }
-        }
-    }
+    /// Why the archive is asked no more.
+    failure: Option<String>,
+    pub losses: Vec<Loss>,
 }
 
 impl Scan {
-    /// The next entries of those pieces of `view` that `includes` picks: at least one, unless it is done.
-    pub async fn next_page(
-        &mut self,
-        store: &dyn Store,
-        view: &State,
-        includes: impl Fn(FileId) -> bool,
-        max_entries: usize,
-    ) -> Vec<Entry> {
-        let mut page = Page { entries: Sorted::default(), max_entries, end: None };
-        let sorted = view.query_log.pieces.iter().filter_map(|(&id, &piece)| Some((id, piece?)));
-        let mut pieces = Vec::from_iter(sorted.filter(|(id, _)| includes(*id) && !self.unreadable.contains_key(id)));
-        pieces.sort_by_key(|(_, piece)| self.order.span(piece.first, piece.last));
-        for (id, piece) in pieces {
-            if self.needs(&page, piece.first, piece.last) {
-                let file = view.files.get(id).expect("a view lists its pieces");
-                if let Err(error) = self.read(Source::Stored(store, file), &piece, &mut page).await {
-                    self.unreadable.insert(id, (piece, format!("{error:#}")));
-                }
-            }
-        }
-        for (piece, bytes) in &self.held {
-            if self.needs(&page, piece.first, piece.last) {
-                self.read(Source::Held(bytes), piece, &mut page).await.expect("this process made it");
-            }
-        }
-        let entries = page.entries.into_vec();
-        (self.after, self.is_done) =
-            (entries.last().map(|last| self.order.key(last)).or(self.after), page.end.is_none());
-        entries
+    /// Over `round` and all before it.
+    pub fn new(archive: &Archive, round: &Round, filter: &Filter, order: Order, after: Option<Key>) -> Self {
+        let (archive, filter) = (archive.clone(), filter.clone());
+        let (parts, entries, failure, losses) = Default::default();
+        let mut scan = Self { archive, filter, order, after, parts, added: 0, fetched: 0, entries, failure, losses };
+        scan.add_round(round, 0);
+        scan
     }
 
-    fn needs(&self, page: &Page, first: Timestamp, last: Timestamp) -> bool {
+    /// It is empty only at the end.
+    pub async fn next_page(&mut self, max_entries: usize) -> Vec<Entry> {
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while page.len() < max_entries && bytes < PAGE_BYTES {
+            let unread = self.parts.first_key_value().map(|((low, _), _)| *low);
+            if let Some((key, entry)) = self.entries.pop_before(unread.unwrap_or(i128::MAX)) {
+                (self.after, bytes) = (Some(key), bytes + entry.bytes());
+                page.push(Entry { step: 0, ..entry });
+            } else if unread.is_some() {
+                self.open_next().await;
+            } else {
+                break;
+            }
+        }
+        page
+    }
+
+    async fn open_next(&mut self) {
+        let is_rounds = |part: &Part| matches!(part.source, Source::Rounds(..));
+        let ahead = self.parts.iter().skip(1).take((self.fetched / 8).min(FETCHES)).filter(|(_, part)| is_rounds(part));
+        let keys = Vec::from_iter(self.parts.keys().take(1).chain(ahead.map(|(key, _)| key)).copied());
+        let parts = Vec::from_iter(keys.iter().filter_map(|key| self.parts.remove(key)));
+        self.fetched += parts.iter().filter(|part| is_rounds(part)).count();
+        let opened = join_all(Vec::from_iter(parts.iter().map(|part| self.open(&part.source)))).await;
+        for (Part { first, last, source }, opened) in parts.into_iter().zip(opened) {
+            let loss = |error| Loss { since: Some(first), until: last, node: None, error };
+            match (source, opened) {
+                (_, Err(error)) => {
+                    if let Some(archive::Error::Unreachable(_)) = error.downcast_ref() {
+                        self.failure = Some(error.to_string());
+                    }
+                    self.losses.push(loss(error.to_string()));
+                }
+                (Source::Rounds(rounds, _), Ok(Opened::Round(Some(round)))) => self.add_round(&round, *rounds.start()),
+                (Source::Rounds(rounds, misses), Ok(_)) => {
+                    let (start, end) = rounds.into_inner();
+                    self.losses.push(loss(format!("round {end} of the query log is damaged or absent")));
+                    if start < end && misses < MOST_UNREADABLE {
+                        self.add(first, last, Source::Rounds(start..=end - 1, misses + 1));
+                    }
+                }
+                (_, Ok(Opened::Frames(frames))) => {
+                    frames.into_iter().for_each(|frame| self.add(frame.first, frame.last, Source::Frame(frame)));
+                }
+                (_, Ok(Opened::Entries(entries))) => self.add_entries(entries),
+                (_, Ok(Opened::Round(_))) => unreachable!("only rounds open as one"),
+            }
+        }
+    }
+
+    async fn open(&self, source: &Source) -> Result<Opened> {
+        let frames = |bytes: &[u8]| Ok(Opened::Frames(postcard::from_bytes(bytes)?));
+        match source {
+            Source::Frame(frame) => block_in_place(|| frame.entries()).map(Opened::Entries),
+            Source::Piece(Content::Inline(bytes)) => frames(bytes),
+            _ if let Some(failure) = &self.failure => anyhow::bail!("{failure}"),
+            Source::Piece(Content::Object(name)) => {
+                frames(&self.archive.get(name).await?.with_context(|| format!("the archive lacks {name}"))?)
+            }
+            Source::Rounds(rounds, _) => {
+                Ok(Opened::Round(Round::read(&self.archive, *rounds.end()).await?.map(|(round, _)| round.into())))
+            }
+        }
+    }
+
+    /// Adds a round's pieces, and its spans from the round numbered `start` on.
+    fn add_round(&mut self, round: &Round, start: u64) {
+        for span in round.earlier.iter().filter(|span| *span.rounds.start() >= start) {
+            self.add_if_wanted(&span.extent, Source::Rounds(span.rounds.clone(), 0));
+        }
+        for piece in &round.pieces {
+            self.add_if_wanted(&piece.extent, Source::Piece(piece.content.clone()));
+        }
+    }
+
+    fn add_if_wanted(&mut self, extent: &Extent, source: Source) {
+        if self.filter.user.as_ref().is_none_or(|user| extent.may_have(user)) {
+            self.add(extent.first, extent.last, source);
+        }
+    }
+
+    fn add(&mut self, first: Timestamp, last: Timestamp, source: Source) {
         let (low, high) = self.order.span(first, last);
-        self.filter.overlaps(first, last)
-            && self.after.is_none_or(|after| after.time <= high)
-            && page.end.is_none_or(|end| low <= end.time)
+        if self.filter.overlaps(first, last) && self.after.is_none_or(|after| after.time <= high) {
+            self.added += 1;
+            self.parts.insert((low, self.added), Part { first, last, source });
+        }
     }
 
-    async fn read(&self, source: Source<'_>, piece: &Piece, page: &mut Page) -> Result<()> {
-        let Index { users, mut frames } = Index::read(source, piece).await?;
-        if self.filter.user.as_ref().is_some_and(|user| !users.contains(user)) {
-            return Ok(());
-        }
-        frames.sort_by_key(|frame| self.order.span(frame.first, frame.last));
-        for frame in frames {
-            if !self.needs(page, frame.first, frame.last) {
-                continue;
-            }
-            for entry in frame.read(source).await? {
-                let key = self.order.key(&entry);
-                if self.filter.admits(&entry) && self.after.is_none_or(|after| after < key) {
-                    page.offer(key, entry);
-                }
+    fn add_entries(&mut self, entries: Vec<Entry>) {
+        for entry in entries {
+            let key = self.order.key(&entry);
+            if self.filter.admits(&entry) && self.after.is_none_or(|after| after < key) {
+                self.entries.insert(key, entry);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::piece::Packer;
+    use crate::round::Head;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_period_or_a_rare_user_is_found_in_a_few_reads_among_thousands_of_rounds() -> Result<()> {
+        let (archive, at) = (archive::Memory::new().archive(), |nth: i64| Timestamp::from_second(20 * nth).unwrap());
+        for nth in 0..3000 {
+            let user = if nth == 1234 { "rare".into() } else { format!("user-{}", nth % 7) };
+            let mut packer = Packer::new(None);
+            packer.add(Entry { time: at(nth), user, ..Entry::default() });
+            crate::round::add(&archive, packer.finish().await?, Timestamp::now, |_| {}).await?;
+        }
+        let head = Head::load(&archive, Timestamp::now()).await?.round;
+        let read = async |filter: Filter, order, limit| {
+            let mut scan = Scan::new(&archive, &head, &filter, order, None);
+            (Vec::from_iter(scan.next_page(limit).await.iter().map(|entry| entry.time)), scan.fetched)
+        };
+        for nth in (0..3000).step_by(37) {
+            let (found, reads) =
+                read(Filter { since: Some(at(nth)), until: Some(at(nth + 1)), user: None }, Order::OldestFirst, 9)
+                    .await;
+            assert!(found == [at(nth)] && reads <= 4, "{nth}: {found:?} in {reads} reads");
+        }
+        let (found, reads) =
+            read(Filter { user: Some("rare".into()), ..Filter::default() }, Order::NewestFirst, 100).await;
+        assert!(found == [at(1234)] && reads <= 4, "{found:?} in {reads} reads");
+        assert_eq!(read(Filter::default(), Order::NewestFirst, 1).await, (vec![at(2999)], 0));
+        assert_eq!(read(Filter::default(), Order::OldestFirst, 9999).await, (Vec::from_iter((0..3000).map(at)), 2999));
+        assert!(head.earlier.len() < 30);
         Ok(())
     }
 }

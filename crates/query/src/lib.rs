@@ -28,12 +28,12 @@ mod threads;
 
 pub use at::At;
 pub use bound::{Ask, Bound};
-pub use ledger::Stamp;
 pub use engine::{Config, Engine};
 pub use error::{Mistake, QueryError};
 pub use exact::interval::{intervals, postgres_interval};
 pub use exact::{ADDRESS, HASH, NUMERIC, float::postgres_float, time::postgres_time, zone::Zone};
 pub use gaps::{GapCursor, GapPage, GapRow, gaps};
+pub use ledger::Stamp;
 pub use memory::waits::{DiskWait, DiskWaits};
 pub use plan::limits::Horizon;
 pub use plan::parsing::{hold_tree, parse, tree_bytes};

@@ -27,16 +27,14 @@ pub async fn show(client: &Client, call: &Call, format: Format) -> Result<()> {
     save(client, call, &reply).await?;
     reply.rewind()?;
     // Nothing is shown of a reply that is not whole.
-    let losses = json::read(&reply, json::ENTRIES, |_| Ok(())).context("the reply is incomplete")?;
+    let losses = json::read(&reply, |_| Ok(())).context("the reply is incomplete")?;
     reply.rewind()?;
     match format {
         Format::Table => print_tables(&reply)?,
         Format::Csv => {
             let mut csv = Rows::pick(&json!([]), COLUMNS).csv_heading(&Value::Null)?;
             stdout().write_all(&csv.take())?;
-            json::read(&reply, json::ENTRIES, |entry| {
-                Ok(stdout().write_all(&Rows::pick(&json!(entry), COLUMNS).add_to(&mut csv))?)
-            })?;
+            json::read(&reply, |entry| Ok(stdout().write_all(&Rows::pick(&json!(entry), COLUMNS).add_to(&mut csv))?))?;
         }
         _ => std::io::copy(&mut reply, &mut stdout()).and_then(|_| writeln!(stdout()))?,
     }
@@ -46,7 +44,7 @@ pub async fn show(client: &Client, call: &Call, format: Format) -> Result<()> {
 fn print_tables(reply: &File) -> Result<()> {
     let print = |rows: Vec<Value>| Format::Table.print(&Value::Null, &Rows::pick(&rows.into(), COLUMNS));
     let mut rows = Vec::new();
-    json::read(reply, json::ENTRIES, |mut entry| {
+    json::read(reply, |mut entry| {
         if rows.len() == TABLE_ROWS {
             print(std::mem::take(&mut rows))?;
         }
@@ -60,21 +58,19 @@ fn print_tables(reply: &File) -> Result<()> {
     print(rows)
 }
 
-/// Saves the file even if it may lack entries, and then fails unless they are all from before `known_until`.
+/// Saves the file even if the query log may lack entries, and then fails unless they are all from before `known_until`.
 /// Whoever restored the cluster has accepted the gap that this left.
 pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Option<Timestamp>) -> Result<()> {
     let cannot_write = || format!("cannot write {}", out.display());
     let mut file = Partial::create(out).with_context(cannot_write)?;
     save(client, call, &mut file).await?;
-    let losses =
-        json::read(File::open(file.path())?, json::QUERY_LOG, |_| Ok(())).context("the reply is incomplete")?;
-    Backup::read(file.path()).context("the reply is damaged")?;
+    let Backup { losses, .. } = Backup::read(file.path()).context("the reply is incomplete or damaged")?;
     file.persist().with_context(cannot_write)?;
     let is_new = |loss: &&Loss| !loss.is_restore_gap() && known_until.is_none_or(|known| loss.until > known);
     let news = Vec::from_iter(losses.iter().filter(is_new).map(describe));
     ensure!(
         news.is_empty(),
-        "the backup is saved, but its query log may be incomplete\n  {}\nStart the nodes that are down and try again. \
+        "the backup is saved, but the query log may be incomplete\n  {}\nStart the nodes that are down and try again. \
          Once a loss is on record, --known-losses-until TIME accepts it.",
         news.join("\n  ")
     );

@@ -240,8 +240,16 @@ async fn remove_node(
     if nodes.get(&name).is_none() && !nodes.is_removed(&name) && !is_member {
         return Err(ApiError::not_found(format!("there is no node named {name}")));
     }
-    // Its spool is read no more once it is removed. If this fails, the ledger knows whether that may lose an entry.
-    node.query_log.collect().await.ok();
+    // Its spool is read no more once it is removed, so this archives it first.
+    match node.query_log.depends_on(&name).await {
+        Ok(true) if !force => {
+            return Err(ApiError::invalid(format!(
+                "{name} may have the last copies of entries of the query log: start it if it is down, and try again"
+            )));
+        }
+        Err(error) if !force => return Err(ApiError::unavailable(error)),
+        _ => {}
+    }
     let subjects = vec![Subject::Node(name.clone()), Subject::Membership];
     change.make(&node, format!("remove {name}"), subjects, Command::RemoveNode { node: name.clone(), force }).await?;
     let removed = node.ledger.view().revision;

@@ -1,4 +1,4 @@
-//! The query log, and the backup that holds it. Both are streamed.
+//! The query log, which is streamed, and backups.
 
 use super::App;
 use super::error::{ApiError, Result};
@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
 use jiff::Timestamp;
 use ledger::{Ledger, SigningSecret};
-use query_log::{Claim, Entry, Filter, json};
+use query_log::{Entry, Filter, json};
 use serde::Deserialize;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -55,25 +55,24 @@ async fn query_log(State(node): App, admin: Admin, Params(selection): Params<Sel
     drop(admin);
     let Selection { user, since, until, limit } = selection;
     let reading = node.query_log.read(Filter { user, since, until }, limit).await.map_err(ApiError::unavailable)?;
-    Ok(send(json::write(b"{}".into(), json::ENTRIES, reading)))
+    Ok(send(json::write(reading)))
 }
 
 /// What the chain cannot give again, for `ledgerproof restore`. It holds the signing key, so keep it secret.
 #[utoipa::path(get, path = "/v1/backup", responses(
-    (status = OK, body = Object, description = "A streamed file. Its query log is whole only if `losses` is empty."),
+    (status = OK, body = Object, description = "A file. The query log is in the archive, and whole only if `losses` is empty."),
     ApiError,
 ))]
 async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params<NoParams>) -> Result<Response> {
     drop(view);
-    let note = node.query_log.request(&user.name, "take a backup".into()).claiming(Claim::Backup);
-    note.record(Ok(None)).await.map_err(ApiError::unavailable)?;
-    let reading = node.query_log.read(Filter::default(), None).await.map_err(ApiError::unavailable)?;
+    let losses = node.query_log.back_up(&user.name).await.map_err(ApiError::unavailable)?;
     let view = node.ledger.view();
     let mut genesis = ingest::genesis(&view, &*node.store).await.expect("the caller was found in a founded ledger");
     genesis.access.signing_key = SigningSecret::Plain(node.signing_secret(&view).map_err(ApiError::unavailable)?);
     let mut backup = Backup::new(genesis);
     backup.has_shared_secret = matches!(view.access.signing_key, SigningSecret::Plain(_));
-    Ok(send(block_in_place(|| backup.with_log(reading))))
+    backup.losses = losses;
+    Ok(send(futures::stream::iter([block_in_place(|| backup.text().0)])))
 }
 
 /// It cannot fail midway: a piece that cannot be read becomes one of the losses.

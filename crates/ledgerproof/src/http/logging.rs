@@ -1,7 +1,8 @@
 //! Gives a request its entry in the query log. That is opened as soon as the user is known, before any check, so no
 //! handler can leave it out.
 //!
-//! A question always leaves one, and so does any call that is refused. An admin's change is [noted](Entry::note) before
+//! A question's is sent to the log's holders at once, so it outlives this node. Any other call leaves one if it is refused.
+//! An admin's change is [noted](Entry::note) before
 //! it is tried, so its own entry is written only if it fails or its outcome is unknown.
 
 use super::error::{ApiError, Result};
@@ -69,8 +70,11 @@ impl Entry {
 
     /// Does nothing the second time.
     pub fn open(&self, node: &Node, user: &str) {
-        let State { name, request, .. } = &mut *self.0.lock();
-        request.get_or_insert_with(|| node.query_log.request(user, std::mem::take(name)));
+        let State { name, request, is_question, .. } = &mut *self.0.lock();
+        if request.is_none() {
+            let request = request.insert(node.query_log.request(user, std::mem::take(name)));
+            is_question.then(|| request.open());
+        }
     }
 
     pub fn confirm(&self) {

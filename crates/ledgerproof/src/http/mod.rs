@@ -143,11 +143,6 @@ async fn readiness(State(node): App) -> Result<&'static str> {
         return Err(ApiError::unavailable("this node's store does not have its copies yet"));
     }
     status::check_restored(&view)?;
-    if !node.query_log.is_ready(&view).await {
-        return Err(ApiError::unavailable("the query log has not been collected from this node and another yet"));
-    }
-    if node.query_log.lacks_room(&view).await {
-        return Err(ApiError::unavailable("fewer than two nodes have room for the query log: free disk space"));
-    }
+    node.query_log.check_ready().await.map_err(ApiError::unavailable)?;
     Ok("ready\n")
 }

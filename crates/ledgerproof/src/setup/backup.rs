@@ -3,9 +3,8 @@
 use super::checksum;
 use anyhow::{Context, Result, bail};
 use corvid::B256;
-use futures::Stream;
 use ledger::Genesis;
-use query_log::{Reading, json};
+use query_log::Loss;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -22,7 +21,10 @@ pub struct Backup {
     /// Whether its signing secret is from 0.2.0 or earlier, so that every node had it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_shared_secret: bool,
-    /// The file that it was read from. The query log follows these fields there, and is never held in memory.
+    /// What the query log in the archive lacked when it was taken.
+    #[serde(default)]
+    pub losses: Vec<Loss>,
+    /// The file that it was read from. One of 0.4.0 or earlier also has the query log, which is never held in memory.
     #[serde(skip)]
     pub file: Option<PathBuf>,
 }
@@ -36,7 +38,7 @@ struct FirstFormat {
 
 impl Backup {
     pub fn new(genesis: Genesis) -> Self {
-        Self { format: FORMAT, genesis, has_shared_secret: false, file: None }
+        Self { format: FORMAT, genesis, has_shared_secret: false, losses: Vec::new(), file: None }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -44,17 +46,9 @@ impl Backup {
         Ok(Self { format: FORMAT, file: Some(path.to_owned()), ..backup })
     }
 
-    fn head(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("a backup is plain data")
-    }
-
-    /// The text of a founder's file, which has no query log, and its checksum.
-    pub fn without_log(&self) -> (Vec<u8>, B256) {
-        checksum::add(self.head())
-    }
-
-    pub fn with_log(&self, log: Reading) -> impl Stream<Item = Vec<u8>> + use<> {
-        checksum::add_to_parts(json::write(self.head(), json::QUERY_LOG, log))
+    /// The text of its file, and its checksum.
+    pub fn text(&self) -> (Vec<u8>, B256) {
+        checksum::add(serde_json::to_vec(self).expect("a backup is plain data"))
     }
 }
 

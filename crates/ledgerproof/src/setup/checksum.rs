@@ -2,7 +2,6 @@
 
 use anyhow::{Result, ensure};
 use corvid::B256;
-use futures::{Stream, StreamExt, stream};
 use sha2::{Digest, Sha256};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
@@ -16,29 +15,12 @@ fn trailer(checksum: B256) -> Vec<u8> {
     format!("{FIELD}{checksum}{END}").into_bytes()
 }
 
-/// Ends `part`, the last of an object whose earlier parts `hasher` has had, with the checksum.
-fn finish(hasher: Sha256, mut part: Vec<u8>) -> (Vec<u8>, B256) {
-    assert_eq!(part.pop(), Some(b'}'));
-    let checksum = B256::new(hasher.chain_update(&part).finalize().into());
-    part.extend(trailer(checksum));
-    (part, checksum)
-}
-
 /// The text of an object that has fields, with its checksum added, and the checksum.
-pub fn add(object: Vec<u8>) -> (Vec<u8>, B256) {
-    finish(Sha256::new(), object)
-}
-
-/// The same for text that comes in parts.
-pub fn add_to_parts(parts: impl Stream<Item = Vec<u8>>) -> impl Stream<Item = Vec<u8>> {
-    stream::unfold((Box::pin(parts.peekable()), Sha256::new()), async |(mut parts, mut hasher)| {
-        let mut part = parts.next().await?;
-        match parts.as_mut().peek().await {
-            Some(_) => hasher.update(&part),
-            None => (part, _) = finish(hasher.clone(), part),
-        }
-        Some((part, (parts, hasher)))
-    })
+pub fn add(mut object: Vec<u8>) -> (Vec<u8>, B256) {
+    assert_eq!(object.pop(), Some(b'}'));
+    let checksum = B256::new(Sha256::digest(&object).into());
+    object.extend(trailer(checksum));
+    (object, checksum)
 }
 
 /// The file's checksum if it ends in one, and an error if its text has another.

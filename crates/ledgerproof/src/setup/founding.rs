@@ -8,7 +8,6 @@ use super::{Backup, ClusterFile, Config, Directory, Layout, new_token};
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Key, Location};
 use corvid::{B256, Chain};
-use jiff::Timestamp;
 use ledger::User;
 use net::{Authority, durable};
 use std::path::PathBuf;
@@ -39,11 +38,10 @@ pub struct Admin {
 /// Writes every file of a cluster that starts from `backup` on a new archive, with an admin named after `admin`.
 pub async fn found(layout: &Layout, archive: &Choice, mut backup: Backup, admin: &str) -> Result<ClusterFile> {
     let founding = Founding::plan(layout, archive, backup.genesis.chain)?;
-    if let Some(file) = &backup.file {
-        let checked = query_log::json::read(std::fs::File::open(file)?, query_log::json::QUERY_LOG, |_| Ok(()));
-        checked.with_context(|| format!("cannot use {} as a backup", file.display()))?;
+    let (archive, keys) = founding.new_archive().await?;
+    if backup.genesis.restored.is_some() {
+        query_log::restore(&archive, backup.file.as_deref()).await?;
     }
-    let (_, keys) = founding.new_archive().await?;
     let admin = Admin::add(&mut backup, admin, &keys.wrapping)?;
     founding.write(backup, admin, &keys)
 }
@@ -102,10 +100,10 @@ impl Founding {
     }
 
     pub fn write(mut self, backup: Backup, admin: Admin, keys: &Keys) -> Result<ClusterFile> {
-        let (genesis, checksum) = backup.without_log();
+        let (genesis, checksum) = backup.text();
         self.configs.iter_mut().for_each(|config| config.genesis = Some(checksum));
         let (dir, authority) = (&self.dir, Authority::generate()?);
-        self.write_data(&genesis, backup.file.clone().zip(backup.genesis.restored))?;
+        self.write_data(&genesis)?;
         dir.write("authority.pem", authority.to_pem())?;
         dir.write("ca.pem", authority.certificate())?;
         keys.wrapping.save(&dir.join(""))?;
@@ -125,9 +123,8 @@ impl Founding {
     }
 
     /// The folders get their names only once all are whole, so a run that is killed leaves no node that could start.
-    fn write_data(&self, genesis: &[u8], backup: Option<(PathBuf, Timestamp)>) -> Result<()> {
+    fn write_data(&self, genesis: &[u8]) -> Result<()> {
         let unfinished = self.begin()?;
-        let mut spools = Vec::new();
         for config in &self.configs {
             let config = Config { data: unfinished.join(&config.data), ..config.clone() };
             if config.data.try_exists()? {
@@ -136,12 +133,8 @@ impl Founding {
             durable::create_dir(&config.data)?;
             if config.has(Role::Ledger) {
                 durable::write(&config.genesis_file(), genesis)?;
-                spools.push(config.query_log_dir());
                 consensus::mark_founder(&config.ledger_dir())?;
             }
-        }
-        if let Some((backup, restored)) = backup {
-            query_log::json::restore(&backup, restored, &spools)?;
         }
         let publish = |config: &Config| std::fs::rename(unfinished.join(&config.data), self.dir.join(&config.data));
         self.configs.iter().try_for_each(publish)?;

@@ -7,7 +7,6 @@ use harness::chain::Site;
 use harness::cluster::Manifest;
 use harness::process::{free_ports, run};
 use harness::wait::{require, until};
-use jiff::Timestamp;
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::FileTypeExt;
@@ -47,7 +46,7 @@ fn assert_not_restored(site: &Site, bytes: &[u8], what: &str) -> Result<()> {
     Ok(())
 }
 
-fn released_backup(site: &Site, version: &str) -> Result<PathBuf> {
+pub fn released_backup(site: &Site, version: &str) -> Result<PathBuf> {
     let archive = format!("{}/tests/stored/{version}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     run(Command::new("tar").args(["-xf", &archive, "backup.json"]).current_dir(&site.dir))?;
     Ok(site.dir.join("backup.json"))
@@ -61,7 +60,7 @@ async fn a_backup_with_one_flipped_bit_is_refused() -> Result<()> {
     world.cluster.kill()?;
     let sound = fs::read_to_string(&backup)?;
     let within = |field: &str| sound.find(field).map(|at| at + field.len()).context(field.to_owned());
-    let fields = [within("\"format\":")?, within("\"name\":\"")?, within("\"request\":\"")?];
+    let fields = [within("\"format\":")?, within("\"name\":\"")?, within("\"token_hash\":\"")?];
     let (spread, end) = ((0..sound.len()).step_by(sound.len() / 20), (sound.len() - 82..sound.len()).step_by(3));
     for at in fields.into_iter().chain(spread).chain(end) {
         let mut bytes = sound.clone().into_bytes();
@@ -116,7 +115,8 @@ async fn a_restore_that_is_killed_in_the_query_log_leaves_no_node_and_can_be_run
     let (site, dir) = (&turn.site, turn.site.dir.join("restored"));
     let mut backup: Value = serde_json::from_slice(&fs::read(released_backup(site, "0.3.0")?)?)?;
     let blocks = backup.to_string().len() / 512 + 100;
-    backup["query_log"][0]["request"] = "x".repeat(blocks * 2048).into();
+    backup["query_log"][0]["request"] =
+        String::from_iter((0..blocks * 128).map(|_| format!("{:032x}", rand::random::<u128>()))).into();
     let backup = site.write("long.json", &backup.to_string())?;
     // The kernel kills it when a file outgrows the limit.
     let limited = format!("ulimit -c 0; ulimit -f {blocks}; exec \"$@\"");
@@ -215,40 +215,6 @@ async fn a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_all
     assert!(status.contains("restored to block ") && status.contains("--allow-lower-watermark"), "{status}");
     world.chain.control("release", &json!({})).await?;
     assert!(until("the first W", || client.watermark()).await? >= Some(shown));
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restored_log_needs_one_of_three_nodes_and_names_what_came_after_the_backup() -> Result<()> {
-    let world = World::certified(SMALL_CHAIN).await?;
-    let (site, old) = (&world.turn.site, &world.cluster.manifest);
-    cli(old, &["sql", "SELECT 'before'"]).await?;
-    let backup = back_up(site, old).await?;
-    cli(old, &["sql", "SELECT 'after'"]).await?;
-    let after = cli(old, &["log", "--limit=1"]).await?["entries"][0]["time"].take();
-    let time = |value: &Value| serde_json::from_value::<Timestamp>(value.clone());
-    world.cluster.kill()?;
-
-    for lost in [2, 3] {
-        let new = restore(site, &backup, &format!("lost-{lost}"), world.chain.rpc().url(), 3)?;
-        new.nodes[..lost].iter().try_for_each(|node| fs::remove_dir_all(node.dir.join("query-log")))?;
-        // The old nodes may answer until the new ones start.
-        let started = Timestamp::now();
-        let _running = start_nodes(site, &new, 0)?;
-        let read = || async {
-            let log = cli(&new, &["log"]).await?;
-            require(lost == 3 || log["entries"].to_string().contains("'before'"), "r3 is not collected").map(|()| log)
-        };
-        let log = until("the log", read).await?;
-        let [loss] = &log["losses"].as_array().context("losses")?[..] else { panic!("{log}") };
-        assert!(started < time(&loss["until"])?, "{loss}");
-        if lost == 2 {
-            assert!(time(&loss["since"])? < time(&after)?, "{loss}");
-            cli(&new, &["backup", "--out", text(&site.dir.join("next.json"))]).await?;
-        } else {
-            assert!(loss["since"].is_null(), "{loss}");
-        }
-    }
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::fs;
 const QUESTION: &str = "SELECT 'only the log has this'";
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_log_and_the_chain_come_back_with_the_disks_though_no_source_answers() -> Result<()> {
+async fn the_log_outlasts_the_disks_and_the_chain_comes_back_with_them_though_no_source_answers() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
     let events = || cli(admin, &["sql", "SELECT count(*), sum(block) FROM events", "--at=1279"]);
@@ -26,12 +26,11 @@ async fn the_log_and_the_chain_come_back_with_the_disks_though_no_source_answers
     cluster.kill()?;
     for node in &cluster.nodes {
         fs::rename(mounted(node), aside(node))?;
-        // A late repeat of the question may still be in a spool.
         fs::remove_dir_all(node.dir.join("query-log"))?;
     }
     cluster.start()?;
     let log = until("the log", || cli(admin, &["log"])).await?;
-    assert!(log["losses"][0]["error"].is_string() && !has_question(&log), "{log}");
+    assert!(log["losses"][0].is_null() && has_question(&log), "{log}");
     assert!(events().await.is_err());
 
     cluster.kill()?;
@@ -40,8 +39,6 @@ async fn the_log_and_the_chain_come_back_with_the_disks_though_no_source_answers
         fs::rename(aside(node), mounted(node))?;
     }
     cluster.start()?;
-    until("the question", || async { require(has_question(&cli(admin, &["log"]).await?), "it is not in the log") })
-        .await?;
     assert_eq!(until("the events", events).await?["rows"], before);
     let is_whole = || async { require(cluster.status().await?.under_replicated == 0, "some files are short") };
     until("every file to have its copies", is_whole).await?;

@@ -116,7 +116,7 @@ async fn a_removed_admin_gets_no_more_of_a_reply_that_has_begun() -> Result<()> 
     let (http, mut replies) = (reqwest::Client::builder().no_proxy().build()?, Vec::new());
     let wide = json!({"sql": "SELECT lpad(n::text, 4000, 'x') FROM generate_series(1, 9000) AS series(n)"});
     let sql = http.post(format!("{url}/v1/sql")).body(wide.to_string());
-    for request in [http.get(format!("{url}/v1/log")), http.get(format!("{url}/v1/backup")), sql] {
+    for request in [http.get(format!("{url}/v1/log")), sql] {
         replies
             .push(request.bearer_auth(added["token"].as_str().context("a token")?).send().await?.error_for_status()?);
     }

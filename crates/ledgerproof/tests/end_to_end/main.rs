@@ -18,6 +18,7 @@ mod operations;
 mod overload;
 mod promises;
 mod query_log;
+mod query_log_faults;
 mod recovery;
 mod registries;
 mod sources;

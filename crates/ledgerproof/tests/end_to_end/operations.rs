@@ -187,28 +187,6 @@ async fn an_answered_question_is_in_the_log_though_its_node_loses_its_disk_at_on
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_log_that_lost_every_copy_says_so_and_leaves_no_file_short() -> Result<()> {
-    let world = World::certified(SMALL_CHAIN).await?;
-    let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
-    cli(admin, &["sql", "SELECT 'soon lost'"]).await?;
-    assert_eq!(cli(admin, &["log"]).await?["losses"], json!([]));
-    cluster.kill()?;
-    cluster.nodes.iter().try_for_each(|node| std::fs::remove_dir_all(node.dir.join("store")))?;
-    cluster.start()?;
-
-    let log = until("the log", || async { cli(admin, &["log", "--user", "admin"]).await }).await?;
-    assert!(log["losses"][0]["error"].is_string(), "{log}");
-    let is_whole = || async { require(cluster.status().await?.under_replicated == 0, "some files are short") };
-    until("every file to have its copies", is_whole).await?;
-    let report = until("a check", || async { world.client().post("/v1/check", &json!({})).await?.ok() }).await?;
-    assert!(report["clean"] == false && report["copies"]["beyond_repair"] != 0, "{report}");
-    let backup = world.turn.site.dir.join("backup.json");
-    assert_refused(cli(admin, &["backup", "--out", text(&backup)]).await, "lost every copy");
-    assert!(std::fs::read_to_string(backup)?.contains("lost every copy"));
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (old, site) = (&world.cluster.manifest, &world.turn.site);

@@ -1,11 +1,10 @@
 //! The query log leaves out nothing without saying so.
 
-use crate::operations::{cli, text};
+use crate::operations::cli;
 use crate::world::{SMALL_CHAIN, World};
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use harness::wait::{require, until};
-use jiff::Timestamp;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,10 +18,6 @@ const ENDLESS: &str = "SELECT count(*) FROM events a, events b, events c WHERE a
 const FAILS_MIDWAY: &str =
     "SELECT a.block, 1 / (a.block - 1200) FROM events a, (SELECT 1 UNION ALL SELECT 2) b ORDER BY 1";
 
-fn time(value: &Value) -> Result<Timestamp> {
-    Ok(value.as_str().context("a time")?.parse()?)
-}
-
 /// The one entry for `request`, once it has its end.
 async fn only_entry(world: &World, request: &str) -> Result<Value> {
     let ended = || async {
@@ -33,66 +28,6 @@ async fn only_entry(world: &World, request: &str) -> Result<Value> {
         Ok(entries[0].clone())
     };
     until(request, ended).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn two_dead_nodes_and_two_wiped_disks_are_named_and_fail_a_backup() -> Result<()> {
-    let world = World::new(SMALL_CHAIN, &["workers=1"; 5]).await?;
-    let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
-    cluster.start()?;
-    cluster.certified(world.chain.history_end()).await?;
-    let file = world.turn.site.dir.join("backup.json");
-    let backup = ["backup", "--out", text(&file)];
-    let all_up = || async { require(cluster.status().await?.nodes.iter().filter(|it| it.up).count() == 5, "not yet") };
-    until("every node to be up", all_up).await?;
-    until("a whole backup", || cli(admin, &backup)).await?;
-
-    for wipe in [false, true] {
-        let mut asked = Vec::new();
-        for nth in 0..20 {
-            let question = format!("SELECT {nth}, {wipe}");
-            asked.push((Timestamp::now(), question.clone()));
-            until("an answer", || world.client().rows(&question)).await?;
-        }
-        let victims = &cluster.nodes[..2];
-        victims.iter().for_each(|node| node.process.kill());
-        // Two members' disks at once are beyond what the ledger restarts from unaided, so only their spools go.
-        for node in victims.iter().filter(|_| wipe) {
-            std::fs::remove_dir_all(node.dir.join("query-log"))?;
-            node.process.start()?;
-        }
-        if wipe {
-            cluster.clients[1].certified(0).await?;
-            cluster.clients[0].certified(0).await?;
-        }
-
-        let log = until("the log", || cli(admin, &["log"])).await?;
-        let losses = log["losses"].as_array().context("losses")?;
-        let mut named = Vec::from_iter(losses.iter().map(|loss| loss["node"].to_string()));
-        named.sort();
-        assert_eq!(named, ["\"n1\"", "\"n2\""], "{log}");
-        for (at, question) in asked.iter().filter(|(_, question)| !log["entries"].to_string().contains(question)) {
-            assert!(time(&losses[0]["since"])? <= *at && *at <= time(&losses[0]["until"])?, "{question}: {log}");
-        }
-        std::fs::remove_file(&file)?;
-        let refusal = cli(admin, &backup).await.expect_err("the backup may lack entries").to_string();
-        assert!(refusal.contains("Entries of n1 from") && refusal.contains("Entries of n2 from"), "{refusal}");
-        assert_eq!(
-            serde_json::from_slice::<Value>(&std::fs::read(&file)?)?["losses"].as_array().map(Vec::len),
-            Some(2)
-        );
-
-        if wipe {
-            let known = format!("--known-losses-until={}", Timestamp::now());
-            cli(admin, &[&backup[..], &[&known]].concat()).await?;
-        } else {
-            victims.iter().try_for_each(|node| node.process.start())?;
-            until("a whole backup", || cli(admin, &backup)).await?;
-            let saved = std::fs::read_to_string(&file)?;
-            assert!(asked.iter().all(|(_, question)| saved.contains(question)));
-        }
-    }
-    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -250,18 +185,36 @@ async fn send(world: &World, token: &str, request: &str, body: &str) -> Result<T
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it has no entry")]
-async fn known_issue_a_request_whose_node_stops_before_answering_has_no_entry() {
-    let world = World::certified(SMALL_CHAIN).await.unwrap();
-    let (client, asked) = (world.client().with_timeout(Duration::from_secs(600)), &world.cluster.nodes[0].process);
-    let kill = async {
-        client.rows("SELECT 1").await.unwrap();
-        asked.kill();
+async fn a_question_whose_node_is_killed_has_an_entry() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (client, asked) = (world.client().with_timeout(Duration::from_secs(600)), &world.cluster.nodes[0]);
+    let (postgres, connection) = tokio_postgres::connect(&world.cluster.manifest.nodes[0].pg, NoTls).await?;
+    tokio::spawn(connection);
+    let requests = [ENDLESS.to_owned(), format!("postgres: {ENDLESS}")];
+    let are_open = || async {
+        let log = world.cluster.clients[1].get("/v1/log", &[]).await?.ok()?;
+        let is_open = |entry: &&Value| entry["unfinished"] == true && entry["certified"].is_null();
+        let open = log["entries"].as_array().into_iter().flatten().filter(is_open).map(|entry| &entry["request"]);
+        let open = Vec::from_iter(open);
+        require(
+            open.len() == 2 && requests.iter().all(|it| open.contains(&&json!(it))) && log["losses"] == json!([]),
+            log.to_string(),
+        )
     };
-    assert!(tokio::join!(client.rows(ENDLESS), kill).0.is_err());
-    asked.start().unwrap();
-    let log = until("the log", || cli(&world.cluster.manifest, &["log"])).await.unwrap();
-    assert!(log["entries"].to_string().contains(ENDLESS), "it has no entry");
+    let kill = async {
+        let are_sent = || async {
+            let spooled = crate::query_log_faults::spooled(&world.cluster.nodes[1])?;
+            // A round may have taken them already.
+            if spooled.matches(ENDLESS).count() < 2 { are_open().await } else { Ok(()) }
+        };
+        let sent = until("the entries", are_sent).await;
+        asked.process.kill();
+        sent.and(Ok(std::fs::remove_dir_all(&asked.dir)?))
+    };
+    let (http, statement, killed) = tokio::join!(client.rows(ENDLESS), postgres.simple_query(ENDLESS), kill);
+    assert!(http.is_err() && statement.is_err());
+    killed?;
+    until("the log", are_open).await
 }
 
 /// Only a reply that has waited for its entry can tell that none was written.

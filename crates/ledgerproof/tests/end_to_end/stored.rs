@@ -78,6 +78,8 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
             .arg(site.dir.join("backup.json"))
             .args(layout(&dir, &no_source.url)))?;
         let manifest = Manifest::read(&dir)?;
+        // The log is to come from the data folders, and not from the backup.
+        fs::remove_dir_all(dir.join("archive/query-log"))?;
         let name = archive.file_name().unwrap_or_default().to_string_lossy();
         let is_first_format = name.starts_with("0.1.") || name.starts_with("0.2.");
         for node in &manifest.nodes {
@@ -145,6 +147,8 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
             ]))?;
         }
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
+        crate::query_log_faults::assert_has_all(&log, &site.dir.join("backup.json"))?;
+        assert_eq!(log["losses"], serde_json::json!([]), "{}", archive.display());
         let first = &then["first_log_entry"];
         assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
     }

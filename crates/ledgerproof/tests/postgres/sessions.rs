@@ -28,15 +28,15 @@ async fn session_beside(held_bytes: usize, messages: &[Vec<u8>]) -> String {
     let peers = net::Peers::new(&credentials).unwrap();
 
     // The query log needs two nodes.
-    let mut logs = Vec::new();
+    let (mut logs, archive) = (Vec::new(), archive::Memory::new());
     for name in ["n1", "n2"] {
         let ((listener, address), mut routes) = (net::testing::listener().await, net::Routes::of(name));
         let ledger = ledger.join(node(name, address, Roles::ALL));
-        let log = QueryLog::open(dir.path().join(name), ledger, store.clone(), peers.clone(), &mut routes).unwrap();
+        let config = query_log::Config::new(dir.path().join(name), archive.archive());
+        let log = QueryLog::open(config, ledger, peers.clone(), &mut routes).unwrap();
         logs.push((log, routes.serve(listener, &credentials).unwrap()));
     }
     let query_log = logs[0].0.clone();
-    query_log.collect().await.unwrap();
 
     let limits =
         query::Config { memory_bytes: USERS_MEMORY, threads: 1, ..query::Config::new(dir.path().join("spill")) };

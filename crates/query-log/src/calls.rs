@@ -1,0 +1,112 @@
+//! The calls between the nodes' query logs, and how a node answers each.
+
+use crate::QueryLog;
+use crate::spool::{Append, LastRound, Listing, Refusal, Spool};
+use crate::stream::StreamId;
+use crate::write::Report;
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
+use net::{Call, Routes};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+impl Call for Append {
+    const NAME: &'static str = "query-log/append";
+    type Reply = Result<(), Refusal>;
+}
+
+/// Asks a node to end the streams that it writes, and to say how far they came.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Seal;
+
+impl Call for Seal {
+    const NAME: &'static str = "query-log/seal";
+    type Reply = Vec<Report>;
+}
+
+/// For each writer that has answered a [`Seal`], the number of its next stream. Those from there on are left alone.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct NextStreams(pub BTreeMap<u64, u64>);
+
+impl NextStreams {
+    pub fn follow(&self, stream: &StreamId) -> bool {
+        self.0.get(&stream.writer).is_none_or(|&next| stream.number < next)
+    }
+}
+
+/// Asks a holder to seal and list its copies.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct List(pub NextStreams);
+
+impl Call for List {
+    const NAME: &'static str = "query-log/list";
+    type Reply = Result<Listing, String>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Read(pub StreamId, pub Range<u64>);
+
+impl Call for Read {
+    const NAME: &'static str = "query-log/read";
+    type Reply = Result<Bytes, String>;
+}
+
+/// Tells a node what it need not keep, now that a round is in the archive.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Release {
+    pub round: LastRound,
+    /// Each with the length that was listed.
+    pub copies: Vec<(StreamId, u64)>,
+    /// The streams whose marks the round has taken over.
+    pub marks: Vec<StreamId>,
+}
+
+impl Call for Release {
+    const NAME: &'static str = "query-log/release";
+    type Reply = Result<(), String>;
+}
+
+/// Asks whether a node's spool has no room for a short line.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsFull;
+
+impl Call for IsFull {
+    const NAME: &'static str = "query-log/is-full";
+    type Reply = bool;
+}
+
+impl QueryLog {
+    pub(crate) fn serve(self: &Arc<Self>, routes: &mut Routes) {
+        let log = self.clone();
+        routes.handle(move |append: Append| log.links.spool.clone().run(move |spool| spool.append(&append)));
+        let log = self.clone();
+        routes.handle(move |Seal| {
+            join_all(log.writers.each_ref().map(|writer| writer.seal())).map(|all| all.into_iter().flatten().collect())
+        });
+        let log = self.clone();
+        routes.handle(move |List(next)| log.on_disk(move |spool| spool.list(|stream| next.follow(stream))));
+        let log = self.clone();
+        routes.handle(move |Read(stream, range)| log.on_disk(move |spool| spool.read(stream, range)));
+        let log = self.clone();
+        routes.handle(move |Release { round, copies, marks }| {
+            log.writers.iter().for_each(|writer| writer.marks.forget(&marks));
+            log.was_collected.store(true, Relaxed);
+            log.on_disk(move |spool| spool.release(&copies, round))
+        });
+        let log = self.clone();
+        routes.handle(move |IsFull| ready(log.is_full.load(Relaxed)));
+    }
+
+    pub(crate) fn on_disk<T: Send + 'static, F: FnOnce(&Spool) -> io::Result<T> + Send + 'static>(
+        &self,
+        job: F,
+    ) -> impl Future<Output = Result<T, String>> + use<T, F> {
+        self.links.spool.clone().run(job).map_err(|error| error.to_string())
+    }
+}

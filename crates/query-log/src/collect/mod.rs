@@ -1,0 +1,264 @@
+//! Moves every spool's entries into the archive, in one round. Any node may, and the archive picks the first.
+
+mod schedule;
+mod survey;
+
+use crate::account::{Account, Finding};
+use crate::calls::{Read, Release};
+use crate::line::Splitter;
+use crate::piece::{Packer, Piece};
+use crate::round::{self, Books, Head, Round};
+use crate::spool::LastRound;
+use crate::stream::StreamId;
+use crate::{Entry, Filter, Loss, QueryLog};
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use ledger::NodeName;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use survey::Survey;
+use tokio::task::block_in_place;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const READ_BYTES: u64 = 1 << 20;
+
+/// A round begins no further stream once it has read so much.
+const ROUND_BYTES: u64 = 256 << 20;
+
+/// Rounds to try while other nodes write theirs first.
+const ATTEMPTS: usize = 10;
+
+const GONE_BACK: &str = "the archive has gone back, and lacks rounds of the query log that it once had";
+const NOT_SHOWN: &str =
+    "too many entries wait for the archive to be shown at once: ask for a shorter period or one user";
+
+/// The log as a collector or a reader has found it.
+pub(crate) struct Collected {
+    pub round: Round,
+    /// The nodes that still have an earlier version's spool.
+    pub migrating: Vec<NodeName>,
+}
+
+/// One pass over the spools.
+struct Pass<'a> {
+    log: &'a QueryLog,
+    survey: Survey,
+    books: Books,
+    packer: Packer,
+    /// Set if the pieces are only for a reader, and stay in memory.
+    filter: Option<&'a Filter>,
+    bytes_read: u64,
+    /// The copies that the round makes needless, by their holders.
+    spent: BTreeMap<NodeName, Vec<(StreamId, u64)>>,
+    /// Holders whose reads have failed. Each further try might take as long.
+    failed: BTreeSet<NodeName>,
+}
+
+impl QueryLog {
+    /// On return, the archive has every entry that was recorded before the call, or names what it may lack.
+    pub async fn collect(&self) -> Result<()> {
+        self.archive_spools().await.map(drop)
+    }
+
+    /// Whether entries that are not in the archive yet would be lost for good if `node` were removed now.
+    pub async fn depends_on(&self, node: &NodeName) -> Result<bool> {
+        Ok(self.archive_spools().await?.round.books.accounts.depend_on(node))
+    }
+
+    pub(crate) async fn archive_spools(&self) -> Result<Collected> {
+        let (_collecting, archive, mut attempts) = (self.collecting.lock().await, &self.links.archive, 0);
+        while attempts < ATTEMPTS {
+            let head = Head::load(archive, self.links.clock.now()).await?;
+            let survey = Survey::take(&self.links, &head.round.books.accounts, true).await?;
+            let mut pass = Pass::run(self, &head, survey, None).await?;
+            let pieces = std::mem::replace(&mut pass.packer, Packer::new(None)).finish().await?;
+            let (old, new) = (&head.round.books, &pass.books);
+            let is_new = !pieces.is_empty()
+                || head.is_damaged()
+                || old.losses != new.losses
+                || !old.accounts.says_as_much_as(&new.accounts);
+            let round =
+                if is_new { head.successor(pieces, new.clone(), self.links.clock.now()) } else { head.round.clone() };
+            // A round that came first may have removed copies that this one took for lost.
+            if !if is_new { head.append(archive, &round).await? } else { head.is_newest(archive).await? } {
+                attempts += 1;
+                if is_new {
+                    round::discard(archive, round).await;
+                }
+                continue;
+            }
+            let (migrating, is_partial) = (pass.survey.migrating(), pass.bytes_read >= ROUND_BYTES);
+            pass.release(LastRound { number: round.number, time: round.time }).await;
+            if !is_partial {
+                return Ok(Collected { round, migrating });
+            }
+        }
+        bail!("other nodes keep collecting the query log at the same time")
+    }
+
+    /// What the next round would be, as far as `filter` admits it. Nothing is written.
+    ///
+    /// `head` is why the archive cannot be read, if it cannot.
+    pub(crate) async fn hold_spools(&self, head: Result<&Head, String>, filter: &Filter) -> Result<Collected> {
+        let empty = Head::empty();
+        let base = head.clone().unwrap_or(&empty);
+        let survey = Survey::take(&self.links, &base.round.books.accounts, head.is_ok()).await?;
+        let mut pass = Pass::run(self, base, survey, Some(filter)).await?;
+        let now = self.links.clock.now();
+        if let Err(error) = &head {
+            // Without marks, the streams of two silent nodes may be unknown.
+            let last = pass.survey.last_round().filter(|_| pass.survey.silent < 2);
+            pass.books.losses.retain(|loss| loss.error != GONE_BACK);
+            let until = last.map_or(now, |round| round.time);
+            pass.books.losses.insert(Loss { since: None, until, node: None, error: error.clone() });
+        }
+        let (migrating, pieces) = (pass.survey.migrating(), pass.packer.finish().await?);
+        Ok(Collected { round: base.successor(pieces, pass.books, now), migrating })
+    }
+}
+
+impl<'a> Pass<'a> {
+    async fn run(log: &'a QueryLog, head: &Head, survey: Survey, filter: Option<&'a Filter>) -> Result<Self> {
+        let (mut books, now) = (head.round.books.clone(), log.links.clock.now());
+        let (streams, packer) = (survey.streams(), Packer::new(Some(&log.links.archive).filter(|_| filter.is_none())));
+        books.losses.extend(books.migration.close_gap(now));
+        books.accounts.open.retain(|stream, account| streams.contains_key(stream) || !account.is_whole());
+        for (&stream, mark) in &streams {
+            mark.iter().for_each(|mark| books.accounts.note(stream, mark.clone(), now));
+        }
+        if let Some(last) = survey.last_round().filter(|last| last.number > head.number())
+            && !books.losses.iter().any(|loss| loss.error == GONE_BACK && loss.until >= last.time)
+        {
+            let since = head.round.whole_until();
+            books.losses.insert(Loss { since, until: last.time, node: None, error: GONE_BACK.into() });
+        }
+        let all = BTreeSet::from_iter(streams.into_keys().chain(books.accounts.open.keys().copied()));
+        let (spent, failed) = Default::default();
+        let mut pass = Self { log, survey, books, packer, filter, bytes_read: 0, spent, failed };
+        for stream in all {
+            if filter.is_some() || pass.bytes_read < ROUND_BYTES {
+                pass.take(stream).await?;
+            }
+        }
+        Ok(pass)
+    }
+
+    /// Reads what the archive lacks of a stream, and brings its account up to date.
+    async fn take(&mut self, stream: StreamId) -> Result<()> {
+        let (copies, now) = (self.survey.copies(stream), self.log.links.clock.now());
+        let known = self.books.accounts.open.remove(&stream);
+        let mut account = known.clone().unwrap_or_else(|| Account::headless(copies[0].0.clone(), now));
+        // One copy may make up for another's damage, so they take turns while any gets further without a gap.
+        let mut ends = BTreeMap::new();
+        loop {
+            let before = account.archived;
+            for (node, length) in &copies {
+                if !matches!(ends.get(node), Some(End::Whole | End::Unread)) {
+                    ends.insert(node.clone(), self.read_copy(stream, node, *length, &mut account).await?);
+                }
+            }
+            if account.archived == before || !ends.values().any(|end| *end == End::Damaged) {
+                break;
+            }
+        }
+        for (node, length) in copies.iter().filter(|(node, _)| ends[node] != End::Unread) {
+            self.spent.entry(node.clone()).or_default().push((stream, *length));
+            if ends[node] == End::Damaged {
+                tracing::warn!(%node, %stream, "a copy of the query log is damaged");
+                account.damaged_until = account.damaged_until.max(*length);
+            }
+        }
+        for (nth, holder) in account.mark.header.holders.clone().iter().enumerate() {
+            let finding = match copies.iter().find(|(node, _)| *node == holder.node) {
+                Some((node, _)) if ends[node] == End::Unread => Finding::Nothing,
+                Some(&(_, length)) => Finding::Read { length },
+                None => self.survey.absence(&holder.node),
+            };
+            account.note_copy(nth, finding);
+        }
+        if known.is_some_and(|known| known.archived < account.archived) {
+            account.grown = now;
+        }
+        self.books.accounts.open.insert(stream, account);
+        Ok(())
+    }
+
+    /// Takes the sound lines of a copy that follow the archived ones.
+    async fn read_copy(
+        &mut self,
+        stream: StreamId,
+        node: &NodeName,
+        length: u64,
+        account: &mut Account,
+    ) -> Result<End> {
+        let (start, mut splitter, mut end) = (account.archived, Splitter::default(), End::Whole);
+        for offset in (start..length).step_by(READ_BYTES as usize) {
+            let read = Read(stream, offset..length.min(offset + READ_BYTES));
+            let reply = match self.failed.contains(node) {
+                true => Err(String::new()),
+                false => self.log.links.call(node, &read, CALL_TIMEOUT).await,
+            };
+            self.failed.extend(reply.is_err().then(|| node.clone()));
+            let Ok(Ok(bytes)) = reply else { return Ok(End::Unread) };
+            self.bytes_read += bytes.len() as u64;
+            block_in_place(|| {
+                splitter.push(&bytes, read.1.end == length, |text, through| {
+                    let Ok(text) = text else { return end = End::Damaged };
+                    // The header is no entry.
+                    let entry = serde_json::from_slice::<Entry>(text).ok();
+                    if end == End::Whole {
+                        account.archived = start + through;
+                        account.newest = entry.iter().map(|entry| entry.time).fold(account.newest, Ord::max);
+                    }
+                    let is_wanted = |entry: &Entry| self.filter.is_none_or(|filter| filter.admits(entry));
+                    entry.filter(is_wanted).into_iter().for_each(|entry| self.packer.add(entry));
+                });
+            });
+            self.packer.pack_if_full().await?;
+            self.drop_oldest_held();
+        }
+        Ok(end)
+    }
+
+    /// Keeps a reader's pieces within its memory.
+    fn drop_oldest_held(&mut self) {
+        let pieces = &mut self.packer.pieces;
+        while self.filter.is_some() && pieces.iter().map(Piece::inline_bytes).sum::<usize>() > self.log.held_bytes {
+            let oldest = (0..pieces.len()).min_by_key(|&nth| pieces[nth].extent.last).expect("they have bytes");
+            let extent = pieces.swap_remove(oldest).extent;
+            self.books.losses.insert(Loss {
+                since: Some(extent.first),
+                until: extent.last,
+                node: None,
+                error: NOT_SHOWN.into(),
+            });
+        }
+    }
+
+    /// Lets the nodes and the archive forget what `round` has taken over. What this misses, the next round finds again.
+    async fn release(mut self, round: LastRound) {
+        let links = &self.log.links;
+        let marks = Vec::from_iter(self.survey.streams().into_keys());
+        let releases = self.survey.listings.keys().map(|node| {
+            let release = Release { round, copies: self.spent.remove(node).unwrap_or_default(), marks: marks.clone() };
+            async move { links.call(node, &release, CALL_TIMEOUT).await }
+        });
+        join_all(Vec::from_iter(releases)).await;
+        let archive = links.archive.clone();
+        let deletions = stream::iter(self.survey.marked).for_each_concurrent(survey::CONCURRENT_CALLS, move |stream| {
+            let archive = archive.clone();
+            async move { drop(archive.delete(&stream.mark_name()).await) }
+        });
+        links.home.spawn(deletions);
+    }
+}
+
+/// How the reading of a copy ended.
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Whole,
+    /// The lines that pass their checksums were taken.
+    Damaged,
+    Unread,
+}

@@ -1,0 +1,115 @@
+//! What the writers, the archive's marks and the spools say at the start of a round.
+//!
+//! They are asked in that order. So whatever is known to have counted was on its holders before they were listed.
+
+use super::CALL_TIMEOUT;
+use crate::account::{Accounts, Finding};
+use crate::calls::{List, NextStreams, Seal};
+use crate::links::{Links, has_spool};
+use crate::spool::{LastRound, Listing};
+use crate::stream::{MARKS, Mark, StreamId};
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::NodeName;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Calls to the archive that are under way at once.
+pub(super) const CONCURRENT_CALLS: usize = 16;
+
+/// How long a node that the ledger lists as down is waited for.
+const DOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Survey {
+    nodes: BTreeSet<NodeName>,
+    /// How many of those with a spool gave no listing.
+    pub silent: usize,
+    pub listings: BTreeMap<NodeName, Listing>,
+    marks: BTreeMap<StreamId, Mark>,
+    /// The streams that have a mark in the archive.
+    pub marked: Vec<StreamId>,
+}
+
+impl Survey {
+    pub async fn take(links: &Links, accounts: &Accounts, reads_marks: bool) -> Result<Self> {
+        let view = links.ledger.view();
+        ensure!(view.nodes.get(links.name()).is_some(), "this node has not joined the cluster");
+        let nodes = BTreeSet::from_iter(view.nodes.iter().map(|node| node.info.name.clone()));
+        // A node that has given up its roles may still have copies.
+        let is_holder = |node: &NodeName| accounts.open.values().any(|account| account.awaits(node));
+        let asked = view.nodes.iter().filter(|node| has_spool(node) || is_holder(&node.info.name));
+        let asked = Vec::from_iter(asked.map(|node| (node.info.name.clone(), node.health.up)));
+        drop(view);
+        let seals = asked.iter().map(|(node, is_up)| async move {
+            Some(node).zip(links.call(node, &Seal, if *is_up { CALL_TIMEOUT } else { DOWN_TIMEOUT }).await.ok())
+        });
+        let (mut answering, mut next, mut marks) = (Vec::new(), NextStreams::default(), BTreeMap::new());
+        for (node, reports) in join_all(Vec::from_iter(seals)).await.into_iter().flatten() {
+            answering.push(node);
+            for report in reports {
+                next.0.insert(report.next.writer, report.next.number);
+                marks.extend(report.marks);
+            }
+        }
+
+        let names = if reads_marks { links.archive.list(MARKS).await? } else { Vec::new() };
+        let marked = Vec::from_iter(names.iter().filter_map(|name| StreamId::parse(name)).filter(|it| next.follow(it)));
+        let unreported = Vec::from_iter(marked.iter().copied().filter(|stream| !marks.contains_key(stream)));
+        let found = stream::iter(unreported).map(|stream| read_mark(links, stream)).buffer_unordered(CONCURRENT_CALLS);
+        marks.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
+
+        let list = &List(next);
+        let lists = answering.into_iter().map(|node| async move {
+            Some((node.clone(), links.call(node, list, CALL_TIMEOUT).await.flatten().ok()?))
+        });
+        let listings = BTreeMap::from_iter(join_all(Vec::from_iter(lists)).await.into_iter().flatten());
+        Ok(Self { nodes, silent: asked.len() - listings.len(), listings, marks, marked })
+    }
+
+    /// Every stream of which there is a trace, with the most that is known of it.
+    pub fn streams(&self) -> BTreeMap<StreamId, Option<Mark>> {
+        let mut streams = BTreeMap::from_iter(self.marks.iter().map(|(&stream, mark)| (stream, Some(mark.clone()))));
+        for (&stream, copy) in self.listings.values().flat_map(|listing| &listing.copies) {
+            let known = streams.entry(stream).or_default();
+            *known = known.take().or_else(|| copy.header.clone().map(Mark::new));
+        }
+        streams
+    }
+
+    /// The nodes that have a copy, each with its length, the longest first.
+    pub fn copies(&self, stream: StreamId) -> Vec<(NodeName, u64)> {
+        let copy = |(node, listing): (&NodeName, &Listing)| Some((node.clone(), listing.copies.get(&stream)?.length));
+        let mut copies = Vec::from_iter(self.listings.iter().filter_map(copy));
+        copies.sort_by_key(|(_, length)| Reverse(*length));
+        copies
+    }
+
+    /// What it means that a holder is not among those.
+    pub fn absence(&self, node: &NodeName) -> Finding {
+        match self.listings.get(node) {
+            Some(listing) => Finding::Absent { is_new_disk: listing.last_round.is_none() },
+            None if self.nodes.contains(node) => Finding::Nothing,
+            None => Finding::Removed,
+        }
+    }
+
+    /// The newest that any spool remembers.
+    pub fn last_round(&self) -> Option<LastRound> {
+        self.listings.values().filter_map(|listing| listing.last_round).max_by_key(|round| round.number)
+    }
+
+    pub fn migrating(&self) -> Vec<NodeName> {
+        self.listings.iter().filter(|(_, listing)| listing.has_legacy_files).map(|(node, _)| node.clone()).collect()
+    }
+}
+
+/// A damaged mark says nothing. The stream's copies still may.
+async fn read_mark(links: &Links, stream: StreamId) -> Result<Option<(StreamId, Mark)>> {
+    match links.archive.get(&stream.mark_name()).await {
+        Ok(Some(text)) => Ok(Some((stream, serde_json::from_slice(&text)?))),
+        Ok(None) | Err(archive::Error::Damaged { .. }) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}

@@ -1,0 +1,76 @@
+//! Puts a node's lines in three spools, and tells when two of different zones have synced each.
+//!
+//! It needs neither a leader nor the archive. When its holders fail or are slow, it opens another stream with others.
+
+mod holders;
+mod marks;
+mod outgoing;
+mod task;
+
+use crate::links::Links;
+use crate::stream::{Mark, StreamId};
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use marks::Marks;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use task::Task;
+use tokio::sync::{mpsc, oneshot};
+
+/// Its task ends when it is dropped.
+pub(crate) struct Writer {
+    queue: mpsc::UnboundedSender<Message>,
+    pub marks: Arc<Marks>,
+}
+
+enum Message {
+    Line(Bytes, Option<Waiter>),
+    Seal(oneshot::Sender<Report>),
+}
+
+/// Told that a line counts, and of the stream whose first mark it should wait for, if any.
+type Waiter = oneshot::Sender<Result<Option<StreamId>>>;
+
+/// What a writer says when it has sealed its streams.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The stream that it will open next.
+    pub next: StreamId,
+    pub marks: Vec<(StreamId, Mark)>,
+}
+
+impl Writer {
+    pub fn start(links: Arc<Links>, has_long_lines: bool) -> Self {
+        let ((queue, queued), marks) = (mpsc::unbounded_channel(), Arc::<Marks>::default());
+        let (task, sent, home) = (Task::new(links.clone(), marks.clone(), has_long_lines), marks.clone(), &links.home);
+        home.clone().spawn(net::supervisor::vital("writing the query log", async move {
+            tokio::select! {
+                () = task.run(queued) => {}
+                () = sent.send(&links) => {}
+            }
+        }));
+        Self { queue, marks }
+    }
+
+    /// The holders are given `line` at once, and sync it with the next line that is waited for, or soon.
+    pub fn send(&self, line: Bytes) {
+        self.queue.send(Message::Line(line, None)).ok();
+    }
+
+    /// Returns once `line` counts.
+    pub async fn write(&self, line: Bytes) -> Result<()> {
+        let (waiter, counted) = oneshot::channel();
+        self.queue.send(Message::Line(line, Some(waiter))).ok();
+        if let Some(stream) = counted.await.context("the node is stopping")?? {
+            self.marks.await_announcement(stream).await;
+        }
+        Ok(())
+    }
+
+    /// Ends its streams, once they have the lines that it has been given so far.
+    pub fn seal(&self) -> impl Future<Output = Option<Report>> + use<> {
+        let (reply, report) = oneshot::channel();
+        self.queue.send(Message::Seal(reply)).ok();
+        async { report.await.ok() }
+    }
+}

@@ -1,0 +1,280 @@
+//! A writer's task: it keeps each line until that counts in some stream, and decides when to open and end streams.
+
+use super::holders::{self, HOLDERS, SHUNNED, Troubles};
+use super::marks::Marks;
+use super::outgoing::Outgoing;
+use super::{Message, Report, Waiter};
+use crate::WRITE_TIMEOUT;
+use crate::links::Links;
+use crate::spool::{Append, Refusal};
+use crate::stream::{Header, Holder, StreamId};
+use anyhow::anyhow;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, MissedTickBehavior, timeout};
+
+/// How soon a line that nobody waits for is synced, and how often the times below are looked at.
+const TICK: Duration = Duration::from_millis(50);
+
+/// A holder that takes longer over one call is replaced, if another is to be had.
+const SLOW_CALL: Duration = Duration::from_millis(200);
+
+/// How soon holders that have failed are tried again, if no others will do.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// A stream ends after so long without a line. Its last mark then shows exactly what it had.
+const QUIET_SPELL: Duration = Duration::from_secs(3);
+
+/// How long a collector waits for the lines that are on their way. The rest go in the next stream.
+const SEAL_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A stream ends at this length, so that a backlog can be archived and removed in parts.
+const STREAM_BYTES: u64 = 64 << 20;
+
+struct Line {
+    serial: u64,
+    bytes: Bytes,
+    waiter: Option<Waiter>,
+    since: Instant,
+    /// Whether holders that had failed have been tried again for it.
+    was_retried: bool,
+}
+
+struct Sealing {
+    /// The serial number of the first line that it need not wait for.
+    before: u64,
+    since: Instant,
+    reply: oneshot::Sender<Report>,
+}
+
+/// A stream, the place of one of its holders, and that one's reply, or why there is none.
+type Reply = (StreamId, usize, Result<Result<(), Refusal>, String>);
+
+pub(super) struct Task {
+    links: Arc<Links>,
+    marks: Arc<Marks>,
+    has_long_lines: bool,
+    next_stream: StreamId,
+    next_serial: u64,
+    last_line: Option<Instant>,
+    /// The lines that do not count yet. `current` has them all.
+    pending: VecDeque<Line>,
+    current: Option<Outgoing>,
+    /// Streams that were left for being slow, and may still be the first to make a line count.
+    earlier: Vec<Outgoing>,
+    calls: FuturesUnordered<BoxFuture<'static, Reply>>,
+    sealings: VecDeque<Sealing>,
+    troubles: Troubles,
+}
+
+impl Task {
+    pub fn new(links: Arc<Links>, marks: Arc<Marks>, has_long_lines: bool) -> Self {
+        let (last_line, pending, current, earlier, calls, sealings, troubles) = Default::default();
+        Self {
+            links,
+            marks,
+            has_long_lines,
+            next_stream: StreamId { writer: rand::random(), number: 1 },
+            next_serial: 0,
+            last_line,
+            pending,
+            current,
+            earlier,
+            calls,
+            sealings,
+            troubles,
+        }
+    }
+
+    pub async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Message>) {
+        let (mut ticks, mut messages) = (tokio::time::interval(TICK), Vec::new());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                Some(reply) = self.calls.next() => self.note_reply(reply),
+                _ = ticks.tick(), if self.current.is_some() => self.tick(),
+                received = queue.recv_many(&mut messages, 1024) => match received {
+                    0 => return,
+                    _ => {
+                        // A zone may have come back since the last tick.
+                        self.review_holders();
+                        messages.drain(..).for_each(|message| self.accept(message));
+                    }
+                },
+            }
+            self.finish_sealings();
+            self.end_spent_streams();
+            self.send();
+        }
+    }
+
+    fn accept(&mut self, message: Message) {
+        let (serial, since) = (self.next_serial, Instant::now());
+        let must_sync = !matches!(message, Message::Line(_, None));
+        match message {
+            Message::Seal(reply) => self.sealings.push_back(Sealing { before: serial, since, reply }),
+            Message::Line(bytes, waiter) => {
+                self.current.iter_mut().for_each(|stream| stream.push(serial, bytes.clone()));
+                self.pending.push_back(Line { serial, bytes, waiter, since, was_retried: false });
+                if self.current.is_none() {
+                    self.open(self.choose());
+                }
+                (self.next_serial, self.last_line) = (serial + 1, Some(since));
+            }
+        }
+        self.current.iter_mut().filter(|_| must_sync).for_each(Outgoing::sync);
+    }
+
+    fn choose(&self) -> Vec<Holder> {
+        holders::choose(&self.links.ledger.view(), self.links.name(), &self.troubles)
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.last_line.is_none_or(|last| last.elapsed() >= QUIET_SPELL)
+    }
+
+    /// Starts a stream with the pending lines.
+    fn open(&mut self, holders: Vec<Holder>) {
+        let header = Header { node: self.links.name().clone(), opened: self.links.clock.now(), holders };
+        let mut stream = Outgoing::new(self.next_stream, header, self.is_quiet());
+        self.next_stream.number += 1;
+        self.pending.iter().for_each(|line| stream.push(line.serial, line.bytes.clone()));
+        stream.sync();
+        self.earlier.extend(self.current.replace(stream));
+    }
+
+    fn end(&self, mut stream: Outgoing, tells_archive: bool) {
+        stream.mark.is_final = true;
+        self.marks.update(stream.id, &stream.mark, tells_archive);
+    }
+
+    fn first_pending(&self) -> u64 {
+        self.pending.front().map_or(self.next_serial, |line| line.serial)
+    }
+
+    fn send(&mut self) {
+        for stream in self.earlier.iter_mut().chain(&mut self.current) {
+            for nth in 0..stream.links.len() {
+                if let Some(append) = stream.next_call(nth, self.has_long_lines) {
+                    let (links, node, id) = (self.links.clone(), stream.holder(nth).clone(), stream.id);
+                    self.calls.push(async move { (id, nth, append_to(&links, &node, append).await) }.boxed());
+                }
+            }
+        }
+    }
+
+    fn note_reply(&mut self, (id, nth, reply): Reply) {
+        let is_current = self.current.as_ref().is_some_and(|stream| stream.id == id);
+        let Some(stream) = self.earlier.iter_mut().chain(&mut self.current).find(|it| it.id == id) else { return };
+        // A holder that seals every new copy at once is at fault, and must not be asked without a pause.
+        let is_sealed = matches!(reply, Ok(Err(Refusal::Sealed))) && stream.opened.elapsed() >= TICK;
+        let node = stream.holder(nth).clone();
+        let failure = match reply {
+            Ok(Ok(())) => None,
+            Ok(Err(Refusal::Sealed)) => {
+                (!is_sealed).then(|| self.troubles.note(&node, false));
+                Some("its copy was sealed".into())
+            }
+            Ok(Err(Refusal::Unable(why))) => Some(why).inspect(|_| self.troubles.note(&node, true)),
+            Err(why) => Some(why).inspect(|_| self.troubles.note(&node, false)),
+        };
+        let has_failed = failure.is_some();
+        let last = stream.note_reply(nth, failure.map(|why| format!("{node}: {why}")));
+        self.marks.update(id, &stream.mark, !has_failed);
+        while let Some(line) = self.pending.pop_front_if(|line| Some(line.serial) <= last) {
+            line.waiter.map(|waiter| waiter.send(Ok(stream.awaits_mark.then_some(id))));
+        }
+        if is_current && is_sealed {
+            self.replace_current(self.choose());
+        } else if is_current && has_failed {
+            self.review_holders();
+        }
+    }
+
+    fn tick(&mut self) {
+        while let Some(line) = self.pending.pop_front_if(|line| line.since.elapsed() >= WRITE_TIMEOUT) {
+            line.waiter.map(|waiter| waiter.send(Err(anyhow!("fewer than two nodes wrote the query log in time"))));
+        }
+        self.current.iter_mut().for_each(Outgoing::sync);
+        self.review_holders();
+        // Without the archive nothing is gained by an end, and each stream is a file on every node.
+        let is_idle = self.is_quiet() && self.pending.is_empty() && !self.marks.is_late();
+        if let Some(stream) = self.current.take_if(|_| is_idle) {
+            self.end(stream, true);
+        } else if self.current.as_ref().is_some_and(|stream| stream.length >= STREAM_BYTES && stream.mark.counted() > 0)
+        {
+            self.replace_current(self.choose());
+        }
+    }
+
+    /// Opens another stream if that would have better holders.
+    fn review_holders(&mut self) {
+        let Some(stream) = &self.current else { return };
+        for (nth, link) in stream.links.iter().enumerate() {
+            if link.call.as_ref().is_some_and(|call| call.time.elapsed() >= SLOW_CALL) {
+                self.troubles.note(stream.holder(nth), false);
+            }
+        }
+        let old = &stream.mark.header.holders;
+        let is_fresh = |holder: &Holder| self.troubles.has_none(&holder.node, SHUNNED);
+        let is_kept = |holder: &Holder| {
+            old.iter().zip(&stream.links).any(|(it, link)| it.node == holder.node && link.failure.is_none())
+        };
+        let is_outdated = holders::are_outdated(&self.links.ledger.view(), old, &self.troubles);
+        if !is_outdated && old.len() == HOLDERS && old.iter().all(|holder| is_fresh(holder) && is_kept(holder)) {
+            return;
+        }
+        let new = self.choose();
+        let may_retry = |holder: &Holder| !is_kept(holder) && self.troubles.has_none(&holder.node, RETRY_PAUSE);
+        if is_outdated || new.iter().any(|holder| is_fresh(holder) && !is_kept(holder)) {
+            self.replace_current(new);
+        } else if !stream.is_viable() && new.iter().any(may_retry) {
+            let failures = Vec::from_iter(stream.links.iter().filter_map(|link| link.failure.clone())).join("; ");
+            while let Some(line) = self.pending.pop_front_if(|line| line.was_retried) {
+                let error = anyhow!("fewer than two nodes can write the query log: {failures}");
+                line.waiter.map(|waiter| waiter.send(Err(error)));
+            }
+            self.pending.iter_mut().for_each(|line| line.was_retried = true);
+            self.replace_current(new);
+        }
+    }
+
+    /// If no line is pending, the next one opens a stream.
+    fn replace_current(&mut self, holders: Vec<Holder>) {
+        if self.pending.is_empty() { self.earlier.extend(self.current.take()) } else { self.open(holders) }
+    }
+
+    fn finish_sealings(&mut self) {
+        let first = self.first_pending();
+        let is_due = |sealing: &mut Sealing| sealing.before <= first || sealing.since.elapsed() >= SEAL_PATIENCE;
+        while let Some(sealing) = self.sealings.pop_front_if(is_due) {
+            let streams = std::mem::take(&mut self.earlier).into_iter().chain(self.current.take());
+            streams.for_each(|stream| self.end(stream, false));
+            sealing.reply.send(Report { next: self.next_stream, marks: self.marks.all() }).ok();
+        }
+        if self.current.is_none() && !self.pending.is_empty() {
+            self.open(self.choose());
+        }
+    }
+
+    fn end_spent_streams(&mut self) {
+        let first = self.first_pending();
+        let spent = Vec::from_iter(self.earlier.extract_if(.., |stream| !stream.may_count(first)));
+        spent.into_iter().for_each(|stream| self.end(stream, true));
+    }
+}
+
+async fn append_to(links: &Links, node: &ledger::NodeName, append: Append) -> Result<Result<(), Refusal>, String> {
+    if node != links.name() {
+        return links.call(node, &append, WRITE_TIMEOUT).await;
+    }
+    let appended = links.spool.clone().run(move |spool| spool.append(&append));
+    timeout(WRITE_TIMEOUT, appended).await.map_err(|_| "its disk hangs".into())
+}

@@ -1,0 +1,154 @@
+//! An archive that is slow, gone, damaged or rolled back, and what it is asked to keep.
+
+use crate::rig::{Cluster, HELD_BYTES, KEEP, ROUNDS, WIPE, covers, eventually, noise, of};
+use anyhow::Result;
+use archive::Fault;
+use jiff::Timestamp;
+use query_log::Filter;
+use std::time::Duration;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn entries_reach_the_archive_unasked_in_one_object_though_the_first_node_does_not_collect() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    (1..5).for_each(|nth| cluster.maintain(nth));
+    // Each node's start has asked for a round, so the second question waits for the interval.
+    for (rounds, question) in [(1, "first"), (2, "second")] {
+        cluster.ask(0, question).await?;
+        eventually("a round", async || cluster.rounds().await == rounds && cluster.holders(question).is_empty()).await;
+    }
+    eventually("no marks", async || cluster.marks().await.is_empty()).await;
+    assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
+    assert_eq!(cluster.rounds().await, 2, "an idle log writes nothing");
+    assert_eq!(cluster.archive.archive().list("query-log").await?, ["rounds"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn while_it_is_gone_questions_are_logged_and_read_and_the_rest_is_named() -> Result<()> {
+    for fault in [Fault::Gone, Fault::Slow(Duration::from_secs(3600))] {
+        let (cluster, before) = (Cluster::new().await?, Timestamp::now());
+        cluster.ask(0, "before").await?;
+        cluster.reader().collect().await?;
+        cluster.archive.set(fault);
+        cluster.ask(0, "meanwhile").await?;
+        let (entries, losses) = cluster.read(Filter::default(), None).await?;
+        assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry.request)), ["meanwhile"]);
+        assert!(matches!(&losses[..], [loss] if covers(loss, before) && !covers(loss, entries[0].time)), "{losses:?}");
+
+        if fault == Fault::Gone {
+            cluster.archive.set(Fault::None);
+            assert_eq!(cluster.summary().await?, of(&["before", "meanwhile"], &[]));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_says_that_it_waits_and_catches_up_by_itself() -> Result<()> {
+    let mut cluster = Cluster::of(2).await?;
+    cluster.archive.set(Fault::Gone);
+    cluster.ask(0, "meanwhile").await?;
+    cluster.maintain(0);
+    eventually("a problem", async || cluster.problems(0).contains("waits for the archive")).await;
+    cluster.archive.set(Fault::None);
+    eventually("a round", async || cluster.holders("meanwhile").is_empty() && cluster.problems(0).is_empty()).await;
+    assert_eq!(cluster.summary().await?, of(&["meanwhile"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_whose_replies_are_lost_neither_drop_nor_repeat_an_entry() -> Result<()> {
+    let cluster = Cluster::new().await?;
+    cluster.ask(0, "first").await?;
+    cluster.reader().collect().await?;
+    cluster.archive.set(Fault::LosesReplies);
+    cluster.ask(0, "second").await?;
+    assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
+    cluster.archive.set(Fault::None);
+    assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
+    assert!(cluster.holders("second").is_empty());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_nodes_show_the_loss_of_all_holders_while_it_was_gone() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.archive.set(Fault::Gone);
+    cluster.ask(0, "unmarked").await?;
+    eventually("the header", async || cluster.holders("holders").len() == 5).await;
+    cluster.restart(0..3, WIPE).await?;
+    cluster.restart(3..5, KEEP).await?;
+    cluster.archive.set(Fault::None);
+    assert_eq!(cluster.summary().await?, of(&[], &["n0"]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backlog_beyond_a_readers_memory_shows_its_newest_part_and_any_short_period() -> Result<()> {
+    let cluster = Cluster::of(2).await?;
+    cluster.archive.set(Fault::Gone);
+    let padding = " ".repeat(4 << 20);
+    let (first, asked) = (format!("{}{padding}", noise(HELD_BYTES)), Timestamp::now());
+    cluster.ask(0, &first).await?;
+    let answered = Timestamp::now();
+    for _ in 0..8 {
+        cluster.ask(0, &format!("{}{padding}", noise(HELD_BYTES / 4))).await?;
+    }
+    cluster.ask(0, &format!("newest{padding}")).await?;
+    let (entries, losses) = cluster.read(Filter::default(), None).await?;
+    assert!(entries.len() < 10 && entries.last().is_some_and(|entry| entry.request.starts_with("newest")));
+    assert!(losses.iter().any(|loss| loss.error.contains("shorter period") && covers(loss, answered)), "{losses:?}");
+    let (entries, _) = cluster.read(Filter { since: Some(asked), until: Some(answered), user: None }, None).await?;
+    assert!(entries.len() == 1 && entries[0].request == first);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_goes_back_is_noticed_for_good() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask(0, "kept").await?;
+    cluster.reader().collect().await?;
+    eventually("no marks", async || cluster.marks().await.is_empty()).await;
+    let (image, asked) = (cluster.archive.image(), Timestamp::now());
+    cluster.ask(0, "gone").await?;
+    cluster.reader().collect().await?;
+    cluster.restart(0..5, KEEP).await?;
+    cluster.archive.roll_back(&image);
+    cluster.ask(0, "later").await?;
+    for _ in 0..2 {
+        assert_eq!(cluster.summary().await?, of(&["kept", "later"], &["any"]));
+        assert!(covers(&cluster.losses().await?[0], asked));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_round_may_be_damaged_and_costs_only_its_own_entries() -> Result<()> {
+    for damaged in [1, 3, 8, 9, 10] {
+        let (cluster, mut kept, mut lost) = (Cluster::of(2).await?, Vec::new(), Timestamp::MIN);
+        for round in 1..=10 {
+            cluster.ask(0, &round.to_string()).await?;
+            let time = cluster.read(Filter::default(), Some(1)).await?.0[0].time;
+            if round == damaged { lost = time } else { kept.push(round.to_string()) }
+        }
+        cluster.archive.damage(&cluster.archive.archive().log(ROUNDS).name(damaged));
+        for _ in 0..2 {
+            kept.push("later".into());
+            cluster.ask(0, "later").await?;
+            assert_eq!(cluster.summary().await?.0, kept);
+            assert!(cluster.losses().await?.iter().any(|loss| covers(loss, lost)));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_has_no_question_in_the_clear() -> Result<()> {
+    let cluster = Cluster::of(2).await?;
+    cluster.ask(0, "a secret question").await?;
+    cluster.reader().collect().await?;
+    let raw = cluster.archive.raw(&cluster.archive.archive().log(ROUNDS).name(1));
+    let has = |part: &[u8]| raw.windows(part.len()).any(|window| window == part);
+    assert!(!has(b"secret") && !has(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()));
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! Which faults lose entries, and that the log names just those.
+
+use crate::rig::{BACK_TO_IMAGE, Cluster, KEEP, WIPE, covers, eventually, name, of};
+use anyhow::Result;
+use jiff::Timestamp;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_one_disk_may_be_lost_or_go_back_while_every_node_restarts() -> Result<()> {
+    for (victim, fault) in [(0, WIPE), (1, WIPE), (0, BACK_TO_IMAGE), (2, BACK_TO_IMAGE)] {
+        let mut cluster = Cluster::new().await?;
+        cluster.take_images([victim])?;
+        cluster.ask(0, "kept").await?;
+        for nth in 0..5 {
+            cluster.stop(nth).await;
+        }
+        fault(cluster.spool(victim))?;
+        for nth in 0..5 {
+            cluster.start(nth).await?;
+        }
+        assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_back() -> Result<()> {
+    for (fault, has_stream_begun) in [(WIPE, false), (BACK_TO_IMAGE, false), (BACK_TO_IMAGE, true)] {
+        let mut cluster = Cluster::new().await?;
+        cluster.ask_and_mark(0, "earlier").await?;
+        if !has_stream_begun {
+            cluster.reader().collect().await?;
+        }
+        cluster.take_images(0..5)?;
+        let asked = Timestamp::now();
+        cluster.ask_and_mark(0, "gone").await?;
+        cluster.restart(0..5, fault).await?;
+        assert_eq!(cluster.summary().await?, of(&["earlier"], &["n0"]));
+        let losses = cluster.losses().await?;
+        assert!(covers(&losses[0], asked) && losses[0].error.contains("lost their disks"), "{losses:?}");
+
+        cluster.ask(0, "later").await?;
+        cluster.restart(0..5, KEEP).await?;
+        assert_eq!(cluster.losses().await?, losses);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_answer_after_a_quiet_spell_waits_for_its_mark() -> Result<()> {
+    let cluster = Cluster::new().await?;
+    cluster.archive.set(archive::Fault::Slow(std::time::Duration::from_secs(3600)));
+    let asked = std::time::Instant::now();
+    cluster.ask(0, "lone").await?;
+    assert!(asked.elapsed().as_millis() >= 250);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_lost_disks_are_no_loss_if_the_writer_or_its_last_mark_shows_that_the_third_has_all() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask_and_mark(0, "its writer runs").await?;
+    cluster.restart(1..3, WIPE).await?;
+    assert_eq!(cluster.summary().await?, of(&["its writer runs"], &[]));
+
+    cluster.ask_and_mark(0, "its stream has ended").await?;
+    eventually("a last mark", async || cluster.marks().await.iter().any(|mark| mark["is_final"] == true)).await;
+    cluster.restart(0..2, WIPE).await?;
+    assert_eq!(cluster.summary().await?, of(&["its writer runs", "its stream has ended"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_that_held_nothing_new_may_all_be_lost_or_go_back() -> Result<()> {
+    for fault in [WIPE, BACK_TO_IMAGE] {
+        let mut cluster = Cluster::new().await?;
+        cluster.ask(0, "first").await?;
+        cluster.take_images(0..5)?;
+        cluster.ask(0, "second").await?;
+        cluster.reader().collect().await?;
+        cluster.reader().collect().await?;
+        cluster.restart(0..5, fault).await?;
+        assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
+        assert!(cluster.holders("first").is_empty());
+    }
+    Ok(())
+}
+
+/// `n0` and `n1` alone have a question, and both stop.
+async fn with_two_silent_holders() -> Result<(Cluster, Timestamp)> {
+    let (mut cluster, asked) = (Cluster::new().await?, Timestamp::now());
+    cluster.cut(0, &[2, 3, 4]);
+    cluster.ask(0, "on two").await?;
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    Ok((cluster, asked))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_silent_holders_are_named_until_one_returns() -> Result<()> {
+    let (mut cluster, asked) = with_two_silent_holders().await?;
+    assert_eq!(cluster.summary().await?, of(&[], &["n0"]));
+    assert!(cluster.losses().await?.iter().all(|loss| covers(loss, asked) && loss.error.contains("do not answer")));
+    cluster.start(1).await?;
+    assert_eq!(cluster.summary().await?, of(&["on two"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_depends_on_the_last_of_them_and_its_removal_is_a_loss() -> Result<()> {
+    let (cluster, _) = with_two_silent_holders().await?;
+    assert!(!cluster.reader().depends_on(&name(0)).await?);
+    cluster.remove(0)?;
+    assert!(cluster.reader().depends_on(&name(1)).await? && !cluster.reader().depends_on(&name(2)).await?);
+    cluster.remove(1)?;
+    assert!(cluster.losses().await?.iter().any(|loss| loss.error.contains("were removed")));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_loss_is_withdrawn_when_a_disk_that_seemed_lost_comes_back() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask_and_mark(0, "found again").await?;
+    cluster.take_images(0..3)?;
+    cluster.restart(0..3, WIPE).await?;
+    assert_eq!(cluster.summary().await?, of(&[], &["n0"]));
+    cluster.restart(1..3, BACK_TO_IMAGE).await?;
+    assert_eq!(cluster.summary().await?, of(&["found again"], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_collector_that_misses_a_writer_stops_neither_it_nor_its_entries() -> Result<()> {
+    let cluster = Cluster::new().await?;
+    cluster.ask(0, "before").await?;
+    cluster.cut(3, &[0]);
+    cluster.log(3).collect().await?;
+    cluster.ask(0, "after").await?;
+    assert_eq!(cluster.summary().await?, of(&["before", "after"], &[]));
+    assert!((0..5).all(|nth| cluster.copies(nth).is_empty()));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_cluster_on_the_archive_has_the_whole_log_and_names_what_had_not_reached_it() -> Result<()> {
+    let old = Cluster::new().await?;
+    old.ask(0, "archived").await?;
+    assert_eq!(old.reader().back_up("admin").await?, []);
+    query_log::restore(&old.archive.archive(), None).await?;
+    let new = Cluster::on(old.archive.clone(), "  ").await?;
+    assert_eq!(new.summary().await?, of(&["archived", "take a backup"], &[]));
+
+    old.ask_and_mark(1, "too late").await?;
+    assert_eq!(new.summary().await?, of(&["archived", "take a backup"], &["n1"]));
+    Ok(())
+}

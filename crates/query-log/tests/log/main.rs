@@ -1,0 +1,17 @@
+//! The query log of several nodes, under faults.
+
+mod archive_faults;
+mod clocks;
+mod disks;
+#[cfg(target_os = "linux")]
+#[path = "../../../net/tests/failing_disk/mod.rs"]
+mod failing_disk;
+mod failing_disks;
+mod lens;
+mod losses;
+mod migration;
+mod reading;
+mod requests;
+mod rig;
+mod room;
+mod zones;

@@ -1,0 +1,301 @@
+//! Nodes in one process, with real spools and calls, and a ledger, a store and an archive in memory.
+
+use crate::lens::Lens;
+use anyhow::Result;
+use archive::Memory;
+use futures::StreamExt;
+use jiff::{SignedDuration, Timestamp};
+use ledger::{Command, Genesis, Health, Ledger, LocalLedger, NodeInfo, NodeName, Revision, Roles};
+use net::{Credentials, Peers, Routes, Server};
+use query_log::{Config, Entry, Filter, Loss, QueryLog, json};
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use store::{MemoryStore, Space};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+pub const HELD_BYTES: usize = 256 << 10;
+pub const RESERVE_BYTES: u64 = 1 << 20;
+const ROOMY_BYTES: u64 = 1 << 40;
+
+/// What becomes of a spool's folder while its node is stopped.
+pub type Fault = fn(PathBuf) -> std::io::Result<()>;
+
+pub struct Node {
+    log: Arc<QueryLog>,
+    server: Server,
+    pub ledger: Arc<Lens>,
+    background: JoinSet<()>,
+}
+
+pub struct Cluster {
+    pub dir: tempfile::TempDir,
+    credentials: Credentials,
+    pub ledger: Arc<LocalLedger>,
+    pub store: Arc<MemoryStore>,
+    pub archive: Memory,
+    /// A letter for each node, or a space if it has none.
+    zones: Vec<char>,
+    pub nodes: BTreeMap<usize, Node>,
+}
+
+pub fn name(nth: usize) -> NodeName {
+    format!("n{nth}").as_str().into()
+}
+
+pub fn info(name: &str, address: String, roles: Roles) -> NodeInfo {
+    NodeInfo { name: name.into(), address, zone: None, roles }
+}
+
+impl Cluster {
+    /// Five nodes, `n0` to `n4`. Each one's other holders are the next two.
+    pub async fn new() -> Result<Self> {
+        Self::of(5).await
+    }
+
+    pub async fn of(size: usize) -> Result<Self> {
+        Self::in_zones(&" ".repeat(size)).await
+    }
+
+    pub async fn in_zones(zones: &str) -> Result<Self> {
+        let cluster = Self::on(Memory::new(), zones).await?;
+        cluster.log(0).collect().await.map(|()| cluster)
+    }
+
+    /// No node does anything in the background until [`Self::maintain`].
+    pub async fn on(archive: Memory, zones: &str) -> Result<Self> {
+        let ledger =
+            LocalLedger::new(info("store", String::new(), Roles { query: false, ledger: false, ..Roles::ALL }));
+        ledger.apply(Command::Found(Genesis::default().into()))?;
+        let (store, dir, zones) =
+            (MemoryStore::new(ledger.clone()), tempfile::tempdir()?, Vec::from_iter(zones.chars()));
+        let (credentials, nodes) = (net::testing::credentials(), BTreeMap::new());
+        let mut cluster = Self { dir, credentials, ledger, store, archive, zones, nodes };
+        for nth in 0..cluster.zones.len() {
+            cluster.start(nth).await?;
+        }
+        Ok(cluster)
+    }
+
+    pub fn spool(&self, nth: usize) -> PathBuf {
+        self.dir.path().join(nth.to_string())
+    }
+
+    fn info(&self, nth: usize, address: String) -> NodeInfo {
+        let zone = Some(self.zones[nth]).filter(|zone| *zone != ' ').map(String::from);
+        NodeInfo { name: name(nth), address, zone, roles: Roles::ALL }
+    }
+
+    pub async fn start(&mut self, nth: usize) -> Result<()> {
+        self.start_with_clock(nth, Timestamp::now).await
+    }
+
+    pub async fn start_with_clock(&mut self, nth: usize, clock: fn() -> Timestamp) -> Result<()> {
+        let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&format!("n{nth}")));
+        let ledger = Lens::new(self.ledger.join(self.info(nth, address)));
+        let config =
+            Config { clock, gauge, held_bytes: HELD_BYTES, ..Config::new(self.spool(nth), self.archive.archive()) };
+        let log = QueryLog::open(config, ledger.clone(), Peers::new(&self.credentials)?, &mut routes)?;
+        let server = routes.serve(listener, &self.credentials)?;
+        self.nodes.insert(nth, Node { log, server, ledger, background: JoinSet::new() });
+        Ok(())
+    }
+
+    pub fn maintain(&mut self, nth: usize) {
+        let node = self.nodes.get_mut(&nth).expect("it runs");
+        node.background.spawn(node.log.clone().maintain(self.store.clone()));
+    }
+
+    pub async fn stop(&mut self, nth: usize) {
+        let mut node = self.nodes.remove(&nth).expect("it runs");
+        node.background.shutdown().await;
+        node.server.stop().await;
+    }
+
+    /// Stops the nodes, applies `fault` to each one's folder, and starts them again.
+    pub async fn restart(&mut self, nodes: impl IntoIterator<Item = usize> + Clone, fault: Fault) -> Result<()> {
+        for nth in nodes.clone() {
+            self.stop(nth).await;
+        }
+        for nth in nodes {
+            fault(self.spool(nth))?;
+            self.start(nth).await?;
+        }
+        Ok(())
+    }
+
+    /// Stops a node. While the result is kept, calls to it get no reply.
+    pub async fn freeze(&mut self, nth: usize) -> TcpListener {
+        self.stop(nth).await;
+        let (listener, address) = net::testing::listener().await;
+        self.ledger.join(self.info(nth, address));
+        listener
+    }
+
+    /// Has the ledger notice that a node has stopped.
+    pub fn mark_down(&self, nth: usize) -> Result<()> {
+        let incarnation = self.ledger.view().nodes.get(&name(nth)).expect("it has joined").incarnation;
+        self.ledger.apply(Command::SetHealth { node: name(nth), incarnation, health: Health::DOWN })?;
+        Ok(())
+    }
+
+    pub fn remove(&self, nth: usize) -> Result<()> {
+        Ok(self.ledger.apply(Command::RemoveNode { node: name(nth), force: true }).map(drop)?)
+    }
+
+    /// From now on the calls of a node fail to just these `others`.
+    pub fn cut(&self, nth: usize, others: &[usize]) {
+        let own = self.ledger.view().nodes.get(&name(nth)).expect("it has joined").info.address.clone();
+        *self.nodes[&nth].ledger.cut_from.lock() = others.iter().map(|&other| self.info(other, own.clone())).collect();
+    }
+
+    pub fn log(&self, nth: usize) -> &Arc<QueryLog> {
+        &self.nodes[&nth].log
+    }
+
+    /// That of the last node that runs.
+    pub fn reader(&self) -> &Arc<QueryLog> {
+        &self.nodes.values().next_back().expect("one runs").log
+    }
+
+    pub fn problems(&self, nth: usize) -> String {
+        self.nodes[&nth].ledger.vitals().heartbeat(Revision(0)).problems.join("; ")
+    }
+
+    pub async fn ask(&self, nth: usize, question: &str) -> Result<()> {
+        let mut request = self.log(nth).request("ana", question.into());
+        request.open();
+        request.record(Ok(None)).await
+    }
+
+    /// Also waits until three spools have the question, and the archive has a mark that says so.
+    pub async fn ask_and_mark(&self, nth: usize, question: &str) -> Result<()> {
+        self.ask(nth, question).await?;
+        let bytes = |nth| self.copies(nth).iter().map(|(_, text)| text.len() as u64).max();
+        let is_marked = async || {
+            let marks = self.marks().await;
+            marks
+                .iter()
+                .any(|mark| mark["synced"].as_array().is_some_and(|all| all.iter().all(|it| it.as_u64() == bytes(nth))))
+        };
+        eventually("a mark", is_marked).await;
+        Ok(())
+    }
+
+    pub async fn marks(&self) -> Vec<serde_json::Value> {
+        let (archive, mut marks) = (self.archive.archive(), Vec::new());
+        for name in archive.list("query-log/marks").await.unwrap() {
+            let text = archive.get(&format!("query-log/marks/{name}")).await.unwrap();
+            marks.extend(text.map(|text| serde_json::from_slice(&text).unwrap()));
+        }
+        marks
+    }
+
+    pub async fn rounds(&self) -> u64 {
+        self.archive.archive().log(ROUNDS).last_number().await.unwrap()
+    }
+
+    pub async fn read(&self, filter: Filter, limit: Option<usize>) -> Result<(Vec<Entry>, Vec<Loss>)> {
+        let (text, mut entries) = (json::write(self.reader().read(filter, limit).await?).concat().await, Vec::new());
+        let losses = json::read(&*text, |entry| {
+            entries.push(entry);
+            Ok(())
+        })?;
+        Ok((entries, losses))
+    }
+
+    pub async fn losses(&self) -> Result<Vec<Loss>> {
+        Ok(self.read(Filter::default(), None).await?.1)
+    }
+
+    /// Every request, and the node of every loss.
+    pub async fn summary(&self) -> Result<(Vec<String>, Vec<String>)> {
+        let (entries, losses) = self.read(Filter::default(), None).await?;
+        let node = |loss: Loss| loss.node.map_or("any".into(), |node| node.to_string());
+        let mut nodes = Vec::from_iter(losses.into_iter().map(node));
+        nodes.sort();
+        Ok((entries.into_iter().map(|entry| entry.request).collect(), nodes))
+    }
+
+    /// The files of streams in a spool, with their texts.
+    pub fn copies(&self, nth: usize) -> Vec<(PathBuf, String)> {
+        let paths = fs::read_dir(self.spool(nth)).into_iter().flatten().flatten().map(|file| file.path());
+        let streams = paths.filter(|path| path.extension().is_some_and(|it| it == "stream"));
+        streams.filter_map(|path| Some(path.clone()).zip(fs::read_to_string(path).ok())).collect()
+    }
+
+    /// The nodes whose spools have `text`.
+    pub fn holders(&self, text: &str) -> Vec<usize> {
+        (0..self.zones.len()).filter(|&nth| self.copies(nth).iter().any(|(_, all)| all.contains(text))).collect()
+    }
+
+    /// Rewrites the files of a spool that hold `text`.
+    pub fn alter(&self, nth: usize, text: &str, change: impl Fn(String) -> String) -> Result<()> {
+        let files = Vec::from_iter(self.copies(nth).into_iter().filter(|(_, all)| all.contains(text)));
+        anyhow::ensure!(!files.is_empty(), "n{nth} does not have {text}");
+        Ok(files.into_iter().try_for_each(|(path, all)| fs::write(path, change(all)))?)
+    }
+
+    pub fn set_free(&self, nth: usize, bytes: u64) -> std::io::Result<()> {
+        net::durable::write(&self.spool(nth).with_extension("free"), bytes.to_string().as_bytes())
+    }
+
+    pub fn take_images(&self, nodes: impl IntoIterator<Item = usize>) -> Result<()> {
+        for nth in nodes {
+            let image = self.spool(nth).with_extension("image");
+            assert!(std::process::Command::new("cp").arg("-r").args([self.spool(nth), image]).status()?.success());
+        }
+        Ok(())
+    }
+
+    /// Adds `entries` to the archive as one round, by way of an earlier version's backup.
+    pub async fn plant(&self, entries: &[Entry]) -> Result<()> {
+        let file = self.dir.path().join("backup.json");
+        fs::write(&file, serde_json::json!({"query_log": entries}).to_string())?;
+        query_log::restore(&self.archive.archive(), Some(&file)).await
+    }
+}
+
+pub const ROUNDS: &str = "query-log/rounds";
+
+/// A disk has the room that a file beside its spool names, or else plenty.
+fn gauge(dir: &Path) -> std::io::Result<Space> {
+    let free = fs::read_to_string(dir.with_extension("free")).map_or(ROOMY_BYTES, |text| text.parse().unwrap());
+    Ok(Space { free, reserve: RESERVE_BYTES })
+}
+
+pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait).await.expect(what);
+}
+
+pub const KEEP: Fault = |_| Ok(());
+pub const WIPE: Fault = fs::remove_dir_all;
+pub const BACK_TO_IMAGE: Fault = |dir| {
+    fs::remove_dir_all(&dir)?;
+    fs::rename(dir.with_extension("image"), dir)
+};
+
+pub fn entry(second: i64, request: String) -> Entry {
+    let (time, user) = (Timestamp::UNIX_EPOCH + SignedDuration::from_secs(second), format!("user-{}", second % 3));
+    Entry { time, nonce: rand::random(), node: "n0".into(), user, request, ..Entry::default() }
+}
+
+/// So many random characters, which compress to half.
+pub fn noise(length: usize) -> String {
+    (0..length / 32).map(|_| format!("{:032x}", rand::random::<u128>())).collect()
+}
+
+pub fn of(requests: &[&str], nodes: &[&str]) -> (Vec<String>, Vec<String>) {
+    [requests, nodes].map(|texts| texts.iter().map(ToString::to_string).collect()).into()
+}
+
+pub fn covers(loss: &Loss, time: Timestamp) -> bool {
+    loss.since <= Some(time) && time <= loss.until
+}
