@@ -148,7 +148,10 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         }
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
         crate::query_log_faults::assert_has_all(&log, &site.dir.join("backup.json"))?;
-        assert_eq!(log["losses"], serde_json::json!([]), "{}", archive.display());
+        // Two spools of 0.3.0 had lines that were not synced, and the machine has been booted since.
+        let doubted = if name.starts_with("0.3.") { &["n1", "n2"][..] } else { &[] };
+        let named = Vec::from_iter(log["losses"].as_array().context("losses")?.iter().map(|loss| loss["node"].clone()));
+        assert_eq!(named, doubted, "{}", archive.display());
         let first = &then["first_log_entry"];
         assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
     }
