@@ -1,10 +1,11 @@
 //! This node as a client of the leader: requests, confirmed reads, registration and heartbeats.
 
 use crate::detour::ForwardedBeats;
-use crate::leader::{Answer, Ask, Question, encode};
-use crate::{Consensus, local::Phase, transport::timeout_for};
+use crate::leader::{Answer, Ask};
+use crate::{Consensus, transport::timeout_for, types::Encoded};
 use async_trait::async_trait;
-use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Revision, View, Vitals};
+use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Request, Revision, View, Vitals};
+use std::sync::atomic::Ordering;
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -29,26 +30,44 @@ const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(5);
 /// Heartbeats that may await their answers at once, so that one stuck connection does not silence the node.
 const HEARTBEATS_IN_FLIGHT: usize = 2;
 
-/// The pause before a node registers again. Two processes under one name would otherwise flood the log.
-const REGISTER_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node looks whether the ledger still lists it.
+const REGISTER_INTERVAL: Duration = Duration::from_millis(250);
+
+const DISPLACED_KEY: &str = "process";
+const DISPLACED: &str = "it has started elsewhere, and this process stands aside; stop it";
+
+const UNRECORDED: &str =
+    "the change is committed, and waits to be recorded in the archive. It is made once that is done";
 
 #[async_trait]
 impl Ledger for Consensus {
     async fn submit(&self, command: Command) -> Result<Outcome, LedgerError> {
-        let request = encode(command);
+        let (id, awaits_record) = (rand::random(), command.awaits_record());
+        let request = Encoded(Request { id, command }.encode().into());
         let bytes = request.0.len();
         if bytes > MAX_COMMAND_BYTES {
             return Err(Refusal::TooLarge { bytes, most: MAX_COMMAND_BYTES }.into());
         }
+        let mut is_committed = false;
         let applied = async {
-            let answer = self.ask_leader(Ask::Submit(request), timeout_for(bytes)).await;
-            let Answer::Applied((result, revision)) = answer else {
-                unreachable!("a request is answered with a result")
-            };
-            self.local.replica.demand(revision).await;
-            result
+            loop {
+                let answer = self.ask_leader(Ask::Submit(request.clone()), timeout_for(bytes)).await;
+                let Answer::Applied((result, revision)) = answer else {
+                    unreachable!("a request is answered with a result")
+                };
+                let view = self.local.replica.demand(revision).await;
+                is_committed = true;
+                // A generation that began meanwhile may lack the request, which is then sent again.
+                if let Some(result) = if awaits_record { self.until_recorded(id, view).await } else { Some(result) } {
+                    return result;
+                }
+            }
         };
-        Ok(timeout(SUBMIT_PATIENCE + timeout_for(bytes), applied).await.map_err(|_| self.unavailable())??)
+        match timeout(SUBMIT_PATIENCE + timeout_for(bytes), applied).await {
+            Ok(result) => Ok(result?),
+            Err(_) if is_committed && self.leader().is_some() => Err(LedgerError::Unavailable(UNRECORDED.into())),
+            Err(_) => Err(self.unavailable()),
+        }
     }
 
     fn view(&self) -> View {
@@ -56,15 +75,10 @@ impl Ledger for Consensus {
     }
 
     async fn confirmed_view(&self) -> Result<View, LedgerError> {
-        // After an upgrade, a leader has no view to name until the first node has registered.
-        let confirmed =
-            async { Some(self.local.replica.demand(self.confirmed_revision().await?.max(Revision(1))).await) };
+        let confirmed = async { Some(self.local.replica.demand(self.confirmed_revision().await?).await) };
         let confirmed = tokio::select! {
             biased;
-            _ = self.local.alarm.raised() => {
-                timeout(READ_PATIENCE, self.local.alarm.until_published()).await.ok();
-                None
-            }
+            _ = self.local.alarm.raised() => None,
             confirmed = timeout(READ_PATIENCE, confirmed) => confirmed.ok().flatten(),
         };
         confirmed.ok_or_else(|| self.unavailable())
@@ -87,9 +101,22 @@ impl Consensus {
         revision.await.ok()
     }
 
+    /// The result of the request `id` once it is recorded, or `None` if the ledger turns out not to have it.
+    async fn until_recorded(&self, id: u128, mut view: View) -> Option<Result<Outcome, Refusal>> {
+        while view.record.awaits(id) {
+            let next = view.revision.next();
+            drop(view);
+            view = self.local.replica.demand(next).await;
+        }
+        view.recorded_result(id)
+    }
+
     fn unavailable(&self) -> LedgerError {
-        LedgerError::Unavailable(match (self.conflict(), self.leader()) {
-            (Some(conflict), _) => conflict.to_string(),
+        LedgerError::Unavailable(match (self.halt(), self.leader()) {
+            (Some(halt), _) => halt.to_string(),
+            (None, Some(_)) if let Some(problem) = self.local.record.problem() => {
+                format!("too few of its voters answer to do without the archive, and {problem}")
+            }
             (None, Some(leader)) => format!("its leader, {leader}, did not confirm in time"),
             (None, None) => "this node reaches no leader; too few of the ledger's members may be up".into(),
         })
@@ -106,7 +133,7 @@ impl Consensus {
             let (forward, known) = (Ask::Forward(lead.ballot, ask.clone().into()), Some(lead.clone()));
             let [direct, by_detour] = &mut patiences;
             tokio::select! {
-                answer = self.keep_asking(|| ready(self.local.callee_of(&lead)), &ask, direct) => return answer,
+                answer = self.keep_asking(|| ready(lead.info.callee()), &ask, direct) => return answer,
                 answer = self.keep_asking(|| leader.next_detour(), &forward, by_detour) => return answer,
                 () = leader.changed_from(&known) => {}
             }
@@ -133,19 +160,12 @@ impl Consensus {
     pub(crate) async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
         let local = &self.local;
         local.alarm.check().ok()?;
-        let question = Question {
-            ask: ask.clone(),
-            from: local.node.name.clone(),
-            committed: *local.witnessed.lock(),
-            remembered: local.remembered,
-        };
         let reply = if address == local.node.callee() {
-            local.answer(question).await
+            local.answer(ask.clone()).await
         } else {
-            local.peers.call(address, &question, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
+            local.peers.call(address, ask, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
         };
-        let (answer, committed) = reply.map_err(|conflict| local.alarm.raise(conflict)).ok()?;
-        local.witness(committed);
+        let answer = reply.map_err(|halt| local.alarm.raise(halt)).ok()?;
         match answer {
             Answer::Elsewhere(lead) => {
                 local.leader.note(lead?);
@@ -163,7 +183,7 @@ impl Consensus {
         for turn in usize::from(rand::random::<u16>()).. {
             if !self.local.leader.is_answering() {
                 inquiries.retain(|_, inquiry: &mut JoinHandle<()>| !inquiry.is_finished());
-                let members = self.member_addresses();
+                let members = self.local.member_addresses();
                 if let Some(address) = members.get(turn % members.len().max(1)) {
                     inquiries.entry(address.clone()).or_insert_with(|| self.ask_in_background(address, Ask::WhoLeads));
                 }
@@ -176,16 +196,18 @@ impl Consensus {
         let (mut in_flight, mut forwarded) = (Vec::<JoinHandle<()>>::new(), ForwardedBeats::new());
         loop {
             let lead = self.local.leader.newest();
+            let told = lead.as_ref().filter(|_| !self.local.is_displaced.load(Ordering::Relaxed));
             self.local.vitals.standstills.note(&self.view(), std::time::Instant::now());
             self.local.vitals.set_cut_from_leader(self.local.leader.detour().is_some());
             let heartbeat = self.local.vitals.heartbeat(self.local.replica.oldest_view());
-            if let Some(lead) = lead.as_ref().filter(|_| self.local.leader.needs_detour()) {
+            if let Some(lead) = told.filter(|_| self.local.leader.needs_detour()) {
                 forwarded.send(&self, lead, heartbeat.clone());
             }
-            let beat = Ask::Beat(heartbeat, self.local.member().map(|member| member.id));
+            let running = self.local.member().filter(|member| member.raft.get().is_some());
+            let beat = Ask::Beat(heartbeat, running.map(|member| member.id));
             in_flight.retain(|sent| !sent.is_finished());
-            if let Some(lead) = lead.as_ref().filter(|_| in_flight.len() < HEARTBEATS_IN_FLIGHT) {
-                in_flight.push(self.ask_in_background(&self.local.callee_of(lead), beat));
+            if let Some(lead) = told.filter(|_| in_flight.len() < HEARTBEATS_IN_FLIGHT) {
+                in_flight.push(self.ask_in_background(&lead.info.callee(), beat));
             }
             if timeout(HEARTBEAT_INTERVAL, self.local.leader.changed_from(&lead)).await.is_ok() {
                 in_flight.clear();
@@ -198,64 +220,32 @@ impl Consensus {
         tokio::spawn(async move { _ = timeout(BACKGROUND_TIMEOUT, this.ask(&address, &ask)).await })
     }
 
-    /// Registers this process, and again if a late request of an earlier one displaces it.
+    /// Registers this process, and again if a new generation lacks that or another process of its node has come and gone.
     pub(crate) async fn stay_registered(self: Arc<Self>) {
         let (node, vitals) = (&self.local.node, &self.local.vitals);
-        while !matches!(*self.local.phase.lock(), Phase::Replaced) {
+        let listed = || self.view().nodes.get(&node.name).map(|listed| (listed.incarnation, listed.health.up));
+        loop {
             match self.submit(Command::Register(node.clone())).await {
                 Ok(Outcome::Registered(incarnation)) => vitals.set_incarnation(incarnation),
                 Err(LedgerError::Refused(refusal)) => return tracing::error!(%refusal, "this node takes no part"),
                 _ => continue,
             }
-            while self.view().nodes.get(&node.name).is_some_and(|listed| listed.incarnation == vitals.incarnation()) {
+            if self.local.is_displaced.swap(false, Ordering::Relaxed) {
+                vitals.set_problem(DISPLACED_KEY, None);
+            }
+            while listed().is_some_and(|(incarnation, _)| incarnation == vitals.incarnation()) {
                 sleep(REGISTER_INTERVAL).await;
             }
-            tracing::warn!("the ledger no longer lists this process under its name");
-            sleep(REGISTER_INTERVAL).await;
+            // It sends no heartbeats meanwhile, so the other is soon listed as down if that was a dead one's late request.
+            while listed().is_some_and(|(incarnation, is_up)| incarnation > vitals.incarnation() && is_up) {
+                if !self.local.is_displaced.swap(true, Ordering::Relaxed) {
+                    tracing::error!("another process has registered under this node's name: {DISPLACED}");
+                    vitals.set_problem(DISPLACED_KEY, Some(DISPLACED.into()));
+                }
+                // Nothing else keeps its view fresh.
+                self.confirmed_view().await.ok();
+                sleep(REGISTER_INTERVAL).await;
+            }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::local::LocalNode;
-    use crate::replica::Replica;
-    use futures::FutureExt;
-    use ledger::{NodeInfo, Request, Roles, State};
-    use tokio::sync::mpsc;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_read_that_overtakes_the_first_registration_after_an_upgrade_waits_for_it() {
-        let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
-        let (replica, (readers, mut queue)) = (Arc::new(Replica::new(false)), mpsc::unbounded_channel());
-        let local = LocalNode {
-            vitals: Vitals::new(node.name.clone()),
-            replica: replica.clone(),
-            leader: Default::default(),
-            phase: Phase::Closed.into(),
-            alarm: Default::default(),
-            witnessed: Default::default(),
-            remembered: None,
-            has_joined: Default::default(),
-            incoming: Default::default(),
-            owed_skip: Default::default(),
-            node: node.clone(),
-            founders: Vec::new(),
-            peers: net::Peers::new(&net::testing::credentials()).unwrap(),
-        };
-        let (consensus, mut state) = (Consensus { local: Arc::new(local), readers }, State::default());
-        let mut commit = |id, command| {
-            state.apply(Request { id, command }).unwrap();
-            replica.publish(&state, &[]);
-            state.revision
-        };
-
-        let mut read = consensus.confirmed_view();
-        assert!((&mut read).now_or_never().is_none());
-        queue.try_recv().unwrap().send(Revision(0)).unwrap();
-        assert!((&mut read).now_or_never().is_none());
-        let registered = commit(1, Command::Register(node));
-        assert_eq!(read.await.unwrap().revision, registered);
     }
 }

@@ -1,176 +1,173 @@
-//! Two nodes that know different entries to be committed: how the cluster stops, and how an operator starts it again.
+//! Why a cluster stops for good, and how an operator starts it again after a conflict.
 //!
-//! It takes several disks that went back in time, and a member with the lost entries that came too late for the restart
-//! rule. Clients may have been told of both logs, so neither is overwritten. A node that finds a conflict, or is told
-//! of one, stops for good and gives it as its reply to every other node. A member also notes it in its folder.
+//! A conflict takes an archive and most disks that went back together, and a node that remembers more and came too late.
+//! Clients may have been told of both histories, so neither is overwritten. A node that finds one tells the members, and
+//! they give it as their reply to every other node. It finds it again at each start.
 
-use crate::folder::{Folder, StartError, trust_copy};
+use crate::folder::{Folder, StartError};
+use crate::founding::{OwnLog, beginning};
+use crate::leader::encode;
 use crate::local::{LocalMember, LocalNode};
-use crate::types::{Entry, LogId, MemberInfo, Membership, Vote};
-use crate::{leader, log::Log, machine::Machine, recovery, replica::Replica, restart};
-use ledger::{Command, NodeInfo, NodeName, View};
-use openraft::{EntryPayload, storage::RaftLogStorageExt};
+use crate::record::{self, End, Header, RecordLog};
+use crate::types::MemberInfo;
+use crate::{recovery, replica::Replica};
+use archive::{Archive, Error};
+use futures::future::join_all;
+use ledger::{Command, NodeInfo, NodeName, Revision, State, stored::Versioned};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
-use std::{io, sync::Arc};
-use tokio::sync::SetOnce;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{path::Path, sync::Arc};
+use tokio::{sync::SetOnce, time::sleep};
 
-/// Each choice of an operator begins an era, which is the top ten bits of a term. Starts skip terms far more slowly.
-const TERMS_PER_ERA: u64 = 1 << 54;
+/// An operator's choice skips so many generations, to come after all that the other history may have had.
+const SKIPPED_GENERATIONS: u64 = 1 << 12;
+
+const TELL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
-#[error(
-    "{} and {} disagree on what the ledger committed by entry {index}, so disks have gone back in time. Nothing is \
-    answered or certified: stop every node, and see `ledgerproof resolve-conflict --help`",
-    nodes[0],
-    nodes[1]
-)]
-pub struct Conflict {
-    pub nodes: [NodeName; 2],
-    pub index: u64,
-    /// The highest term that its finder knew on either side. The ledger that is kept must overrule that too.
-    pub term: u64,
+pub enum Halt {
+    #[error(
+        "{node} and the archive disagree on what the ledger committed by entry {entry}, so the archive and disks have gone \
+        back in time. Nothing is answered or certified: stop every node, and see `ledgerproof resolve-conflict --help`"
+    )]
+    Conflict { node: NodeName, entry: u64 },
+    #[error(
+        "another cluster has been restored from this one's archive, and has taken it over. Stop this cluster's nodes"
+    )]
+    TakenOver,
 }
 
-/// The first conflict that this node has found or been told of.
-#[derive(Clone, Default)]
-pub struct Alarm {
-    conflict: Arc<SetOnce<Conflict>>,
-    published: Arc<SetOnce<()>>,
-}
+/// The first reason to stop that this node has found or been told of.
+#[derive(Default)]
+pub struct Alarm(SetOnce<Halt>);
 
 impl Alarm {
-    pub fn raise(&self, conflict: Conflict) -> Conflict {
-        if self.conflict.set(conflict.clone()).is_ok() {
-            tracing::error!(%conflict, "the ledger has stopped");
+    pub fn raise(&self, halt: Halt) -> Halt {
+        if self.0.set(halt.clone()).is_ok() {
+            tracing::error!(%halt, "the ledger has stopped");
         }
-        conflict
+        halt
     }
 
-    pub fn check(&self) -> Result<(), Conflict> {
-        self.conflict.get().cloned().map_or(Ok(()), Err)
+    pub fn get(&self) -> Option<&Halt> {
+        self.0.get()
     }
 
-    pub async fn raised(&self) -> &Conflict {
-        self.conflict.wait().await
+    pub fn check(&self) -> Result<(), Halt> {
+        self.get().cloned().map_or(Ok(()), Err)
     }
 
-    /// Lets clients be told why the node has stopped. An operator who is told stops the process, so a member first notes
-    /// the conflict in its folder, or tries to.
-    pub fn publish(&self) {
-        self.published.set(()).ok();
-    }
-
-    pub fn published(&self) -> Option<&Conflict> {
-        self.published.get().and(self.conflict.get())
-    }
-
-    pub async fn until_published(&self) {
-        tokio::join!(self.raised(), self.published.wait());
+    pub async fn raised(&self) -> &Halt {
+        self.0.wait().await
     }
 }
 
-impl LocalMember {
-    /// Raises the alarm if `other` knows an entry to be committed that cannot be in this member's log.
-    pub fn compare(&self, other: &NodeName, committed: &[LogId]) -> Result<(), Conflict> {
-        self.log.first_contradiction(committed).map_or(Ok(()), |id| Err(self.conflict_with(other.clone(), id)))
-    }
+impl net::Call for Halt {
+    const NAME: &'static str = "ledger.halt";
+    type Reply = ();
+}
 
-    /// Whether an operator has chosen this member's log since `id` was written, and so given up every other.
-    pub fn has_overruled(&self, id: &LogId) -> bool {
-        id.leader_id.term / TERMS_PER_ERA < self.log.header().vote.leader_id.term / TERMS_PER_ERA
-    }
+pub fn start(local: Arc<LocalNode>, routes: &mut net::Routes) {
+    tokio::spawn(net::supervisor::vital("telling of a halt", keep_telling(local.clone())));
+    routes.handle(move |halt: Halt| {
+        local.alarm.raise(halt);
+        std::future::ready(())
+    });
+}
 
-    pub fn conflict_with(&self, other: NodeName, at: LogId) -> Conflict {
-        let (own, heard) = (self.log.header(), self.heard().map_or(at, |heard| heard.committed.max(at)));
-        let term = own.vote.leader_id.term.max(heard.leader_id.term);
-        self.alarm.raise(Conflict { nodes: [own.name, other], index: at.index, term })
+async fn keep_telling(local: Arc<LocalNode>) {
+    let halt = local.alarm.raised().await;
+    loop {
+        let members = local.member_addresses();
+        join_all(members.iter().map(|member| local.peers.call(member, halt, 4 * TELL_INTERVAL))).await;
+        sleep(TELL_INTERVAL).await;
     }
 }
 
 impl LocalNode {
-    /// Gives a stopped member its own committed state, so that it can report its status. Returns the open log.
-    pub async fn read_committed(&self, folder: &Folder) -> io::Result<Log> {
-        let (log, mut machine) = recovery::open(folder, &self.node.name, &[], &self.replica).await?;
-        recovery::replay(&log, &mut machine, log.history().last()).await?;
-        Ok(log)
+    /// Whether this node's view may give way to one of another generation: not if the record lacks what it has seen there.
+    pub async fn may_forget_view(&self) -> bool {
+        let (mark, generation) = (self.replica.view().record.head, self.replica.view().record.generation);
+        let Ok((_, reading)) = self.read_record(mark).await else { return self.alarm.check().is_ok() };
+        let is_overruled = reading.head.as_ref().is_some_and(|head| generation.number < head.overrules);
+        let is_short = mark.number > reading.last;
+        let is_led =
+            |head: &crate::rule::Head| self.leader.current().is_some_and(|it| it.generation == head.generation);
+        let has_gone_on = reading.head.as_ref().is_some_and(|head| head.generation != generation && is_led(head));
+        if !is_overruled && (reading.contradicts || (is_short && has_gone_on)) {
+            self.alarm.raise(Halt::Conflict { node: self.node.name.clone(), entry: mark.number });
+        }
+        is_overruled || !(is_short || reading.contradicts)
     }
 }
 
-/// What an operator accepts in going on from one member's ledger.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Keeping {
-    /// It has met no conflict, and the members that might have more are gone.
-    pub accept_loss: bool,
-    /// Answers need not wait for the chain's newest checkpoint.
-    pub allow_lower_watermark: bool,
-}
-
-/// The ledger in the folder of a member that is not running.
+/// The ledger of a member that is not running.
 pub struct StoppedMember {
-    dir: PathBuf,
-    folder: Folder,
+    /// Its whole log. If the record agrees with that and is whole, it has what the record adds too.
+    pub state: State,
+    /// Whether that is so.
+    pub agrees_with_record: bool,
     info: MemberInfo,
-    member: LocalMember,
-    machine: Machine,
-    replica: Arc<Replica>,
+    record: RecordLog,
+    end: End,
 }
 
 impl StoppedMember {
-    pub async fn open(dir: &Path, node: &NodeInfo) -> Result<Self, StartError> {
-        let (folder, replica) = (Folder::open_used(dir)?, Arc::new(Replica::new(false)));
-        let opened = recovery::open(&folder, &node.name, &[], &replica).await;
+    pub async fn open(dir: &Path, node: &NodeInfo, archive: &Archive) -> Result<Self, StartError> {
+        let (folder, record) = (Folder::open_used(dir)?, RecordLog::new(archive));
+        let opened = recovery::open(&folder, &node.name, &[], &Arc::new(Replica::new(false))).await;
         let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
-        let member = LocalMember::new(log, &machine, node, Alarm::default(), folder.is_copy(), rand::random());
-        let info = MemberInfo { name: node.name.clone(), address: node.address.clone() };
-        Ok(Self { dir: dir.into(), folder, info, member, machine, replica })
-    }
-
-    /// The conflict that stopped it, unless it was down at the time.
-    pub fn conflict(&self) -> Result<Option<Conflict>, StartError> {
-        self.folder.conflict()
-    }
-
-    /// The state that [`StoppedMember::keep`] would go on from.
-    pub async fn state(&mut self) -> Result<View, StartError> {
-        let replayed = recovery::replay(&self.member.log, &mut self.machine, self.member.log.last()).await;
-        replayed.map(|()| self.replica.view()).map_err(|cause| StartError::Io { dir: self.dir.clone(), cause })
-    }
-
-    /// Makes this member the only voter, so that the others can join it as empty members.
-    ///
-    /// They stay listed as learners. So one that goes on with another log is called, and the conflict is found again.
-    pub async fn keep(self, keeping: Keeping) -> Result<(), StartError> {
-        let rival_term = self.conflict()?.map(|conflict| conflict.term).or(keeping.accept_loss.then_some(0));
-        let Some(rival_term) = rival_term else { return Err(StartError::NoConflict { dir: self.dir }) };
-        let (own, mut log) = (self.member.state(), self.member.log);
-        let others = own.membership.nodes().map(|(id, info)| (*id, info.clone()));
-        let nodes: BTreeMap<_, _> = others.chain([(own.id, self.info)]).collect();
-        let membership = Membership::new(vec![[own.id].into()], nodes).expect("the voter is listed");
-        let next_era = (own.vote.leader_id.term.max(rival_term) + 1).next_multiple_of(TERMS_PER_ERA);
-        let vote = Vote::new(restart::unused_term(next_era), own.id);
-        let awaiting = leader::encode(Command::AwaitSettledTip(!keeping.allow_lower_watermark));
-        let payloads = [EntryPayload::Membership(membership), EntryPayload::Normal(awaiting)];
-        let ids = (own.last.map_or(0, |last| last.index + 1)..).map(|index| LogId::new(vote.leader_id, index));
-        let entries = Vec::from_iter(ids.zip(payloads).map(|(log_id, payload)| Entry { log_id, payload }));
-        let keep = async {
-            log.amend(|header| header.vote = vote).await?;
-            log.blocking_append(entries).await?;
-            self.folder.unmark_conflict()
+        let member = LocalMember::new(log, &machine, machine.generation());
+        let (own, end) = (OwnLog::replay(&member, &machine).await?, record.end().await?);
+        let reading = record.reading(&end, member.remembered()).await?;
+        let agreed = end.entry.as_ref().filter(|_| !reading.contradicts && member.remembered().number <= end.last);
+        let level = match agreed {
+            Some(last) => match own.level_with(&record, &last.header).await {
+                Ok((state, _)) => Some((record::closing(&state, last.header.end), Versioned::from(state))),
+                Err(Error::Damaged { .. } | Error::Lacks { .. }) => None,
+                Err(error) => return Err(error.into()),
+            },
+            None => None,
         };
-        trust_copy(&self.dir)?;
-        keep.await.map_err(|cause| StartError::Io { dir: self.dir, cause })
+        let agrees_with_record = level.is_some();
+        let (closing, state) = level.unwrap_or((None, own.state));
+        // A generation of its own shows the changes that wait to be recorded.
+        let (entry, before) = (end.last.max(member.remembered().number) + 1, member.generation.number);
+        let before = before.max(end.entry.as_ref().map_or(0, |last| last.header.generation.number));
+        let above = end.entry.as_ref().map_or(Revision(0), |last| last.header.end.revision).max(state.revision());
+        let above = Revision(above.0 + SKIPPED_GENERATIONS * ledger::COUNTS_PER_GENERATION);
+        let begin = beginning(entry, before + SKIPPED_GENERATIONS, &[[node.name.clone()].into()].into(), above);
+        let state = record::apply(state, closing.into_iter().chain([begin]).collect()).await?;
+        let info = MemberInfo { name: node.name.clone(), address: node.address.clone() };
+        Ok(Self { state, agrees_with_record, info, record, end })
     }
 
-    /// Moves this member's log and snapshot aside, so that it joins as an empty member. Returns where they are.
-    pub fn discard(self) -> Result<PathBuf, StartError> {
-        let moved = self.folder.set_aside("discarded").and_then(|to| {
-            // An operator's word was about the log that is gone.
-            self.folder.unmark_trusted()?;
-            self.folder.unmark_accepted_loss()?;
-            self.folder.unmark_conflict().map(|()| to)
-        });
-        moved.map_err(|cause| StartError::Io { dir: self.dir, cause })
+    /// Makes [`StoppedMember::state`] the end of the record, with this member as its only voter. The others give up their logs
+    /// and join it.
+    ///
+    /// Another history may have shown a higher W. So answers wait for the chain's newest checkpoint, unless `allows_lower_watermark`.
+    pub async fn keep(self, cluster: &str, allows_lower_watermark: bool) -> Result<(), StartError> {
+        if self.end.entry.as_ref().is_some_and(|last| last.header.cluster != cluster) {
+            return Err(StartError::TakenOver);
+        }
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let (entry, before, voters) = {
+            let record = &self.state.record;
+            (record.head.number, record.generation.number, record.voters.clone())
+        };
+        let giving_up = [Command::AcceptLoss(now), Command::AwaitSettledTip(!allows_lower_watermark)].map(encode);
+        let requests = giving_up.into_iter().chain([beginning(entry, before, &voters, Revision(0))]).collect();
+        let state = record::apply(self.state.into(), requests).await?;
+        let header = Header {
+            cluster: cluster.into(),
+            generation: state.record.generation,
+            overrules: state.record.generation.number,
+            voters,
+            members: vec![self.info],
+            after: state.revision,
+            end: state.record.head,
+            snapshot: self.record.save(entry, state).await?,
+        };
+        Ok(self.record.start_anew(&header).await.map(drop)?)
     }
 }

@@ -1,11 +1,11 @@
 //! The durable log: a redb database, and the one thread that writes to it.
 
 use crate::folder::{damage, seal, unseal};
+use crate::log_file::LogFile;
 use crate::types::{Entry, LogId, MemberId, Vote};
-use crate::{history::History, log_file::LogFile, origin, restart::Starts, tally::Tally};
 use ledger::NodeName;
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, backends::InMemoryBackend};
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
@@ -18,38 +18,28 @@ pub const LOG_FILE: &str = "log.redb";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 
-/// The IDs of the [`History`], by position. The folders of 0.2.0 lack this table, and begin it at their snapshot.
-const HISTORY: TableDefinition<u64, &[u8]> = TableDefinition::new("history");
-
-/// How many writes have been synced, for the [`Tally`].
-const WRITES: TableDefinition<(), u64> = TableDefinition::new("writes");
-
 /// The log is read once, at start, so redb needs to cache only the pages being written.
 const CACHE_BYTES: usize = 8 << 20;
 
-/// Everything that a member must remember besides its entries.
+/// Everything that a member must remember besides its entries. That of 0.4.0 or earlier has more at its end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
     pub id: MemberId,
     pub name: NodeName,
     pub vote: Vote,
     pub purged: Option<LogId>,
-    pub starts: Starts,
 }
 
 pub enum Write {
     Header(Header),
     Append(Vec<Entry>),
     Remove(Range<u64>),
-    /// The history's IDs from this position on. It never gets shorter.
-    History(usize, Vec<LogId>),
 }
 
 /// What a disk held when it was opened.
 pub struct Stored {
     pub header: Option<Header>,
     pub entries: BTreeMap<u64, Entry>,
-    pub history: History,
 }
 
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -65,6 +55,7 @@ struct Status {
     failure: SetOnce<io::Error>,
     unwritten_bytes: Mutex<usize>,
     syncing_since: Mutex<Option<Instant>>,
+    closed: Arc<SetOnce<()>>,
 }
 
 impl Disk {
@@ -73,15 +64,13 @@ impl Disk {
         net::durable::create_dir(dir)?;
         let database = open_database(LogFile::open(&dir.join(LOG_FILE))?).map_err(to_io)?;
         net::durable::sync_dir(dir)?;
-        let writes = commit(&database, &[]).map_err(to_io)?;
+        commit(&database, &[]).map_err(to_io)?;
         let stored = read(&database).map_err(to_io)?;
-        origin::note_if_behind(dir, writes)?;
-        let tally = Tally::start(dir, writes);
 
         let (queue, queued) = mpsc::channel();
         let status = Arc::<Status>::default();
         let disk = Self { queue, status: status.clone() };
-        net::supervisor::vital_thread("ledger-log", move || keep_writing(database, tally, queued, &status))?;
+        net::supervisor::vital_thread("ledger-log", move || keep_writing(database, queued, &status))?;
         Ok((disk, stored))
     }
 
@@ -107,19 +96,24 @@ impl Disk {
         copy(self.status.failure.wait().await)
     }
 
+    /// Set once the file is closed, after this has been dropped.
+    pub fn closed(&self) -> Arc<SetOnce<()>> {
+        self.status.closed.clone()
+    }
+
     /// How long the write in progress has taken so far.
     pub fn stall(&self) -> Duration {
         self.status.syncing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 }
 
-fn keep_writing(database: Database, mut tally: Tally, queued: mpsc::Receiver<(Vec<Write>, Done)>, status: &Status) {
-    let Status { failure, unwritten_bytes, syncing_since } = status;
+fn keep_writing(database: Database, queued: mpsc::Receiver<(Vec<Write>, Done)>, status: &Status) {
+    let Status { failure, unwritten_bytes, syncing_since, closed } = status;
     while let Ok(first) = queued.recv() {
         let (writes, waiting): (Vec<_>, Vec<_>) = std::iter::once(first).chain(queued.try_iter()).unzip();
         *syncing_since.lock() = Some(Instant::now());
         if failure.get().is_none()
-            && let Err(error) = commit(&database, &writes).map(|count| tally.set(count))
+            && let Err(error) = commit(&database, &writes)
         {
             let entries =
                 writes.iter().flatten().flat_map(|write| if let Write::Append(it) = write { &it[..] } else { &[] });
@@ -131,13 +125,8 @@ fn keep_writing(database: Database, mut tally: Tally, queued: mpsc::Receiver<(Ve
             done(failure.get().map_or(Ok(()), |error| Err(copy(error))));
         }
     }
-}
-
-/// How many writes the log in `dir` has had. It opens a copy in memory, so that it neither locks nor repairs the file.
-pub fn peek_at_writes(dir: &Path) -> Option<u64> {
-    let (bytes, memory) = (std::fs::read(dir.join(LOG_FILE)).ok()?, InMemoryBackend::new());
-    memory.set_len(bytes.len() as u64).and_then(|()| memory.write(0, &bytes)).ok()?;
-    commit(&open_database(memory).ok()?, &[]).ok()
+    drop(database);
+    closed.set(()).ok();
 }
 
 fn open_database(file: impl StorageBackend) -> Result<Database, redb::Error> {
@@ -146,18 +135,10 @@ fn open_database(file: impl StorageBackend) -> Result<Database, redb::Error> {
     Ok(builder.create_with_backend(file)?)
 }
 
-/// Returns how many writes the log has had.
-fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<u64, redb::Error> {
+fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
-    let count = {
-        let mut counts = transaction.open_table(WRITES)?;
-        let count = counts.get(())?.map_or(0, |count| count.value()).saturating_add(writes.len() as u64);
-        counts.insert((), count)?;
-        count
-    };
     {
         let (mut headers, mut entries) = (transaction.open_table(HEADER)?, transaction.open_table(ENTRIES)?);
-        let mut history = transaction.open_table(HISTORY)?;
         for write in writes.iter().flatten() {
             match write {
                 Write::Header(header) => drop(headers.insert((), seal(header).as_slice())?),
@@ -167,16 +148,10 @@ fn commit(database: &Database, writes: &[Vec<Write>]) -> Result<u64, redb::Error
                     }
                 }
                 Write::Remove(range) => entries.retain_in(range.clone(), |_, _| false)?,
-                Write::History(from, ids) => {
-                    for (position, id) in (*from as u64..).zip(ids) {
-                        history.insert(position, seal(id).as_slice())?;
-                    }
-                }
             }
         }
     }
-    transaction.commit()?;
-    Ok(count)
+    Ok(transaction.commit()?)
 }
 
 fn read(database: &Database) -> Result<Stored, redb::Error> {
@@ -187,11 +162,7 @@ fn read(database: &Database) -> Result<Stored, redb::Error> {
         let entry: Entry = unseal(row?.1.value())?;
         entries.insert(entry.log_id.index, entry);
     }
-    let mut history = History::default();
-    for row in transaction.open_table(HISTORY)?.iter()? {
-        history.push(unseal(row?.1.value())?);
-    }
-    Ok(Stored { header, entries, history })
+    Ok(Stored { header, entries })
 }
 
 fn copy(error: &io::Error) -> io::Error {

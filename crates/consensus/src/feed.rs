@@ -11,7 +11,7 @@ use crate::{local::LocalNode, types::Encoded};
 use bytes::Bytes;
 use corvid::B256;
 use futures::stream::{self, StreamExt};
-use ledger::{Revision, State};
+use ledger::{Generation, Revision, State};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, watch};
@@ -35,13 +35,15 @@ const LARGE_BYTES_PER_SECOND: f64 = 62.5e6;
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 /// A saved state that has missed more is given up for a snapshot, which mirrors can pass to one another.
-const MAX_MISSED_BYTES: usize = 2 << 20;
+pub const MAX_MISSED_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Follow {
     /// A random number, by which the mirror can [`Hurry`] this feed.
     pub id: u64,
     pub seen: Revision,
+    /// That of the state which it has seen.
+    pub generation: Generation,
     pub asks: Asks,
     /// Where the mirror would pass a large message on. Without it, the mirror is not sent to another either.
     pub address: Option<String>,
@@ -187,7 +189,9 @@ impl Subscriber {
     async fn next(&mut self) -> Option<Vec<Piece>> {
         let (LocalNode { replica, incoming, .. }, seen) = (&*self.outlet.local, self.follow.seen);
         let idle = Some(vec![(Bytes::new(), Ending::More)]);
-        if self.is_over || !self.outlet.serves(self.follow.asks) {
+        // Two generations that have one number also have the same revisions.
+        let (own, theirs) = (replica.view().record.generation, self.follow.generation);
+        if self.is_over || (own.number == theirs.number && own != theirs) || !self.outlet.serves(self.follow.asks) {
             return None;
         }
         if !self.large.is_empty() {

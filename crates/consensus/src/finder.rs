@@ -1,6 +1,7 @@
 //! Who leads, as far as this node knows, and by which way it answers.
 
 use crate::types::{Ballot, MemberInfo};
+use ledger::Generation;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -18,6 +19,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lead {
+    pub generation: Generation,
     pub ballot: Ballot,
     pub info: MemberInfo,
 }
@@ -33,7 +35,7 @@ pub struct Finder {
 }
 
 impl Finder {
-    /// The leader with the highest ballot heard of. It may be long gone.
+    /// The leader with the highest generation and ballot heard of. It may be long gone.
     pub fn newest(&self) -> Option<Lead> {
         self.newest.borrow().clone()
     }
@@ -48,7 +50,8 @@ impl Finder {
 
     pub fn note(&self, lead: Lead) {
         self.newest.send_if_modified(|newest| {
-            let is_news = newest.as_ref().is_none_or(|known| known.ballot <= lead.ballot && *known != lead);
+            let rank = |lead: &Lead| (lead.generation.number, lead.ballot);
+            let is_news = newest.as_ref().is_none_or(|known| rank(known) <= rank(&lead) && *known != lead);
             if is_news {
                 *newest = Some(lead);
                 *self.silent_since.lock() = Some(Instant::now());

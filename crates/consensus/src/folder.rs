@@ -1,6 +1,5 @@
 //! A member's folder: its format, the marks that `init` and operators leave in it, and checksums for what it holds.
 
-use crate::{conflict::Conflict, origin, tally};
 use net::durable;
 use serde::{Serialize, de::DeserializeOwned};
 use std::os::unix::fs::FileExt;
@@ -17,9 +16,10 @@ const EARLIER_VERSIONS: [&str; 4] = ["1", "2", "3", "4"];
 const FORMAT_PREFIX: &str = "format-";
 const FOUNDER: &str = "founder";
 const TRUSTED: &str = "trusted";
-const ACCEPTED_LOSS: &str = "accepted-loss";
 const DATA: &str = "raft";
+/// 0.4.0 and earlier noted a conflict in the folder.
 const CONFLICT: &str = "conflict";
+const SUPERSEDED: &str = "raft.superseded";
 const PROBE: &str = "probe";
 
 #[derive(Debug, thiserror::Error)]
@@ -30,14 +30,12 @@ pub enum StartError {
     Format { dir: PathBuf, found: String },
     #[error("{} holds no ledger", dir.display())]
     Empty { dir: PathBuf },
-    #[error("the member in {} has not stopped at a conflict. If the others have, start it so that it hears of that. If most members' disks are lost, --accept-loss gives up whatever only they had", dir.display())]
-    NoConflict { dir: PathBuf },
-    #[error(
-        "the ledger in {} is a copy, and may lack acknowledged changes: start the members that it waits for. If they are \
-        gone for good, --accept-loss gives up whatever only they had",
-        dir.display()
-    )]
-    Copy { dir: PathBuf },
+    #[error("the member in {} has stopped at a conflict: resolve that with the version that it ran, and then upgrade", dir.display())]
+    EarlierConflict { dir: PathBuf },
+    #[error(transparent)]
+    Archive(#[from] archive::Error),
+    #[error("another cluster has been restored from this one's archive, and has taken it over")]
+    TakenOver,
     #[error("no ledger node is configured")]
     NoFounders,
 }
@@ -57,26 +55,9 @@ pub fn log_file(dir: &Path) -> PathBuf {
     dir.join(DATA).join(crate::disk::LOG_FILE)
 }
 
-/// The operator's word that `dir` is not an older copy. It holds for one start, present or next, if that
-/// finds too few members to confirm the disk.
+/// The operator's word that the voters which the member in `dir` waits for are gone. It holds for one start, present or next.
 pub fn trust_disk(dir: &Path) -> Result<(), StartError> {
-    let folder = Folder::open_used(dir)?;
-    if folder.is_copy() || origin::is_behind(&folder.data()) {
-        return Err(StartError::Copy { dir: dir.into() });
-    }
-    folder.mark(TRUSTED)
-}
-
-/// The same for a folder that may be a copy. Whatever only the absent members have is given up.
-pub fn trust_copy(dir: &Path) -> Result<(), StartError> {
-    let folder = Folder::open_used(dir)?;
-    folder.mark(ACCEPTED_LOSS)?;
-    let data = folder.data();
-    if folder.is_copy() || origin::is_behind(&data) {
-        let adopted = tally::clear(&data).and_then(|()| origin::adopt(&data));
-        adopted.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
-    }
-    folder.mark(TRUSTED)
+    Folder::open_used(dir)?.mark(TRUSTED)
 }
 
 #[derive(Clone)]
@@ -91,10 +72,10 @@ impl Folder {
             let entry = entry.map_err(failed)?;
             match entry.file_name().to_string_lossy().strip_prefix(FORMAT_PREFIX) {
                 Some(FORMAT_VERSION) => return Ok(folder),
+                Some(found) if EARLIER_VERSIONS.contains(&found) && dir.join(CONFLICT).exists() => {
+                    return Err(StartError::EarlierConflict { dir: dir.into() });
+                }
                 Some(found) if EARLIER_VERSIONS.contains(&found) => {
-                    if found != "4" {
-                        origin::note_if_copied(&folder.data()).map_err(failed)?;
-                    }
                     fs::rename(entry.path(), dir.join(mark)).and_then(|()| durable::sync_dir(dir)).map_err(failed)?;
                     return Ok(folder);
                 }
@@ -123,43 +104,12 @@ impl Folder {
         self.unmark(FOUNDER)
     }
 
-    pub fn is_copy(&self) -> bool {
-        origin::is_copy(&self.data())
-    }
-
-    /// The operator's word does not pass to a copy that was taken while it stood.
     pub fn is_trusted(&self) -> bool {
-        self.0.join(TRUSTED).exists() && !self.is_copy()
+        self.0.join(TRUSTED).exists()
     }
 
     pub fn unmark_trusted(&self) -> io::Result<()> {
         self.unmark(TRUSTED)
-    }
-
-    pub fn has_accepted_loss(&self) -> bool {
-        self.0.join(ACCEPTED_LOSS).exists()
-    }
-
-    pub fn unmark_accepted_loss(&self) -> io::Result<()> {
-        self.unmark(ACCEPTED_LOSS)
-    }
-
-    pub fn conflict(&self) -> Result<Option<Conflict>, StartError> {
-        let path = self.0.join(CONFLICT);
-        // Earlier formats have no term.
-        let decode = |sealed: Vec<u8>| {
-            unseal(&sealed).or_else(|_| unseal(&sealed).map(|(nodes, index)| Conflict { nodes, index, term: 0 }))
-        };
-        let read = || path.try_exists()?.then(|| decode(fs::read(&path)?)).transpose();
-        read().map_err(|cause| StartError::Io { dir: path.clone(), cause })
-    }
-
-    pub fn mark_conflict(&self, conflict: &Conflict) -> io::Result<()> {
-        durable::write(&self.0.join(CONFLICT), &seal(conflict))
-    }
-
-    pub fn unmark_conflict(&self) -> io::Result<()> {
-        self.unmark(CONFLICT)
     }
 
     /// It tries, since a quota does not show in the free space.
@@ -175,6 +125,17 @@ impl Folder {
         let name = names.find(|name| !name.exists()).expect("there is no end of names");
         fs::rename(self.data(), &name)?;
         durable::sync_dir(&self.0).map(|()| name)
+    }
+
+    /// Removes the log and the snapshot in one step, once the record has all that counts of them.
+    pub fn clear(&self) -> io::Result<()> {
+        let superseded = self.0.join(SUPERSEDED);
+        if superseded.try_exists()? {
+            fs::remove_dir_all(&superseded)?;
+        }
+        fs::rename(self.data(), &superseded)?;
+        durable::create_dir(&self.data())?;
+        fs::remove_dir_all(superseded)
     }
 
     fn mark(&self, name: &str) -> Result<(), StartError> {

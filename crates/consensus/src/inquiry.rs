@@ -17,7 +17,7 @@ impl Consensus {
                 _ => Some(format!("{name} does not answer")),
             }
         };
-        let lines = join_all(self.member_addresses().into_iter().chain(own).map(inquire)).await;
+        let lines = join_all(self.local.member_addresses().into_iter().chain(own).map(inquire)).await;
         let mut lines = Vec::from_iter(lines.into_iter().flatten());
         lines.sort();
         lines

@@ -2,11 +2,12 @@
 
 use crate::local::{LocalMember, LocalNode};
 use crate::membership::{self, Claims};
-use crate::types::{Applied, Ballot, Encoded, LogId, MemberId, Metrics, Raft, Types};
-use crate::{conflict::Conflict, finder::Lead, reads::Position, witness::Testimony};
-use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, NodeName, Overseer, Request, Revision};
+use crate::reads::{AppliedState, Position};
+use crate::types::{Applied, Ballot, Encoded, LogId, MemberId, MemberInfo, Metrics, NOBODY, Raft, Types, Vote, seats};
+use crate::{conflict::Halt, finder::Lead, rule};
+use ledger::{Command, Generation, HEARTBEAT_INTERVAL, Heartbeat, NodeName, Overseer, Request, Voters};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant as _, ReadPolicy, errors::Fatal};
+use openraft::{ChangeMembers, Instant as _, ReadPolicy, errors::Fatal, raft::VoteRequest};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -48,26 +49,16 @@ pub enum Ask {
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
     Applied(Applied),
-    Read(Revision),
+    Read(Box<AppliedState>),
     Heard,
     Position(Box<Position>),
     Elsewhere(Option<Lead>),
     Problem(Option<String>),
 }
 
-/// A node that kept running remembers what members' disks may have forgotten, so both sides say what they know.
-#[derive(Serialize, Deserialize)]
-pub struct Question {
-    pub ask: Ask,
-    pub from: NodeName,
-    pub committed: Option<LogId>,
-    /// The same from before the sender's start.
-    pub remembered: Option<LogId>,
-}
-
-impl net::Call for Question {
+impl net::Call for Ask {
     const NAME: &'static str = "ledger.ask";
-    type Reply = Result<(Answer, Option<LogId>), Conflict>;
+    type Reply = Result<Answer, Halt>;
 }
 
 /// What a leader has heard since it took over from another.
@@ -80,53 +71,25 @@ pub struct LeaderState {
 }
 
 impl LocalNode {
-    pub async fn answer(
-        &self,
-        Question { ask, from, committed, remembered }: Question,
-    ) -> <Question as net::Call>::Reply {
+    pub async fn answer(&self, ask: Ask) -> Result<Answer, Halt> {
         self.alarm.check()?;
-        if matches!(ask, Ask::Problem) {
-            return Ok((Answer::Problem(self.vitals.problem(PROBLEM_KEY)), None));
-        }
-        if let Ask::Forward(ballot, ask) = ask {
-            return self.forward(ballot, Question { ask: *ask, from, committed, remembered }).await;
-        }
-        let elsewhere = || Answer::Elsewhere(self.leader.newest());
-        let Some(member) = self.member() else { return Ok((elsewhere(), None)) };
-        let told = Testimony::of(&from, committed.max(remembered.filter(|id| !member.has_overruled(id))));
-        let heard = member.heard();
-        let testimonies = || told.iter().chain(heard.iter().filter(|heard| !member.has_overruled(&heard.committed)));
-        let compare = || testimonies().try_for_each(|said| member.compare(&said.witness, &[said.committed]));
-        compare()?;
-        member.hear_of(told.clone());
-        let answer = match ask {
-            Ask::Position => member.position().map(|position| Answer::Position(position.into())),
-            ask => self.answer_as_leader(&member, ask).await,
+        let answer = match (ask, self.member()) {
+            (Ask::Problem, _) => Some(Answer::Problem(self.vitals.problem(PROBLEM_KEY))),
+            (Ask::Forward(ballot, ask), _) => return self.forward(ballot, *ask).await,
+            (Ask::Position, Some(member)) => self.position(&member).map(|position| Answer::Position(position.into())),
+            (ask, Some(member)) => self.answer_as_leader(&member, ask).await,
+            (_, None) => None,
         };
-        let answer = answer.unwrap_or_else(elsewhere);
-        // A leader that a quorum confirms has everything that was committed before.
-        let is_missing = |said: &&Testimony| member.log.committed() < Some(said.committed);
-        if let Some(said) = testimonies().filter(is_missing).max()
-            && (matches!(answer, Answer::Read(_)) || self.answer_as_leader(&member, Ask::Read).await.is_some())
-            && is_missing(&said)
-        {
-            return Err(member.conflict_with(said.witness.clone(), said.committed));
-        }
-        // The caller will forget its own in favour of this one, so it is compared with what was committed meanwhile too.
-        let own = member.log.committed();
-        compare().map(|()| (answer, own))
+        Ok(answer.unwrap_or_else(|| Answer::Elsewhere(self.leader.newest())))
     }
 
     async fn answer_as_leader(&self, member: &LocalMember, ask: Ask) -> Option<Answer> {
         let raft = member.raft.get()?;
         match ask {
-            Ask::Submit(request) => {
-                self.skip_first(raft).await?;
-                raft.client_write(request).await.ok()?.data.map(Answer::Applied)
-            }
+            Ask::Submit(request) => raft.client_write(request).await.ok()?.data.map(Answer::Applied),
             Ask::Read => {
                 raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
-                Some(Answer::Read(self.replica.revision()))
+                Some(Answer::Read(member.applied.lock().clone().into()))
             }
             Ask::Beat(heartbeat, id) => {
                 let mut leading = member.leader_state.lock();
@@ -149,7 +112,7 @@ impl LocalNode {
     /// Follows Raft's changes of leader, and does the leader's work when it falls to this member, until Raft stops.
     pub async fn follow_leadership(&self, member: &Arc<LocalMember>, raft: &Raft) -> Fatal<Types> {
         loop {
-            let lead = lead_in(&raft.metrics().borrow_watched());
+            let lead = lead_in(&raft.metrics().borrow_watched(), member.generation);
             let is_mine = lead.as_ref().is_some_and(|lead| lead.ballot.node_id == member.id);
             if let Some(lead) = &lead {
                 // Kept on re-election, or a member in a crash loop would keep resetting every timeout.
@@ -162,8 +125,9 @@ impl LocalNode {
             }
             let ballot = lead.as_ref().map(|lead| lead.ballot);
             tokio::select! {
-                changed = until_changed(raft, &lead) => if let Err(fatal) = changed { return fatal },
+                changed = until_changed(raft, &lead, member.generation) => if let Err(fatal) = changed { return fatal },
                 () = self.lead(member, raft, ballot), if is_mine => {}
+                never = self.keep_recording(member, raft), if is_mine => match never {},
             }
         }
     }
@@ -196,7 +160,7 @@ impl LocalNode {
                 member.note_contact();
             } else if unanswered.min(awake_since.elapsed()) > UNANSWERED_AFTER {
                 tracing::warn!("most of the ledger's members do not answer this leader, so it resigns");
-                member.resign().await.ok();
+                resign(raft, member.id).await;
             }
             let (commands, change) = {
                 let mut leading = member.leader_state.lock();
@@ -212,6 +176,7 @@ impl LocalNode {
                 let state = self.replica.view();
                 let (is_heard, listening) = (|name: &_| leading.hears(name), awake_since.elapsed());
                 let change = membership::next_change(&metrics, &state.nodes, &leading.claims, is_heard, listening);
+                let change = change.filter(|change| may_follow_record(change, &metrics, &state.record.voters));
                 (leading.overseer.decide(&state, leading.began.elapsed()), change)
             };
             while changes.try_join_next().is_some() {}
@@ -239,6 +204,26 @@ impl LeaderState {
     }
 }
 
+/// The voters' names stay within one change of the record's. So a reader knows whom the next generation's founders count.
+fn may_follow_record(change: &ChangeMembers<MemberId, MemberInfo>, metrics: &Metrics, recorded: &Voters) -> bool {
+    let ChangeMembers::ReplaceAllVoters(wanted) = change else { return true };
+    let membership = metrics.membership_config.membership();
+    let present = rule::names(&seats(membership));
+    let wanted = wanted.iter().filter_map(|id| Some(membership.get_node(id)?.name.clone())).collect();
+    present == *recorded || present.contains(&wanted)
+}
+
+/// Gives up the ballot of the member `id`, if it has one, by voting for nobody. Raft has no call for that.
+async fn resign(raft: &Raft, id: MemberId) {
+    if let Ok(vote) = raft.with_raft_state(|state| *state.vote_ref()).await
+        && vote.leader_id.node_id == id
+    {
+        let nobody = Vote::new(vote.leader_id.term, NOBODY);
+        let last_log_id = Some(LogId::new(nobody.leader_id, 0));
+        raft.vote(VoteRequest { vote: nobody, last_log_id, leadership_transfer_from: Some(vote) }).await.ok();
+    }
+}
+
 /// Passes the leadership to the voter that answered last, if any still does.
 async fn hand_over(raft: Raft, metrics: Metrics) {
     let acks = metrics.heartbeat.unwrap_or_default();
@@ -250,18 +235,18 @@ async fn hand_over(raft: Raft, metrics: Metrics) {
     }
 }
 
-fn lead_in(metrics: &Metrics) -> Option<Lead> {
+fn lead_in(metrics: &Metrics, generation: Generation) -> Option<Lead> {
     let info = metrics.membership_config.get_node(&metrics.current_leader?)?.clone();
-    Some(Lead { ballot: metrics.vote.leader_id, info })
+    Some(Lead { generation, ballot: metrics.vote.leader_id, info })
 }
 
-async fn until_changed(raft: &Raft, known: &Option<Lead>) -> Result<(), Fatal<Types>> {
+async fn until_changed(raft: &Raft, known: &Option<Lead>, generation: Generation) -> Result<(), Fatal<Types>> {
     let mut metrics = raft.metrics();
     loop {
         {
             let now = metrics.borrow_watched();
             now.running_state.clone()?;
-            if lead_in(&now) != *known {
+            if lead_in(&now, generation) != *known {
                 return Ok(());
             }
         }

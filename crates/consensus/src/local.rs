@@ -1,140 +1,128 @@
 //! What the parts of this crate share: one [`LocalNode`] for the node, and a [`LocalMember`] for each start of its member.
 
-use crate::answers::MemberState;
 use crate::conflict::Alarm;
 use crate::machine::{Machine, SnapshotFile};
-use crate::types::{LogId, MemberId, Raft};
-use crate::whereabouts::Whereabouts;
-use crate::witness::Testimony;
+use crate::record::{RecordLog, watch::Looks};
+use crate::rule::Activity;
+use crate::types::{MemberId, MemberInfo, Membership, Raft};
 use crate::{finder::Finder, incoming::Incoming, leader::LeaderState, log::Log, reads::AppliedState, replica::Replica};
-use ledger::{NodeInfo, NodeName, Vitals};
+use ledger::{Generation, Mark, NodeInfo, NodeName, Vitals};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock, atomic::AtomicBool};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::{sync::SetOnce, time::Instant};
+use tokio::time::Instant;
 
 /// Silence of the leader after which a member may be behind, and stops feeding mirrors.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(600);
 
 pub struct LocalNode {
     pub node: NodeInfo,
+    pub cluster: String,
     pub founders: Vec<(NodeName, String)>,
     pub peers: net::Peers,
+    pub record: RecordLog,
     pub vitals: Vitals,
     pub replica: Arc<Replica>,
     pub leader: Finder,
     pub phase: Mutex<Phase>,
     pub alarm: Alarm,
-    /// The last entry that any member has told this node is committed.
-    pub witnessed: Mutex<Option<LogId>>,
-    /// The same from before this start: see `witness`.
-    pub remembered: Option<LogId>,
     pub has_joined: AtomicBool,
+    /// Whether a later process has registered under its name, and is up.
+    pub is_displaced: AtomicBool,
     pub incoming: Incoming,
-    /// The number that the ledger's versions have yet to skip to: see `accepted_loss`.
-    pub owed_skip: tokio::sync::watch::Sender<Option<u64>>,
+    /// The members that have asked for its standing, and where they said that they are.
+    pub callers: Mutex<BTreeMap<NodeName, MemberInfo>>,
+    /// It knows that the generations up to this number are over.
+    pub ended: AtomicU64,
+    /// The number of the last generation in which this process has run a member.
+    pub last_run: AtomicU64,
 }
 
 pub enum Phase {
     /// The disk is being read, or the node lacks the ledger role.
     Closed,
     Open(Arc<LocalMember>),
-    Failed,
-    /// The member has started elsewhere, so this process never runs it again.
-    Replaced,
+    Stopped,
 }
 
 /// One start of this node's member.
 pub struct LocalMember {
     pub id: MemberId,
-    /// The random number of this start.
-    pub start: u64,
-    /// Set once it hears that a later start has ended this one: see `restart`.
-    pub replaced: SetOnce<()>,
-    pub address: String,
-    pub whereabouts: Whereabouts,
+    /// That of its log.
+    pub generation: Generation,
     pub log: Log,
     pub snapshot: Arc<SnapshotFile>,
     pub applied: Arc<Mutex<AppliedState>>,
-    /// Whether it started on a copy of its files: see `origin`.
-    pub is_copy: bool,
-    /// Those that have announced themselves since its start last looked.
-    pub callers: Mutex<BTreeMap<NodeName, MemberState>>,
-    /// The last commit that it was told of before it had caught up. The witness may be gone when a leader can check it.
-    heard: Mutex<Option<Testimony>>,
-    /// Set once enough members have answered.
+    /// How it stands until it runs Raft.
+    pub fitness: Mutex<Activity>,
     pub raft: OnceLock<Raft>,
-    pub floor: Mutex<Option<LogId>>,
-    pub learning: tokio::sync::Mutex<()>,
     pub leader_state: Mutex<Option<LeaderState>>,
-    pub alarm: Alarm,
-    contact: Mutex<Instant>,
+    pub looks: Mutex<Looks>,
+    /// When it last heard from a leader, or else was opened or began to run, and whether it was the first.
+    contact: Mutex<(Instant, bool)>,
 }
 
 impl LocalMember {
-    pub fn new(log: Log, machine: &Machine, node: &NodeInfo, alarm: Alarm, is_copy: bool, start: u64) -> Self {
+    pub fn new(log: Log, machine: &Machine, generation: Generation) -> Self {
         Self {
             id: log.header().id,
-            start,
-            replaced: SetOnce::new(),
-            address: node.address.clone(),
-            whereabouts: Whereabouts::default(),
+            generation,
             log,
             snapshot: machine.snapshot.clone(),
             applied: machine.shown.clone(),
-            is_copy,
-            callers: Mutex::default(),
-            heard: Mutex::default(),
+            fitness: Activity::Unfit.into(),
             raft: OnceLock::new(),
-            floor: Mutex::default(),
-            learning: Default::default(),
             leader_state: Mutex::default(),
-            alarm,
-            contact: Mutex::new(Instant::now()),
+            looks: Mutex::default(),
+            contact: Mutex::new((Instant::now(), false)),
         }
     }
 
-    /// Whether its log has reached its floor since it started, and so holds whatever it has acknowledged.
-    pub fn is_caught_up(&self) -> bool {
-        self.raft.get().is_some_and(|raft| raft.runtime_config().is_elect_enabled())
+    pub fn start(&self, raft: Raft) -> &Raft {
+        *self.contact.lock() = (Instant::now(), false);
+        self.raft.get_or_init(|| raft)
     }
 
-    pub fn hear_of(&self, testimony: Option<Testimony>) {
-        if !self.is_caught_up() {
-            let mut heard = self.heard.lock();
-            *heard = testimony.max(heard.take());
+    /// The latest in its log, committed or not.
+    pub fn membership(&self) -> Membership {
+        // The log before the snapshot: a purge in between then only moves entries from the one to the other.
+        let (in_log, snapshot) = (self.log.last_membership(), self.snapshot.meta());
+        match in_log {
+            Some((at, membership)) if Some(at) > snapshot.last_log_id => membership,
+            _ => snapshot.last_membership.membership().clone(),
         }
     }
 
-    pub fn heard(&self) -> Option<Testimony> {
-        let heard = self.heard.lock().clone();
-        heard.filter(|heard| !self.has_overruled(&heard.committed))
+    pub fn listed(&self) -> Vec<MemberInfo> {
+        self.membership().nodes().map(|(_, info)| info.clone()).collect()
+    }
+
+    /// The last entry that its files show to have been in the record.
+    pub fn remembered(&self) -> Mark {
+        let (in_log, applied) = (self.log.last_recorded(), self.applied.lock().recorded);
+        in_log.filter(|mark| mark.number > applied.number).unwrap_or(applied)
     }
 
     pub fn note_contact(&self) {
-        *self.contact.lock() = Instant::now();
+        *self.contact.lock() = (Instant::now(), true);
     }
 
     pub fn is_in_touch(&self) -> bool {
-        self.raft.get().is_some() && self.contact.lock().elapsed() < CONTACT_TIMEOUT
+        let (at, has_heard) = *self.contact.lock();
+        has_heard && at.elapsed() < CONTACT_TIMEOUT
+    }
+
+    /// Whether it should have heard from a leader by now, and has not.
+    pub fn is_left_out(&self) -> bool {
+        self.contact.lock().0.elapsed() >= CONTACT_TIMEOUT
     }
 }
 
 impl LocalNode {
     pub fn member(&self) -> Option<Arc<LocalMember>> {
         if let Phase::Open(member) = &*self.phase.lock() { Some(member.clone()) } else { None }
-    }
-
-    pub fn witness(&self, committed: Option<LogId>) {
-        let mut witnessed = self.witnessed.lock();
-        *witnessed = committed.max(*witnessed);
-    }
-
-    /// Where a member that knows of no other may ask.
-    pub fn contacts(&self) -> Vec<String> {
-        let leader = self.leader.newest().map(|lead| lead.info.callee());
-        self.founders.iter().map(|(name, address)| name.at(address)).chain(leader).collect()
     }
 
     /// Whether Raft is keeping this node's view fresh.
@@ -146,8 +134,23 @@ impl LocalNode {
     pub fn is_left_out(&self) -> bool {
         match &*self.phase.lock() {
             Phase::Closed => false,
-            Phase::Open(member) => member.contact.lock().elapsed() >= CONTACT_TIMEOUT,
-            Phase::Failed | Phase::Replaced => true,
+            Phase::Open(member) => member.is_left_out(),
+            Phase::Stopped => true,
         }
+    }
+
+    /// Where the other members may be found, each as `name@address`.
+    pub fn member_addresses(&self) -> Vec<String> {
+        let view = self.replica.view();
+        let listed = view.nodes.iter().map(|node| &node.info).filter(|info| info.roles.ledger);
+        let listed = listed.map(|info| (info.name.clone(), info.address.clone()));
+        // After a start, its configuration and its own log may know of moves that the view does not show yet.
+        let is_in_doubt = !self.leader.is_answering();
+        let is_unknown = |name| (is_in_doubt || view.nodes.get(name).is_none()) && !view.nodes.is_removed(name);
+        let founders = self.founders.iter().filter(|(name, _)| is_unknown(name)).cloned();
+        let logged = self.member().filter(|_| is_in_doubt).map_or(Vec::new(), |member| member.listed());
+        let others = logged.into_iter().chain(self.leader.newest().map(|lead| lead.info));
+        let all = BTreeSet::from_iter(listed.chain(founders).chain(others.map(|info| (info.name, info.address))));
+        all.iter().filter(|(name, _)| *name != self.node.name).map(|(name, address)| name.at(address)).collect()
     }
 }

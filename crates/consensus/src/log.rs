@@ -1,8 +1,8 @@
 //! Raft's log. It is read from memory, and every change goes on to the disk in the same order.
 
 use crate::disk::{Disk, Header, Write};
-use crate::history::History;
-use crate::types::{Ballot, Entry, LogId, Membership, Types, Vote};
+use crate::types::{Encoded, Entry, LogId, Membership, Types, Vote};
+use ledger::Mark;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::{EntryPayload, OptionalSend};
 use parking_lot::Mutex;
@@ -25,37 +25,20 @@ pub struct Log {
 struct Memory {
     header: Header,
     entries: BTreeMap<u64, Entry>,
-    history: History,
-    /// The first position in the history that has changed since it was last written.
-    unsaved_from: Option<usize>,
     election_ends: Instant,
 }
 
-impl Memory {
-    fn commit(&mut self, id: LogId) {
-        let first_new = self.history.last().map_or(0, |last| last.index + 1);
-        if id.index < first_new {
-            return;
-        }
-        let changed = self.history.ids().len().saturating_sub(1);
-        self.unsaved_from.get_or_insert(changed);
-        // Entries below a hole were overruled by a snapshot, and are about to be purged.
-        let held = (first_new..id.index).rev().map_while(|index| Some(self.entries.get(&index)?.log_id));
-        held.collect::<Vec<_>>().into_iter().rev().chain([id]).for_each(|id| self.history.push(id));
-    }
-
-    fn unsaved_history(&mut self) -> Option<Write> {
-        self.unsaved_from.take().map(|from| Write::History(from, self.history.ids()[from..].to_vec()))
-    }
+fn request(entry: &Entry) -> Option<&Encoded> {
+    if let EntryPayload::Normal(request) = &entry.payload { Some(request) } else { None }
 }
 
 pub fn size(entry: &Entry) -> usize {
-    if let EntryPayload::Normal(request) = &entry.payload { request.0.len() } else { 0 }
+    request(entry).map_or(0, |request| request.0.len())
 }
 
 impl Log {
-    pub fn new(disk: Disk, header: Header, entries: BTreeMap<u64, Entry>, history: History) -> Self {
-        let memory = Memory { header, entries, history, unsaved_from: None, election_ends: Instant::now() };
+    pub fn new(disk: Disk, header: Header, entries: BTreeMap<u64, Entry>) -> Self {
+        let memory = Memory { header, entries, election_ends: Instant::now() };
         Self { memory: Arc::new(Mutex::new(memory)), disk: Arc::new(disk) }
     }
 
@@ -74,47 +57,16 @@ impl Log {
         synced.await.map_err(io::Error::other)?
     }
 
-    pub fn history(&self) -> History {
-        self.memory.lock().history.clone()
-    }
-
-    pub fn committed(&self) -> Option<LogId> {
-        self.memory.lock().history.last()
-    }
-
-    /// Notes that the entries through `id` are committed. The next append saves that, or [`Log::save_history`].
-    pub fn commit(&self, id: LogId) {
-        self.memory.lock().commit(id);
-    }
-
-    /// Takes the history of a snapshot that ends at `end` from the leader that sent it.
-    pub fn adopt_history(&self, history: &History, end: LogId) {
-        let mut memory = self.memory.lock();
-        memory.history.merge(history, end);
-        memory.unsaved_from = Some(0);
-    }
-
-    /// Returns when the history is synced, if it had changed.
-    pub async fn save_history(&self) -> io::Result<()> {
-        let (done, synced) = oneshot::channel();
-        {
-            let mut memory = self.memory.lock();
-            let Some(write) = memory.unsaved_history() else { return Ok(()) };
-            self.disk.write(vec![write], |result| drop(done.send(result)));
-        }
-        synced.await.map_err(io::Error::other)?
-    }
-
-    /// The first of some committed IDs that contradicts what is committed here.
-    pub fn first_contradiction(&self, ids: &[LogId]) -> Option<LogId> {
-        self.memory.lock().history.first_contradiction(ids.iter().copied())
-    }
-
-    /// The first of a leader's IDs for which Raft would remove a committed entry. A deposed leader's may well differ
-    /// from what was committed since, but Raft refuses those.
-    pub fn first_overruling(&self, leader: Ballot, ids: impl Iterator<Item = LogId>) -> Option<LogId> {
+    /// The requests past the entry `id`, committed or not.
+    pub fn requests_after(&self, id: Option<LogId>) -> Vec<Encoded> {
         let memory = self.memory.lock();
-        memory.history.first_contradiction(ids).filter(|_| leader >= memory.header.vote.leader_id)
+        let entries = memory.entries.range(id.map_or(0, |id| id.index + 1)..);
+        entries.filter_map(|(_, entry)| request(entry)).cloned().collect()
+    }
+
+    /// The last entry of the record that any request here says is there. That is so whether or not it is committed.
+    pub fn last_recorded(&self) -> Option<Mark> {
+        self.memory.lock().entries.values().rev().filter_map(request).find_map(|it| ledger::stored::recorded(&it.0))
     }
 
     /// Whether the election that this member last voted in may still be waiting for disks as slow as its own.
@@ -186,11 +138,6 @@ impl RaftLogStorage<Types> for Log {
         Ok(())
     }
 
-    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
-        committed.into_iter().for_each(|id| self.commit(id));
-        Ok(())
-    }
-
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + OptionalSend,
@@ -198,13 +145,7 @@ impl RaftLogStorage<Types> for Log {
         let entries: Vec<Entry> = entries.into_iter().collect();
         let mut memory = self.memory.lock();
         memory.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
-        for id in entries.iter().filter_map(crate::witness::attested_by) {
-            if memory.entries.get(&id.index).is_some_and(|entry| entry.log_id == id) {
-                memory.commit(id);
-            }
-        }
-        let writes = memory.unsaved_history().into_iter().chain([Write::Append(entries)]).collect();
-        self.disk.write(writes, |result| flushed.io_completed(result));
+        self.disk.write(vec![Write::Append(entries)], |result| flushed.io_completed(result));
         Ok(())
     }
 

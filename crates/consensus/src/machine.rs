@@ -3,11 +3,11 @@
 use crate::folder::{checked, seal, unseal};
 use crate::reads::AppliedState;
 use crate::replica::{self, Replica};
-use crate::types::{LogId, SnapshotMeta, Types};
+use crate::types::{Encoded, LogId, Membership, SnapshotMeta, Types, Vote};
 use crate::unreadable::failed_read;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use ledger::stored::Versioned;
+use ledger::{Generation, State, stored::Versioned};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, StoredMembership};
@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
 use std::{fs, io, sync::Arc, time::Instant};
 use tokio::task::spawn_blocking;
+
+const FILE: &str = "snapshot";
 
 pub type Snapshot = SnapshotOf<Types, Contents>;
 
@@ -76,7 +78,7 @@ pub struct Machine {
 impl Machine {
     /// Loads the snapshot in `dir`, if there is one.
     pub fn open(dir: &Path, replica: Arc<Replica>) -> io::Result<Self> {
-        let snapshot = SnapshotFile { path: dir.join("snapshot"), meta: Mutex::default(), unsaved: Mutex::default() };
+        let snapshot = SnapshotFile { path: dir.join(FILE), meta: Mutex::default(), unsaved: Mutex::default() };
         let (applied, state) =
             if snapshot.path.try_exists()? { decode(&snapshot.read()?)? } else { Default::default() };
         *snapshot.meta.lock() = applied.clone();
@@ -86,9 +88,38 @@ impl Machine {
         Ok(machine)
     }
 
+    /// Writes the snapshot from which a generation starts. Its log begins after that, so every other member is sent it.
+    pub fn write_first(dir: &Path, state: State, membership: Membership) -> io::Result<()> {
+        let last_log_id = Some(LogId::new(Vote::new(0, 0).leader_id, 1));
+        let meta = SnapshotMeta { last_log_id, last_membership: StoredMembership::new(last_log_id, membership) };
+        net::durable::write(&dir.join(FILE), &seal(&(meta, Versioned::from(state))))
+    }
+
+    /// Number 0 for an empty folder, or one of 0.4.0 or earlier.
+    pub fn generation(&self) -> Generation {
+        self.state.current().map(|state| state.record.generation).unwrap_or_default()
+    }
+
+    pub fn last_applied(&self) -> Option<LogId> {
+        self.applied.last_log_id
+    }
+
+    /// The state that `requests` would lead to. Nothing sees it.
+    pub async fn after(&self, requests: Vec<Encoded>) -> io::Result<Versioned> {
+        let mut state = self.state.clone();
+        replica::advance(&Arc::new(Replica::new(false)), &mut state, requests).await.map(|_| state)
+    }
+
     fn show(&self) {
-        let (entry, membership) = (self.applied.last_log_id, self.applied.last_membership.membership().clone());
-        *self.shown.lock() = AppliedState { entry, membership, revision: self.state.revision() };
+        let record = self.state.current().map(|state| &state.record);
+        *self.shown.lock() = AppliedState {
+            generation: self.generation(),
+            entry: self.applied.last_log_id,
+            membership: self.applied.last_membership.membership().clone(),
+            revision: self.state.revision(),
+            recorded: record.map(|record| record.head).unwrap_or_default(),
+            recorded_voters: record.map(|record| record.voters.clone()).unwrap_or_default(),
+        };
     }
 }
 

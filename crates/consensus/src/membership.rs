@@ -73,13 +73,6 @@ pub fn next_change(
         return Some(ChangeMembers::SetNodes([claim].into()));
     }
 
-    let is_vacated = |id: &MemberId, name: &NodeName| {
-        nodes.is_removed(name)
-            || nodes.get(name).is_some_and(|node| !node.info.roles.ledger)
-            || claim_of(name).is_some_and(|(claimed, _)| claimed != *id)
-    };
-    let vacated: BTreeSet<MemberId> =
-        membership.nodes().filter(|(id, info)| is_vacated(id, &info.name)).map(|(id, _)| *id).collect();
     let silence = |id: &MemberId| {
         let answered = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(id)?);
         if *id == metrics.id { Duration::ZERO } else { answered.map_or(Duration::MAX, |at| at.into_inner().elapsed()) }
@@ -90,8 +83,21 @@ pub fn next_change(
         let matched = metrics.replication.as_ref().and_then(|progress| *progress.get(id)?);
         matched.is_some_and(|matched| Some(matched.index + PROMOTION_LAG) >= metrics.last_log_index)
     };
+    let is_ready = |id: &MemberId| is_live(id) && is_caught_up(id);
+    // A voter that has restarted keeps its seat until its new member can take that, in one change.
+    let is_vacated = |id: &MemberId, name: &NodeName| {
+        nodes.is_removed(name)
+            || nodes.get(name).is_some_and(|node| !node.info.roles.ledger)
+            || claim_of(name).is_some_and(|(new, _)| new != *id && (!voters.contains(id) || is_ready(&new)))
+    };
+    let vacated: BTreeSet<MemberId> =
+        membership.nodes().filter(|(id, info)| is_vacated(id, &info.name)).map(|(id, _)| *id).collect();
+    let name = |id: &MemberId| membership.get_node(id).map(|info| &info.name);
+    let has_seat =
+        |id: &MemberId| voters.iter().filter(|voter| name(voter) == name(id)).map(|it| vacated.contains(it)).min();
     let standing = |id: &MemberId| match voters.contains(id) {
-        false => (is_live(id) && is_caught_up(id)).then_some(Standing::Standby),
+        false if let Some(is_free) = has_seat(id) => (is_free && is_ready(id)).then_some(Standing::Voter),
+        false => is_ready(id).then_some(Standing::Standby),
         true if *id == metrics.id => Some(Standing::Leader),
         true if is_live(id) => Some(Standing::Voter),
         true if silence(id).min(listening) < GONE_AFTER => Some(Standing::Silent),

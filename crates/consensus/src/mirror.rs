@@ -43,7 +43,12 @@ pub async fn run(consensus: Arc<Consensus>, dir: PathBuf) {
     }
     let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
     loop {
-        mirror.try_members().await;
+        // Another generation's state would replace all that this node remembers of the record.
+        let own = local.replica.view().record.generation;
+        let is_elsewhere = own.number > 0 && local.leader.current().is_none_or(|lead| lead.generation != own);
+        if !is_elsewhere || local.node.roles.ledger || local.may_forget_view().await {
+            mirror.try_members().await;
+        }
         let latest = Instant::now() + LEADERLESS_INTERVAL;
         sleep(RETRY_INTERVAL).await;
         while !local.leader.is_answering() && Instant::now() < latest {
@@ -94,7 +99,8 @@ impl Mirror {
         let local = self.consensus.local.clone();
         let mut state = Versioned::from(State::clone(&local.replica.view()));
         let own = self.takes_referrals.then(|| local.node.callee());
-        let follow = Follow { id, seen: state.revision(), asks, address: own };
+        let generation = state.current().map(|state| state.record.generation).unwrap_or_default();
+        let follow = Follow { id, seen: state.revision(), generation, asks, address: own };
         let mut pieces = local.peers.stream(address, &follow, 2 * MAX_PATIENCE);
         let (mut last_bytes, mut whole, mut relay, mut snapshot) = (Instant::now(), Vec::new(), None, None);
         while self.is_needed() {

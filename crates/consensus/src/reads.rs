@@ -1,29 +1,33 @@
 //! Confirming reads: finding a revision that includes everything committed so far.
 //!
-//! The leader is asked first. If it is slow to answer, the voters are asked how far their logs go. A committed entry is
-//! in the log of some member of every majority. So if no log of a majority goes past what one member has applied, that
-//! member's state has every committed entry, whoever leads. Time decides only whom to ask.
+//! That takes two things. First, the revision within a generation. The leader gives it, or else the voters tell how far
+//! their logs go. A committed entry is in the log of some member of every majority. So if no log of a majority goes past
+//! what one member has applied, that member's state has every committed entry, whoever leads.
 //!
-//! A member says nothing until it has caught up since its start, as its disk may have lost what it acknowledged. Nor does
-//! one whose log lacks a commit that it was told of meanwhile. The majority must know of the same starts, which keeps a
-//! process out of it whose member has started elsewhere.
+//! Second, that no later generation has begun. Enough voters vouch for that, or else the reader looks at the record.
 
 use crate::leader::{Answer, Ask};
-use crate::local::LocalMember;
-use crate::types::{LogId, MemberId, Membership};
-use crate::{Consensus, client::READ_PATIENCE, membership::is_majority, transport::timeout_for};
-use ledger::Revision;
+use crate::local::{LocalMember, LocalNode};
+use crate::record::watch::Look;
+use crate::types::{LogId, MemberId, Membership, seats};
+use crate::{Consensus, client::READ_PATIENCE, membership::is_majority, rule, transport::timeout_for};
+use ledger::{Generation, Mark, NodeName, Revision, Voters};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-/// How long the leader has before the voters are asked too, and they before they are asked again.
+/// The pause before a member is asked again, or one that is not known to vote is asked at all.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 
 /// The pause doubles up to this, since hundreds of nodes may be asking members that have an election to hold.
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+
+/// How long voters that are up have to vouch, before the reader looks at the record.
+const VOUCH_PATIENCE: Duration = Duration::from_millis(100);
+
+/// The pause before any reader calls a member that did not answer.
+const FAILURE_PAUSE: Duration = Duration::from_millis(25);
 
 /// Callers of [`ledger::Ledger::confirmed_view`], each waiting for a revision.
 pub type Readers = mpsc::UnboundedSender<oneshot::Sender<Revision>>;
@@ -32,114 +36,174 @@ pub type Readers = mpsc::UnboundedSender<oneshot::Sender<Revision>>;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Position {
     pub id: MemberId,
-    /// The digest of the starts that it knows of.
-    pub starts: u64,
+    pub name: NodeName,
+    pub generation: Generation,
     /// The index of the last entry in its log.
     pub last: Option<u64>,
     pub applied: AppliedState,
+    /// Whether it has lately looked for a later generation, and knows of none.
+    pub vouches: bool,
 }
 
 /// The last entry that a member has applied, and what held as of that entry.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct AppliedState {
+    pub generation: Generation,
     pub entry: Option<LogId>,
     pub membership: Membership,
     pub revision: Revision,
+    pub recorded: Mark,
+    pub recorded_voters: Voters,
 }
 
-impl LocalMember {
-    pub fn position(&self) -> Option<Position> {
-        if !self.is_caught_up() || self.heard().is_some_and(|heard| self.log.last() < Some(heard.committed)) {
-            return None;
-        }
+impl AppliedState {
+    fn is_vouched_for(&self, vouches: impl Fn(&NodeName) -> bool) -> bool {
+        rule::is_vouched_for(&(&rule::names(&seats(&self.membership)) | &self.recorded_voters), vouches)
+    }
+}
+
+impl LocalNode {
+    pub fn position(&self, member: &LocalMember) -> Option<Position> {
+        member.raft.get()?;
         // The log first: a snapshot in between then only moves entries from the one to the other.
-        let last = self.log.last().map(|id| id.index);
+        let last = member.log.last().map(|id| id.index);
+        let (applied, vouches) = (member.applied.lock().clone(), self.vouches(member));
         Some(Position {
-            id: self.id,
-            starts: self.log.header().starts.digest(),
+            id: member.id,
+            name: self.node.name.clone(),
+            generation: member.generation,
             last,
-            applied: self.applied.lock().clone(),
+            applied,
+            vouches,
         })
     }
 }
 
-/// The revision that `positions` confirm, all of which were given after the read began.
+/// The state that `positions` confirm within their generation, all of which were given after the read began.
 ///
 /// A change of the members is itself an entry that a majority of the earlier ones must have, so none can be missed.
-fn confirmed_by(positions: &[Position], witnessed: Option<LogId>) -> Option<Revision> {
-    let best = positions.iter().map(|position| &position.applied).max_by_key(|applied| applied.entry)?;
+fn confirmed_by(positions: &[Position]) -> Option<&AppliedState> {
+    let best = positions.iter().map(|it| &it.applied).max_by_key(|it| (it.generation.number, it.entry))?;
     let end = Some(best.entry?.index);
-    let has_no_more = |id: &MemberId| positions.iter().any(|position| position.id == *id && position.last <= end);
+    let has_no_more =
+        |id: &MemberId| positions.iter().any(|it| (it.id, it.generation) == (*id, best.generation) && it.last <= end);
     let configs = best.membership.get_joint_config();
-    let is_confirmed = !configs.is_empty() && configs.iter().all(|voters| is_majority(voters, has_no_more));
-    (is_confirmed && best.entry >= witnessed).then_some(best.revision)
+    (!configs.is_empty() && configs.iter().all(|voters| is_majority(voters, has_no_more))).then_some(best)
 }
+
+/// One call at a time to each member, and to the leader. A call runs on when its round has ended, since dropping it would
+/// close its connection. Its answer is too old for the next round.
+type Turns = BTreeMap<Option<String>, Arc<Mutex<()>>>;
 
 impl Consensus {
     /// One round serves every reader that came before it began. Later ones wait for the next.
-    ///
-    /// A call that loses the race runs on, because dropping it would close its connection. Its answer is too old for a
-    /// later round, which makes no second call to that node until it has come.
     pub(crate) async fn confirm_reads(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<oneshot::Sender<Revision>>) {
-        let (mut readers, mut leader_call, mut voter_calls) = (Vec::new(), None::<JoinHandle<_>>, BTreeMap::new());
+        let (mut readers, mut turns) = (Vec::new(), Turns::new());
         while !readers.is_empty() || queue.recv_many(&mut readers, 1).await > 0 {
             readers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            let is_leader_late = leader_call.as_ref().is_some_and(|call| !call.is_finished());
-            let by_voters = async {
-                if !is_leader_late {
-                    sleep(FIRST_PAUSE).await;
-                }
-                self.confirm_with_voters(&mut voter_calls).await
-            };
-            let confirmed = tokio::select! {
-                confirmed = self.confirm_with_leader(&mut leader_call) => confirmed,
-                revision = by_voters => Some(revision),
-            };
-            if let Some(revision) = confirmed {
+            if let Ok(Some(revision)) = timeout(READ_PATIENCE, self.confirm(&mut turns)).await {
                 readers.drain(..).for_each(|reader| _ = reader.send(revision));
             }
             readers.retain(|reader| !reader.is_closed());
         }
     }
 
-    async fn confirm_with_leader(self: &Arc<Self>, call: &mut Option<JoinHandle<Option<Answer>>>) -> Option<Revision> {
-        if let Some(earlier) = call {
-            earlier.await.ok();
-        }
-        let this = self.clone();
-        let asking = async move { timeout(timeout_for(0), this.ask_leader(Ask::Read, READ_PATIENCE)).await.ok() };
-        let answer = call.insert(tokio::spawn(asking)).await;
-        *call = None;
-        if let Ok(Some(Answer::Read(revision))) = answer { Some(revision) } else { None }
-    }
-
-    async fn confirm_with_voters(self: &Arc<Self>, calls: &mut BTreeMap<String, JoinHandle<()>>) -> Revision {
-        let (node, witnessed) = (&self.local.node, *self.local.witnessed.lock());
-        let ((answered, mut answers), mut positions, mut pause) =
-            (mpsc::unbounded_channel(), BTreeMap::new(), FIRST_PAUSE);
-        loop {
-            calls.retain(|_, call| !call.is_finished());
-            for address in self.member_addresses().into_iter().chain(node.roles.ledger.then(|| node.callee())) {
-                calls.entry(address).or_insert_with_key(|address| {
-                    let (this, address, answered) = (self.clone(), address.clone(), answered.clone());
-                    tokio::spawn(async move {
-                        let answer = timeout(READ_PATIENCE, this.ask(&address, &Ask::Position)).await;
-                        if let Ok(Some(Answer::Position(position))) = answer {
-                            answered.send(*position).ok();
-                        }
-                    })
-                });
+    /// `None` if it has to begin again.
+    async fn confirm(self: &Arc<Self>, turns: &mut Turns) -> Option<Revision> {
+        let (local, began) = (&self.local, Instant::now());
+        let (mut answers, mut positions) = (self.ask_all(turns), Vec::new());
+        let confirmed = loop {
+            // The next round may know of other members.
+            match timeout_at(began + timeout_for(0), answers.recv()).await.ok()?? {
+                Answer::Read(applied) => break *applied,
+                Answer::Position(position) => positions.push(*position),
+                _ => {}
             }
-            let again = Instant::now() + pause;
-            while let Ok(Some(position)) = timeout_at(again, answers.recv()).await {
-                let alike: &mut Vec<_> = positions.entry(position.starts).or_default();
-                alike.push(position);
-                if let Some(revision) = confirmed_by(alike, witnessed) {
-                    return revision;
+            if let Some(applied) = confirmed_by(&positions) {
+                break applied.clone();
+            }
+        };
+        let by_voters = async {
+            let is_word = |it: &Position, name: &NodeName| {
+                it.vouches && it.generation == confirmed.generation && it.name == *name
+            };
+            while !confirmed.is_vouched_for(|name| positions.iter().any(|it| is_word(it, name))) {
+                if let Answer::Position(position) = answers.recv().await? {
+                    positions.push(*position);
                 }
             }
-            pause = LONGEST_PAUSE.min(2 * pause);
+            Some(())
+        };
+        let by_record = async {
+            let view = local.replica.demand(confirmed.revision).await;
+            let are_enough_up = confirmed.is_vouched_for(|name| view.nodes.is_up(name));
+            drop(view);
+            if are_enough_up {
+                sleep_until(began + VOUCH_PATIENCE).await;
+            }
+            loop {
+                match local.look(confirmed.generation).await {
+                    Ok(Look::Current) => return Some(()),
+                    Ok(Look::Unknown(mark)) => _ = timeout(LONGEST_PAUSE, local.replica.demand(mark.revision)).await,
+                    Ok(Look::Superseded) => break,
+                    Err(_) => sleep(LONGEST_PAUSE).await,
+                }
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(LONGEST_PAUSE).await;
+            None
+        };
+        tokio::select! {
+            biased;
+            vouched = by_voters => vouched?,
+            looked = by_record => looked?,
         }
+        // A view of any other generation is either later, so that this one is over, or of a history that was lost.
+        let viewed = local.replica.view().record.generation;
+        if viewed == confirmed.generation || viewed.number < confirmed.generation.number {
+            return Some(confirmed.revision);
+        }
+        sleep(FIRST_PAUSE).await;
+        None
+    }
+
+    /// Asks the leader for a revision, and every member for its position, over and over until the answers are dropped.
+    fn ask_all(self: &Arc<Self>, turns: &mut Turns) -> mpsc::UnboundedReceiver<Answer> {
+        let (local, (answered, answers)) = (&self.local, mpsc::unbounded_channel());
+        let voters = local.replica.view().record.voters.clone();
+        let votes = |callee: &str| voters.iter().flatten().any(|name| callee.starts_with(&name.at("")));
+        let members = local.member_addresses().into_iter().chain(local.node.roles.ledger.then(|| local.node.callee()));
+        turns.retain(|_, turn| Arc::strong_count(turn) > 1);
+        for member in members.map(Some).chain([None]) {
+            let (this, turn, answered) =
+                (self.clone(), turns.entry(member.clone()).or_default().clone(), answered.clone());
+            let mut pause = if member.as_deref().is_none_or(votes) { Duration::ZERO } else { FIRST_PAUSE };
+            tokio::spawn(async move {
+                loop {
+                    let in_turn = async {
+                        if !pause.is_zero() {
+                            sleep(pause).await;
+                        }
+                        turn.lock().await
+                    };
+                    let _turn = tokio::select! {
+                        biased;
+                        () = answered.closed() => return,
+                        turn = in_turn => turn,
+                    };
+                    let answer = match &member {
+                        Some(address) => timeout(READ_PATIENCE, this.ask(address, &Ask::Position)).await.ok().flatten(),
+                        None => timeout(timeout_for(0), this.ask_leader(Ask::Read, READ_PATIENCE)).await.ok(),
+                    };
+                    match answer {
+                        Some(answer) => drop(answered.send(answer)),
+                        None => sleep(FAILURE_PAUSE).await,
+                    }
+                    pause = LONGEST_PAUSE.min(FIRST_PAUSE.max(2 * pause));
+                }
+            });
+        }
+        answers
     }
 }
 
@@ -147,9 +211,6 @@ impl Consensus {
 mod tests {
     use super::*;
     use crate::types::{MemberInfo, Vote};
-    use crate::{Config, leader::Question};
-    use ledger::{NodeInfo, Roles};
-    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
     fn at(index: u64) -> Option<LogId> {
         Some(LogId::new(Vote::new(1, 0).leader_id, index))
@@ -160,63 +221,37 @@ mod tests {
         let nodes = (0..9).map(|id| (id, MemberInfo { name: "n".into(), address: String::new() }));
         let configs = voters.iter().map(|voters| voters.iter().copied().collect()).collect();
         let membership = Membership::new(configs, nodes.collect::<BTreeMap<_, _>>()).unwrap();
-        let applied = AppliedState { entry: at(applied), membership, revision: Revision(applied) };
-        Position { id, starts: 0, last: Some(last), applied }
+        let applied =
+            AppliedState { entry: at(applied), membership, revision: Revision(applied), ..Default::default() };
+        Position { id, name: "n".into(), generation: applied.generation, last: Some(last), applied, vouches: true }
     }
 
-    fn confirmed(voters: &[&[MemberId]], answers: &[(MemberId, u64, u64)], witnessed: u64) -> Option<u64> {
+    fn confirmed(voters: &[&[MemberId]], answers: &[(MemberId, u64, u64)]) -> Option<u64> {
         let positions = Vec::from_iter(answers.iter().map(|&answer| position(voters, answer)));
-        confirmed_by(&positions, at(witnessed)).map(|revision| revision.0)
+        confirmed_by(&positions).map(|applied| applied.revision.0)
     }
 
     const FIVE: &[&[MemberId]] = &[&[0, 1, 2, 3, 4]];
 
     #[test]
     fn only_a_majority_of_distinct_voters_confirms_a_read() {
-        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 6), (2, 5, 5)], 0), Some(7));
-        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 7), (1, 7, 7), (8, 7, 7)], 0), None);
+        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 6), (2, 5, 5)]), Some(7));
+        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 7), (1, 7, 7), (8, 7, 7)]), None);
         let joint: &[&[MemberId]] = &[&[0, 1, 2], &[2, 3, 4]];
-        assert_eq!(confirmed(joint, &[(0, 7, 7), (1, 7, 7), (2, 7, 7)], 0), None);
-        assert_eq!(confirmed(joint, &[(0, 7, 7), (2, 7, 7), (3, 7, 7)], 0), Some(7));
+        assert_eq!(confirmed(joint, &[(0, 7, 7), (1, 7, 7), (2, 7, 7)]), None);
+        assert_eq!(confirmed(joint, &[(0, 7, 7), (2, 7, 7), (3, 7, 7)]), Some(7));
     }
 
     #[test]
     fn an_entry_that_nobody_has_applied_may_be_committed_and_so_holds_up_a_read() {
-        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 7), (2, 8, 7)], 0), None);
-        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 7), (2, 8, 7), (3, 7, 7)], 0), Some(7));
+        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 7), (2, 8, 7)]), None);
+        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 7), (2, 8, 7), (3, 7, 7)]), Some(7));
     }
 
     #[test]
-    fn voters_that_have_forgotten_what_the_reader_has_seen_confirm_nothing() {
-        assert_eq!(confirmed(FIVE, &[(0, 7, 7), (1, 7, 7), (2, 7, 7)], 8), None);
-    }
-
-    /// Member 0 is a process that has been replaced. Its twin has committed entry 8 with member 2, which answers late.
-    #[tokio::test]
-    async fn voters_that_know_of_different_starts_confirm_no_read_together() {
-        let (credentials, dir) = (net::testing::credentials(), tempfile::tempdir().unwrap());
-        let (asked, mut founders) = (Arc::new([0; 3].map(AtomicUsize::new)), Vec::new());
-        for (id, starts, last) in [(0, 1, 7), (1, 2, 7), (2, 2, 8)] {
-            let position = Position { starts, ..position(&[&[0, 1, 2]], (id, last, last)) };
-            let (asked, mut routes) = (asked.clone(), net::Routes::default());
-            routes.handle(move |Question { ask, .. }| {
-                let is_ready = id < 2 || asked[..2].iter().all(|times| times.load(SeqCst) > 2);
-                let answer = if matches!(ask, Ask::Position) && is_ready {
-                    asked[id as usize].fetch_add(1, SeqCst);
-                    Answer::Position(position.clone().into())
-                } else {
-                    Answer::Elsewhere(None)
-                };
-                std::future::ready(Ok((answer, None)))
-            });
-            let (listener, address) = net::testing::listener().await;
-            routes.serve(listener, &credentials).unwrap();
-            founders.push((id.to_string().as_str().into(), address));
-        }
-        let roles = Roles { ledger: false, ..Roles::ALL };
-        let node = NodeInfo { name: "mirror".into(), address: String::new(), zone: None, roles };
-        let config = Config { dir: dir.path().into(), witness: dir.path().join("witness"), node, founders };
-        let mirror = crate::start(config, net::Peers::new(&credentials).unwrap(), &mut net::Routes::default()).unwrap();
-        assert_eq!(timeout(Duration::from_secs(120), mirror.confirmed_revision()).await, Ok(Some(Revision(8))));
+    fn members_of_different_generations_confirm_no_read_together() {
+        let mut positions = [(0, 7, 7), (1, 7, 7), (2, 7, 7)].map(|answer| position(FIVE, answer));
+        positions[2].generation.number += 1;
+        assert!(confirmed_by(&positions).is_none());
     }
 }

@@ -6,7 +6,6 @@ use crate::types::{Entry, LogId, MemberId, MemberInfo, Membership, NOBODY, Vote}
 use crate::{log::Log, machine::Machine, membership, replica::Replica};
 use ledger::NodeName;
 use openraft::EntryPayload;
-use openraft::storage::{RaftLogReader, RaftStateMachine};
 use std::{collections::BTreeMap, io, sync::Arc};
 
 /// What it writes is synced by the log's next [`Log::amend`]. Damage is an error of the kind `InvalidData`.
@@ -22,26 +21,17 @@ pub async fn open(
     read.unwrap_or_else(|error| Err(if error.is_panic() { damage(error) } else { error.into() }))
 }
 
-/// Applies the log's entries through `end`, as Raft would.
-pub async fn replay(log: &Log, machine: &mut Machine, end: Option<LogId>) -> io::Result<()> {
-    let (applied, _) = machine.applied_state().await?;
-    let entries = log.clone().try_get_log_entries(..).await?;
-    let wanted = entries.into_iter().filter(|entry| applied < Some(entry.log_id) && Some(entry.log_id) <= end);
-    machine.apply(futures::stream::iter(wanted.map(|entry| Ok((entry, None))))).await
-}
-
 fn read(
     folder: &Folder,
     name: &NodeName,
     founders: &[(NodeName, String)],
     replica: Arc<Replica>,
 ) -> io::Result<(Log, Machine)> {
-    let (disk, Stored { header, mut entries, history }) = Disk::open(&folder.data())?;
+    let (disk, Stored { header, mut entries }) = Disk::open(&folder.data())?;
     let machine = Machine::open(&folder.data(), replica.clone())?;
     let mut header = header.unwrap_or_else(|| {
         let is_founder = folder.is_founder() && founders.iter().any(|(founder, _)| founder == name);
-        let id = if is_founder { founder_id(name) } else { rand::random_range(1..NOBODY) };
-        let header = Header { id, name: name.clone(), vote: Vote::new(0, 0), purged: None, starts: Default::default() };
+        let header = Header { id: NOBODY, name: name.clone(), vote: Vote::new(0, 0), purged: None };
         entries.extend(is_founder.then(|| (0, first_entry(founders))));
         disk.write(vec![Write::Header(header.clone()), Write::Append(entries.values().cloned().collect())], drop);
         header
@@ -67,17 +57,13 @@ fn read(
         _ => None,
     });
     replica.recall(machine.shown.lock().revision, requests);
-    let log = Log::new(disk, header, entries, history);
-    saved.into_iter().for_each(|id| log.commit(id));
-    Ok((log, machine))
+    Ok((Log::new(disk, header, entries), machine))
 }
 
-/// Every founder writes the same first entry, so they may start in any order.
+/// It says who may found the first generation. Raft never runs on it.
 fn first_entry(founders: &[(NodeName, String)]) -> Entry {
-    let info = |(name, address): &(NodeName, String)| {
-        (founder_id(name), MemberInfo { name: name.clone(), address: address.clone() })
-    };
-    let nodes: BTreeMap<MemberId, MemberInfo> = founders.iter().map(info).collect();
+    let info = |(name, address): &(NodeName, String)| MemberInfo { name: name.clone(), address: address.clone() };
+    let nodes = BTreeMap::from_iter(founders.iter().map(|founder| (founder_id(&founder.0), info(founder))));
     let voters = nodes.keys().copied().take(membership::MAX_VOTERS).collect();
     let membership = Membership::new(vec![voters], nodes).expect("every voter is listed");
     Entry { log_id: LogId::new(Vote::new(0, 0).leader_id, 0), payload: EntryPayload::Membership(membership) }

@@ -5,8 +5,8 @@ use corvid::B256;
 use ledger::{Outcome, Refusal, Revision, State, View, stored::Versioned};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::io;
 use std::sync::{Arc, Weak};
-use std::{io, ops::Range, time::Instant};
 use tokio::sync::watch;
 
 /// The most recent requests that are kept for mirrors, in number and in bytes. One further behind gets a snapshot.
@@ -19,15 +19,13 @@ const RELAYED_REQUESTS: usize = 2 * BATCH_REQUESTS;
 /// The most requests handed to a mirror at once, so that it publishes as it catches up.
 const BATCH_REQUESTS: usize = 1024;
 
-/// The most recent views whose times are kept.
-const TIMED_VIEWS: usize = 16_384;
-
 pub struct Replica {
     newest: watch::Sender<View>,
     /// The highest revision that a caller has had to wait for.
     pub demanded: watch::Sender<Revision>,
     history: Mutex<History>,
     most_requests: usize,
+    is_member: bool,
 }
 
 #[derive(Default)]
@@ -37,8 +35,10 @@ struct History {
     bytes: usize,
     /// The views that may still be held, oldest first.
     views: VecDeque<(Revision, Weak<State>)>,
-    /// When each was published, oldest first.
-    times: VecDeque<(Instant, Revision)>,
+    /// What led to the first state of this generation, on its founder: the revision before, the requests, and that after.
+    bridge: Option<(Revision, Vec<Encoded>, Revision)>,
+    /// The state at the last cut, on a member.
+    at_cut: Option<State>,
 }
 
 impl Replica {
@@ -51,6 +51,7 @@ impl Replica {
             demanded: Default::default(),
             history: Mutex::new(History { views, ..History::default() }),
             most_requests,
+            is_member,
         }
     }
 
@@ -102,35 +103,51 @@ impl Replica {
         }
         let view = Arc::new(state.clone());
         history.views.push_back((view.revision, Arc::downgrade(&view)));
-        if history.times.len() == TIMED_VIEWS {
-            history.times.pop_front();
-        }
-        history.times.push_back((Instant::now(), view.revision));
         let replaced = self.newest.send_replace(view);
         // Freeing a state that shares nothing with its successor takes long.
         drop(history);
         drop(replaced);
     }
 
-    /// The revision that it had at `moment`, or 0 if that is too long ago.
-    pub fn revision_at(&self, moment: Instant) -> Revision {
-        let times = &self.history.lock().times;
-        times.partition_point(|&(time, _)| time <= moment).checked_sub(1).map_or(Revision(0), |nth| times[nth].1)
+    /// Keeps the last requests before a generation's `first` state, for mirrors that saved theirs before it.
+    pub fn bridge(&self, (after, mut requests): (Revision, Vec<Encoded>), first: Revision, most_bytes: usize) {
+        let mut bytes = 0;
+        let fit = |request: &&Encoded| {
+            bytes += request.0.len();
+            bytes <= most_bytes
+        };
+        let dropped = requests.len() - requests.iter().rev().take_while(fit).count();
+        self.history.lock().bridge = Some((Revision(after.0 + dropped as u64), requests.split_off(dropped), first));
+    }
+
+    /// The state at the last cut that this node has applied. Views are published less often.
+    pub fn at_cut(&self) -> Option<State> {
+        self.history.lock().at_cut.clone()
+    }
+
+    /// The requests after `after` and through `last`, or `None` if they are no longer kept.
+    pub fn requests_between(&self, after: Revision, last: Revision) -> Option<Vec<Encoded>> {
+        let history = self.history.lock();
+        let requests = history.requests_after(after, self.revision())?;
+        Some(requests.take((last.0 - after.0) as usize).cloned().collect())
     }
 
     /// The next requests after `seen`, or `None` if they are no longer kept.
     pub fn requests_after(&self, seen: Revision) -> Option<Vec<Encoded>> {
         let history = self.history.lock();
-        let behind = self.revision().0.saturating_sub(seen.0) as usize;
-        let wanted = Range { start: history.requests.len().checked_sub(behind)?, end: history.requests.len() };
-        Some(history.requests.range(wanted).take(BATCH_REQUESTS).cloned().collect())
+        let newest = self.revision();
+        Some(history.requests_after(seen.min(newest), newest)?.take(BATCH_REQUESTS).cloned().collect())
     }
 
     /// All the requests after `seen` if they are kept and fit in `most_bytes`, and the lineage that they lead to.
     pub fn missed_since(&self, seen: Revision, most_bytes: usize) -> Option<(Vec<Encoded>, B256)> {
         let (history, view) = (self.history.lock(), self.view());
-        let behind = view.revision.0.checked_sub(seen.0)? as usize;
-        let missed = history.requests.range(history.requests.len().checked_sub(behind)?..);
+        let bridged = history.bridge.as_ref().filter(|(.., first)| seen < *first);
+        let (before, seen) = match bridged {
+            Some((after, requests, first)) => (requests.get(seen.0.checked_sub(after.0)? as usize..)?, *first),
+            None => (&[][..], seen),
+        };
+        let missed = before.iter().chain(history.requests_after(seen, view.revision)?);
         let bytes: usize = missed.clone().map(|request| request.0.len()).sum();
         (bytes <= most_bytes).then(|| (missed.cloned().collect(), view.lineage))
     }
@@ -144,6 +161,10 @@ impl Replica {
 }
 
 impl History {
+    fn requests_after(&self, seen: Revision, newest: Revision) -> Option<impl Iterator<Item = &Encoded> + Clone> {
+        Some(self.requests.range(self.requests.len().checked_sub(newest.0.checked_sub(seen.0)? as usize)?..))
+    }
+
     fn remember(&mut self, request: Encoded, most_requests: usize) {
         self.bytes += request.0.len();
         self.requests.push_back(request);
@@ -166,6 +187,11 @@ pub async fn advance(
             results.push(next.apply(&request.0).map_err(io::Error::other)?);
             // A mirror has no state to apply an earlier version's requests to, so it is not offered them.
             outdated += usize::from(next.current().is_none());
+            let is_at_cut = |state: &&State| state.record.cuts().any(|cut| cut.revision == state.revision);
+            if let Some(state) = next.current().filter(|_| replica.is_member).filter(is_at_cut) {
+                let earlier = replica.history.lock().at_cut.replace(state.clone());
+                drop(earlier);
+            }
         }
         next.current().inspect(|state| replica.publish(state, &requests[outdated..]));
         io::Result::Ok((next, results))

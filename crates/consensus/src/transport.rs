@@ -1,11 +1,10 @@
-//! Raft's messages between members, and the checks that the restart rule puts in their way.
+//! Raft's messages between members. Each names one member of one generation, and any other refuses it.
 
 use crate::local::{LocalMember, LocalNode};
 use crate::machine::{Contents, Snapshot, check_snapshot};
 use crate::types::{LogId, MemberId, MemberInfo, Raft, Types, Vote};
-use crate::{conflict::Conflict, history::History};
 use bytes::Bytes;
-use ledger::NodeName;
+use ledger::Generation;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
 use openraft::raft::{
@@ -36,24 +35,13 @@ pub fn timeout_for(bytes: usize) -> Duration {
 #[derive(Serialize, Deserialize)]
 struct Envelope<M> {
     to: MemberId,
-    /// The digest of the starts that the sender knows of.
-    starts: u64,
+    generation: Generation,
     message: M,
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
-pub enum Declined {
-    #[error("that member is not running there")]
-    Absent,
-    #[error("that member is still reading its disk")]
-    Opening,
-    #[error("the two members know of different restarts")]
-    Unaware,
-    #[error("the member may have lost entries that the candidate lacks")]
-    BelowFloor,
-    #[error(transparent)]
-    Conflict(#[from] Conflict),
-}
+#[error("that member is not running there")]
+pub struct Absent;
 
 trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
     const NAME: &'static str;
@@ -64,12 +52,12 @@ trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
         to: &LocalMember,
         raft: &Raft,
         body: net::Upload,
-    ) -> impl Future<Output = Result<Self::Reply, Declined>> + Send;
+    ) -> impl Future<Output = Result<Self::Reply, Absent>> + Send;
 }
 
 impl<M: Message> net::Call for Envelope<M> {
     const NAME: &'static str = M::NAME;
-    type Reply = Result<M::Reply, Declined>;
+    type Reply = Result<M::Reply, Absent>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,13 +78,8 @@ impl Message for AppendEntriesRequest<Types> {
     const NAME: &'static str = "raft.append";
     type Reply = Result<Option<LogId>, Rejection>;
 
-    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
-        let ids = self.prev_log_id.into_iter().chain(self.entries.iter().map(|entry| entry.log_id));
-        if let Some(id) = to.log.first_overruling(self.vote.leader_id, ids) {
-            let leader = to.state().membership.get_node(&self.vote.leader_id.node_id).cloned();
-            return Err(to.conflict_with(leader.map_or("its leader".into(), |info| info.name), id).into());
-        }
-        let result = raft.append_entries(self).await.or(Err(Declined::Absent))?;
+    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
+        let result = raft.append_entries(self).await.or(Err(Absent))?;
         // Heartbeats go on while a disk hangs, but entries do not.
         if to.log.disk().stall() < MAX_STALL {
             to.note_contact();
@@ -115,12 +98,9 @@ impl Message for Poll {
     const NAME: &'static str = "raft.vote";
     type Reply = VoteResponse<Types>;
 
-    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
-        if self.request.last_log_id < *to.floor.lock() {
-            return Err(Declined::BelowFloor);
-        }
+    async fn deliver(self, _: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
         let reply = if self.is_pre_vote { raft.pre_vote(self.request).await } else { raft.vote(self.request).await };
-        reply.or(Err(Declined::Absent))
+        reply.or(Err(Absent))
     }
 }
 
@@ -128,11 +108,21 @@ impl Message for TransferLeaderRequest<Types> {
     const NAME: &'static str = "raft.transfer";
     type Reply = TransferLeaderResponse<Types>;
 
-    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Declined> {
-        if !raft.runtime_config().is_elect_enabled() && *self.to_node_id() == to.id {
-            return Err(Declined::BelowFloor);
-        }
-        raft.handle_transfer_leader(self).await.or(Err(Declined::Absent))
+    async fn deliver(self, _: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
+        raft.handle_transfer_leader(self).await.or(Err(Absent))
+    }
+}
+
+/// Asks whether a member runs, before a snapshot is read for it.
+#[derive(Serialize, Deserialize)]
+struct Probe;
+
+impl Message for Probe {
+    const NAME: &'static str = "raft.probe";
+    type Reply = ();
+
+    async fn deliver(self, _: &LocalMember, _: &Raft, _: net::Upload) -> Result<(), Absent> {
+        Ok(())
     }
 }
 
@@ -140,24 +130,17 @@ impl Message for TransferLeaderRequest<Types> {
 #[derive(Serialize, Deserialize)]
 struct Install {
     vote: Vote,
-    leader: NodeName,
-    committed: History,
 }
 
 impl Message for Install {
     const NAME: &'static str = "raft.snapshot";
     type Reply = SnapshotResponse<Types>;
 
-    async fn deliver(self, to: &LocalMember, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Declined> {
-        let bytes = body.fill(Vec::new(), body.bytes_left() as usize).await.or(Err(Declined::Absent))?;
+    async fn deliver(self, _: &LocalMember, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Absent> {
+        let bytes = body.fill(Vec::new(), body.bytes_left() as usize).await.or(Err(Absent))?;
         let checked = spawn_blocking(move || check_snapshot(bytes.into())).await;
-        let Ok(Ok(snapshot)) = checked else { return Err(Declined::Absent) };
-        to.compare(&self.leader, self.committed.ids())?;
-        let reply = raft.install_full_snapshot(self.vote, snapshot).await.or(Err(Declined::Absent))?;
-        // Whichever snapshot the member has now, it may only be told of entries that the leader's history covers.
-        let end = to.snapshot.meta().last_log_id.filter(|&end| Some(end) <= self.committed.last());
-        end.into_iter().for_each(|end| to.log.adopt_history(&self.committed, end));
-        Ok(reply)
+        let Ok(Ok(snapshot)) = checked else { return Err(Absent) };
+        raft.install_full_snapshot(self.vote, snapshot).await.or(Err(Absent))
     }
 }
 
@@ -165,22 +148,16 @@ pub fn serve(local: &Arc<LocalNode>, routes: &mut net::Routes) {
     route::<AppendEntriesRequest<Types>>(local.clone(), routes);
     route::<Poll>(local.clone(), routes);
     route::<TransferLeaderRequest<Types>>(local.clone(), routes);
+    route::<Probe>(local.clone(), routes);
     route::<Install>(local.clone(), routes);
 }
 
 fn route<M: Message>(local: Arc<LocalNode>, routes: &mut net::Routes) {
     routes.handle_upload(move |envelope: Envelope<M>, body| {
-        let addressee = local.addressee();
+        let to = local.member().filter(|to| (to.id, to.generation) == (envelope.to, envelope.generation));
         async move {
-            let to = addressee?;
-            let is_aware =
-                || (to.log.header().starts.digest() == envelope.starts).then_some(()).ok_or(Declined::Unaware);
-            is_aware()?;
-            // Only now, so that a sender whom a starting member's disk does not know has announced itself.
-            let raft = to.raft.get().filter(|_| to.id == envelope.to).ok_or(Declined::Absent)?;
-            let reply = envelope.message.deliver(&to, raft, body).await?;
-            // An announcement answered meanwhile may not have shown this message's effect, so it must not count.
-            is_aware().map(|()| reply)
+            let to = to.ok_or(Absent)?;
+            envelope.message.deliver(&to, to.raft.get().ok_or(Absent)?, body).await
         }
     });
 }
@@ -208,24 +185,18 @@ impl RaftNetworkFactory<Types> for Network {
 
 impl Link {
     fn from(&self) -> Result<Arc<LocalMember>, Unreachable<Types>> {
-        self.network.from.upgrade().ok_or_else(|| Unreachable::new(&Declined::Absent))
+        self.network.from.upgrade().ok_or_else(|| Unreachable::new(&Absent))
     }
 
     /// Sends the newest snapshot, which may be newer than Raft asked for.
     async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let from = self.from()?;
-        let address = from.callee_of(self.to, &self.listed);
-        if from.exchange(&self.network.peers, &address).await.ok().is_none_or(|state| state.id != self.to) {
-            return Err(Unreachable::new(&Declined::Absent));
-        }
+        self.send(Probe, &[], BASE_TIMEOUT).await?;
         let file = from.snapshot.clone();
         let read =
             spawn_blocking(move || file.read().and_then(|sealed| check_snapshot(sealed.clone()).map(|_| sealed)));
         match read.await.unwrap_or_else(|cancelled| Err(cancelled.into())) {
-            Ok(sealed) => {
-                let install = Install { vote, leader: from.log.header().name, committed: from.log.history() };
-                self.send(install, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await
-            }
+            Ok(sealed) => self.send(Install { vote }, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await,
             Err(error) => {
                 tracing::warn!(%error, "the ledger's snapshot cannot be read, so a new one is made");
                 if let Some(raft) = from.raft.get() {
@@ -242,18 +213,10 @@ impl Link {
         body: &[Bytes],
         timeout: Duration,
     ) -> Result<M::Reply, Unreachable<Types>> {
-        let (from, peers) = (self.from()?, &self.network.peers);
-        let address = &from.callee_of(self.to, &self.listed);
-        let mut envelope = Envelope { to: self.to, starts: from.log.header().starts.digest(), message };
-        let pulse = net::Pulse::default();
-        let mut reply = peers.upload(address, &envelope, body, &pulse, timeout).await;
-        if let Ok(Err(Declined::Unaware)) = reply {
-            from.exchange(peers, address).await.ok();
-            envelope.starts = from.log.header().starts.digest();
-            reply = peers.upload(address, &envelope, body, &pulse, timeout).await;
-        }
-        let reply = reply.map_err(|error| Unreachable::new(&error))?;
-        reply.inspect_err(|declined| from.heed(declined)).map_err(|declined| Unreachable::new(&declined))
+        let envelope = Envelope { to: self.to, generation: self.from()?.generation, message };
+        let (address, pulse) = (self.listed.callee(), net::Pulse::default());
+        let reply = self.network.peers.upload(&address, &envelope, body, &pulse, timeout).await;
+        reply.map_err(|error| Unreachable::new(&error))?.map_err(|absent| Unreachable::new(&absent))
     }
 }
 
@@ -304,6 +267,3 @@ impl RaftNetworkV2<Types> for Link {
         }
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,16 +1,26 @@
 //! How Raft's types are filled in.
 
+use crate::rule::Seats;
 use bytes::Bytes;
 use ledger::{NodeName, Outcome, Refusal, Revision};
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// Names one log. A node that loses its log takes a new ID, so nobody counts on what the old one promised.
+/// Names one start of a member. No ID is used twice, so nobody counts on what an earlier start promised.
 pub type MemberId = u64;
 
 /// No member has this ID, and a ballot under it outranks every other of its term.
 pub const NOBODY: MemberId = MemberId::MAX;
+
+pub fn new_member_id() -> MemberId {
+    rand::random_range(1..NOBODY)
+}
+
+pub fn seats(membership: &Membership) -> Seats {
+    let seat = |id: &MemberId| Some((*id, membership.get_node(id)?.name.clone()));
+    membership.get_joint_config().iter().map(|voters| voters.iter().filter_map(seat).collect()).collect()
+}
 
 /// Where a member's log lives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

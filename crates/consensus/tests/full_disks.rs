@@ -8,7 +8,6 @@ mod rig;
 
 use ledger::{Command, Ledger};
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use std::ffi::{c_int, c_void};
 use std::path::{Path, PathBuf};
 
@@ -39,14 +38,6 @@ fn refuses_snapshot(file: &Path) -> bool {
         .is_some()
 }
 
-/// No sync of an anchor succeeds in this folder.
-static UNANCHORED: Mutex<Option<PathBuf>> = Mutex::new(None);
-
-fn refuses_anchor(file: &Path) -> bool {
-    let is_anchor = file.file_name().is_some_and(|name| name.to_string_lossy().contains("anchor"));
-    is_anchor && UNANCHORED.lock().as_ref().is_some_and(|folder| file.starts_with(folder))
-}
-
 #[allow(unsafe_code)]
 unsafe extern "C" {
     fn __errno_location() -> *mut c_int;
@@ -71,7 +62,6 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
     let file = file_of(descriptor);
     let failure =
         UNSYNCABLE.lock().extract_if(.., |(folder, _)| file.starts_with(folder)).next().map(|(_, number)| number);
-    let failure = failure.or_else(|| refuses_anchor(&file).then_some(EIO));
     failure.or_else(|| refuses_snapshot(&file).then_some(ENOSPC)).map_or(0, fail)
 }
 
@@ -99,29 +89,14 @@ fn fill_once(cluster: &rig::Cluster, n: usize) {
 
 /// Raft knows nothing of that write.
 #[test]
-fn a_member_that_had_no_room_to_note_a_start_comes_back() {
+fn a_member_that_had_no_room_to_note_its_start_comes_back() {
     let mut cluster = rig::Cluster::running(3);
-    let leader = cluster.leader();
-    let (survivor, other) = ((leader + 1) % 3, (leader + 2) % 3);
-    let first = cluster.write(leader);
-    rig::eventually("the write to reach every member", || cluster.try_read(survivor));
-    cluster.kill(leader);
-    cluster.kill(other);
-
-    // It runs Raft, with no leader and so nothing to write.
-    fill_once(&cluster, survivor);
-    cluster.start(other);
-    rig::eventually("the running member's write", || FULL.lock().is_none().then_some(()));
-
-    // It waits for answers, and does not run Raft yet.
-    let is_waiting = |problem: &String| problem.contains("waiting for");
-    let problems = || cluster.node(other).ledger.vitals().heartbeat(ledger::Revision(0)).problems;
-    rig::eventually("the restarted member to wait", || problems().iter().any(is_waiting).then_some(()));
-    fill_once(&cluster, other);
-    cluster.start(leader);
-    rig::eventually("the waiting member's write", || FULL.lock().is_none().then_some(()));
-
-    cluster.assert_holds(other, &[first, cluster.write(other)]);
+    let first = cluster.write(0);
+    cluster.kill_all();
+    fill_once(&cluster, 0);
+    cluster.start_all(0..2);
+    rig::eventually("its write", || FULL.lock().is_none().then_some(()));
+    cluster.assert_holds(0, &[first, cluster.write(0)]);
 }
 
 #[test]
@@ -165,31 +140,20 @@ fn a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed() {
     rig::eventually("the node to withdraw its disk", || (!heartbeat().writable).then_some(()));
 }
 
-#[test]
-fn a_failed_sync_beside_the_log_stops_a_member_too() {
-    let cluster = rig::Cluster::running(3);
-    (0..3).for_each(|n| cluster.await_own_vote(n));
-    *UNANCHORED.lock() = Some(cluster.dir(2).canonicalize().unwrap());
-    let problems = || cluster.node(2).ledger.vitals().heartbeat(ledger::Revision(0)).problems;
-    rig::eventually("the member to stop", || problems().iter().any(|it| it.contains("has stopped")).then_some(()));
-    cluster.assert_holds(2, &[cluster.write(0)]);
-}
-
-/// The numbers that three first starts and one restart leave. Each has its own and its mark, and a restart also an end.
-const OF_ONE_RESTART: usize = 3 * 2 + 3;
-
-/// How many numbers of starts a stopped member has noted. Each start costs the ledger a term.
-fn numbers_noted(cluster: &rig::Cluster, n: usize) -> usize {
-    /// The ID, name, vote, last purged entry and starts.
-    type Header = (u64, String, (u64, u64, bool), Option<(u64, u64, u64)>, Vec<u64>);
-    let log = Database::open(cluster.dir(n).join("raft/log.redb")).unwrap();
-    let table = log.begin_read().unwrap().open_table(TableDefinition::<(), &[u8]>::new("header")).unwrap();
-    postcard::from_bytes::<Header>(table.get(()).unwrap().unwrap().value()).unwrap().4.len()
+/// Waits for `tries` to pass `count`, and checks that the member `n` does not start again meanwhile.
+fn assert_stays_stopped(cluster: &rig::Cluster, n: usize, tries: impl Fn() -> usize, count: usize) {
+    cluster.await_problem(n, "has stopped");
+    rig::eventually("more tries", || {
+        let problem = cluster.node(n).ledger.vitals().problem("ledger").unwrap_or_default();
+        assert!(problem.contains("has stopped"), "it started again without room");
+        (tries() > count).then_some(())
+    });
 }
 
 #[test]
 fn a_member_with_no_room_for_a_snapshot_starts_again_only_once_it_is_saved() {
     let mut cluster = rig::Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
     let healthy = cluster.leader();
     let cramped = (healthy + 1) % 3;
     *CRAMPED.lock() = Some((cluster.dir(cramped).canonicalize().unwrap(), 0));
@@ -200,7 +164,7 @@ fn a_member_with_no_room_for_a_snapshot_starts_again_only_once_it_is_saved() {
         node.block_on(futures::future::join_all((0..200).map(|_| import())));
         (tries() > 0).then_some(())
     });
-    rig::eventually("more tries", || (tries() > 3).then_some(()));
+    assert_stays_stopped(&cluster, cramped, tries, 3);
     let mark = cluster.write(healthy);
     cluster.assert_holds(cramped, &[mark]);
 
@@ -208,7 +172,6 @@ fn a_member_with_no_room_for_a_snapshot_starts_again_only_once_it_is_saved() {
     cluster.await_own_vote(cramped);
     assert!(cluster.dir(cramped).join("raft/snapshot").exists());
     cluster.kill(healthy);
-    assert_eq!(numbers_noted(&cluster, healthy), OF_ONE_RESTART);
     cluster.assert_holds(cramped, &[mark, cluster.write(cramped)]);
 }
 
@@ -221,11 +184,11 @@ fn a_member_with_no_room_for_an_entry_starts_again_only_once_it_would_fit() {
     *NEARLY_FULL.lock() = Some((cluster.dir(cramped).canonicalize().unwrap(), 0));
     let node = cluster.node(healthy);
     node.block_on(node.ledger.submit(Command::ImportFunds([("x".repeat(LARGE_BYTES), Vec::new())].into()))).ok();
-    rig::eventually("more tries", || (NEARLY_FULL.lock().as_ref().unwrap().1 > 5).then_some(()));
+    assert_stays_stopped(&cluster, cramped, || NEARLY_FULL.lock().as_ref().unwrap().1, 5);
     cluster.assert_holds(cramped, &[cluster.write(healthy)]);
 
     *NEARLY_FULL.lock() = None;
     cluster.await_own_vote(cramped);
     cluster.kill(healthy);
-    assert_eq!(numbers_noted(&cluster, healthy), OF_ONE_RESTART);
+    cluster.write(cramped);
 }

@@ -52,49 +52,34 @@ fn a_log_that_stays_unreadable_is_set_aside_and_one_that_fails_once_is_not() {
     }
 }
 
-/// All restart, and the last two cannot read their logs. Then one of those is mended.
-fn share_an_error(count: usize) {
-    let (mut cluster, all) = (Cluster::running(count), Vec::from_iter(0..count));
-    let (mark, failing @ [mended, last]) = (cluster.write(0), [count - 2, count - 1]);
-    (0..count).for_each(|n| cluster.kill(n));
+#[test]
+fn unreadable_logs_are_kept_while_they_may_be_the_only_ones_with_an_entry() {
+    let mut cluster = Cluster::running(3);
+    let (mark, failing @ [mended, last]) = (cluster.write(0), [1, 2]);
+    cluster.kill_all();
     failing.into_iter().for_each(|n| fail_reads(&cluster, n, usize::MAX));
-    (0..count).for_each(|n| cluster.start(n));
-    let set_aside = || Vec::from_iter((0..count).filter(|&n| is_set_aside(&cluster, n)));
+    cluster.start_all(0..3);
+    let set_aside = || Vec::from_iter((0..3).filter(|&n| is_set_aside(&cluster, n)));
     let has_tried = |n| failed_reads(&cluster, n) > 10 || is_set_aside(&cluster, n);
     eventually("many tries", || failing.into_iter().all(has_tried).then_some(()));
     assert_eq!(set_aside(), [0; 0]);
 
     fail_reads(&cluster, mended, 0);
-    cluster.await_voters(last, &all);
+    cluster.await_voters(last, &[0, 1, 2]);
     cluster.assert_holds(last, &[mark]);
     assert_eq!(set_aside(), [last]);
 }
 
 #[test]
-fn unreadable_logs_are_kept_while_they_may_be_the_only_ones_with_an_entry() {
-    share_an_error(3);
-}
-
-#[test]
-fn unreadable_logs_are_kept_while_the_others_could_not_start_without_them() {
-    share_an_error(5);
-}
-
-#[test]
-fn unreadable_logs_are_kept_while_the_others_could_not_bear_a_restart_without_them() {
+fn a_majority_goes_on_beside_unreadable_logs_and_bears_a_restart() {
     let mut cluster = Cluster::running(5);
-    (0..5).for_each(|n| cluster.await_own_vote(n));
-    let (mark, failing) = (cluster.write(0), [3, 4]);
-    failing.into_iter().for_each(|n| cluster.kill(n));
-    failing.into_iter().for_each(|n| fail_reads(&cluster, n, usize::MAX));
-    failing.into_iter().for_each(|n| cluster.start(n));
-    let has_tried = |n| failed_reads(&cluster, n) > 10 || is_set_aside(&cluster, n);
-    eventually("many tries", || failing.into_iter().all(has_tried).then_some(()));
-    assert_eq!(failing.map(|n| is_set_aside(&cluster, n)), [false; 2]);
-
+    let mark = cluster.write(0);
+    cluster.kill_all();
+    [3, 4].into_iter().for_each(|n| fail_reads(&cluster, n, usize::MAX));
+    cluster.start_all(0..5);
+    cluster.assert_holds(0, &[mark]);
     cluster.kill(2);
-    failing.into_iter().for_each(|n| fail_reads(&cluster, n, 0));
     cluster.start(2);
     (0..5).for_each(|n| cluster.await_voters(n, &[0, 1, 2, 3, 4]));
-    cluster.assert_holds(2, &[mark]);
+    cluster.assert_holds(4, &[mark]);
 }

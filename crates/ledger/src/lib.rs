@@ -67,7 +67,7 @@ pub use loss::{Loss, LostSince, STRANDED};
 pub use nodes::{Health, Node, NodeInfo, Nodes, Roles, SourceState};
 pub use numbering::Numberings;
 pub use overseer::{HEARTBEAT_INTERVAL, Overseer};
-pub use record::{Generation, Mark, RecordStep, Recording, Urgency, Voters};
+pub use record::{COUNTS_PER_GENERATION, Generation, Mark, RecordStep, Recording, Urgency, Voters};
 pub use salvage::Salvage;
 pub use segment::{Decoding, Segment, Summary};
 pub use stamp::Stamp;

@@ -1,8 +1,8 @@
 //! The numbers of a registry's versions.
 //!
-//! They count up from 1 until the ledger goes back, by a restore or an operator's choice. Nobody knows how many versions
-//! were lost then, so the next number is that moment in milliseconds since 1970. No ledger makes a version each
-//! millisecond, so that is above all that the lost one gave out. It is far below 2^53, which JSON holds exactly.
+//! They count up from 1, and the record gives each one meaning for good. Only where the record is lost too does nobody
+//! know how many versions were: in a restore from a backup alone, or after an operator's choice in a conflict. The next
+//! number is then that moment in milliseconds since 1970, which is above all that a ledger can have given out.
 
 use crate::State;
 use imbl::OrdMap;

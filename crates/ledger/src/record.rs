@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// A generation raises each counter to a multiple of this, which is above whatever a lost tail of the log gave out.
-const COUNTS_PER_GENERATION: u64 = 1 << 32;
+pub const COUNTS_PER_GENERATION: u64 = 1 << 32;
 
 /// One run of Raft, from an entry of the record until too few of its members are left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -121,6 +121,16 @@ impl Recording {
         self.head == mark || self.cuts().any(|cut| cut == mark)
     }
 
+    /// Whether the request `id` is committed, and waits to be recorded.
+    pub fn awaits(&self, id: u128) -> bool {
+        self.waiting.iter().any(|waiting| waiting.id == id)
+    }
+
+    /// The voters at the last cut.
+    pub fn voters_at_cut(&self) -> &Voters {
+        self.cuts.last().map_or(&self.voters, |cut| &cut.voters)
+    }
+
     /// Where W will stand once a cut is recorded.
     pub(crate) fn coming_watermark_ends(&self) -> impl Iterator<Item = Height> {
         self.cuts.iter().filter_map(|cut| Some(cut.watermark.as_ref()?.checkpoint.end()))
@@ -135,7 +145,7 @@ impl Recording {
 impl State {
     /// The result of the request `id`, unless it is unknown here or waits to be recorded.
     pub fn recorded_result(&self, id: u128) -> Option<Result<Outcome, Refusal>> {
-        self.result(id).filter(|_| self.record.waiting.iter().all(|waiting| waiting.id != id))
+        self.result(id).filter(|_| !self.record.awaits(id))
     }
 
     /// The last revision that no disk can take back.

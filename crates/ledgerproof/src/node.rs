@@ -150,7 +150,7 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     let tls = config.uses_tls().then(|| client_credentials.server_config()).transpose()?;
 
     let mut routes = Routes::of(&config.name);
-    let ledger = within(control, || start_ledger(&config, Peers::new(&credentials)?, &mut routes))?;
+    let ledger = within(control, || start_ledger(&config, archive.clone(), Peers::new(&credentials)?, &mut routes))?;
     let peers = Peers::new(&credentials)?.limited_to(peer_connections()?);
     let node = Arc::new(start(&config, workers, ledger, peers, archive, &mut routes)?);
     within(control, || routes.serve(peer_listener, &credentials))?;
@@ -188,10 +188,15 @@ fn within<T>(runtime: &Handle, start: impl FnOnce() -> T) -> T {
     start()
 }
 
-fn start_ledger(config: &Config, peers: Peers, routes: &mut Routes) -> Result<Arc<Consensus>> {
+fn start_ledger(
+    config: &Config,
+    archive: archive::Archive,
+    peers: Peers,
+    routes: &mut Routes,
+) -> Result<Arc<Consensus>> {
     let founders = config.ledger.iter().map(|(name, address)| (name.as_str().into(), address.clone())).collect();
-    let witness = config.store_dir().join(format!("witness-{}", config.cluster));
-    let config = consensus::Config { dir: config.ledger_dir(), witness, node: config.info(), founders };
+    let (dir, cluster) = (config.ledger_dir(), config.cluster.clone());
+    let config = consensus::Config { dir, archive, cluster, node: config.info(), founders };
     Ok(consensus::start(config, peers, routes)?)
 }
 

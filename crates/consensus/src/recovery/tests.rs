@@ -50,43 +50,14 @@ async fn a_log_that_leads_to_the_snapshot_is_kept() {
 
 #[tokio::test]
 async fn overruled_entries_of_an_earlier_term_do_not_keep_raft_from_starting() {
-    assert_eq!(terms_kept(&[1, 1, 1, 1, 1]).await, []);
-    assert_eq!(terms_kept(&[1, 1]).await, []);
+    assert_eq!(terms_kept(&[1, 1, 1, 1, 1]).await, [0; 0]);
+    assert_eq!(terms_kept(&[1, 1]).await, [0; 0]);
 }
 
 #[tokio::test]
 async fn overruled_entries_of_a_later_term_are_not_taken_for_committed_ones() {
-    assert_eq!(terms_kept(&[1, 1, 3, 3, 3]).await, []);
-    assert_eq!(terms_kept(&[1, 3]).await, []);
-}
-
-#[tokio::test]
-async fn the_commit_index_is_saved_by_the_next_append_or_by_itself() {
-    let dir = tempfile::tempdir().unwrap();
-    let entries = [entry(1, 0), entry(1, 1), entry(1, 2), entry(2, 3), entry(2, 4)];
-    let (mut log, _) = open(&dir);
-    log.blocking_append(entries[..4].to_vec()).await.unwrap();
-    log.commit(entries[1].log_id);
-    log.blocking_append([entries[4].clone()]).await.unwrap();
-    drop(log);
-
-    let (log, _) = open(&dir);
-    assert_eq!(log.committed(), Some(entries[1].log_id));
-    log.commit(entries[4].log_id);
-    log.save_history().await.unwrap();
-    drop(log);
-    assert_eq!(open(&dir).0.history().ids(), [0, 2, 3, 4].map(|index| entries[index].log_id));
-}
-
-#[tokio::test]
-async fn a_folder_with_no_history_begins_it_from_its_snapshot() {
-    let (dir, entries) = (tempfile::tempdir().unwrap(), [entry(1, 0), entry(2, 1), entry(2, 2)]);
-    let (mut log, mut machine) = open(&dir);
-    log.blocking_append(entries.clone()).await.unwrap();
-    replay(&log, &mut machine, Some(entries[1].log_id)).await.unwrap();
-    machine.build_snapshot().await.unwrap();
-    drop(log);
-    assert_eq!(open(&dir).0.history().ids(), [entries[0].log_id, entries[1].log_id]);
+    assert_eq!(terms_kept(&[1, 1, 3, 3, 3]).await, [0; 0]);
+    assert_eq!(terms_kept(&[1, 3]).await, [0; 0]);
 }
 
 impl Default for MemberInfo {
@@ -122,16 +93,4 @@ async fn the_storage_passes_openraft_s_own_tests() {
         get_initial_state_with_state get_initial_state_last_log_lt_sm_past_snapshot last_applied_state
         apply_single apply_multiple snapshot_meta
     );
-}
-
-#[tokio::test]
-async fn the_commit_index_is_saved_with_the_entry_that_attests_it_if_the_log_has_that_commit() {
-    for (term, is_held) in [(1, true), (2, false)] {
-        let dir = tempfile::tempdir().unwrap();
-        let attesting = EntryPayload::Normal(crate::leader::encode(ledger::Command::Attest([term, 1, 1])));
-        let (mut log, _) = open(&dir);
-        log.blocking_append([entry(1, 0), entry(1, 1), Entry { payload: attesting, ..entry(1, 2) }]).await.unwrap();
-        drop(log);
-        assert_eq!(open(&dir).0.committed(), is_held.then_some(entry(1, 1).log_id));
-    }
 }

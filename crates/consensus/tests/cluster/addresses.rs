@@ -86,27 +86,25 @@ fn move_and_leave_running(is_copy_older: bool) {
     let copy = if is_copy_older { older } else { cluster.back_up_paused(2) };
     let twin = cluster.add_twin(2, copy);
     cluster.start(twin);
-    let problem = || cluster.node(2).ledger.vitals().problem("ledger");
-    eventually("the old process to stop", || problem().filter(|it| it.contains("started elsewhere")));
+    cluster.await_displaced(2);
     cluster.await_voters(twin, &all);
     let mark = cluster.write(twin);
 
-    [0, twin].into_iter().for_each(|n| cluster.kill(n));
-    assert!(cluster.try_read(1).is_none(), "the old process made a quorum");
+    cluster.assert_holds(2, &[mark]);
 
-    // The old folder is no worse than any older disk.
-    cluster.kill(2);
-    [0, 2].into_iter().for_each(|n| cluster.start(n));
+    // The old process is no worse than any older disk.
+    cluster.kill(twin);
+    eventually("it to come back", || (cluster.node(0).ledger.members()[2].address == cluster.address(2)).then_some(()));
     cluster.await_voters(2, &all);
     cluster.assert_holds(2, &[mark, cluster.write(2)]);
 }
 
 #[test]
-fn a_member_stops_once_a_copy_of_it_has_started() {
+fn a_member_stands_aside_once_a_copy_of_it_has_started() {
     move_and_leave_running(false);
 }
 
 #[test]
-fn a_member_stops_once_a_copy_from_before_its_start_has_started() {
+fn a_member_stands_aside_once_a_copy_from_before_its_start_has_started() {
     move_and_leave_running(true);
 }

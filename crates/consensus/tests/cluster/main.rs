@@ -2,11 +2,11 @@
 
 mod addresses;
 mod conflicts;
-mod copies;
 mod links;
 mod membership;
 mod mirrors;
 mod older_disks;
+mod record;
 mod rejoining;
 mod replication;
 mod restarts;

@@ -119,7 +119,7 @@ fn either_of_two_voters_may_come_back_with_an_empty_or_older_disk() {
     for (n, disk) in [(1, Some(older)), (0, None), (1, None)] {
         marks.push(cluster.write(n));
         match disk {
-            Some(older) => cluster.roll_back_disk(n, &older),
+            Some(older) => cluster.put_back(n, &older),
             None => cluster.wipe(n),
         }
         cluster.start(n);

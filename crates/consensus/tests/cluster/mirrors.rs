@@ -25,8 +25,11 @@ fn assert_mirrors_the_member(cluster: &Cluster) {
 fn a_mirror_goes_on_from_its_saved_state_and_shows_none_of_it_before_it_has_caught_up() {
     // The member's next start is from a snapshot that is newer than the saved state.
     let (mut cluster, path, _) = with_a_saved_state(8_000);
+    let path_of_snapshot = cluster.dir(0).join("raft/snapshot");
+    let snapshot = || std::fs::read(&path_of_snapshot).unwrap();
+    let first = snapshot();
     commit_until(&cluster, 11_000);
-    eventually("a snapshot", || cluster.dir(0).join("raft/snapshot").exists().then_some(()));
+    eventually("a snapshot", || (snapshot() != first).then_some(()));
     let mark = cluster.write(0);
     cluster.kill(0);
 

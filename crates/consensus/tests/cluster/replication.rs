@@ -10,10 +10,11 @@ pub fn outrun_the_log(cluster: &Cluster) {
     commit_until(cluster, 32_000);
 }
 
+/// Commits until the generation has had so many requests.
 pub fn commit_until(cluster: &Cluster, revision: u64) {
     let node = cluster.node(cluster.leader());
     let filler = |_| async { node.ledger.submit(Command::RaiseReaderFloor(Revision(0))).await.ok() };
-    while node.ledger.view().revision < Revision(revision) {
+    while node.ledger.view().revision.0 % ledger::COUNTS_PER_GENERATION < revision {
         node.block_on(stream::iter(0..1024).map(filler).buffer_unordered(256).count());
     }
 }
@@ -38,7 +39,7 @@ fn a_write_through_any_node_is_seen_by_a_confirmed_read_on_every_other() {
 fn founders_may_start_in_any_order_and_one_never() {
     let mut cluster = Cluster::init(5);
     let mirror = cluster.add(false);
-    for n in [mirror, 4, 1, 3] {
+    for n in [mirror, 4, 1] {
         cluster.start(n);
     }
     assert!(cluster.try_read(mirror).is_none());

@@ -5,39 +5,6 @@ use consensus::StartError;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::fs;
 
-/// Of five members, only 0, 1 and 2 acknowledge a mark. Then all are stopped, and 2 gets a disk from before the mark.
-fn mark_forgotten_by_member_2() -> (Cluster, u64) {
-    let mut cluster = Cluster::running(5);
-    cluster.kill(2);
-    let older = cluster.back_up(2);
-    cluster.start(2);
-    cluster.await_own_vote(2);
-    [3, 4].into_iter().for_each(|n| cluster.kill(n));
-    let mark = cluster.write(2);
-    (0..3).for_each(|n| cluster.kill(n));
-    cluster.put_back(2, &older);
-    (cluster, mark)
-}
-
-#[test]
-fn a_majority_that_includes_an_older_disk_waits_for_one_more_and_loses_nothing() {
-    let (mut cluster, mark) = mark_forgotten_by_member_2();
-    (2..5).for_each(|n| cluster.start(n));
-    assert!(cluster.try_read(3).is_none());
-    cluster.start(1);
-    (1..5).for_each(|n| cluster.assert_holds(n, &[mark]));
-}
-
-/// What the rule is there to prevent, and why only an operator may waive it.
-#[test]
-fn trusting_an_older_disk_does_lose_what_it_forgot() {
-    let (mut cluster, mark) = mark_forgotten_by_member_2();
-    (2..5).for_each(|n| cluster.start(n));
-    (2..5).for_each(|n| consensus::trust_copy(&cluster.dir(n)).unwrap());
-    let view = cluster.read(3);
-    assert!(view.funds.get(&mark.to_string(), view.funds.version).is_none());
-}
-
 #[test]
 fn an_older_disk_does_not_help_running_members_that_are_behind_to_elect_one_of_their_own() {
     let mut cluster = Cluster::running(3);
@@ -60,15 +27,49 @@ fn an_older_disk_does_not_help_running_members_that_are_behind_to_elect_one_of_t
 }
 
 #[test]
-fn three_members_with_one_dead_restart_on_the_operators_word() {
+fn a_majority_restarts_one_by_one_and_all_at_once_and_the_others_keep_their_seats() {
+    for voters in [3, 5] {
+        let (mut cluster, left) = (Cluster::running(voters), 0..voters / 2 + 1);
+        (left.end..voters).for_each(|n| cluster.kill(n));
+        let mut marks = vec![cluster.write(0)];
+        for n in left.clone() {
+            cluster.kill(n);
+            cluster.start(n);
+            marks.push(cluster.write(n));
+        }
+        cluster.kill_all();
+        cluster.start_all(left.clone());
+        left.clone().for_each(|n| cluster.assert_holds(n, &marks));
+        cluster.await_voters(0, &Vec::from_iter(0..voters));
+    }
+}
+
+#[test]
+fn a_minority_waits_and_goes_on_alone_on_the_operators_word() {
     let mut cluster = Cluster::running(3);
+    cluster.await_own_vote(2);
     cluster.kill(2);
     let mark = cluster.write(0);
-    cluster.kill(1);
-    cluster.start(1);
-    assert!(cluster.try_read(0).is_none());
-    consensus::trust_disk(&cluster.dir(1)).unwrap();
-    cluster.assert_holds(1, &[mark]);
+    cluster.kill_all();
+    cluster.start(2);
+    cluster.await_problem(2, "waiting for n0, n1");
+    consensus::trust_disk(&cluster.dir(2)).unwrap();
+    cluster.assert_holds(2, &[mark]);
+    cluster.start_all(0..2);
+    (0..3).for_each(|n| cluster.await_voters(n, &[0, 1, 2]));
+}
+
+#[test]
+fn a_voter_that_restarts_beside_a_quorum_begins_no_generation() {
+    let mut cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    let generation = cluster.read(0).record.generation;
+    for n in 0..3 {
+        cluster.kill(n);
+        cluster.start(n);
+        (0..3).for_each(|n| cluster.await_voters(n, &[0, 1, 2]));
+    }
+    assert_eq!(cluster.read(0).record.generation, generation);
 }
 
 #[test]
@@ -101,19 +102,16 @@ fn every_member_in_turn_is_wiped_and_becomes_a_voter_again() {
 }
 
 #[test]
-fn a_total_restart_tolerates_one_empty_disk_of_three_and_not_two() {
-    let mut cluster = Cluster::running(3);
-    let mark = cluster.write(0);
-    (0..3).for_each(|n| cluster.kill(n));
-    cluster.wipe(0);
-    (0..3).for_each(|n| cluster.start(n));
-    cluster.await_voters(0, &[0, 1, 2]);
-    cluster.assert_holds(0, &[mark, cluster.write(0)]);
-
-    (0..3).for_each(|n| cluster.kill(n));
-    (0..2).for_each(|n| cluster.wipe(n));
-    (0..3).for_each(|n| cluster.start(n));
-    assert!(cluster.try_read(0).is_none());
+fn a_total_restart_loses_nothing_however_many_disks_are_empty() {
+    let (mut cluster, mut marks) = (Cluster::running(3), Vec::new());
+    for emptied in 1..=3 {
+        marks.push(cluster.write(0));
+        cluster.kill_all();
+        (0..emptied).for_each(|n| cluster.wipe(n));
+        cluster.start_all(0..3);
+        (0..3).for_each(|n| cluster.await_voters(n, &[0, 1, 2]));
+        cluster.assert_holds(0, &marks);
+    }
 }
 
 #[test]
@@ -170,6 +168,14 @@ fn a_folder_of_the_first_format_is_marked_so_that_an_older_version_refuses_it() 
     fs::write(dir.path().join("format-1"), "").unwrap();
     consensus::mark_founder(dir.path()).unwrap();
     assert_eq!(["format-1", "format-5"].map(|mark| dir.path().join(mark).exists()), [false, true]);
+}
+
+#[test]
+fn a_folder_that_an_earlier_version_left_in_a_conflict_is_not_upgraded() {
+    let dir = tempfile::tempdir().unwrap();
+    ["format-4", "conflict"].into_iter().for_each(|mark| fs::write(dir.path().join(mark), "").unwrap());
+    assert!(matches!(consensus::mark_founder(dir.path()), Err(StartError::EarlierConflict { .. })));
+    assert!(dir.path().join("format-4").exists());
 }
 
 #[test]

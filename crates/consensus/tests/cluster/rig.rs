@@ -1,5 +1,6 @@
 //! Nodes in one process, each with its own runtime, port and folder. Dropping a runtime is that node's crash.
 
+use archive::Memory;
 use consensus::{Config, Consensus, StoppedMember};
 use ledger::{Command, Ledger, NodeInfo, NodeName, Revision, Roles, View};
 use net::Authority;
@@ -27,6 +28,8 @@ struct Node {
     dir: PathBuf,
     /// Bound and never listening, so that no other test takes the port while the node is down.
     reservation: TcpSocket,
+    /// The archive as this node reaches it.
+    archive: Memory,
     running: Option<Running>,
 }
 
@@ -35,6 +38,9 @@ pub struct Cluster {
     /// What the next node to start is configured with.
     pub founders: Vec<(NodeName, String)>,
     pub credentials: net::Credentials,
+    pub archive: Memory,
+    /// What the next node to start takes for its cluster's ID.
+    pub id: String,
     next_mark: AtomicU64,
     root: tempfile::TempDir,
 }
@@ -61,11 +67,22 @@ pub fn eventually<T>(what: &str, mut poll: impl FnMut() -> Option<T>) -> T {
 impl Cluster {
     /// Marks the founders' folders and starts nothing.
     pub fn init(founders: usize) -> Self {
+        Self::init_on(founders, Memory::new())
+    }
+
+    pub fn init_on(founders: usize, archive: Memory) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         tracing_subscriber::fmt().with_env_filter(filter).with_thread_names(true).with_ansi(false).try_init().ok();
         let (credentials, root) = (net::testing::credentials(), tempfile::tempdir().unwrap());
-        let mut cluster =
-            Self { nodes: Vec::new(), founders: Vec::new(), credentials, next_mark: FIRST_MARK.into(), root };
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            founders: Vec::new(),
+            credentials,
+            archive,
+            id: "first".into(),
+            next_mark: FIRST_MARK.into(),
+            root,
+        };
         for _ in 0..founders {
             let n = cluster.add(true);
             consensus::mark_founder(&cluster.dir(n)).unwrap();
@@ -87,7 +104,7 @@ impl Cluster {
         let address = reservation.local_addr().unwrap().to_string();
         let info = NodeInfo { name, address, zone: None, roles: Roles { ledger, ..Roles::ALL } };
         let dir = self.root.path().join(info.name.as_str());
-        self.nodes.push(Node { info, dir, reservation, running: None });
+        self.nodes.push(Node { info, dir, reservation, archive: self.archive.view(), running: None });
         self.nodes.len() - 1
     }
 
@@ -115,20 +132,8 @@ impl Cluster {
         self.nodes[n].info.address.clone()
     }
 
-    pub fn witness(&self, n: usize) -> PathBuf {
-        self.dir(n).join("witness")
-    }
-
-    /// Waits until node `n` has noted on its disk what has been committed so far.
-    pub fn await_noted(&self, n: usize) {
-        // One note may be under way already.
-        for _ in 0..2 {
-            let earlier = std::fs::read(self.witness(n)).unwrap_or_default();
-            self.write(n);
-            eventually("a note", || {
-                std::fs::read(self.witness(n)).ok().filter(|note| !note.is_empty() && *note != earlier)
-            });
-        }
+    pub fn archive_of(&self, n: usize) -> &Memory {
+        &self.nodes[n].archive
     }
 
     pub fn move_to_new_port(&mut self, n: usize) {
@@ -165,10 +170,19 @@ impl Cluster {
         let _entered = runtime.enter();
         let listener = socket(&self.nodes[n].reservation.local_addr().unwrap().to_string()).listen(1024).unwrap();
         let mut routes = net::Routes::of(node.name.as_str());
-        let config = Config { dir: self.dir(n), witness: self.witness(n), node, founders: self.founders.clone() };
+        let (archive, cluster) = (self.archive_of(n).archive(), self.id.clone());
+        let config = Config { dir: self.dir(n), archive, cluster, node, founders: self.founders.clone() };
         let ledger = consensus::start(config, net::Peers::new(&self.credentials).unwrap(), &mut routes).unwrap();
         let server = Some(routes.serve(listener, &self.credentials).unwrap());
         self.nodes[n].running = Some(Running { ledger, runtime, server });
+    }
+
+    pub fn start_all(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        nodes.into_iter().for_each(|n| self.start(n));
+    }
+
+    pub fn kill_all(&mut self) {
+        self.up().into_iter().for_each(|n| self.kill(n));
     }
 
     pub fn kill(&mut self, n: usize) {
@@ -178,7 +192,9 @@ impl Cluster {
 
     /// Works on a stopped member's folder, as an operator's command does.
     pub fn stopped<T>(&self, n: usize, work: impl AsyncFnOnce(StoppedMember) -> T) -> T {
-        let opened = async { work(StoppedMember::open(&self.dir(n), &self.nodes[n].info).await.unwrap()).await };
+        let archive = self.archive.archive();
+        let opened =
+            async { work(StoppedMember::open(&self.dir(n), &self.nodes[n].info, &archive).await.unwrap()).await };
         let result = Builder::new_current_thread().enable_all().build().unwrap().block_on(opened);
         self.await_closed(n);
         result
@@ -196,7 +212,7 @@ impl Cluster {
         std::fs::remove_dir_all(self.dir(n)).unwrap();
     }
 
-    /// Copies a stopped node's folder.
+    /// Copies a stopped node's folder. Nothing tells that from an image of its disk.
     pub fn back_up(&self, n: usize) -> PathBuf {
         let copy = self.dir(n).with_extension(rand::random::<u64>().to_string());
         copy_dir(&self.dir(n), &copy);
@@ -213,12 +229,6 @@ impl Cluster {
     pub fn put_back(&mut self, n: usize, copy: &Path) {
         self.wipe(n);
         copy_dir(copy, &self.dir(n));
-    }
-
-    /// The same as an image of the whole disk would do it, leaving no sign that the files are copies.
-    pub fn roll_back_disk(&mut self, n: usize, copy: &Path) {
-        self.put_back(n, copy);
-        make_image(&self.dir(n));
     }
 
     /// From now on the node can call others and cannot be called.
@@ -259,6 +269,10 @@ impl Cluster {
 
     pub fn await_problem(&self, n: usize, part: &str) {
         eventually(part, || self.node(n).ledger.vitals().problem("ledger").filter(|it| it.contains(part)));
+    }
+
+    pub fn await_displaced(&self, n: usize) {
+        eventually("it to stand aside", || self.node(n).ledger.vitals().problem("process"));
     }
 
     pub fn leader(&self) -> usize {
@@ -304,8 +318,8 @@ impl Cluster {
 
     /// Waits until Raft itself has brought node `n` a write, and its log lists every member as a voter.
     pub fn await_own_vote(&self, n: usize) {
-        let mark = self.write(n);
-        eventually("the write is in its log", || self.is_logged(n, mark).then_some(()));
+        // A write that comes in a snapshot, or through the feed, is in no log.
+        eventually("a write in its log", || self.is_logged(n, self.write(n)).then_some(()));
         let is_voter = || self.node(n).ledger.members().iter().all(|member| member.voter);
         eventually("it to join", || (is_voter() && self.has_joined(n)).then_some(()));
     }
@@ -335,7 +349,7 @@ impl Cluster {
     pub fn assert_holds(&self, n: usize, acknowledged: &[u64]) {
         let view = self.read(n);
         for mark in acknowledged {
-            assert!(view.funds.get(&mark.to_string(), view.funds.version).is_some(), "node {n} lacks mark {mark}");
+            assert!(has(&view, *mark), "node {n} lacks mark {mark}");
         }
     }
 }
@@ -346,9 +360,8 @@ impl Running {
     }
 }
 
-/// Takes from a copy of a folder the sign that it is one.
-pub fn make_image(copy: &Path) {
-    std::fs::remove_file(copy.join("raft/origin")).unwrap();
+pub fn has(state: &ledger::State, mark: u64) -> bool {
+    state.funds.get(&mark.to_string(), state.funds.version).is_some()
 }
 
 fn copy_dir(from: &Path, to: &Path) {

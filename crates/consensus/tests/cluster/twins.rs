@@ -1,151 +1,120 @@
-//! A member is moved with a copy of its folder, and its old process lives on, cut off from the news of that.
+//! Members are moved with copies of their folders, and their old processes live on, cut off from the news of that.
 
-use crate::older_disks::assert_waiting_for;
-use crate::rig::{Cluster, eventually, make_image};
+use crate::rig::{Cluster, eventually, has};
+use archive::Fault;
 use ledger::Ledger;
 use net::Authority;
-use std::path::{Path, PathBuf};
 
-const MOVED: usize = 0;
-
-/// The member that comes back on an older disk.
-const FORGETFUL: usize = 1;
-
-/// A network in two parts, each with its own authority. The old process is in the old part, and its twin in the new.
+/// A network in two parts, each with its own authority.
 struct Split {
     cluster: Cluster,
     old: Authority,
     new: Authority,
-    twin: usize,
-    /// The forgetful member's folder from before the move. It has missed no start of its own, so one round will do.
-    older: PathBuf,
 }
 
 impl Split {
-    /// The members of `informed` go to the new part, and the twin starts there.
-    fn new(voters: usize, informed: &[usize], prepare_copy: fn(&Path)) -> Self {
+    fn new(voters: usize) -> Self {
         let [old, new] = [(); 2].map(|()| Authority::generate().unwrap());
         let mut cluster = Cluster::init(voters);
         (0..voters).for_each(|n| cluster.start_trusting(n, &old, [&old]));
         (0..voters).for_each(|n| cluster.await_own_vote(n));
-        informed.iter().for_each(|&n| cluster.kill(n));
-        informed.iter().for_each(|&n| cluster.start_trusting(n, &new, [&new]));
-        cluster.await_problem(FORGETFUL, "waiting for");
-        let [older, copy] = [FORGETFUL, MOVED].map(|n| cluster.back_up_paused(n));
-        prepare_copy(&copy);
-        let twin = cluster.add_twin(MOVED, copy);
-        cluster.start_trusting(twin, &new, [&new]);
-        Self { cluster, old, new, twin, older }
+        Self { cluster, old, new }
     }
 
-    /// Commits a mark in the new part without the members of `behind`, and then stops that part.
-    fn mark_and_stop(&mut self, informed: &[usize], behind: &[usize]) -> u64 {
+    /// Starts copies of `moved` in the new part, and takes the members of `informed` there. Returns the copies.
+    fn part(&mut self, moved: &[usize], informed: &[usize]) -> Vec<usize> {
         let cluster = &mut self.cluster;
-        informed.iter().chain([&self.twin]).for_each(|&n| cluster.await_own_vote(n));
-        behind.iter().for_each(|&n| cluster.kill(n));
-        let mark = cluster.write(self.twin);
-        informed.iter().chain([&self.twin]).for_each(|&n| cluster.kill(n));
-        mark
+        let twins = Vec::from_iter(moved.iter().map(|&n| cluster.add_twin(n, cluster.back_up_paused(n))));
+        informed.iter().for_each(|&n| cluster.kill(n));
+        let configured = cluster.founders.clone();
+        cluster.founders.extend(twins.iter().map(|&n| (cluster.name(n), cluster.address(n))).collect::<Vec<_>>());
+        informed.iter().chain(&twins).for_each(|&n| cluster.start_trusting(n, &self.new, [&self.new]));
+        cluster.founders = configured;
+        twins
     }
 
-    /// Starts a node that reaches both parts.
-    fn start_between(&mut self, n: usize) {
-        self.cluster.start_trusting(n, &self.old, [&self.old, &self.new]);
-    }
-
-    /// Starts a node that reaches the new part, and those between.
-    fn start_beyond(&mut self, n: usize) {
-        self.cluster.start_trusting(n, &self.new, [&self.old, &self.new]);
-    }
-
-    /// The same for members whose own disks are left, which then run Raft without waiting for the others.
-    fn resume(&mut self, members: &[usize]) {
-        for &n in members {
-            consensus::trust_disk(&self.cluster.dir(n)).unwrap();
-            self.start_beyond(n);
-        }
+    #[track_caller]
+    fn assert_nothing_from_before(&self, n: usize, mark: u64) {
+        assert!(self.cluster.try_read(n).is_none_or(|view| has(&view, mark)), "node {n} answered from the past");
     }
 }
 
-/// The old process answers first, and then the members of `behind`, which know that it has ended.
-fn an_ended_start_does_not_count(voters: usize, behind: &[usize]) {
-    let informed = Vec::from_iter(1..voters);
-    let mut split = Split::new(voters, &informed, |_| ());
-    let mark = split.mark_and_stop(&informed, behind);
-    split.cluster.roll_back_disk(FORGETFUL, &split.older);
-    split.start_between(FORGETFUL);
-    split.cluster.await_problem(FORGETFUL, "waiting for n2");
-    split.resume(behind);
-    assert_waiting_for(&split.cluster, FORGETFUL, MOVED);
-    split.start_beyond(split.twin);
-    split.cluster.assert_holds(FORGETFUL, &[mark]);
+#[test]
+fn an_old_majority_that_is_cut_from_the_archive_too_confirms_no_read() {
+    let mut split = Split::new(5);
+    [0, 3, 4].into_iter().for_each(|n| split.cluster.archive_of(n).set(Fault::Gone));
+    let twins = split.part(&[0], &[1, 2]);
+    let mark = split.cluster.write(twins[0]);
+    split.assert_nothing_from_before(3, mark);
+    assert_eq!(split.cluster.try_write(3), None);
+
+    // They cannot found a generation of their own either, once they reach the archive.
+    [0, 3, 4].into_iter().for_each(|n| split.cluster.archive_of(n).set(Fault::None));
+    let generation = split.cluster.read(1).record.generation;
+    split.cluster.await_problem(3, "waiting for");
+    assert_eq!(split.cluster.read(1).record.generation, generation);
 }
 
 #[test]
-fn a_replaced_process_does_not_confirm_an_older_disk_of_three() {
-    an_ended_start_does_not_count(3, &[2]);
+fn the_old_processes_of_a_whole_cluster_that_has_moved_answer_nothing_and_record_nothing() {
+    for are_frozen in [false, true] {
+        let mut split = Split::new(3);
+        let copies = [0, 1, 2].map(|n| split.cluster.back_up_paused(n));
+        let pauses = are_frozen.then(|| [0, 1, 2].map(|n| split.cluster.pause(n)));
+        let cluster = &mut split.cluster;
+        let twins = Vec::from_iter(copies.into_iter().enumerate().map(|(n, copy)| cluster.add_twin(n, copy)));
+        cluster.founders = twins.iter().map(|&n| (cluster.name(n), cluster.address(n))).collect();
+        twins.iter().for_each(|&n| cluster.start_trusting(n, &split.new, [&split.new]));
+        let mark = cluster.write(twins[0]);
+        drop(pauses);
+        (0..3).for_each(|n| split.assert_nothing_from_before(n, mark));
+        assert_eq!(split.cluster.try_write(0), None);
+        split.cluster.assert_holds(twins[1], &[mark]);
+    }
+}
+
+/// Member 0 moves, and member 1 then comes back beside the old process, on a disk from before that.
+fn forget_a_move(voters: usize, informed: &[usize]) {
+    let mut split = Split::new(voters);
+    let older = split.cluster.back_up_paused(1);
+    let twins = split.part(&[0], informed);
+    let mark = split.cluster.write(twins[0]);
+    informed.iter().chain(&twins).for_each(|&n| split.cluster.kill(n));
+    split.cluster.put_back(1, &older);
+    split.cluster.start_trusting(1, &split.old, [&split.old]);
+    split.assert_nothing_from_before(1, mark);
+    split.cluster.kill(0);
+    split.cluster.start_trusting(0, &split.old, [&split.old]);
+    split.cluster.assert_holds(1, &[mark]);
 }
 
 #[test]
-fn a_replaced_process_does_not_confirm_an_older_disk_of_five() {
-    an_ended_start_does_not_count(5, &[2, 3]);
+fn a_replaced_process_does_not_confirm_an_older_disk_of_two() {
+    forget_a_move(2, &[1]);
 }
 
 #[test]
-fn a_copy_of_one_of_four_voters_waits_until_all_the_others_have_heard_of_it() {
-    let mut split = Split::new(4, &[1, 2], |_| ());
-    assert_waiting_for(&split.cluster, split.twin, 3);
-    split.cluster.kill(3);
-    split.cluster.start_trusting(3, &split.new, [&split.new]);
-    split.cluster.await_own_vote(split.twin);
-}
-
-/// The twin starts from an image, and only `informed` hear of it. Then the forgetful one of those is back in the old part.
-fn forget_an_image(voters: usize, informed: &[usize], restore: fn(&mut Cluster, usize, &Path)) -> (Split, u64) {
-    let mut split = Split::new(voters, informed, make_image);
-    let mark = split.mark_and_stop(informed, &[]);
-    restore(&mut split.cluster, FORGETFUL, &split.older);
-    split.start_between(FORGETFUL);
-    (split, mark)
+fn a_replaced_process_does_not_confirm_an_older_image_of_four() {
+    forget_a_move(4, &[1, 2]);
 }
 
 #[test]
-fn an_older_copy_of_one_of_four_voters_waits_for_the_one_that_knows_of_a_move() {
-    let (split, _) = forget_an_image(4, &[1, 2], Cluster::put_back);
-    assert_waiting_for(&split.cluster, FORGETFUL, 2);
-}
-
-/// To all three that are up, this is an ordinary restart while one voter is down.
-#[test]
-#[should_panic(expected = "lacks mark")]
-fn known_issue_a_replaced_process_confirms_an_older_image_of_four_if_its_twin_is_an_image_too() {
-    let (split, mark) = forget_an_image(4, &[1, 2], Cluster::roll_back_disk);
-    split.cluster.assert_holds(FORGETFUL, &[mark]);
-}
-
-/// To both, this is one older disk, which must heal by itself.
-#[test]
-#[should_panic(expected = "lacks mark")]
-fn known_issue_a_replaced_process_confirms_an_older_disk_of_two() {
-    let (split, mark) = forget_an_image(2, &[1], Cluster::put_back);
-    split.cluster.assert_holds(FORGETFUL, &[mark]);
-}
-
-/// Nobody has heard of the old process's start before it wakes, so it passes for a restart on the old folder.
-#[test]
-#[should_panic(expected = "the later process has stopped")]
-fn known_issue_a_process_that_was_frozen_in_its_start_stops_a_later_copy_of_its_member() {
+fn a_process_that_was_frozen_in_its_start_holds_up_a_later_copy_only_while_it_runs() {
     let mut cluster = Cluster::running(3);
-    (0..3).for_each(|n| cluster.kill(n));
-    let twin = cluster.add_twin(MOVED, cluster.back_up(MOVED));
-    cluster.start(MOVED);
-    cluster.await_problem(MOVED, "waiting for");
-    let pause = cluster.pause(MOVED);
-    [1, 2, twin].into_iter().for_each(|n| cluster.start(n));
+    cluster.kill_all();
+    let twin = cluster.add_twin(0, cluster.back_up(0));
+    cluster.start(0);
+    cluster.await_problem(0, "waiting for");
+    let pause = cluster.pause(0);
+    cluster.start_all([1, 2, twin]);
     cluster.await_voters(twin, &[0, 1, 2]);
+    let mark = cluster.write(twin);
     drop(pause);
-    let problem = |n| cluster.node(n).ledger.vitals().problem("ledger").unwrap_or_default();
-    let has_stopped = |&n: &usize| problem(n).contains("started elsewhere");
-    let stopped = eventually("one to stop", || [MOVED, twin].into_iter().find(has_stopped));
-    assert_eq!(stopped, MOVED, "the later process has stopped");
+    let is_displaced = |&n: &usize| cluster.node(n).ledger.vitals().problem("process").is_some();
+    eventually("one to stand aside", || [0, twin].into_iter().find(is_displaced));
+    [0, twin].into_iter().for_each(|n| cluster.assert_holds(n, &[mark]));
+    cluster.kill(0);
+    let is_seated = || cluster.node(1).ledger.members()[0].address == cluster.address(twin);
+    eventually("the copy to have the seat", || is_seated().then_some(()));
+    cluster.await_voters(twin, &[0, 1, 2]);
 }

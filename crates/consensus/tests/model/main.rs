@@ -1,238 +1,303 @@
-//! Model-checks the restart rule together with leases and commits, and shows that each of its parts is needed.
+//! Checks `consensus::rule` itself against every order of restarts, older disks, moves and surveys within some bounds.
 
-mod protocol;
+mod world;
 
-use protocol::{Answers, Part, Protocol, Step, World};
+use consensus::rule::is_vouched_for;
 use stateright::{Checker, HasDiscoveries, Model, Property};
+use std::collections::HashSet;
+use world::{Entry, Process, Set, World, has_name, members, subsets, voters};
 
-const NOTHING_LOST: &str = "no acknowledged entry is lost";
-const LEADER_COMPLETENESS: &str = "whoever could win the next election holds every acknowledged entry";
-const EPOCHS_UNIQUE: &str = "no epoch is granted twice";
-const STORED_ONCE: &str = "the range is committed at most once";
-const CAN_ELECT: &str = "with any one of five dead, the others can elect a leader";
-const NO_FALSE_ALARM: &str = "the cluster does not stop";
-const CONFLICTS_FOUND: &str =
-    "no member goes on once it is shown entries other than those that it knew to be committed";
-const READS_FRESH: &str = "a read that voters confirm sees all that was acknowledged before it began";
-const STOPS: &str = "the cluster stops at a conflict";
-const FENCES: &str = "one worker's commit counts and another's is fenced";
+const NOTHING_LOST: &str = "the record's last generation has every acknowledged change";
+const NO_COMMIT_LOST: &str = "it has every commit";
+const NO_STALE_READ: &str = "no read is confirmed without every acknowledged change";
+const NO_CONFLICT: &str = "no conflict is raised";
+const RESTARTS: &str = "any majority of the voters comes to a quorum";
 
-impl Model for Protocol {
-    type State = World;
-    type Action = Step;
+/// What may happen, and how often.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Budget {
+    changes: u8,
+    restarts: u8,
+    /// Restarts after which the old process lives on.
+    moves: u8,
+    /// A standby takes a voter's seat.
+    replacements: u8,
+    archive_rollbacks: u8,
+}
 
-    fn init_states(&self) -> Vec<World> {
-        vec![self.start()]
+#[derive(Clone, Copy)]
+struct Cluster {
+    voters: usize,
+    budget: Budget,
+    generations: u8,
+    /// Whether each restart may be on an empty disk, or on any log that any member ever had.
+    has_images: bool,
+    /// Whether a bare majority may vouch, in place of the rule's.
+    trusts_bare_majority: bool,
+    checked: &'static [&'static str],
+}
+
+type State = (World, Budget);
+
+impl Cluster {
+    /// What a quorum of a generation can do.
+    fn steps(&self, (world, left): &State, generation: u8, next: &mut Vec<State>) {
+        let Some((log, seated)) = world.quorum(generation, Set::MAX) else { return };
+        let is_least = |quorum: &Set| quorum.count_ones() == log.voters().count_ones() / 2 + 1;
+        let entry = Entry { generation, changes: log.changes, voters: log.voters() };
+        let head = world.head().filter(|head| head.generation == generation);
+        if world.record.len() == usize::from(log.remembered) && head.is_some_and(|head| head != entry) {
+            next.push((World { record: [&world.record[..], &[Some(entry)]].concat(), ..world.clone() }, *left));
+        }
+        for quorum in subsets(seated).filter(is_least).filter(|&it| world.quorum(generation, it).is_some()) {
+            let mut commit = |log, processes, left| {
+                let mut world = world.clone();
+                world.commit(log, processes);
+                next.push((world, left));
+            };
+            if let Some(changes) = left.changes.checked_sub(1) {
+                commit(world::Log { changes: log.changes | 1 << changes, ..log }, quorum, Budget { changes, ..*left });
+            }
+            if let Some(Some(appended)) = world.record.get(usize::from(log.remembered))
+                && appended.generation == generation
+            {
+                let (shown, recorded_voters, remembered) = (appended.changes, appended.voters, log.remembered + 1);
+                commit(world::Log { shown, recorded_voters, remembered, ..log }, quorum, *left);
+            }
+            for nth in members(world.running(generation) & !seated) {
+                let (Process { node, id, .. }, mut seats) = (world.processes[nth], log.seats);
+                let is_latest = world.processes[nth + 1..].iter().all(|later| later.node != node);
+                let had_seat = seats[node].replace(id).is_some();
+                if had_seat && (is_latest || !world.processes.iter().any(|it| log.seats[node] == Some(it.id))) {
+                    commit(world::Log { seats, ..log }, quorum | 1 << nth, *left);
+                } else if let Some(replacements) = left.replacements.checked_sub(1)
+                    && !had_seat
+                    && log.voters() == log.recorded_voters
+                {
+                    for gone in members(log.voters() & !world.nodes_of(quorum)) {
+                        let mut seats = seats;
+                        seats[gone] = None;
+                        commit(world::Log { seats, ..log }, quorum | 1 << nth, Budget { replacements, ..*left });
+                    }
+                }
+            }
+        }
     }
 
-    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        self.steps(world, steps);
+    fn faults(&self, (world, left): &State, next: &mut Vec<State>) {
+        for (nth, old) in world.processes.iter().enumerate() {
+            let images = world.images.iter().filter(|_| self.has_images);
+            for &log in images.chain([&old.log]) {
+                let log = if log.length == 0 { Default::default() } else { log };
+                let new = Process { id: world.new_id(old.node), log, is_running: false, ..*old };
+                if let Some(restarts) = left.restarts.checked_sub(1) {
+                    let mut world = world.clone();
+                    world.processes[nth] = new;
+                    next.push((world, Budget { restarts, ..*left }));
+                }
+                if let Some(moves) = left.moves.checked_sub(1) {
+                    let mut world = world.clone();
+                    world.processes.push(new);
+                    next.push((world, Budget { moves, ..*left }));
+                }
+            }
+        }
+        if let Some(archive_rollbacks) = left.archive_rollbacks.checked_sub(1) {
+            // An entry that nobody knows of yet is as if it had never been written.
+            let known = world.processes.iter().map(|it| usize::from(it.log.remembered)).max().unwrap();
+            for length in 0..known.min(world.record.len()) {
+                let world = World { record: world.record[..length].into(), ..world.clone() };
+                next.push((world, Budget { archive_rollbacks, ..*left }));
+            }
+        }
     }
 
-    fn next_state(&self, world: &World, step: Step) -> Option<World> {
-        self.take(world, step)
+    fn surveys(&self, (world, left): &State, next: &mut Vec<State>) {
+        let mut outcomes = HashSet::new();
+        let (led, leaderless) = (world.standings(|_| true), world.standings(|_| false));
+        for own in members(world.everyone()) {
+            let reading = world.reading(own);
+            for heard in subsets(world.everyone() & !(1 << own)) {
+                for (standings, record) in [(&led, Some(&reading)), (&leaderless, Some(&reading)), (&led, None)] {
+                    outcomes.extend(world.after_survey(own, heard, standings, record));
+                }
+            }
+        }
+        next.extend(outcomes.into_iter().filter(|it| it.generations <= self.generations).map(|world| (world, *left)));
+    }
+
+    fn confirms_stale_read(&self, world: &World, generation: u8) -> bool {
+        let Some((log, _)) = world.quorum(generation, Set::MAX) else { return false };
+        let (vouching, counted) =
+            (world.nodes_of(world.running(generation)), voters(&[log.voters(), log.recorded_voters]));
+        let is_current = self.trusts_bare_majority
+            || is_vouched_for(&counted, |name| has_name(vouching, name))
+            || world.head().is_some_and(|head| head.generation == generation);
+        is_current && world.acknowledged & !log.shown != 0
+    }
+}
+
+/// Whether the processes of `up` come to a quorum of the record's last generation, if each hears all the others.
+fn comes_to_quorum(mut world: World, up: Set) -> bool {
+    for _ in 0..8 * up.count_ones() {
+        if world.head().is_some_and(|head| world.quorum(head.generation, up).is_some()) {
+            return true;
+        }
+        let standings = world.standings(|generation| world.quorum(generation, up).is_some());
+        let step = |own| world.after_survey(own, up & !(1 << own), &standings, Some(&world.reading(own)));
+        let Some(next) = members(up).find_map(step) else { return false };
+        world = next;
+    }
+    false
+}
+
+impl Model for Cluster {
+    type State = State;
+    type Action = State;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![(World::new(self.voters + usize::from(self.budget.replacements), self.voters), self.budget)]
+    }
+
+    fn actions(&self, state: &State, next: &mut Vec<State>) {
+        (1..=state.0.generations).for_each(|generation| self.steps(state, generation, next));
+        self.faults(state, next);
+        self.surveys(state, next);
+        // Which logs there have been matters only while a disk may yet go back.
+        let is_spent = |left: &Budget| !self.has_images || left.restarts + left.moves == 0;
+        next.iter_mut().filter(|(_, left)| is_spent(left)).for_each(|(world, _)| world.images.clear());
+    }
+
+    fn next_state(&self, _: &State, next: State) -> Option<State> {
+        Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let found = Property::always(CONFLICTS_FOUND, |_, world: &World| !world.missed_a_conflict);
-        if self.compares && (self.bad_disks > 1 || self.answers == Answers::Waived) {
-            return vec![found, Property::sometimes(STOPS, |_, world: &World| world.has_stopped)];
+        fn latest(world: &World) -> Option<Set> {
+            let logs = world.processes.iter().map(|it| it.log).filter(|log| log.generation == world.generations);
+            logs.filter(|log| log.length > 0 && log.generation > 1).max().map(|log| log.changes)
         }
-        let mut properties = vec![
-            found,
-            Property::always(NO_FALSE_ALARM, |_, world: &World| !world.has_stopped),
-            Property::always(NOTHING_LOST, |_, world: &World| !world.lost_an_entry),
-            Property::always(LEADER_COMPLETENESS, |_, world: &World| world.electable_members_are_complete()),
-            Property::always(EPOCHS_UNIQUE, |_, world: &World| !world.granted_an_epoch_twice),
-            Property::always(STORED_ONCE, |_, world: &World| world.commits <= 1),
+        let all = [
+            Property::always(NOTHING_LOST, |_, (world, _): &State| {
+                latest(world).is_none_or(|it| world.acknowledged & !it == 0)
+            }),
+            Property::always(NO_COMMIT_LOST, |_, (world, _): &State| {
+                world.quorum(world.generations, Set::MAX).is_none_or(|(log, _)| world.committed & !log.changes == 0)
+            }),
+            Property::always(NO_STALE_READ, |model: &Self, (world, _): &State| {
+                !(1..=world.generations).any(|generation| model.confirms_stale_read(world, generation))
+            }),
+            Property::always(NO_CONFLICT, |_, (world, _): &State| !world.has_conflict),
+            Property::always(RESTARTS, |model: &Self, (world, _): &State| {
+                let is_bare_majority = |up: &Set| up.count_ones() as usize == model.voters / 2 + 1;
+                subsets(world.everyone()).filter(is_bare_majority).all(|up| comes_to_quorum(world.clone(), up))
+            }),
         ];
-        if self.members == 5 && self.bad_disks <= 1 {
-            properties.push(Property::always(CAN_ELECT, Self::can_elect_without_any_one));
-        }
-        if self.reads {
-            properties.push(Property::always(READS_FRESH, |_, world: &World| world.no_read_is_stale()));
-        }
-        if self.proposals >= 2 {
-            properties
-                .push(Property::sometimes(FENCES, |_, world: &World| world.commits == 1 && world.fenced_a_commit));
-        }
-        properties
+        all.into_iter().filter(|property| self.checked.contains(&property.name)).collect()
     }
 }
 
-const THREE_WITH_LEASES: Protocol = Protocol {
-    members: 3,
-    ballots: 2,
-    restarts: 1,
-    bad_disks: 1,
-    proposals: 2,
-    answers: Answers::Late,
-    compares: false,
-    reads: false,
-    without: None,
-};
-const THREE_ALL_RESTARTING: Protocol = Protocol { ballots: 1, restarts: 3, proposals: 0, ..THREE_WITH_LEASES };
-const FIVE: Protocol = Protocol { members: 5, proposals: 0, ..THREE_WITH_LEASES };
-const FIVE_WITH_TWO_RESTARTS: Protocol = Protocol { ballots: 1, restarts: 2, bad_disks: 0, ..FIVE };
-const FOUR_WITH_TWO_BAD_DISKS: Protocol =
-    Protocol { members: 4, bad_disks: 2, answers: Answers::InTime, ..FIVE_WITH_TWO_RESTARTS };
-const FOUR_WITH_TWO_COPIES: Protocol = Protocol { answers: Answers::KnownCopies, ..FOUR_WITH_TWO_BAD_DISKS };
-const THREE_COMPARING: Protocol = Protocol { compares: true, proposals: 1, ..THREE_WITH_LEASES };
-const THREE_TRUSTED: Protocol = Protocol { answers: Answers::Waived, ..THREE_COMPARING };
-const THREE_READING: Protocol = Protocol { reads: true, proposals: 1, ..THREE_WITH_LEASES };
+impl Cluster {
+    fn of(voters: usize, generations: u8, budget: Budget, checked: &'static [&'static str]) -> Self {
+        Self { voters, budget, generations, has_images: false, trusts_bare_majority: false, checked }
+    }
 
-fn threads() -> usize {
-    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4))
+    fn with_images(self) -> Self {
+        Self { has_images: true, ..self }
+    }
+
+    /// The first property that fails, with the states that lead there.
+    fn check(self) -> Option<(&'static str, Vec<State>)> {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+        let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let Self { voters, generations, has_images, budget, .. } = self;
+        println!(
+            "{voters} voters, {generations} generations, images: {has_images}, {budget:?}: {} states",
+            checker.unique_state_count()
+        );
+        checker.discoveries().into_iter().next().map(|(name, path)| (name, path.into_states()))
+    }
+
+    #[track_caller]
+    fn assert_holds(self) {
+        if let Some((name, states)) = self.check() {
+            states.iter().for_each(|(world, _)| println!("{:?}\n  {:?}", world.record, world.processes));
+            panic!("this is not so: {name}");
+        }
+    }
+
+    #[track_caller]
+    fn assert_fails(self) {
+        assert!(self.check().is_some());
+    }
 }
 
-fn holds(protocol: Protocol) {
-    let checker = protocol.checker().threads(threads()).spawn_bfs().join();
-    println!("{protocol:?}: {} states", checker.unique_state_count());
-    checker.assert_properties();
-}
+const SAFE: &[&str] = &[NOTHING_LOST, NO_STALE_READ, NO_CONFLICT];
+const SAFE_AND_LIVE: &[&str] = &[NOTHING_LOST, NO_STALE_READ, NO_CONFLICT, RESTARTS];
 
-fn breaks(protocol: Protocol, part: Part, property: &'static str) {
-    let checker = Protocol { without: Some(part), ..protocol }.checker().threads(threads());
-    let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
-    let steps = checker.assert_any_discovery(property).into_actions();
-    println!("without {part:?}, after {} states: {steps:?}", checker.unique_state_count());
-}
-
-#[test]
-fn three_members_count_a_range_once() {
-    holds(THREE_WITH_LEASES);
-}
-
-#[test]
-fn three_members_may_all_restart_with_one_bad_disk() {
-    holds(THREE_ALL_RESTARTING);
+fn restarts(restarts: u8) -> Budget {
+    Budget { changes: 1, restarts, ..Budget::default() }
 }
 
 #[test]
-fn five_members_lose_nothing() {
-    holds(FIVE);
+fn any_number_of_older_disks_lose_nothing_and_any_majority_restarts() {
+    for (voters, generations, count) in [(1, 4, 3), (2, 3, 3), (3, 3, 3), (4, 2, 2), (5, 2, 1)] {
+        Cluster::of(voters, generations, restarts(count), SAFE_AND_LIVE).with_images().assert_holds();
+    }
 }
 
 #[test]
-fn five_members_are_never_stuck_behind_a_floor() {
-    holds(FIVE_WITH_TWO_RESTARTS);
+fn without_older_disks_no_commit_is_lost_though_it_is_not_recorded() {
+    for (voters, generations, count) in [(3, 3, 3), (5, 2, 1)] {
+        Cluster::of(voters, generations, restarts(count), &[NO_COMMIT_LOST]).assert_holds();
+    }
 }
 
 #[test]
-fn bad_disks_lose_nothing_if_a_member_with_the_entries_answers_in_time() {
-    holds(FOUR_WITH_TWO_BAD_DISKS);
-    holds(Protocol { bad_disks: 3, answers: Answers::InTime, ..THREE_ALL_RESTARTING });
+fn an_old_process_that_lives_on_confirms_no_stale_read_even_without_the_archive() {
+    for (voters, count) in [(2, 2), (3, 1), (4, 0), (5, 0)] {
+        Cluster::of(voters, 2, Budget { moves: 1, ..restarts(count) }, SAFE).assert_holds();
+    }
 }
 
 #[test]
-fn disks_that_are_known_to_be_copies_lose_nothing_however_late_a_member_is() {
-    holds(FOUR_WITH_TWO_COPIES);
-    holds(Protocol { bad_disks: 3, answers: Answers::KnownCopies, ..THREE_ALL_RESTARTING });
-    breaks(FOUR_WITH_TWO_COPIES, Part::WaitIfInDoubt, LEADER_COMPLETENESS);
+fn any_old_processes_and_older_disks_lose_nothing() {
+    Cluster::of(3, 2, Budget { moves: 2, ..restarts(0) }, &[NOTHING_LOST, NO_CONFLICT]).with_images().assert_holds();
 }
 
 #[test]
-fn one_bad_disk_and_uncommitted_tails_raise_no_alarm() {
-    holds(THREE_COMPARING);
+fn a_standby_may_take_a_seat_before_that_is_recorded() {
+    Cluster::of(3, 2, Budget { replacements: 1, ..restarts(1) }, SAFE).with_images().assert_holds();
+    Cluster::of(3, 2, Budget { replacements: 1, moves: 1, ..restarts(0) }, SAFE).assert_holds();
 }
 
 #[test]
-fn what_a_trusted_older_disk_loses_is_found() {
-    holds(THREE_TRUSTED);
+fn an_archive_that_goes_back_alone_loses_nothing() {
+    Cluster::of(3, 2, Budget { archive_rollbacks: 1, ..restarts(3) }, &[NOTHING_LOST]).assert_holds();
 }
 
 #[test]
-#[ignore = "takes many minutes: run it after any change to the rule"]
+fn a_bare_majority_must_not_vouch() {
+    let cluster = Cluster::of(3, 2, Budget { moves: 1, ..restarts(0) }, &[NO_STALE_READ]);
+    Cluster { trusts_bare_majority: true, ..cluster }.assert_fails();
+}
+
+/// To the old part of the cluster, each is a restart while the archive is gone. Only a look at the record tells.
+#[test]
+fn an_old_process_with_an_older_disk_or_a_second_old_process_needs_the_archive() {
+    Cluster::of(3, 2, Budget { moves: 1, ..restarts(1) }, &[NO_STALE_READ]).with_images().assert_fails();
+    Cluster::of(3, 2, Budget { moves: 2, ..restarts(0) }, &[NO_STALE_READ]).assert_fails();
+}
+
+#[test]
+fn an_older_disk_may_lose_a_commit_that_is_not_recorded() {
+    Cluster::of(3, 2, restarts(1), &[NO_COMMIT_LOST]).with_images().assert_fails();
+}
+
+#[test]
+#[ignore = "takes many minutes"]
 fn larger_bounds() {
-    holds(Protocol { ballots: 2, ..THREE_ALL_RESTARTING });
-    holds(Protocol { ballots: 3, ..THREE_WITH_LEASES });
-    holds(Protocol { bad_disks: 1, ..FIVE_WITH_TWO_RESTARTS });
-    holds(Protocol { ballots: 3, ..FIVE });
-}
-
-#[test]
-#[ignore = "takes minutes: run it after any change to the rule"]
-fn larger_bounds_with_several_bad_disks() {
-    holds(Protocol { members: 5, ..FOUR_WITH_TWO_BAD_DISKS });
-    holds(Protocol { ballots: 2, ..FOUR_WITH_TWO_BAD_DISKS });
-    holds(Protocol { members: 5, ..FOUR_WITH_TWO_COPIES });
-    holds(Protocol { ballots: 3, ..THREE_COMPARING });
-    holds(Protocol { compares: true, ..FIVE });
-    holds(Protocol { ballots: 3, ..THREE_TRUSTED });
-}
-
-#[test]
-fn two_bad_disks_are_too_many_if_members_may_be_late() {
-    let checker = Protocol { bad_disks: 2, ..THREE_ALL_RESTARTING }.checker();
-    let checker = checker.finish_when(HasDiscoveries::AnyOf([LEADER_COMPLETENESS].into())).spawn_bfs().join();
-    checker.assert_any_discovery(LEADER_COMPLETENESS);
-}
-
-#[test]
-fn answerers_must_refuse_the_unaware() {
-    breaks(FIVE, Part::RefuseTheUnaware, NOTHING_LOST);
-}
-
-#[test]
-fn a_leader_that_learns_of_a_restart_must_resign() {
-    breaks(FIVE, Part::Resign, NOTHING_LOST);
-}
-
-#[test]
-fn the_highest_vote_must_be_adopted() {
-    breaks(FIVE, Part::AdoptTheVote, LEADER_COMPLETENESS);
-}
-
-#[test]
-fn without_the_floor_a_range_is_counted_twice() {
-    breaks(THREE_WITH_LEASES, Part::Floor, STORED_ONCE);
-}
-
-#[test]
-fn one_answer_fewer_is_not_enough() {
-    breaks(THREE_WITH_LEASES, Part::LastAnswer, EPOCHS_UNIQUE);
-    breaks(FIVE, Part::LastAnswer, NOTHING_LOST);
-}
-
-#[test]
-fn a_floor_that_is_never_lowered_blocks_elections() {
-    breaks(FIVE_WITH_TWO_RESTARTS, Part::AskAgain, CAN_ELECT);
-}
-
-#[test]
-fn with_two_bad_disks_the_last_voter_must_be_awaited_and_the_best_log_taken() {
-    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::Grace, LEADER_COMPLETENESS);
-    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::BestLog, LEADER_COMPLETENESS);
-    breaks(FOUR_WITH_TWO_BAD_DISKS, Part::GraceBeforeLowering, LEADER_COMPLETENESS);
-}
-
-#[test]
-fn a_conflict_is_missed_if_commits_are_not_compared_or_a_ballot_is_used_twice() {
-    breaks(THREE_TRUSTED, Part::CompareCommits, CONFLICTS_FOUND);
-    breaks(Protocol { proposals: 2, ..THREE_TRUSTED }, Part::SkipTerms, CONFLICTS_FOUND);
-}
-
-#[test]
-fn voters_confirm_no_stale_read_with_one_bad_disk() {
-    holds(THREE_READING);
-    holds(Protocol { reads: true, ballots: 1, ..FIVE });
-}
-
-#[test]
-#[ignore = "takes minutes: run it after any change to the rule"]
-fn larger_bounds_with_a_read() {
-    holds(Protocol { reads: true, ..THREE_ALL_RESTARTING });
-    holds(Protocol { reads: true, ..FIVE });
-    holds(Protocol { reads: true, ..FOUR_WITH_TWO_BAD_DISKS });
-}
-
-#[test]
-fn a_voter_must_have_caught_up_and_tell_a_reader_of_its_whole_log() {
-    breaks(THREE_READING, Part::CatchUpBeforeReads, READS_FRESH);
-    breaks(Protocol { compares: true, ..THREE_READING }, Part::WholeLogInReads, READS_FRESH);
-}
-
-#[test]
-fn without_fencing_a_range_is_counted_twice() {
-    breaks(THREE_WITH_LEASES, Part::Fencing, STORED_ONCE);
+    Cluster::of(5, 2, restarts(2), SAFE_AND_LIVE).with_images().assert_holds();
+    Cluster::of(3, 3, Budget { changes: 2, ..restarts(3) }, SAFE).with_images().assert_holds();
+    Cluster::of(5, 2, Budget { moves: 1, ..restarts(1) }, SAFE).assert_holds();
 }

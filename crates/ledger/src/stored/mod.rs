@@ -19,7 +19,7 @@ mod released;
 #[cfg(test)]
 mod tests;
 
-use crate::{Command, Genesis, IndexEdition, Outcome, Refusal, Request, Revision, State};
+use crate::{Command, Genesis, IndexEdition, Mark, Outcome, RecordStep, Refusal, Request, Revision, State};
 use corvid::{Height, Span};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -110,13 +110,13 @@ pub fn is_current(request: &[u8]) -> bool {
     matches!(current_part(request), Ok(Some(_)))
 }
 
-/// What an encoded request attests, if it is a [`Command::Attest`].
-pub fn attested(request: &[u8]) -> Option<[u64; 3]> {
+/// The entry that an encoded request says is in the record, if it is a [`RecordStep::Recorded`].
+pub fn recorded(request: &[u8]) -> Option<Mark> {
     /// No such request is longer, and others may take long to decode.
-    const MOST_BYTES: usize = 64;
-    let (Rules::V0_4 | Rules::Current, bytes) = current_part(request).ok()?? else { return None };
+    const MOST_BYTES: usize = 96;
+    let (Rules::Current, bytes) = current_part(request).ok()?? else { return None };
     match postcard::from_bytes(Some(bytes).filter(|bytes| bytes.len() <= MOST_BYTES)?).ok()? {
-        Request { command: Command::Attest(id), .. } => Some(id),
+        Request { command: Command::Record(RecordStep::Recorded(mark)), .. } => Some(mark),
         _ => None,
     }
 }

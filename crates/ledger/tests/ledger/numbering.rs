@@ -72,14 +72,18 @@ fn a_restored_ledger_gives_no_lost_versions_number_to_other_content() {
 }
 
 #[test]
-#[should_panic(expected = "one number names two contents")]
-fn known_issue_a_restore_on_a_clock_that_is_behind_gives_a_lost_versions_number_again() {
-    let backup = Fixture::new().state.genesis().unwrap();
-    let mut first = restored(&backup, NOON);
-    change_all(&mut first, "oak");
-    let backup = first.state.genesis().unwrap();
-    let (number, lost) = change_all(&mut first, "ash");
-    let mut second = restored(&backup, NOON - 3_600_000);
-    change_all(&mut second, "elm");
-    assert!([lost, [None; 3]].contains(&digests(&second.state, number)), "one number names two contents");
+fn a_restore_from_the_record_keeps_every_version_and_skips_none_whatever_its_clock_says() {
+    let mut first = restored(&Fixture::new().state.genesis().unwrap(), NOON);
+    let given = ["oak", "ash"].map(|name| change_all(&mut first, name));
+    let behind = Timestamp::from_millisecond(NOON as i64 - 3_600_000).unwrap();
+    for restored in [behind, Timestamp::MAX].map(Some) {
+        let genesis = Genesis { restored, ..first.state.genesis().unwrap() };
+        let state = first.state.successor(1, 2, genesis).unwrap();
+        assert!(state.revision > first.state.revision);
+        let mut second = Fixture { state, ..first.clone() };
+        second.run(Command::ImportFunds([("elm".into(), Vec::new())].into())).unwrap();
+        second.record();
+        assert_eq!(second.state.funds.version, FundsVersion(NOON + 2));
+        given.iter().for_each(|&(number, content)| assert_eq!(digests(&second.state, number), content));
+    }
 }

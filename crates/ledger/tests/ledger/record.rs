@@ -23,7 +23,7 @@ impl Fixture {
         self.run(Command::Record(RecordStep::Recorded(cut))).unwrap();
     }
 
-    fn record(&mut self) {
+    pub fn record(&mut self) {
         let cut = self.cut();
         self.recorded(cut);
     }

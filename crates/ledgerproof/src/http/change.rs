@@ -50,7 +50,6 @@ impl Change {
         entry.note(node, &admin.name, request).await?;
         let change = AdminChange { admin: admin.name.clone(), checked_at, subjects, command };
         let outcome = node.ledger.submit(Command::Admin(change.into())).await?;
-        node.ledger.attest().await?;
         Ok(outcome)
     }
 }

@@ -75,7 +75,11 @@ async fn metrics(
     for (name, help, holds) in [
         ("stalled", "1 if W cannot advance, or blocks below it are lost", is_stalled),
         ("has_quorum", "1 if this node reaches a quorum of the ledger", status.is_some()),
-        ("ledger_conflict", "1 if nodes disagree on what was committed", node.ledger.conflict().is_some()),
+        (
+            "ledger_conflict",
+            "1 if nodes disagree on what was committed",
+            matches!(node.ledger.halt(), Some(consensus::Halt::Conflict { .. })),
+        ),
         ("archive_problem", "1 if this node finds the archive slow or unusable", node.archive.problem().is_some()),
     ] {
         registry.register(name, help, ConstGauge::new(u64::from(holds)));

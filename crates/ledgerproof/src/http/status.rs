@@ -197,8 +197,8 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
         troubles = inquiry => troubles,
     };
     troubles.extend(node.archive.problem());
-    Err(ApiError::unavailable(match node.ledger.conflict() {
-        Some(conflict) => conflict.to_string(),
+    Err(ApiError::unavailable(match node.ledger.halt() {
+        Some(halt) => halt.to_string(),
         None if troubles.is_empty() => NO_QUORUM.into(),
         None => format!("{NO_QUORUM}: {}", troubles.join("; ")),
     }))

@@ -1,8 +1,8 @@
-//! The way out when the ledger's members disagree on what was committed, or most of their disks are lost.
+//! The way out when the record and the members' disks have both lost something.
 
 use super::{Config, owner::act_as_owner};
 use anyhow::{Context, Result};
-use consensus::{Keeping, StoppedMember};
+use consensus::StoppedMember;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -11,14 +11,8 @@ pub struct ResolveConflict {
     #[arg(long)]
     config: PathBuf,
     /// Goes on from this member's ledger. For one member only
-    #[arg(long, conflicts_with = "discard")]
-    keep: bool,
-    /// Moves this member's ledger aside, so that it joins the kept one. For every other member
     #[arg(long)]
-    discard: bool,
-    /// Keeps a member that has met no conflict, when most members' disks are lost. Whatever only they had is given up
-    #[arg(long, requires = "keep")]
-    accept_loss: bool,
+    keep: bool,
     /// Answers at once, as when a gap keeps W from the chain's newest checkpoint. Another ledger may have shown a higher W
     #[arg(long, requires = "keep")]
     allow_lower_watermark: bool,
@@ -28,22 +22,15 @@ impl ResolveConflict {
     pub async fn run(self) -> Result<()> {
         let config = Config::load(&self.config)?;
         act_as_owner(&config)?;
-        // A member that meets a conflict closes its log for a moment, so the log's own lock is not enough.
         let _lock = crate::node::lock(&config).context("cannot act on a running node")?;
-        let (name, mut member) = (&config.name, StoppedMember::open(&config.ledger_dir(), &config.info()).await?);
+        let member = StoppedMember::open(&config.ledger_dir(), &config.info(), &config.open_archive()?).await?;
         if self.keep {
-            member
-                .keep(Keeping { accept_loss: self.accept_loss, allow_lower_watermark: self.allow_lower_watermark })
-                .await?;
-            println!("{name}'s ledger is kept. Discard every other member's before you start any node.");
-        } else if self.discard {
-            println!("{name}'s ledger is now in {}.", member.discard()?.display());
+            member.keep(&config.cluster, self.allow_lower_watermark).await?;
+            println!("{}'s ledger is kept. Start every node.", config.name);
         } else {
-            match member.conflict()? {
-                Some(conflict) => println!("conflict: between {} and {}", conflict.nodes[0], conflict.nodes[1]),
-                None => println!("conflict: none that this member has heard of"),
-            }
-            describe(&*member.state().await?);
+            let agrees = if member.agrees_with_record { "agrees with" } else { "is damaged, or lacks part of" };
+            println!("record: it {agrees} this member's ledger");
+            describe(&member.state);
         }
         Ok(())
     }

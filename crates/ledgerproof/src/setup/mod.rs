@@ -77,21 +77,18 @@ pub enum Setup {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Vouches that a waiting ledger member's disk is its latest, when too few members are left to confirm that
+    /// Lets the ledger start without the voters that it waits for, when those are gone for good
     TrustDisk {
-        /// The waiting member's configuration
+        /// The configuration of one waiting member
         #[arg(long)]
         config: PathBuf,
-        /// Even if its ledger folder is a copy. Whatever only the absent members have is given up
-        #[arg(long)]
-        accept_loss: bool,
     },
-    /// Chooses the ledger to go on from, when members disagree on what was committed, or most of their disks are lost
+    /// Chooses the ledger to go on from, when the archive's record is damaged or has gone back, and disks have too
     ///
     /// 1. Stop every node, members or not.
-    /// 2. Run this with no choice for each member, and compare what their ledgers hold.
-    /// 3. Run it with --keep for one member, and with --discard for every other. Nothing is deleted.
-    /// 4. Start every node. Make again the changes that only the discarded ledgers had, revocations first.
+    /// 2. Run this without --keep for each member, and compare what their ledgers hold.
+    /// 3. Run it with --keep for one member. The others give up their ledgers when they start.
+    /// 4. Start every node. Make again the changes that only the other ledgers had, revocations first.
     #[command(verbatim_doc_comment)]
     ResolveConflict(conflict::ResolveConflict),
 }
@@ -122,11 +119,10 @@ impl Setup {
                 Ok(())
             }
             Setup::RotateCredentials { dir } => credentials::rotate(&Directory::new(&dir)?),
-            Setup::TrustDisk { config, accept_loss } => {
-                let trust = if accept_loss { consensus::trust_copy } else { consensus::trust_disk };
+            Setup::TrustDisk { config } => {
                 let config = Config::load(&config)?;
                 owner::act_as_owner(&config)?;
-                trust(&config.ledger_dir())?;
+                consensus::trust_disk(&config.ledger_dir())?;
                 println!("If the member is waiting, it now goes on. If not, this holds for its next start.");
                 Ok(())
             }

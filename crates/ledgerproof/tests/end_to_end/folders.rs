@@ -41,12 +41,19 @@ async fn what_root_writes_in_a_members_folder_belongs_to_the_member() {
     let ledger = data.join("ledger");
     // Only root can give files away. For anyone else, this checks that they stay their own.
     let owner = Some(fs::metadata(data).unwrap().uid()).filter(|&own| own != 0).unwrap_or(61_099);
-    fs::write(ledger.join("raft/origin"), "copy").unwrap();
     run(Command::new("chown").args(["-R", &owner.to_string()]).arg(&site.dir)).unwrap();
     let config = data.with_extension("toml");
     for command in [&["trust-disk"][..], &["resolve-conflict", "--keep"]] {
-        run(Command::new(&site.binary).args(command).arg("--accept-loss").arg("--config").arg(&config)).unwrap();
-        assert_eq!(run(Command::new("find").arg(&ledger).args(["!", "-uid", &owner.to_string()])).unwrap(), "");
+        run(Command::new(&site.binary).args(command).arg("--config").arg(&config)).unwrap();
+        assert_eq!(
+            run(Command::new("find").arg(&ledger).arg(data.with_file_name("archive")).args([
+                "!",
+                "-uid",
+                &owner.to_string()
+            ]))
+            .unwrap(),
+            ""
+        );
     }
 }
 

@@ -23,48 +23,33 @@ fn config_of(node: &Node) -> PathBuf {
     node.dir.with_extension("toml")
 }
 
-/// Starts `members`, and returns when each has said `times` more times that it waits for n3.
-async fn start_waiting(members: &[Node], times: usize) -> Result<()> {
-    let warnings = |node: &Node| {
-        let is_warning = |line: &&str| line.contains("waits for more members") && line.contains("n3");
-        node.process.last_words(usize::MAX).lines().filter(is_warning).count()
-    };
-    let earlier: Vec<_> = members.iter().map(warnings).collect();
-    members.iter().try_for_each(|node| node.process.start())?;
-    for (node, earlier) in members.iter().zip(earlier) {
-        until("a member to name n3", || async { require(warnings(node) >= earlier + times, "it has not") }).await?;
-        let client = node.client.as_ref().context("every node answers")?;
-        assert_eq!(client.get("/v1/watermark", &[]).await?.error_code(), "unavailable");
-    }
-    Ok(())
-}
-
 #[tokio::test(flavor = "multi_thread")]
-async fn two_members_of_three_go_on_when_their_disks_are_trusted_and_for_one_start_only() -> Result<()> {
+async fn one_member_of_three_goes_on_with_every_change_once_the_operator_gives_up_the_others() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
-    let (survivors, lost) = (&cluster.nodes[..2], &cluster.nodes[2]);
+    let (survivor, lost) = (&cluster.nodes[0], &cluster.nodes[1..]);
     let trust = async |node| cli(admin, &["trust-disk", "--config", text(&config_of(node))]).await;
     let question = ["holdings", &world.chain.funds()?.names()[0], "--at", "1100"];
     let answer = until("the holdings", || cli(admin, &question)).await?;
-    let added = cli(admin, &["users", "add", "auditor"]).await?;
+    survivor.process.kill();
+    let added = until("a new user", || cli(admin, &["users", "add", "auditor"])).await?;
     let token = added["token"].as_str().context("a token")?;
-    let issued = world.client().watermark().await?;
+    let issued = until("W", || cluster.clients[1].watermark()).await?;
     cluster.kill()?;
-    fs::remove_dir_all(&lost.dir)?;
-    assert_refused(trust(lost).await, "holds no ledger");
+    lost.iter().try_for_each(|node| fs::remove_dir_all(&node.dir))?;
+    assert_refused(trust(&lost[0]).await, "holds no ledger");
 
-    start_waiting(survivors, 1).await?;
-    for node in survivors {
-        trust(node).await?;
-    }
-    assert!(until("the first W shown", || world.client().watermark()).await? >= issued);
+    survivor.process.start()?;
+    let names_them = || async {
+        let reply = cluster.clients[0].get("/v1/status", &[]).await?;
+        require(reply.status == 503 && reply.body.to_string().contains("waiting for n2, n3"), reply.body.to_string())
+    };
+    until("it to name the others", names_them).await?;
+    trust(survivor).await?;
+    assert!(until("the first W shown", || cluster.clients[0].watermark()).await? >= issued);
+    cluster.start()?;
     assert_eq!(until("the holdings", || cli_as(admin, token, &question)).await?, answer);
-    cluster.certified(world.chain.rpc().settled().await? + 1).await?;
-
-    // A trusted member may warn once before it goes on, but never twice.
-    survivors.iter().for_each(|node| node.process.kill());
-    start_waiting(survivors, 2).await
+    cluster.certified(world.chain.rpc().settled().await? + 1).await.map(drop)
 }
 
 /// Asks for TLS as a PostgreSQL client does, and completes a handshake that trusts only `ca`.

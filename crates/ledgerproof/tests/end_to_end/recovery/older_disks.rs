@@ -1,4 +1,4 @@
-//! Two of five machines are restored from snapshots, after changes that only one other member has.
+//! Machines are restored from snapshots, after changes that at most one other member has.
 
 use crate::operations::{assert_refused, cli, cli_as, text, verdict};
 use crate::world::{SMALL_CHAIN, World};
@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use harness::cluster::Node;
 use harness::process::run;
 use harness::wait::{require, until};
-use std::{fs, process::Command, time::Duration};
+use std::{fs, path::PathBuf, process::Command};
 
-/// What n1, n2 and n3 acknowledged while n4 and n5 were down, and n1 and n2 have now forgotten. No node is running.
+/// What n1, n2 and n3 acknowledged while n4 and n5 were down, and some have now forgotten. No node is running.
 struct Forgotten {
     world: World,
     revoked_token: String,
@@ -16,7 +16,8 @@ struct Forgotten {
 }
 
 impl Forgotten {
-    async fn new() -> Result<Self> {
+    /// These nodes go back, and with them the archive if `with_archive`.
+    async fn new(nodes: &[usize], with_archive: bool) -> Result<Self> {
         let world = World::new(SMALL_CHAIN, &["workers=1"; 5]).await?;
         let (cluster, admin) = (&world.cluster, &world.cluster.manifest);
         cluster.start()?;
@@ -24,10 +25,11 @@ impl Forgotten {
         let added = cli(admin, &["users", "add", "auditor"]).await?;
         let revoked_token = added["token"].as_str().context("a token")?.to_owned();
 
-        let restored = &cluster.nodes[..2];
+        let archive = with_archive.then(|| cluster.nodes[0].dir.with_file_name("archive"));
+        let restored: Vec<PathBuf> = nodes.iter().map(|&nth| cluster.nodes[nth].dir.clone()).chain(archive).collect();
         cluster.kill()?;
-        for node in restored {
-            run(Command::new("cp").arg("-aT").arg(&node.dir).arg(node.dir.with_extension("copy")))?;
+        for dir in &restored {
+            run(Command::new("cp").arg("-aT").arg(dir).arg(dir.with_extension("copy")))?;
         }
         cluster.start()?;
         let everyone_votes = || async {
@@ -49,9 +51,9 @@ impl Forgotten {
         cli(admin, &["tokens", "import", text(&world.turn.site.write("tokens.csv", &tokens)?)]).await?;
         let watermark = cluster.certified(world.chain.rpc().settled().await? + 1).await?;
         cluster.kill()?;
-        for node in restored {
-            fs::remove_dir_all(&node.dir)?;
-            fs::rename(node.dir.with_extension("copy"), &node.dir)?;
+        for dir in restored {
+            fs::remove_dir_all(&dir)?;
+            fs::rename(dir.with_extension("copy"), &dir)?;
         }
         Ok(Self { world, revoked_token, watermark })
     }
@@ -70,6 +72,15 @@ impl Forgotten {
         Ok(())
     }
 
+    async fn await_whole(&self) -> Result<()> {
+        let is_whole = || async {
+            let status = self.world.client().get("/v1/status", &[]).await?.ok()?;
+            let voters = status["nodes"].as_array().into_iter().flatten().filter(|node| node["voter"] == true).count();
+            require(voters == 5 && status["under_replicated"] == 0 && status["gaps"] == 0, status.to_string())
+        };
+        self.world.cluster.watching(until("five voters and every copy", is_whole)).await
+    }
+
     fn resolve(&self, node: &Node, choice: &[&str]) -> Result<String> {
         let mut command = Command::new(&self.world.turn.site.binary);
         run(command.arg("resolve-conflict").arg("--config").arg(node.dir.with_extension("toml")).args(choice))
@@ -77,36 +88,36 @@ impl Forgotten {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nothing_is_lost_however_late_the_intact_member_starts() -> Result<()> {
-    let forgotten = Forgotten::new().await?;
+async fn nothing_is_lost_without_the_only_intact_member() -> Result<()> {
+    let forgotten = Forgotten::new(&[0, 1], false).await?;
     forgotten.start_all_but_n3()?;
-    // Longer than a start waits when no folder is a copy.
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    forgotten.world.cluster.start()?;
+    let cluster = &forgotten.world.cluster;
+    assert!(until("the first W shown", || cluster.clients[0].watermark()).await? >= Some(forgotten.watermark));
+    assert_refused(cli_as(&cluster.manifest, &forgotten.revoked_token, &["gaps"]).await, "revoked");
+    cluster.start()?;
     forgotten.assert_remembered().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledger() -> Result<()> {
-    let forgotten = Forgotten::new().await?;
+async fn nothing_is_lost_if_every_machine_goes_back() -> Result<()> {
+    let forgotten = Forgotten::new(&[0, 1, 2, 3, 4], false).await?;
+    let world = &forgotten.world;
+    world.cluster.start()?;
+    forgotten.assert_remembered().await?;
+    let next = world.turn.site.write("late.csv", &format!("fund,wallet\nlate,0x{}\n", "56".repeat(20)))?;
+    assert_eq!(cli(&world.cluster.manifest, &["funds", "import", text(&next)]).await?["funds_version"], 3);
+    forgotten.await_whole().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn if_the_archive_went_back_too_every_node_refuses_until_the_operator_keeps_a_ledger() -> Result<()> {
+    let forgotten = Forgotten::new(&[0, 1, 3, 4], true).await?;
     let (world, cluster) = (&forgotten.world, &forgotten.world.cluster);
     forgotten.start_all_but_n3()?;
-    let trust = async |node: &Node, force: &[&str]| {
-        cli(&cluster.manifest, &[&["trust-disk", "--config", text(&node.dir.with_extension("toml"))], force].concat())
-            .await
-    };
-    assert_refused(trust(&cluster.nodes[0], &[]).await, "is a copy");
-    for node in cluster.nodes.iter().filter(|node| node.name != "n3") {
-        trust(node, &["--accept-loss"]).await?;
-    }
     cluster.certified(forgotten.watermark).await?;
     let other_wallet = world.turn.site.write("late.csv", &format!("fund,wallet\nlate,0x{}\n", "56".repeat(20)))?;
     let import = ["funds", "import", text(&other_wallet)];
-    let given_up = until("the import", || cli(&cluster.manifest, &import)).await?["funds_version"].to_string();
-    assert_refused(
-        verdict(&cluster.manifest, &["holdings", "late", "--funds-version", "2"]).await,
-        "no funds version 2",
-    );
+    until("the import", || cli(&cluster.manifest, &import)).await?;
     cluster.start()?;
     for client in &cluster.clients {
         let refusal = || async {
@@ -117,7 +128,6 @@ async fn if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledg
         let status = client.get("/v1/status", &[]).await?;
         let reason = status.body["error"]["message"].as_str().unwrap_or_default();
         assert!(status.status == 503 && reason.contains("n3") && reason.contains("resolve-conflict"), "{reason}");
-        // A member that hears of the conflict as it starts knows no token until it has read its log.
         let metrics = until("the metrics", || async { client.get("/metrics", &[]).await?.ok() }).await?;
         assert!(metrics.as_str().is_some_and(|metrics| metrics.contains("ledgerproof_ledger_conflict 1")));
     }
@@ -130,20 +140,11 @@ async fn if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledg
     assert!(!intact.contains("user \"auditor\"") && intact.contains("\"WCOR\", 18 decimals, rule Wrapped"), "{intact}");
     let [one, other] = [&older, &intact].map(|listing| listing.lines().find(|line| line.starts_with("fund \"late\"")));
     assert!(one.is_some() && other.is_some() && one != other, "{one:?} and {other:?}");
-    for node in &cluster.nodes {
-        forgotten.resolve(node, &[if node.name == "n3" { "--keep" } else { "--discard" }])?;
-    }
+    forgotten.resolve(n3, &["--keep"])?;
     let load = world.start_under_load()?;
     forgotten.assert_remembered().await?;
     until("another import", || cli(&cluster.manifest, &import)).await?;
-    for lost in ["3", &given_up] {
-        assert_refused(verdict(&cluster.manifest, &["holdings", "late", "--funds-version", lost]).await, "skipped");
-    }
-    let is_whole = || async {
-        let status = world.client().get("/v1/status", &[]).await?.ok()?;
-        let voters = status["nodes"].as_array().into_iter().flatten().filter(|node| node["voter"] == true).count();
-        require(voters == 5 && status["under_replicated"] == 0 && status["gaps"] == 0, status.to_string())
-    };
-    cluster.watching(until("five voters and every copy", is_whole)).await?;
+    assert_refused(verdict(&cluster.manifest, &["holdings", "late", "--funds-version", "3"]).await, "skipped");
+    forgotten.await_whole().await?;
     world.judge(load).await.map(drop)
 }

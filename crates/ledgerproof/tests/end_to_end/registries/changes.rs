@@ -311,22 +311,6 @@ async fn a_change_needs_no_revision_only_if_it_adds_what_was_never_there() -> Re
     Ok(())
 }
 
-/// The ledger's own work adds commits now and then, so there are many changes.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_change_is_acknowledged_only_after_a_second_commit_that_attests_it() -> Result<()> {
-    let world = World::certified(&SMALL_CHAIN.replace("block_time_ms = 100", "block_time_ms = 5000")).await?;
-    let (client, token) = (world.client(), &world.cluster.manifest.token);
-    let now =
-        || async { revision(&mut TcpStream::connect(client.url().trim_start_matches("http://")).await?, token).await };
-    for nth in 0..20 {
-        let before = until("the revision", now).await?;
-        let (path, rights) = (format!("/v1/users/analyst-{nth}"), json!({"role": "analyst"}));
-        until("a new user", || async { client.put(&path, &rights).await?.ok() }).await?;
-        assert!(until("the revision", now).await? >= before + 2, "change {nth} took one commit");
-    }
-    Ok(())
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn changes_in_turn_on_different_nodes_do_not_hinder_each_other() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;

@@ -1,0 +1,65 @@
+//! The record as `restore` uses it, with no cluster running.
+
+use super::{Entry, Header, RecordLog, apply, closing, refused};
+use archive::{Archive, Error, Position, Result};
+use ledger::{Generation, Genesis, Mark, State};
+
+/// All that a cluster has acknowledged, from its archive alone.
+pub struct Record {
+    /// Its W is the highest that the cluster can have shown.
+    pub state: State,
+    pub position: Position,
+    /// The cluster that writes it.
+    pub cluster: String,
+    overrules: u64,
+}
+
+impl Record {
+    /// `None` if the archive has no entry yet. A record that is damaged, or has a hole, is an error.
+    pub async fn read(archive: &Archive) -> Result<Option<Self>> {
+        let log = RecordLog::new(archive);
+        let number @ 1.. = log.0.last_number().await? else { return Ok(None) };
+        let Entry { position, header, .. } = log.get(number).await?.ok_or(Error::Lacks { number })?;
+        let state = log.replay(&header, None).await?;
+        let closing = Vec::from_iter(closing(&state, header.end));
+        let state = apply(state.into(), closing).await?;
+        Ok(Some(Self { state, position, cluster: header.cluster, overrules: header.overrules }))
+    }
+
+    /// Stops the cluster that writes the record, for good, with an entry of `cluster` that adds nothing.
+    ///
+    /// A busy cluster appends again before a large record can be read, so this comes first.
+    pub async fn stop(archive: &Archive, cluster: &str) -> Result<()> {
+        let log = RecordLog::new(archive);
+        while let number @ 1.. = log.0.last_number().await? {
+            let Entry { position, header: last, .. } = log.get(number).await?.ok_or(Error::Lacks { number })?;
+            let generation = Generation { number: last.generation.number + 1, id: rand::random() };
+            let (after, end) = (last.end.revision, Mark { number: number + 1, ..last.end });
+            let header = Header { cluster: cluster.into(), generation, after, end, ..last };
+            if log.append(position, &header, &[]).await?.is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands the record to the new cluster `cluster`, whose founders start from `genesis`. The old one stops for good.
+    ///
+    /// False if the old one has appended meanwhile. Read the record again then.
+    pub async fn take_over(&self, archive: &Archive, cluster: &str, genesis: Genesis) -> Result<bool> {
+        let (log, number) = (RecordLog::new(archive), self.position.number + 1);
+        let state = self.state.successor(rand::random(), number, genesis);
+        let state = state.map_err(|refusal| refused(format!("cannot be taken over: {refusal}")))?;
+        let header = Header {
+            cluster: cluster.into(),
+            generation: state.record.generation,
+            overrules: self.overrules,
+            voters: Default::default(),
+            members: Vec::new(),
+            after: state.revision,
+            end: state.record.head,
+            snapshot: log.save(number, state).await?,
+        };
+        Ok(log.append(self.position, &header, &[]).await?.is_some())
+    }
+}

@@ -1,0 +1,259 @@
+//! When a member joins a generation, leaves one or founds the next. It is pure, and `tests/model` checks this very code.
+//!
+//! A Raft member is one process: each start draws a new ID, so no member ever forgets a promise, whatever became of its
+//! disk. A restarted node gets its seat back by a change of the members, which takes a quorum of those that still run.
+//! When they are too few, their generation is over, and a majority of the voters *by name* founds the next:
+//!
+//! 1. Those that still run leave, so that their logs stand still.
+//! 2. The one with the best log brings it level with the record. Without older disks, that log has every commit. With
+//!    them, the record has every commit that anyone was told of.
+//! 3. It appends the new generation to the record. The old one can then record nothing, and so shows nothing new.
+//!
+//! The old generation may still have a quorum, if a moved member's old process lives on. So a read needs the word of
+//! more than a bare majority that they know of no later generation, or else a look at the record: see [`is_vouched_for`].
+
+use crate::types::MemberId;
+use ledger::{Generation, NodeName, Voters};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The voting members by ID: one set, or two while they change.
+pub type Seats = Vec<BTreeMap<MemberId, NodeName>>;
+
+/// What a member says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub name: NodeName,
+    pub id: MemberId,
+    /// That of its log.
+    pub generation: Generation,
+    /// The term, leader and index of its last entry.
+    pub last: Option<(u64, MemberId, u64)>,
+    /// According to its log.
+    pub seats: Seats,
+    /// The last entry that it knows to have been in the record.
+    pub remembered: u64,
+    /// It knows that the generations up to this number are over.
+    pub ended: u64,
+    pub activity: Activity,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Activity {
+    /// It runs Raft, and has lately heard from a leader.
+    Led,
+    /// It runs Raft.
+    Leaderless,
+    /// It has never run Raft under its ID, and can found a generation.
+    Waiting,
+    /// The same, with an operator's word that the voters who are absent will not come back.
+    Trusted,
+    /// It can only join one: it does not reach the record, or its node has started elsewhere.
+    Unfit,
+}
+
+/// What a member has read of the record.
+#[derive(Clone, Debug, Default)]
+pub struct Reading {
+    /// The number of the last entry, or 0.
+    pub last: u64,
+    /// That entry, unless it is damaged.
+    pub head: Option<Head>,
+    /// Whether the record has another entry in place of the one that the member remembers.
+    pub contradicts: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Head {
+    pub generation: Generation,
+    pub voters: Voters,
+    /// An operator has given up what only the generations below this number had.
+    pub overrules: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// Go on running Raft.
+    Stay,
+    /// Stop running Raft, and never use this ID again.
+    Leave,
+    Join(Generation),
+    Found(Founding),
+    Wait(Obstacle),
+    /// The record and the other members have gone back, and on, without entries that this one remembers.
+    Conflict,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Founding {
+    pub voters: Voters,
+    /// If the record lacks something, it starts again from this member's log, with the entry after this one.
+    pub mends_after: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// Another member is to act.
+    Others,
+    Archive,
+    /// No majority is there without some of these.
+    Voters(BTreeSet<NodeName>),
+    /// The record lacks something, and only these might know more than those at hand.
+    EveryVoter(BTreeSet<NodeName>),
+    /// The record's last entry is damaged, and no log at hand is known to have all of it.
+    Damage,
+}
+
+pub fn names(seats: &Seats) -> Voters {
+    seats.iter().map(|seats| seats.values().cloned().collect()).collect()
+}
+
+fn is_majority(voters: &Voters, counts: impl Fn(&NodeName) -> bool) -> bool {
+    !voters.is_empty() && voters.iter().all(|set| 2 * set.iter().filter(|name| counts(name)).count() > set.len())
+}
+
+/// Whether the nodes that `vouch` for a generation have two in common with every majority, and so one that has not moved.
+///
+/// `voters` are the present ones and the recorded ones, since the next generation's founders count those.
+pub fn is_vouched_for(voters: &Voters, vouches: impl Fn(&NodeName) -> bool) -> bool {
+    let needed = |count: usize| (count.div_ceil(2) + 1).min(count);
+    !voters.is_empty() && voters.iter().all(|set| set.iter().filter(|name| vouches(name)).count() >= needed(set.len()))
+}
+
+impl Standing {
+    pub fn is_running(&self) -> bool {
+        matches!(self.activity, Activity::Led | Activity::Leaderless)
+    }
+
+    pub fn can_found(&self) -> bool {
+        matches!(self.activity, Activity::Waiting | Activity::Trusted)
+    }
+
+    fn seats(&self, id: MemberId) -> bool {
+        self.seats.iter().any(|seats| seats.contains_key(&id))
+    }
+}
+
+/// All that a member goes by.
+pub struct Survey<'a> {
+    pub own: &'a Standing,
+    /// The members that have just answered.
+    pub others: &'a [Standing],
+    /// `None` if the archive does not answer.
+    pub record: Option<&'a Reading>,
+    /// Whether voters that are absent have had their moment to come. They may have commits that an older disk lacks.
+    pub has_waited: bool,
+}
+
+impl Survey<'_> {
+    pub fn decide(&self) -> Decision {
+        let own = self.own;
+        if self.record.is_some_and(|record| record.contradicts) && self.remembered(own) > 0 {
+            return Decision::Conflict;
+        }
+        let is_open = |other: &&Standing| {
+            let is_invited = other.seats(own.id) || other.activity == Activity::Led;
+            other.is_running() && is_invited && other.generation.number >= own.generation.number
+        };
+        let open = self.others.iter().filter(is_open).filter(|other| !self.is_over(other.generation));
+        let latest = open.max_by_key(|other| (other.generation.number, other.remembered));
+        if own.is_running() {
+            let is_succeeded = latest.is_some_and(|other| other.generation.number > own.generation.number);
+            return if is_succeeded || self.is_over(own.generation) { Decision::Leave } else { Decision::Stay };
+        }
+        // It gives up its log by joining another generation, so that one must know of more.
+        match latest {
+            Some(other) if other.generation == own.generation || other.remembered > self.remembered(own) => {
+                Decision::Join(other.generation)
+            }
+            _ => self.record.map_or(Decision::Wait(Obstacle::Archive), |record| self.found(record)),
+        }
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Standing> {
+        self.others.iter().chain([self.own])
+    }
+
+    fn head(&self) -> Option<&Head> {
+        self.record?.head.as_ref()
+    }
+
+    fn remembered(&self, member: &Standing) -> u64 {
+        if self.head().is_some_and(|head| member.generation.number < head.overrules) { 0 } else { member.remembered }
+    }
+
+    /// A generation that lacks a quorum is left only for one that can be founded, since its members may be merely cut off.
+    fn is_over(&self, generation: Generation) -> bool {
+        let can_be_succeeded = || match self.head() {
+            Some(head) if head.generation == generation => is_majority(&head.voters, |name| self.is_there(name)),
+            _ => self.all().any(|member| is_majority(&names(&member.seats), |name| self.is_there(name))),
+        };
+        let is_waived = || self.all().any(|member| member.activity == Activity::Trusted);
+        self.all().any(|member| member.ended >= generation.number)
+            || self.head().is_some_and(|head| head.generation.number > generation.number)
+            || (self.record.is_some() && !self.can_elect(generation) && (can_be_succeeded() || is_waived()))
+    }
+
+    fn is_there(&self, name: &NodeName) -> bool {
+        self.all().any(|member| member.name == *name && member.activity != Activity::Unfit)
+    }
+
+    /// Whether some member of `generation` could win the votes of those at hand. One that waits with a seat is about to join.
+    fn can_elect(&self, generation: Generation) -> bool {
+        let runs = |member: &&Standing| member.is_running() && member.generation == generation;
+        self.all().filter(runs).filter(|member| member.seats(member.id)).any(|candidate| {
+            let backs = |voter: &Standing| !voter.is_running() || (runs(&voter) && voter.last <= candidate.last);
+            let is_won = |id: &&MemberId| self.all().any(|voter| voter.id == **id && backs(voter));
+            candidate.seats.iter().all(|seats| 2 * seats.keys().filter(is_won).count() > seats.len())
+        })
+    }
+
+    fn found(&self, record: &Reading) -> Decision {
+        if let Some(running) = self.others.iter().find(|other| other.is_running() && !self.is_over(other.generation)) {
+            let is_recorded = self.head().is_some_and(|head| head.generation == running.generation);
+            let has_lost = running.remembered <= record.last && record.last < self.remembered(self.own);
+            if is_recorded && has_lost && running.activity == Activity::Led {
+                return Decision::Conflict;
+            }
+            if self.can_elect(running.generation) {
+                return Decision::Wait(Obstacle::Others);
+            }
+        }
+        let remembered = self.all().map(|member| self.remembered(member)).max().unwrap_or(0);
+        let whole = record.head.as_ref().filter(|_| remembered <= record.last);
+        // A log's own voters count unless the record is further.
+        let voters_of = |member: &Standing| match whole {
+            Some(head) if member.generation != head.generation || member.remembered + 1 < record.last => {
+                Some(head.voters.clone()).filter(|voters| !voters.is_empty()).unwrap_or_else(|| names(&member.seats))
+            }
+            _ => names(&member.seats),
+        };
+        let is_trusted = self.all().any(|member| member.activity == Activity::Trusted) && self.has_waited;
+        let is_voter = |member: &&Standing| voters_of(member).iter().any(|set| set.contains(&member.name));
+        let candidates = self.all().filter(|member| member.can_found() && (is_trusted || is_voter(member)));
+        let Some(best) = candidates.max_by_key(|member| (member.generation.number, member.last, member.id)) else {
+            return Decision::Wait(Obstacle::Others);
+        };
+
+        let voters = voters_of(best);
+        let counted = &voters | &whole.map(|head| head.voters.clone()).unwrap_or_default();
+        let is_ready = |name: &NodeName| self.all().any(|member| member.name == *name && member.can_found());
+        let absent = BTreeSet::from_iter(counted.iter().flatten().filter(|name| !is_ready(name)).cloned());
+        let has_majority = is_majority(&counted, is_ready);
+        // A new cluster's founders have one entry, which lists them. Any other log may be newer than those at hand.
+        let is_new = record.last == 0 && best.generation.number == 0 && best.last.is_none_or(|(.., index)| index == 0);
+        if whole.is_none() && (best.remembered < remembered.max(record.last) || best.last.is_none()) {
+            Decision::Wait(Obstacle::Damage)
+        } else if whole.is_none() && !is_new && !absent.is_empty() && !is_trusted {
+            Decision::Wait(Obstacle::EveryVoter(absent))
+        } else if !has_majority && !is_trusted {
+            Decision::Wait(Obstacle::Voters(absent))
+        } else if best.id != self.own.id || !(absent.is_empty() || self.has_waited) {
+            Decision::Wait(Obstacle::Others)
+        } else {
+            let present = || self.all().filter(|member| member.can_found()).map(|member| member.name.clone());
+            let voters = if has_majority && is_voter(&best) { voters } else { [present().collect()].into() };
+            Decision::Found(Founding { voters, mends_after: whole.is_none().then_some(remembered) })
+        }
+    }
+}

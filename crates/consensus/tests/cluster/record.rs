@@ -1,0 +1,219 @@
+//! An archive that is slow, gone, damaged, rolled back or taken over.
+
+use crate::older_disks::{put_all_back, take_images};
+use crate::rig::{Cluster, eventually, has};
+use archive::Fault;
+use consensus::{Halt, Record};
+use ledger::{Command, Ledger, LedgerError, Revision};
+use std::time::Duration;
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
+/// What `restore` would find.
+fn read(cluster: &Cluster) -> Option<Record> {
+    block_on(Record::read(&cluster.archive.archive())).ok().flatten()
+}
+
+fn entry(cluster: &Cluster, number: u64) -> String {
+    cluster.archive.archive().log("record").name(number)
+}
+
+fn snapshots(cluster: &Cluster) -> Vec<String> {
+    let names = block_on(cluster.archive.archive().list("snapshots")).unwrap();
+    names.iter().map(|name| format!("snapshots/{name}")).collect()
+}
+
+fn settled(voters: usize) -> Cluster {
+    let cluster = Cluster::running(voters);
+    (0..voters).for_each(|n| cluster.await_own_vote(n));
+    cluster
+}
+
+#[test]
+fn every_acknowledged_change_is_in_the_record() {
+    let cluster = settled(3);
+    for fault in [Fault::None, Fault::Slow(Duration::from_millis(50)), Fault::None] {
+        cluster.archive.set(fault);
+        let mark = cluster.write(1);
+        assert!(has(&read(&cluster).unwrap().state, mark));
+    }
+}
+
+#[test]
+fn an_entry_whose_reply_was_lost_is_found_again() {
+    let cluster = settled(3);
+    cluster.archive.set(Fault::LosesReplies);
+    let mark = cluster.write(0);
+    cluster.archive.set(Fault::None);
+    assert!(has(&read(&cluster).unwrap().state, mark));
+}
+
+#[test]
+fn without_the_archive_reads_and_commits_go_on_and_a_change_waits_unseen() {
+    for fault in [Fault::Gone, Fault::Slow(Duration::from_secs(20))] {
+        let mut cluster = settled(3);
+        let (mark, version) = (cluster.write(0), cluster.read(0).funds.version);
+        cluster.archive.set(fault);
+        let node = cluster.node(0);
+        let waiting = node.block_on(node.ledger.submit(Command::ImportFunds([("7".into(), Vec::new())].into())));
+        assert!(matches!(&waiting, Err(LedgerError::Unavailable(why)) if why.contains("archive")), "{waiting:?}");
+
+        // A voter can even restart.
+        cluster.kill(2);
+        cluster.start(2);
+        cluster.await_voters(2, &[0, 1, 2]);
+        let node = cluster.node(2);
+        eventually("a commit", || node.block_on(node.ledger.submit(Command::RaiseReaderFloor(Revision(0)))).ok());
+        (0..3).for_each(|n| cluster.assert_holds(n, &[mark]));
+        assert_eq!(cluster.read(2).funds.version, version);
+
+        cluster.archive.set(Fault::None);
+        eventually("the change", || has(&cluster.read(2), 7).then_some(()));
+    }
+}
+
+#[test]
+fn a_bare_majority_confirms_a_read_only_with_the_archive() {
+    let mut cluster = settled(5);
+    let mark = cluster.write(0);
+    cluster.archive.set(Fault::Gone);
+    cluster.kill(4);
+    cluster.assert_holds(0, &[mark]);
+    cluster.kill(3);
+    assert!(cluster.try_read(0).is_none());
+    cluster.archive.set(Fault::None);
+    cluster.assert_holds(0, &[mark]);
+}
+
+#[test]
+fn a_cold_start_waits_for_the_archive_and_says_so() {
+    let mut cluster = settled(3);
+    let mark = cluster.write(0);
+    cluster.kill_all();
+    cluster.archive.set(Fault::Gone);
+    cluster.start_all(0..3);
+    cluster.await_problem(0, "cannot start: the archive");
+    cluster.archive_of(2).set(Fault::Gone);
+    cluster.archive.set(Fault::None);
+    (0..3).for_each(|n| cluster.assert_holds(n, &[mark]));
+}
+
+#[test]
+fn a_running_leader_mends_a_record_that_is_rolled_back_or_damaged() {
+    let cluster = settled(3);
+    let image = cluster.archive.image();
+    let harms: [&dyn Fn(u64); 5] = [
+        &|_| cluster.archive.roll_back(&image),
+        &|last| cluster.archive.damage(&entry(&cluster, last)),
+        &|last| cluster.archive.damage(&entry(&cluster, last - 1)),
+        &|last| cluster.archive.remove(&entry(&cluster, last - 1)),
+        &|_| snapshots(&cluster).iter().for_each(|name| cluster.archive.damage(name)),
+    ];
+    for harm in harms {
+        let marks = [0, 1, 2].map(|n| cluster.write(n));
+        harm(cluster.read(0).record.head.number);
+        let is_whole = |record: &Record| marks.iter().all(|&mark| has(&record.state, mark));
+        eventually("a whole record", || read(&cluster).filter(is_whole));
+    }
+}
+
+#[test]
+fn a_start_on_a_record_that_lacks_something_needs_every_voter_and_mends_it() {
+    let mut cluster = settled(3);
+    let image = cluster.archive.image();
+    for is_rolled_back in [true, false] {
+        let mark = cluster.write(0);
+        let last = eventually("an idle record", || {
+            let (last, known) =
+                (read(&cluster)?.position.number, [0, 1, 2].map(|n| cluster.read(n).record.head.number));
+            cluster.archive.set(Fault::Gone);
+            let is_idle = known == [last; 3] && cluster.read(0).record.cuts().next().is_none();
+            is_idle.then(|| cluster.kill_all()).or_else(|| {
+                cluster.archive.set(Fault::None);
+                None
+            })?;
+            Some(last)
+        });
+        cluster.archive.set(Fault::None);
+        if is_rolled_back {
+            cluster.archive.roll_back(&image)
+        } else {
+            cluster.archive.damage(&entry(&cluster, last))
+        }
+        cluster.start_all(0..2);
+        cluster.await_problem(0, "waiting for n2: the archive's record lacks");
+        cluster.start(2);
+        (0..3).for_each(|n| cluster.await_own_vote(n));
+        assert!(has(&read(&cluster).unwrap().state, mark));
+    }
+}
+
+#[test]
+fn older_disks_never_go_on_from_a_damaged_record() {
+    let mut cluster = Cluster::running(3);
+    let images = take_images::<3>(&mut cluster);
+    let marks = [cluster.write(0), cluster.write(0)];
+    cluster.kill_all();
+    put_all_back(&mut cluster, &images);
+    let (whole, last) = (cluster.archive.image(), read(&cluster).unwrap().position.number);
+    for number in [last, last - 1] {
+        cluster.archive.roll_back(&whole);
+        cluster.archive.damage(&entry(&cluster, number));
+        snapshots(&cluster).iter().for_each(|name| cluster.archive.damage(name));
+        cluster.start_all(0..3);
+        let problem = |n| cluster.node(n).ledger.vitals().problem("ledger");
+        eventually("the reason", || (0..3).filter_map(problem).find(|it| it.contains("damaged")));
+        assert!(cluster.try_read(0).is_none());
+        cluster.kill_all();
+    }
+    cluster.archive.roll_back(&whole);
+    cluster.start_all(0..3);
+    cluster.assert_holds(0, &marks);
+}
+
+#[test]
+fn a_start_reads_nothing_from_before_the_latest_snapshot() {
+    let mut cluster = settled(1);
+    let first = snapshots(&cluster);
+    let mut marks = Vec::new();
+    eventually("older snapshots to go", || {
+        marks.push(cluster.write(0));
+        (!snapshots(&cluster).contains(&first[0])).then_some(())
+    });
+    cluster.wipe(0);
+    (1..100).for_each(|number| cluster.archive.remove(&entry(&cluster, number)));
+    cluster.start(0);
+    cluster.assert_holds(0, &marks);
+}
+
+#[test]
+fn a_cluster_that_is_taken_over_stops_for_good_and_its_successor_has_every_change() {
+    let mut old = settled(3);
+    let mirror = old.add(false);
+    old.start(mirror);
+    let node = old.node(0);
+    let genesis = ledger::Genesis::default();
+    eventually("the founding", || node.block_on(node.ledger.submit(Command::Found(genesis.clone().into()))).ok());
+    let (mark, revision) = (old.write(mirror), old.read(0).revision);
+
+    let archive = old.archive.archive();
+    block_on(Record::stop(&archive, "second")).unwrap();
+    let await_stopped = |old: &Cluster| {
+        (0..4).for_each(|n| assert_eq!(eventually("a halt", || old.node(n).ledger.halt()), &Halt::TakenOver));
+    };
+    await_stopped(&old);
+    let record = read(&old).unwrap();
+    assert!(block_on(record.take_over(&archive, "second", record.state.genesis().unwrap())).unwrap());
+
+    let mut new = Cluster::init_on(2, old.archive.clone());
+    new.id = "second".into();
+    new.start_all(0..2);
+    new.assert_holds(1, &[mark]);
+    assert!(new.read(1).revision > revision);
+    old.kill_all();
+    old.start_all(0..4);
+    await_stopped(&old);
+    new.write(0);
+}
