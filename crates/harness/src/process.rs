@@ -169,15 +169,26 @@ pub fn run(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8(output.stdout)?)
 }
 
-/// The first of `count` neighbouring ports that are free, and that this process has not handed out lately.
+/// The first of `count` neighbouring ports that are free, and that no harness on this machine has handed out.
+///
+/// A process claims a block of ports by listening on its first until it ends. So a stopped node's port stays its own.
 pub fn free_ports(count: u16) -> u16 {
-    static NEXT: Mutex<Option<u16>> = Mutex::new(None);
-    let mut next = NEXT.lock();
-    let next = next.get_or_insert_with(|| rand::random_range(PORTS));
+    const BLOCK: u16 = 100;
+    static CLAIMED: Mutex<(Vec<TcpListener>, std::ops::Range<u16>)> = Mutex::new((Vec::new(), 0..0));
+    let (claims, unused) = &mut *CLAIMED.lock();
+    let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
     loop {
-        let first = if *next + count > PORTS.end { PORTS.start } else { *next };
-        *next = first + count;
-        if (first..*next).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
+        if unused.len() < count.into() {
+            let blocks = PORTS.step_by(BLOCK.into());
+            let start = rand::random_range(0..blocks.len());
+            let mut blocks = blocks.clone().skip(start).chain(blocks);
+            let (claim, first) = blocks.find_map(|first| Some((bind(first)?, first))).expect("every port is claimed");
+            claims.push(claim);
+            *unused = first + 1..first + BLOCK;
+        }
+        let first = unused.start;
+        unused.start += count;
+        if (first..unused.start).all(|port| bind(port).is_some()) {
             return first;
         }
     }
