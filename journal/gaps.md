@@ -1,5 +1,7 @@
 # Naming a gap
 
+The caps at the end now bound only what the ledger keeps. [A reader gets the whole list](bugs/gaps-are-abridged.md).
+
 A report that names the wrong event is worse than a vague one, and the source controls all the evidence. So each piece is
 held against the one above it before it is used: the checkpoint against the key, headers against the checkpoint, counts
 and fingerprints against the header. Where the chain breaks, the report says so and names only blocks. False fingerprints

@@ -10,7 +10,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | late-import-undoes-newer, failed-change-lands-late, paused-node-applies-old-import | Fixed | [late-import-undoes-newer](bugs/late-import-undoes-newer.md) | `an_attempt_of_a_command_that_arrives_after_a_later_change_undoes_nothing` |
 | changes-at-once-skip-checks, removed-admin-comes-back | Fixed | [changes-at-once-skip-checks](bugs/changes-at-once-skip-checks.md) | `changes_at_once_have_the_effect_of_one_order`, `a_change_does_not_outlive_its_admin` |
 | command-applies-its-change-twice, commands-at-once-fail | Fixed | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `a_command_whose_reply_is_lost_is_repeated_but_not_over_a_correction`, `a_command_keeps_trying_while_other_changes_come_first` |
-| paused-node-applies-unread-change | Fixed; no fix is possible for a delay before the node's machine, but the header | [paused-node-applies-unread-change](bugs/paused-node-applies-unread-change.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision`, `known_issue_a_change_with_no_revision_that_is_delayed_in_a_proxy_undoes_a_later_one` |
+| paused-node-applies-unread-change, delayed-import-undoes-correction | Fixed: a change that could undo another names its revision | [paused-node-applies-unread-change](bugs/paused-node-applies-unread-change.md), [delayed-import-undoes-correction](bugs/delayed-import-undoes-correction.md) | `a_delayed_change_undoes_no_later_one_on_any_route_whether_or_not_it_names_a_revision` |
 | repeat-fails-though-made | Fixed in the command line | [command-applies-its-change-twice](bugs/command-applies-its-change-twice.md) | `a_removal_or_a_rotation_whose_reply_is_lost_succeeds_if_it_was_made` |
 | large-change-called-invalid | Fixed | [large-change-called-invalid](bugs/large-change-called-invalid.md) | `a_change_that_is_too_large_for_the_ledger_has_met_a_limit` |
 | redirect-turns-change-into-listing | Fixed | [redirect-turns-change-into-listing](bugs/redirect-turns-change-into-listing.md) | `a_redirect_that_would_turn_a_change_into_a_listing_is_an_error` |
@@ -30,7 +30,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K60 | Fixed for W. Fixed for versions' numbers, but for disks that go back unnoticed, a wrong clock, and a moment after `trust-disk --accept-loss` if an unmarked member leads | [lost-versions-numbers](bugs/lost-versions-numbers.md), [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_under_its_own`, `known_issue_a_restore_on_a_clock_that_is_behind_gives_a_lost_versions_number_again` |
 | kept-ledger-shows-lower-w, restore-names-a-passed-block | Fixed | [kept-ledger-shows-lower-w](bugs/kept-ledger-shows-lower-w.md) | `a_kept_ledger_shows_no_w_though_it_never_had_a_backups`; `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed` |
 | stale-endpoint-ends-restore | Fixed, unless the current endpoints are out for 60 s | [stale-endpoint-ends-restore](bugs/stale-endpoint-ends-restore.md) | `a_restore_waits_for_every_endpoint_but_not_for_ever`, `known_issue_a_restore_ends_too_low_if_only_an_outdated_endpoint_answers_for_a_minute` |
-| later-bytes-hide-the-wait | Fixed | [later-bytes-hide-the-wait](bugs/later-bytes-hide-the-wait.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
+| later-bytes-hide-the-wait | Fixed | [later-bytes-hide-the-wait](bugs/later-bytes-hide-the-wait.md) | `a_delayed_change_undoes_no_later_one_on_any_route_whether_or_not_it_names_a_revision` |
 | live-copy-has-no-tally | Fixed | [live-copy-has-no-tally](bugs/live-copy-has-no-tally.md) | `a_copy_of_a_running_member_that_missed_the_tally_is_known` |
 | new-node-stops-old-cluster | Fixed | [new-node-stops-old-cluster](bugs/new-node-stops-old-cluster.md) | None in the project, since it needs 0.3.0's program. Its script passes |
 | cursor-joins-other-version-after-restore, unexplained-takes-cursor-of-movements, cursor-overrides-earlier-after | Fixed | [cursor-names-too-little](bugs/cursor-names-too-little.md) | `a_cursor_is_refused_by_another_list_and_where_its_version_has_other_content`, `later_pages_are_certified_and_no_parameter_is_ignored` |
@@ -284,7 +284,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K19 | Fixed (in `check` and the background audit; sealing is unchanged) | [decoding-is-checked-by-itself](bugs/decoding-is-checked-by-itself.md) | `the_audit_finds_a_fault_in_the_check_of_an_encoding` |
 | K20 | Fixed with a bound ABI; no fix is possible without one | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_parties_are_warned` |
 | upgrade-skips-the-repair, clashing-abi-drops-a-bound-erc20, replay-proves-no-transfer-left-out | Fixed | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | The three in its table |
-| erc20-abi-that-adds-nothing-guards-nothing | Open, by choice: an ABI that changes nothing is not registered, so it does not keep a clashing one from being bound later. Registering it would have all of history decoded again | [transfer-that-indexes-its-amount](bugs/transfer-that-indexes-its-amount.md) | `known_issue_an_erc_20_abi_that_adds_nothing_guards_no_contract` |
+| erc20-abi-that-adds-nothing-guards-nothing, acknowledged-abi-is-dropped | Fixed | [acknowledged-abi-is-dropped](bugs/acknowledged-abi-is-dropped.md) | `an_abi_that_only_affirms_a_built_in_event_keeps_a_clashing_one_from_its_contract_in_either_order` |
 | K21 | No fix is possible | [abi-dropped-by-0-2-0](bugs/abi-dropped-by-0-2-0.md) | none can show it |
 | break-commands-drop-decoder, unread-is-not-unexplained | Fixed, the second in the manual | [break-commands-drop-decoder](bugs/break-commands-drop-decoder.md) | `a_break_leads_to_its_movements_and_wallets` |
 
@@ -354,7 +354,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | blockless-owner-keeps-tip | Fixed | [blockless-owner-keeps-tip](bugs/blockless-owner-keeps-tip.md) | `the_tip_goes_to_the_one_worker_whose_endpoint_serves_its_blocks` |
 | K30 | No fix is possible: endpoints that are all late send what a younger chain would, and no clock is trusted | [status](status.md) | None |
 | K37 | Open: seen once, and not tried again. It cost time only | [independent-check](independent-check.md) | None |
-| K53 | No fix is possible for positions with no signed evidence. Open for the caps on the list, which an independent review holds to break the promise. Its fix is a new command, and none was built | [gaps](gaps.md) | `known_issue_a_block_with_hundreds_of_faults_has_some_with_no_position` |
+| K53 | Fixed for the caps on the list. No fix is possible for positions with no signed evidence | [gaps-are-abridged](bugs/gaps-are-abridged.md) | `every_missing_event_is_listed_though_there_are_more_than_the_ledger_keeps` |
 | deaf-store-stops-w | Fixed | [deaf-store-stops-w](bugs/deaf-store-stops-w.md) | `writes_go_on_without_a_store_that_sends_heartbeats_and_cannot_be_called_until_it_can` |
 | One slow disk | Fixed | [deaf-store-stops-w](bugs/deaf-store-stops-w.md) | `a_slow_disk_is_blamed_only_if_two_others_were_much_quicker` |
 | crash-loop-stops-w | Fixed | [crash-loop-stops-w](bugs/crash-loop-stops-w.md) | `writes_go_on_without_a_store_that_exits_at_every_start` |
@@ -433,7 +433,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K79 | Fixed | [checks-pass-with-nothing-asked](bugs/checks-pass-with-nothing-asked.md) | `a_right_watermark_does_not_pass_a_record_in_which_every_query_was_refused` and four more |
 | K80 | Fixed for the mutations: all 57 were run, and each was caught. Issue 11's tests were not run against the old code | [mutations](mutations.md) | `mutations/run` runs them |
 | K81 | Fixed for rules and a backup's content; Open for restores, members, Parquet and a half-built index | [checker-leaves-out-rules-and-backups](bugs/checker-leaves-out-rules-and-backups.md) | `test_a_rule_that_is_ignored_or_applied_to_an_earlier_version`, `test_a_backup_that_lacks_a_change` |
-| Tests go on before a pause | Fixed in the tests | [tests-go-on-before-a-pause](bugs/tests-go-on-before-a-pause.md) | `a_change_that_waited_in_a_paused_node_undoes_no_later_one_though_it_names_no_revision` |
+| Tests go on before a pause | Fixed in the tests | [tests-go-on-before-a-pause](bugs/tests-go-on-before-a-pause.md) | `a_delayed_change_undoes_no_later_one_on_any_route_whether_or_not_it_names_a_revision` |
 | Tests keep a log that lacks a write | Fixed in the tests | [tests-keep-a-log-that-lacks-a-write](bugs/tests-keep-a-log-that-lacks-a-write.md) | The tests themselves |
 | The checker's test lacks a long page | Fixed in the tests | [checker-test-lacks-a-long-page](bugs/checker-test-lacks-a-long-page.md) | `test_a_row_lost_or_repeated_between_pages` |
 | Tests that a stall of the tip can fail, and the fault `withhold` | Fixed in the tests | [tests-that-a-busy-machine-fails](bugs/tests-that-a-busy-machine-fails.md) | The tests themselves |

@@ -132,6 +132,8 @@ pub struct Ingest {
     watch_checkpoints: bool,
     /// What this node's backfill has seen contracts emit.
     emitters: holdings_index::FirstBlocks,
+    /// A node with no tasks leaves the endpoints alone until it first examines a gap.
+    tending: std::sync::Once,
 }
 
 /// Starts this node's share of ingest on the current runtime. Dropping the result stops nothing.
@@ -169,6 +171,7 @@ impl Ingest {
             workers,
             watch_checkpoints,
             emitters: Default::default(),
+            tending: std::sync::Once::new(),
         })
     }
 
@@ -183,12 +186,16 @@ impl Ingest {
             tasks.extend(backfill::tasks(self));
             tasks.extend([upkeep::run(self.clone()).boxed(), upkeep::audit::run(self.clone()).boxed()]);
         }
-        if !tasks.is_empty() {
+        if self.has_tasks() {
             let ingest = self.clone();
             tasks.push(async move { ingest.source.tend().await }.boxed());
         }
         let started = self.clone().until_started().shared();
         tasks.into_iter().map(|task| started.clone().then(|()| task).boxed()).collect()
+    }
+
+    fn has_tasks(&self) -> bool {
+        self.watch_checkpoints || self.workers > 0
     }
 
     async fn until_started(self: Arc<Self>) {

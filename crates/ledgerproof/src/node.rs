@@ -223,7 +223,8 @@ fn start(
         range_blocks: config.segment_blocks,
         ..Default::default()
     };
-    ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone())?.serve_audits(routes);
+    let ingest = ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone())?;
+    ingest.serve_audits(routes);
 
     let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };
     let holdings =
@@ -236,6 +237,10 @@ fn start(
     }
     engine_config.holdings = Some(Arc::new(SqlHoldings(holdings.clone())));
     engine_config.locator = Some(locator);
+    engine_config.examine = Some(Arc::new(move |blocks, hash| {
+        let ingest = ingest.clone();
+        Box::pin(async move { ingest.examine(blocks, hash).await })
+    }));
     let allowed = workers * WORKER_BYTES + engine_config.memory_bytes * SHARES_ALLOWED;
     let engine = query::Engine::start(engine_config, ledger.clone(), store.clone(), peers.clone(), routes)?;
     let backstop = admission::Backstop::new(engine.budget(), crate::gauge::Kernel("/".into()), allowed);

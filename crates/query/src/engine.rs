@@ -72,6 +72,8 @@ pub struct Config {
     pub holdings: Option<Arc<dyn HoldingsSource>>,
     /// Without it a filter on addresses or hashes reads every page.
     pub locator: Option<Arc<locator::Locator>>,
+    /// Without it, the list of gaps has only what the ledger holds.
+    pub examine: Option<crate::Examine>,
 }
 
 impl Config {
@@ -96,6 +98,7 @@ impl Config {
             batch_rows: BATCH_ROWS,
             holdings: None,
             locator: None,
+            examine: None,
         }
     }
 }
@@ -198,7 +201,12 @@ impl Engine {
     }
 
     async fn snapshot(&self, view: View, ask: Ask) -> Result<Snapshot, QueryError> {
-        Snapshot::new(view, self.store.clone(), self.config.locator.clone(), self.holders.clone(), ask).await
+        Snapshot::new(view, self.store.clone(), &self.config, self.holders.clone(), ask).await
+    }
+
+    /// The page of the list of gaps that follows `after`.
+    pub async fn gaps(&self, view: &ledger::State, after: Option<crate::GapCursor>, limit: usize) -> crate::GapPage {
+        crate::gaps::gaps(view, self.config.examine.as_ref(), after, limit).await
     }
 
     pub fn session(self: &Arc<Self>, snapshot: Snapshot, user: &User) -> Session {

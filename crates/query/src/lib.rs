@@ -32,7 +32,7 @@ pub use engine::{Config, Engine};
 pub use error::{Mistake, QueryError};
 pub use exact::interval::{intervals, postgres_interval};
 pub use exact::{ADDRESS, HASH, NUMERIC, float::postgres_float, time::postgres_time, zone::Zone};
-pub use gaps::{GapCursor, GapPage, GapRow, gaps};
+pub use gaps::{Examine, GapCursor, GapPage, GapRow, reported_gaps};
 pub use ledger::Stamp;
 pub use memory::waits::{DiskWait, DiskWaits};
 pub use plan::limits::Horizon;

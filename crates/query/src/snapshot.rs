@@ -17,6 +17,7 @@ pub struct Snapshot {
     pub(crate) view: View,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) locator: Option<Arc<Locator>>,
+    pub(crate) examine: Option<crate::Examine>,
     pub(crate) holders: Arc<Holders>,
     pub(crate) decoder: Arc<Decoder>,
     /// Limits past this are refused. A provisional query has none.
@@ -28,7 +29,7 @@ impl Snapshot {
     pub(crate) async fn new(
         view: View,
         store: Arc<dyn Store>,
-        locator: Option<Arc<Locator>>,
+        config: &crate::Config,
         holders: Arc<Holders>,
         ask: Ask,
     ) -> Result<Self, QueryError> {
@@ -46,7 +47,8 @@ impl Snapshot {
             let block = view.log.certified_end() - 1;
             horizon = Some(Horizon { block, time: time_of(&view, &*store, block).await? });
         }
-        Ok(Self { stamp, ask, view, store, locator, holders, decoder, horizon, bound })
+        let (locator, examine) = (config.locator.clone(), config.examine.clone());
+        Ok(Self { stamp, ask, view, store, locator, examine, holders, decoder, horizon, bound })
     }
 
     /// Fails while no block can be answered for.

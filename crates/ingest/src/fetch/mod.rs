@@ -2,6 +2,7 @@
 
 mod block;
 mod diagnose;
+mod examine;
 mod salvage;
 mod window;
 

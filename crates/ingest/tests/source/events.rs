@@ -124,19 +124,21 @@ async fn a_wholly_broken_source_makes_a_bounded_report() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "withheld events are named")]
-async fn known_issue_a_block_with_hundreds_of_faults_has_some_with_no_position() {
+async fn every_fault_of_a_block_with_hundreds_is_named_on_examination() {
     const WITHHELD: usize = 300;
     let rig = Rig::new(1, "block_time_ms = 3_600_000\nhistory_blocks = 64\nhistory_events = 150_000").await;
     let block = rig.sim.blocks(Span::new(0, 64)).max_by_key(|block| block.counts.len()).unwrap();
     let transactions = Vec::from_iter((0..).zip(&block.counts).filter(|&(_, &count)| count > 0).take(WITHHELD));
     assert_eq!(transactions.len(), WITHHELD);
-    for (tx, _) in transactions {
+    for (tx, _) in &transactions {
         rig.control_all("withhold", json!({"block": block.header.height, "tx_index": tx, "event_index": 0})).await;
     }
-    rig.start();
-    let named = reported(&*rig.until("listed the block", |view| !view.log.gaps.is_empty()).await).len();
-    assert!(named == WITHHELD, "only {named} of the withheld events are named");
+    let ingest = rig.start();
+    rig.until("listed the block", |view| !view.log.gaps.is_empty()).await;
+    for (blocks, hash) in [(Span::single(block.header.height), Some(block.header.hash())), (Span::new(0, 64), None)] {
+        let named = ingest.examine(blocks, hash).await.unwrap().into_iter().map(|gap| gap.events.unwrap().tx_index);
+        assert!(named.eq(transactions.iter().map(|&(tx, _)| tx)));
+    }
 }
 
 #[tokio::test]

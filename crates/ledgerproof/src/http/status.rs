@@ -338,10 +338,12 @@ struct GapParams {
         `block_hash` and `note` of each. `next`: a cursor, if there are more."),
     ApiError,
 ))]
-async fn gaps(caller: Caller, Params(params): Params<GapParams>) -> Result<Json<query::GapPage>> {
+async fn gaps(State(node): App, caller: Caller, Params(params): Params<GapParams>) -> Result<Json<query::GapPage>> {
     let after = params.after.map(|after| after.parse()).transpose()?;
     let limit = params.limit.unwrap_or(DEFAULT_GAP_ROWS).clamp(1, MAX_GAP_ROWS);
-    Ok(Json(tokio::task::block_in_place(|| query::gaps(&caller.view, after, limit))))
+    // Finding the lost segments walks the catalogue.
+    let page = node.engine.gaps(&caller.view, after, limit);
+    Ok(Json(tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(page))))
 }
 
 #[cfg(test)]

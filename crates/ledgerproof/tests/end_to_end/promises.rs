@@ -134,6 +134,33 @@ async fn withheld_events_are_listed_by_position_and_clear_after_release() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_missing_event_is_listed_though_there_are_more_than_the_ledger_keeps() -> Result<()> {
+    let chain = "history_blocks = 1280\nhistory_events = 120_000\nblock_time_ms = 3_600_000\nfunds = 4";
+    let world = World::new(chain, &["roles=query", "workers=1", "workers=1", "workers=1"]).await?;
+    let logs = world.chain.rpc().logs(0..=world.chain.rpc().head().await?.number).await?;
+    let missing = Vec::from_iter(logs.iter().map(Log::position).filter(|event| event.tx_index < 50));
+    for tx_index in 0..50 {
+        world.chain.control("withhold", &json!({"tx_index": tx_index})).await?;
+    }
+    world.cluster.start()?;
+    let lists_all = || async {
+        let (mut listed, mut query) = (Vec::<Position>::new(), vec![("limit", "7001".to_owned())]);
+        loop {
+            let mut page = world.client().get("/v1/gaps", &query).await?.ok()?;
+            listed.extend(serde_json::from_value::<Vec<Position>>(page["gaps"].take())?);
+            let Some(next) = page["next"].as_str() else { break };
+            query.splice(1.., [("after", next.to_owned())]);
+        }
+        require(listed == missing, format!("{} of {} are listed", listed.len(), missing.len()))
+    };
+    until("every event to be listed", lists_all).await?;
+    assert!(world.cluster.status().await?.gaps < missing.len() as u64, "the ledger has kept them all");
+    let counted = world.client().rows("select count(*), count(event_index) from gaps").await?;
+    assert_eq!(counted, json!([[missing.len(), missing.len()]]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn killing_every_node_loses_no_record() -> Result<()> {
     let world = World::new(&format!("{SMALL_CHAIN}fork_rate = 0"), THREE_NODES).await?;
     let load = world.start_under_load()?;

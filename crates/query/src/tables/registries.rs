@@ -126,8 +126,8 @@ pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<
     let (fields, columns): (&[_], Registry) = match name {
         "funds" => (&[(FUND, Utf8), ("wallet", ADDRESS), ("from_block", Int64), ("to_block", Int64)], funds),
         "tokens" => (&[("token", ADDRESS), ("symbol", Utf8), ("decimals", Int64)], tokens),
-        "gaps" => (
-            &[
+        "gaps" => {
+            let fields = [
                 ("block", Int64),
                 ("tx_index", Int64),
                 ("event_index", Int64),
@@ -135,9 +135,10 @@ pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<
                 ("last_block", Int64),
                 ("block_hash", HASH),
                 ("note", Utf8),
-            ],
-            gaps,
-        ),
+            ];
+            let snapshot = snapshot.clone();
+            return Some(lazy(&fields, move || gaps(snapshot.clone())));
+        }
         _ => return None,
     };
     let (snapshot, user) = (snapshot.clone(), user.clone());
@@ -170,10 +171,17 @@ fn tokens(snapshot: &Snapshot, _: &User, _: &[Expr]) -> Columns {
     ])
 }
 
-fn gaps(snapshot: &Snapshot, _: &User, _: &[Expr]) -> Columns {
-    let crate::GapPage { gaps, next: None } = crate::gaps(&snapshot.view, None, MAX_GAP_ROWS) else {
-        return Err(QueryError::Limit(format!("there are over {MAX_GAP_ROWS} gaps: page through them over HTTP")));
-    };
+async fn gaps(snapshot: Snapshot) -> Columns {
+    let (mut gaps, mut after) = (Vec::new(), None);
+    loop {
+        let page = crate::gaps::gaps(&snapshot.view, snapshot.examine.as_ref(), after, MAX_GAP_ROWS - gaps.len()).await;
+        gaps.extend(page.gaps);
+        let Some(next) = page.next else { break };
+        if gaps.len() == MAX_GAP_ROWS {
+            return Err(QueryError::Limit(format!("there are over {MAX_GAP_ROWS} gaps: page through them over HTTP")));
+        }
+        after = Some(next.parse()?);
+    }
     Ok(vec![
         integers(gaps.iter().map(|gap| Some(gap.block))),
         integers(gaps.iter().map(|gap| gap.tx_index.map(u64::from))),

@@ -92,7 +92,7 @@ impl Runs {
             runs.paint(Span::new(span.start.min(settled_end), span.end.min(settled_end)), BlockState::Stored);
         }
         runs.paint(Span::new(0, log.certified_end()), BlockState::Certified);
-        let listed = query::gaps(view, None, GAP_ROWS).gaps;
+        let listed = query::reported_gaps(view, None, GAP_ROWS).gaps;
         let listed = listed.iter().map(|gap| Span::new(gap.block, gap.last_block + 1));
         for span in log.gaps.values().flatten().map(|gap| gap.blocks).chain(listed) {
             runs.paint(span, BlockState::Missing);

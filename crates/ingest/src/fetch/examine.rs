@@ -1,0 +1,41 @@
+//! The faults that the ledger only sums up, named one by one for a reader of the list of gaps.
+//!
+//! A source that is wrong everywhere has more faults than a ledger can hold. So they are found again when they are asked for.
+
+use super::{BLOCKS_AT_ONCE, Settled};
+use crate::reports::{self, Named};
+use crate::{Class, Ingest};
+use corvid::{B256, Span};
+use futures::{StreamExt, stream};
+use ledger::Gap;
+use std::sync::Arc;
+
+impl Ingest {
+    /// Every fault in `blocks`, which lie in one checkpoint's window. `hash` is that of a single block, if it is known.
+    ///
+    /// `None` if the endpoints do not give enough to tell.
+    pub async fn examine(self: &Arc<Self>, blocks: Span, hash: Option<B256>) -> Option<Vec<Gap>> {
+        if !self.has_tasks() {
+            let ingest = self.clone();
+            self.tending.call_once(|| drop(tokio::spawn(async move { ingest.source.tend().await })));
+        }
+        let ingest = self.clone();
+        let job = async move {
+            let settled = &Settled::new(&ingest);
+            let mut named = Vec::from_iter(hash.map(|hash| Named { height: blocks.start, hash }));
+            if named.is_empty() {
+                let mut window = ingest.window_at(blocks.start);
+                settled.find_headers(&mut window).await;
+                named.extend(window.signed().into_iter().filter(|block| blocks.contains(block.height)));
+            }
+            if named.len() as u64 != blocks.len() {
+                return None;
+            }
+            let faults = stream::iter(named).map(|block| async move { settled.obtain(block).await.err() });
+            let faults: Vec<_> = faults.buffered(BLOCKS_AT_ONCE).filter_map(std::future::ready).collect().await;
+            // An outage takes nothing from what is known of a block.
+            (hash.is_none() || !faults.iter().any(|gaps| reports::is_unserved(gaps))).then(|| faults.concat())
+        };
+        self.cpu.driven(Class::Upkeep, job).await
+    }
+}
