@@ -28,3 +28,4 @@ mod stored;
 mod tokens;
 mod uploads;
 mod world;
+mod zones;
