@@ -79,6 +79,8 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
         outcome = trial => outcome,
         outcome = supervise(&cluster, &recorder) => outcome,
     };
+    // A fault that failed was not undone, so the checker's last questions would only wait out their time.
+    let checker = checker.filter(|_| outcome.is_ok());
     recorder.push(Entry::End { unhealed: outcome.err().map(|error| format!("{error:#}")).into_iter().collect() });
     load.finish().await?;
     chain.start().await?;
