@@ -167,7 +167,7 @@ def fund_limits(case: Case) -> Verdicts:
 
 
 def _is_excused(case: Case, listing: Entry, entry: Entry) -> bool:
-    """Whether the log names a loss at that time, in a run whose faults may cause one."""
+    """Whether the log names a loss of that node at that time, in a run whose faults may cause one."""
 
     def moment(loss: Json, name: str, otherwise: float) -> float:
         return (
@@ -177,6 +177,7 @@ def _is_excused(case: Case, listing: Entry, entry: Entry) -> bool:
     return case.allows_named_losses and any(
         moment(loss, "since", -inf) <= entry.done and entry.sent <= moment(loss, "until", inf)
         for loss in listing.reply["losses"]
+        if loss.get("node") in (None, entry.node)
     )
 
 
