@@ -80,7 +80,7 @@ pub const HARMLESS: [&str; 19] = [
 ];
 
 static HARMLESS_TOPICS: LazyLock<[Word; HARMLESS.len()]> = LazyLock::new(|| HARMLESS.map(|text| keccak256(text).0));
-static MOVING_TOPICS: LazyLock<[Word; MOVING.len()]> = LazyLock::new(|| MOVING.map(|text| keccak256(text).0));
+pub static MOVING_TOPICS: LazyLock<[Word; MOVING.len()]> = LazyLock::new(|| MOVING.map(|text| keccak256(text).0));
 
 type Address = [u8; 20];
 

@@ -17,8 +17,15 @@ pub struct Rules(Arc<HashMap<Address, TokenRule>>);
 impl Rules {
     pub fn new(view: &State, tokens: TokensVersion, decoder: DecoderVersion) -> Result<Self, HoldingsError> {
         let decoder = holdings_index::scan::decoder(view, decoder)?;
-        let unread = decoder.contested_tokens().map(|token| (token, TokenRule::Unread));
-        Ok(Self(Arc::new(view.tokens.rules(tokens).chain(unread).collect())))
+        let mut rules: HashMap<Address, TokenRule> = view.tokens.rules(tokens).collect();
+        // No rule counts an event that the token's bound ABI lays out in another way.
+        for token in decoder.contested_wrappers() {
+            if rules.get(&token) == Some(&TokenRule::Wrapped) {
+                rules.remove(&token);
+            }
+        }
+        rules.extend(decoder.contested_tokens().map(|token| (token, TokenRule::Unread)));
+        Ok(Self(Arc::new(rules)))
     }
 
     /// By address.

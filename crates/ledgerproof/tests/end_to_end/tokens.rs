@@ -3,6 +3,8 @@
 use crate::operations::{cli, verdict};
 use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
 use anyhow::Result;
+use corvid::token::MOVING_TOPICS;
+use harness::cluster::Manifest;
 use harness::oracle::TRANSFER_TOPIC as TRANSFER;
 use harness::process::run;
 use harness::wait::{require, until};
@@ -55,6 +57,13 @@ fn ask(world: &World, line: &str) -> Result<Value> {
     command.args(["-c", r#""$@" || [ $? = 1 ]"#, "sh"]).arg(&world.turn.site.binary).args(line.split(' '));
     command.args(["--format", "json", "--url", world.client().url(), "--token", &world.cluster.manifest.token]);
     Ok(serde_json::from_str(&run(command.current_dir(&world.turn.site.dir))?)?)
+}
+
+/// The options of `verify` that name the chain's key and the cluster's first.
+pub async fn key_options(cluster: &Manifest) -> Result<[String; 2]> {
+    let known = cli(cluster, &["keys", "list"]).await?;
+    Ok([("chain", &known["chain_key"]), ("cluster", &known["cluster_keys"][0])]
+        .map(|(whose, key)| format!("--{whose}-key={}", key.as_str().unwrap_or_default())))
 }
 
 fn column(answer: &Value, list: &str, name: &str) -> Value {
@@ -159,10 +168,59 @@ async fn a_token_whose_bound_abi_contradicts_erc_20_is_in_no_balance_and_both_pa
     let certificate: Value = until("a certificate", certificate).await?;
     assert_eq!(certificate["report"]["token_rules"], json!([{"token": odd, "rule": "unread"}]));
     let file = site.write("certificate.json", &certificate.to_string())?;
-    let known: Value = world.client().get("/v1/keys", &[]).await?.ok()?;
-    let keys = [("chain", &known["chain_key"]), ("cluster", &known["cluster_keys"][0])]
-        .map(|(whose, key)| format!("--{whose}-key={}", key.as_str().unwrap_or_default()));
+    let keys = key_options(&world.cluster.manifest).await?;
     run(Command::new(&site.binary).arg("verify").arg(&file).args(&keys).args(["--replay", world.chain.rpc().url()]))?;
     assert_eq!(cli(&world.cluster.manifest, &["check"]).await?["clean"], true);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standard_event_that_is_in_no_balance_is_flagged_in_every_answer_with_or_without_an_abi() -> Result<()> {
+    const ODD: &str = r#"[{"type": "event", "name": "Deposit", "inputs": [
+        {"name": "holder", "type": "address", "indexed": false}, {"name": "amount", "type": "uint256", "indexed": true}]}]"#;
+    const SINGLE: &str = r#"[{"type": "event", "name": "TransferSingle", "inputs": [
+        {"name": "operator", "type": "address", "indexed": true}, {"name": "from", "type": "address", "indexed": true},
+        {"name": "to", "type": "address", "indexed": true}, {"name": "id", "type": "uint256", "indexed": false},
+        {"name": "value", "type": "uint256", "indexed": false}]}]"#;
+    // Each event has a contract of its own. The last indexes its amount, and so does not fit the rule `wrapped`.
+    let mut logs = Vec::from_iter(MOVING_TOPICS[1..].iter().zip(1..).map(|(topic0, token)| {
+        let topics = json!([corvid::B256::new(*topic0), party(0), party(0), party(0xa1)]);
+        json!({"block": 100, "address": address(token), "topics": topics, "data": number(7) + &number(530)[2..]})
+    }));
+    logs.push(json!({"block": 100, "address": address(99), "topics": [DEPOSIT, number(7000)], "data": party(0xa1)}));
+    let turn = Turn::take().await?;
+    turn.site.write("logs.jsonl", &logs.iter().map(|log| format!("{log}\n")).collect::<String>())?;
+    let world = World::in_turn(turn, &format!("{SMALL_CHAIN}extra_events = \"logs.jsonl\""), THREE_NODES).await?;
+    let (site, admin, wallet) = (&world.turn.site, &world.cluster.manifest, address(0xa1));
+    world.cluster.start()?;
+    world.cluster.certified(world.chain.history_end()).await?;
+    site.write("funds.csv", &format!("fund,wallet\nOak,{wallet}\n"))?;
+    site.write("books.csv", &format!("fund,token,amount\nOak,{},0\n", address(1)))?;
+    site.write("tokens.csv", &format!("token,symbol,decimals,rule\n{},W,0,wrapped\n", address(99)))?;
+    site.write("odd.json", ODD)?;
+    site.write("single.json", SINGLE)?;
+    ask(&world, "funds import funds.csv")?;
+    let answer = async |line: &str| until(line, || async { ask(&world, line) }).await;
+    let check = async || {
+        for line in ["holdings Oak", &format!("holdings --wallet {wallet}"), "statement Oak", "reconcile books.csv"] {
+            assert_eq!(answer(line).await?["unexplained"]["wallet_events"], logs.len(), "{line}");
+        }
+        assert_eq!(answer("unexplained Oak").await?["events"].as_array().map(Vec::len), Some(logs.len()));
+        let warning = format!("are in no balance: {}.", logs.len());
+        assert!(answer("certify --books books.csv --out oak.json").await?["warnings"].to_string().contains(&warning));
+        let keys = key_options(admin).await?.join(" ");
+        let verdict = ask(&world, &format!("verify oak.json {keys} --replay {}", world.chain.rpc().url()))?;
+        assert!(verdict["files"][0]["proved"].to_string().contains(&format!("no rule counts: {}.", logs.len())));
+        anyhow::Ok(())
+    };
+    check().await?;
+
+    ask(&world, "abi add single.json")?;
+    let version = ask(&world, &format!("abi add odd.json --contract {}", address(99)))?["decoder_version"].take();
+    ask(&world, "tokens import tokens.csv")?;
+    let taken_over = || async { require(ask(&world, "holdings Oak")?["decoder_version"] == version, "it has not") };
+    until("the ABIs to take over", taken_over).await?;
+    check().await?;
+    assert_eq!(answer(&format!("holdings --wallet {:#042x}", 7000)).await?["holdings"], json!([]));
     Ok(())
 }

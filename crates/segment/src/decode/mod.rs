@@ -22,7 +22,7 @@ use ledger::{Abi, DecoderVersion, Decoders};
 use names::Names;
 use parking_lot::Mutex;
 use scope::{Claims, Scope};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, sync::LazyLock};
 use types::Word;
 
 /// The event tables of version 0. Their order is part of the stored format.
@@ -33,6 +33,11 @@ const BUILT_IN: [(&str, &str); 5] = [
     ("nft_approvals", "Approval(address indexed owner, address indexed spender, uint256 indexed token_id)"),
     ("operator_approvals", "ApprovalForAll(address indexed owner, address indexed operator, bool approved)"),
 ];
+
+/// The other events that a token's rule may count, as it reads them.
+static WRAPPING: LazyLock<[Rule; 2]> = LazyLock::new(|| {
+    ["Deposit", "Withdrawal"].map(|name| built_in(&format!("{name}(address indexed holder, uint256 amount)")))
+});
 
 /// Tables that do not come from segments. No event may take their names.
 const RESERVED: [&str; 6] = ["books", "funds", "gaps", "query_log", "tokens", "users"];
@@ -109,8 +114,7 @@ impl Decoder {
         let mut decoder =
             Self { version, rules, by_prefix, tables, claims, clashes, has_scopes, contests, affirmed, heeds_contests };
         for (name, declaration) in BUILT_IN {
-            let event = alloy_json_abi::Event::parse(declaration).expect("built-in events parse");
-            decoder.add(Rule::new(&event).expect("built-in events are valid"), names.take(&[name]), "token");
+            decoder.add(built_in(declaration), names.take(&[name]), "token");
         }
         for (nth, abi) in abis.into_iter().enumerate() {
             decoder.add_abi(nth, abi, &mut names).map_err(|cause| AbiError { abi: abi.name.clone(), cause })?;
@@ -235,6 +239,12 @@ impl Decoder {
         contests.flat_map(|contest| contest.contracts.iter().copied())
     }
 
+    /// The contracts whose events look like a wrapped token's deposits or withdrawals, and by their ABIs are not.
+    pub fn contested_wrappers(&self) -> impl Iterator<Item = Address> {
+        let rivals = WRAPPING.iter().flat_map(|usual| self.lookalikes(usual).filter(|(_, it)| !it.is_same_as(usual)));
+        rivals.flat_map(|(number, _)| self.claims[number].bound.iter().copied())
+    }
+
     /// Whether the nth event table takes just the shapes of which it [takes all](Self::takes_all). A boolean needs a look.
     pub(crate) fn is_told_by_shape(&self, table: u32) -> bool {
         BUILT_IN.get(table as usize).is_some_and(|(name, _)| *name != "operator_approvals")
@@ -268,6 +278,11 @@ impl Decoder {
     pub fn outcome(&self, event: &Event<'_>) -> Outcome {
         event.topics.first().map_or(Outcome::NoAbi, |topic0| first_fit(self.candidates(topic0), event))
     }
+}
+
+fn built_in(declaration: &str) -> Rule {
+    let event = alloy_json_abi::Event::parse(declaration).expect("built-in events parse");
+    Rule::new(&event).expect("built-in events are valid")
 }
 
 #[inline]
