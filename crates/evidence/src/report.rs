@@ -17,6 +17,7 @@ pub struct Report {
     /// This and the next five are absent from the certificates of 0.1.0 and 0.2.0.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokens_version: Option<u64>,
+    /// Only 0.3.0 and 0.4.0 gave it. It is of all funds.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub funds_digest: Option<B256>,
     #[serde(skip_serializing_if = "Option::is_none")]

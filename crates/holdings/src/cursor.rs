@@ -28,7 +28,7 @@ pub struct Cursor {
     pub funds: FundsVersion,
     pub tokens: TokensVersion,
     pub decoder: DecoderVersion,
-    /// Of the three versions' digests, since another cluster may have the same numbers for other content.
+    /// Of the digests of its own fund, the tokens and the decoder, since another cluster may have the same numbers for other content.
     content: [u8; 8],
     pub token: Option<Address>,
     /// The block that the first page started in.
@@ -55,10 +55,11 @@ pub(crate) enum List {
 }
 
 /// `None` if the view lacks one of the versions.
-fn content(AsOf { view, funds, tokens, decoder, .. }: &AsOf) -> Option<[u8; 8]> {
+fn content(AsOf { view, funds, tokens, decoder, .. }: &AsOf, subject: &Option<Subject>) -> Option<[u8; 8]> {
     let is_known = view.funds.has(*funds) && view.tokens.has(*tokens) && view.decoders.has(*decoder);
-    let digests =
-        is_known.then(|| [view.funds.digest(*funds), view.tokens.digest(*tokens), view.decoders.digest(*decoder)])?;
+    let fund = if let Some(Subject::Fund(fund)) = subject { Some(fund) } else { None };
+    let digests = is_known
+        .then(|| [view.funds.digest_of(fund, *funds), view.tokens.digest(*tokens), view.decoders.digest(*decoder)])?;
     blake3::hash(&digests.concat()).as_bytes().first_chunk().copied()
 }
 
@@ -67,13 +68,13 @@ impl Cursor {
     pub fn first(as_of: &AsOf, subject: Option<Subject>, from_block: Height, token: Option<Address>) -> Self {
         let AsOf { block, block_hash, funds, tokens, decoder, .. } = *as_of;
         Self {
+            content: content(as_of, &subject).unwrap_or_default(),
             subject,
             block,
             block_hash,
             funds,
             tokens,
             decoder,
-            content: content(as_of).unwrap_or_default(),
             token,
             period_start: from_block,
             from_block,
@@ -174,7 +175,7 @@ impl Cursor {
             return Err(HoldingsError::Invalid("the cursor belongs to another kind of list".into()));
         }
         if (self.block, self.block_hash, self.funds, self.tokens, self.decoder, Some(self.content))
-            != (as_of.block, as_of.block_hash, as_of.funds, as_of.tokens, as_of.decoder, content(as_of))
+            != (as_of.block, as_of.block_hash, as_of.funds, as_of.tokens, as_of.decoder, content(as_of, &self.subject))
         {
             let complaint = format!(
                 "the cursor is for block {} with hash {}, which a fork has replaced, or for other versions: \

@@ -108,6 +108,19 @@ impl Funds {
         place.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth])
     }
 
+    /// The digest of a list that has only those of `names`, which rise, that are in `version`.
+    ///
+    /// Anyone who has a digest can test guesses at its list, so a reader who may not see all funds gets this one.
+    pub fn digest_of<'a>(&self, names: impl IntoIterator<Item = &'a String>, version: FundsVersion) -> B256 {
+        let of_fund = |name: &'a String| {
+            let fund = self.by_name.get(name)?;
+            let (_, wallets) = fund.at(version)?;
+            Some((name, if Arc::ptr_eq(&wallets, &fund.wallets) { fund.digest } else { digest(&&*wallets) }))
+        };
+        let funds: Vec<_> = names.into_iter().filter_map(of_fund).collect();
+        if funds.is_empty() { B256::ZERO } else { digest(&funds) }
+    }
+
     /// False for one that is yet to come, or whose number was skipped.
     pub fn has(&self, version: FundsVersion) -> bool {
         self.numbering.place(version.0, self.count()).is_some()

@@ -23,8 +23,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// For an answer with no block.
-    pub fn unbounded(view: &State, (funds, tokens, decoder): (FundsVersion, TokensVersion, DecoderVersion)) -> Self {
+    /// For an answer with no block. The fund list's digest depends on who reads it.
+    pub fn unbounded(
+        view: &State,
+        (funds_digest, funds, tokens, decoder): (B256, FundsVersion, TokensVersion, DecoderVersion),
+    ) -> Self {
         Self {
             certified: false,
             block: None,
@@ -33,7 +36,7 @@ impl Stamp {
             funds_version: funds,
             tokens_version: tokens,
             decoder_version: decoder,
-            funds_digest: view.funds.digest(funds),
+            funds_digest,
             tokens_digest: view.tokens.digest(tokens),
             decoder_digest: view.decoders.digest(decoder),
         }

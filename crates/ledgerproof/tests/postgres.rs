@@ -292,8 +292,10 @@ async fn users_are_checked_limited_and_logged() -> Result<()> {
         assert_starts(&state_and_message(refusal), "28P01");
     }
 
-    let session = Session::open(config.user("ana").password(token)).await?;
+    let mut session = Session::open(config.user("ana").password(token)).await?;
     assert_eq!(session.rows(&format!("BEGIN; SET at = {BLOCK}; SELECT DISTINCT fund FROM funds")).await?, [&*fund]);
+    let own = world.client().with_token(token).upload("/v1/sql", &[], r#"{"sql": "select 1"}"#.into()).await?.ok()?;
+    assert!(session.notices.try_recv()?.contains(&own["funds_digest"].as_str().context("her funds' digest")?[..18]));
     session.client.query("SELECT hash FROM blocks WHERE block = $1", &[&123i64]).await?;
     user(reqwest::Method::DELETE).send().await?.error_for_status()?;
     assert_starts(&session.refusal("SELECT count(*) FROM blocks").await, "28P01");

@@ -102,6 +102,10 @@ pub struct Backend {
 }
 
 impl Backend {
+    pub fn token_hash(&self) -> alloy_primitives::B256 {
+        User::hash_token(&self.token)
+    }
+
     /// The user with today's rights, unless the token or one of the rights has been revoked.
     pub fn user(&self, state: &State) -> Result<User> {
         let user = state.access.authenticate(&self.token).filter(|user| user.name == self.name);

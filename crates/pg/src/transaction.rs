@@ -203,7 +203,7 @@ impl Transaction {
 }
 
 async fn pin(backend: &Backend, ask: Ask) -> Result<Snapshot> {
-    let engine = backend.server.engine.clone();
+    let (engine, ask) = (backend.server.engine.clone(), Ask { reader: Some(backend.token_hash()), ..ask });
     let pinned = backend.server.home.spawn(async move { engine.pin(ask).await }).await?;
     // A revoked user learns nothing from why a bound was refused.
     backend.user(&backend.server.ledger.view())?;

@@ -23,6 +23,9 @@ pub struct Ask {
     pub tokens_digest: Option<DigestPrefix>,
     #[serde(skip)]
     pub decoder_digest: Option<DigestPrefix>,
+    /// The hash of the token of the user who asks. The fund list's digest is then of the funds that this user may see.
+    #[serde(skip)]
+    pub reader: Option<B256>,
 }
 
 /// A block that can be answered for, in one view of the ledger.
@@ -36,14 +39,16 @@ pub struct Bound {
     pub funds_version: FundsVersion,
     pub tokens_version: TokensVersion,
     pub decoder_version: DecoderVersion,
+    funds_digest: B256,
 }
 
-type Versions = (FundsVersion, TokensVersion, DecoderVersion);
+/// The fund list's digest for its reader, and the three versions.
+type Versions = (B256, FundsVersion, TokensVersion, DecoderVersion);
 
 impl Bound {
     /// `view` must come from [`ledger::Ledger::confirmed_view`].
     pub async fn resolve(view: View, store: &dyn Store, ask: Ask) -> Result<Self, QueryError> {
-        let (funds_version, tokens_version, decoder_version) = ask.versions(&view)?;
+        let (funds_digest, funds_version, tokens_version, decoder_version) = ask.versions(&view)?;
         if view.is_restoring() {
             return Err(QueryError::Unavailable("the cluster is being restored, and is not back at W yet".into()));
         }
@@ -72,6 +77,7 @@ impl Bound {
             funds_version,
             tokens_version,
             decoder_version,
+            funds_digest,
         })
     }
 
@@ -81,7 +87,10 @@ impl Bound {
             block: Some(self.block),
             block_hash: Some(self.block_hash),
             time: timestamp(self.time),
-            ..Stamp::unbounded(&self.view, (self.funds_version, self.tokens_version, self.decoder_version))
+            ..Stamp::unbounded(
+                &self.view,
+                (self.funds_digest, self.funds_version, self.tokens_version, self.decoder_version),
+            )
         }
     }
 }
@@ -115,10 +124,21 @@ impl Ask {
         } else if decoder > view.decoders.active {
             Err(QueryError::Unavailable(format!("decoder version {decoder} is still being built")))
         } else {
-            check_digest("funds", funds.0, self.funds_digest, view.funds.digest(funds))?;
+            let funds_digest = self.digest_for_reader(view, funds);
+            check_digest("funds", funds.0, self.funds_digest, funds_digest)?;
             check_digest("tokens", tokens.0, self.tokens_digest, view.tokens.digest(tokens))?;
             check_digest("decoder", decoder.0, self.decoder_digest, view.decoders.digest(decoder))?;
-            Ok((funds, tokens, decoder))
+            Ok((funds_digest, funds, tokens, decoder))
+        }
+    }
+
+    /// A reader whose token has been revoked sees no fund.
+    fn digest_for_reader(&self, view: &State, version: FundsVersion) -> B256 {
+        let Some(hash) = self.reader else { return view.funds.digest(version) };
+        match view.access.users.values().find(|user| user.token_hash == hash).map(|user| &user.funds) {
+            Some(None) => view.funds.digest(version),
+            Some(Some(visible)) => view.funds.digest_of(visible, version),
+            None => B256::ZERO,
         }
     }
 }

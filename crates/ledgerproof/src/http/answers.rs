@@ -140,7 +140,7 @@ async fn sql(
         entry.rename(with_file(books_options.noted_on(&sql), books));
     }
     let mut unread = Unread::default();
-    let ask = Ask { at, provisional: provisional.unwrap_or(false), ..Ask::default() };
+    let ask = Ask { at, provisional: provisional.unwrap_or(false), ..caller.ask() };
     let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
     let (ask, books) =
         match books.map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file))).transpose()? {

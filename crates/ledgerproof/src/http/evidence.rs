@@ -250,6 +250,6 @@ fn cut_off(at: &Option<String>) -> Option<Millis> {
 
 /// The bound at `block`, or else at W.
 async fn certified(node: &Node, caller: &Caller, block: Option<Height>) -> Result<Bound> {
-    let ask = Ask { at: block.map(At::Block), ..Ask::default() };
+    let ask = Ask { at: block.map(At::Block), ..caller.ask() };
     Ok(Bound::resolve(caller.view.clone(), &*node.store, ask).await?)
 }

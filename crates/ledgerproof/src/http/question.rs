@@ -82,7 +82,7 @@ impl Question {
 
     /// The books in `file` of the fund that is asked about, or else of all.
     pub fn books(&self, caller: &Caller, params: &FileParams, file: impl HasBooks) -> Result<BooksFile> {
-        params.books(caller, self.ask(None), self.fund.as_deref(), file)
+        params.books(caller, self.ask(caller, None), self.fund.as_deref(), file)
     }
 
     /// Compares books with the chain. The result names no fund that the caller may not see.
@@ -93,7 +93,7 @@ impl Question {
         file: BooksFile,
         memory: &admission::Account,
     ) -> Result<(Bound, Reconciliation)> {
-        let ask = dated(node, caller, self.ask(self.at.as_deref().map(str::parse).transpose()?), &file).await?;
+        let ask = dated(node, caller, self.ask(caller, self.at.as_deref().map(str::parse).transpose()?), &file).await?;
         let (bound, mut result) = compare(node, caller, ask, file.books, file.assumed_unit, memory).await?;
         result.not_in_books.retain(|fund| self.fund.is_none() && caller.user.may_see(fund));
         Ok((bound, result))
@@ -154,17 +154,17 @@ impl Question {
             funds_version: Some(cursor.funds),
             tokens_version: Some(cursor.tokens),
             decoder_version: Some(cursor.decoder),
-            ..self.ask(Some(At::Block(cursor.block)))
+            ..self.ask(caller, Some(At::Block(cursor.block)))
         };
         Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
     }
 
     async fn resolve(&self, at: Option<At>, node: &Node, caller: &Caller) -> Result<Bound> {
-        Ok(Bound::resolve(caller.view.clone(), &*node.store, self.ask(at)).await?)
+        Ok(Bound::resolve(caller.view.clone(), &*node.store, self.ask(caller, at)).await?)
     }
 
-    fn ask(&self, at: Option<At>) -> Ask {
-        let ask = Ask { at, provisional: self.provisional, ..Ask::default() };
+    fn ask(&self, caller: &Caller, at: Option<At>) -> Ask {
+        let ask = Ask { at, provisional: self.provisional, ..caller.ask() };
         ask.pinned([self.funds_version, self.tokens_version, self.decoder_version])
     }
 }

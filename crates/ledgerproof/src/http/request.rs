@@ -34,6 +34,11 @@ impl Caller {
         Ok(Self { user: user.ok_or_else(|| ApiError::unauthorized("the token is unknown or revoked"))?, view })
     }
 
+    /// W and the current versions. Every bound that a reply names starts from this.
+    pub fn ask(&self) -> query::Ask {
+        query::Ask { reader: Some(self.user.token_hash), ..Default::default() }
+    }
+
     pub fn check_fund(&self, fund: &str) -> Result<()> {
         if self.user.may_see(fund) {
             return Ok(());

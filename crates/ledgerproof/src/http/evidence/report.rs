@@ -108,7 +108,7 @@ fn report(
     let (stamp, rules) = (bound.stamp(), rules.expect("the answer was made under them").list().into_iter());
     Report {
         tokens_version: Some(stamp.tokens_version.0),
-        funds_digest: Some(stamp.funds_digest),
+        // It has no digest of the fund list, which would confirm guesses at the other funds.
         tokens_digest: Some(stamp.tokens_digest),
         decoder_digest: Some(stamp.decoder_digest),
         token_rules: Some(rules.map(|(token, rule)| RuledToken { token, rule }).collect()),
