@@ -1,5 +1,7 @@
 # Marks from raw events, and tokens' rules
 
+*Widened: [every standard event that moves assets](standard-events.md) now shows a contract to be a token.*
+
 *Partly reversed: the audit now [finds an emitter that a list omits](index-costs.md#an-emitter-that-a-list-omits).*
 
 **Problem.** A wrapped token mints by `Deposit`, which no balance counted. The only warning was `undecoded`, and adding the

@@ -1,5 +1,7 @@
 # Stored formats: replay the old log by the old rules
 
+*Partly reversed: a fund list's digest is now [of the funds that its reader may see](bugs/digest-reveals-hidden-change.md).*
+
 **Problem.** The ledger's snapshots and requests were postcard of the live types, which is positional. No inner type could gain a
 field, and a function turned any error in the last two fields into a default. A new index and new reasons for gaps needed those types
 to change. Members upgrade alone, each from its own snapshot, replay up to 10,000 old requests, and must end in one state.

@@ -1,5 +1,7 @@
 # Certificates outlive a dispute: no fix is possible
 
+*Partly reversed: `verify` now [rejects files that conflict, and takes an exported dispute](../conflicting-histories.md). A certificate by itself still verifies.*
+
 **Found by.** A model's reading of the code and the manual, for the list of known bugs. It had not been run.
 
 **How it showed.** If the chain's key later signs a second history, the cluster stops certifying the disputed blocks, but

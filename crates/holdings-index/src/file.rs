@@ -5,8 +5,8 @@ use crate::section::Malformed;
 use bytes::Bytes;
 use std::ops::Range;
 
-/// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"LPH\x02";
+/// The last byte is the format's version. It also rises with [`corvid::token::HARMLESS_VERSION`].
+const MAGIC: [u8; 4] = *b"LPH\x03";
 const HEADER_BYTES: usize = 8;
 
 /// A key, and the offset at which its section ends.

@@ -10,10 +10,12 @@ use crate::node::Node;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use ledger::{Abi, Command, DecoderVersion, Outcome, Subject};
+use corvid::{Height, Span};
+use holdings::SharedWallet;
+use ledger::{Abi, Command, DecoderVersion, Ledger, Outcome, Subject};
 use segment::Decoder;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -54,6 +56,9 @@ struct FundsImported {
     funds_version: u64,
     funds: usize,
     wallets: usize,
+    /// Those that a fund of the file and another own at the same block: `wallet`, and the names of those `funds`.
+    #[schema(value_type = Vec<Object>)]
+    shared_wallets: Vec<SharedWallet>,
 }
 
 /// Redefines the funds that a file names, and leaves the others. All of it is imported, or none.
@@ -72,9 +77,15 @@ async fn import_funds(
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
     let request = with_file(params.noted_on("import funds"), &file);
     let subjects = import.keys().map(|fund| Subject::Fund(import::plain_name(fund))).collect();
+    let names: BTreeSet<String> = import.keys().cloned().collect();
     let outcome = change.make(&node, request, subjects, Command::ImportFunds(import)).await?;
     let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
-    Ok(with_titles(&titles, Json(FundsImported { funds_version: version.0, funds, wallets })))
+    // The list has the import by now. An admin may see every fund.
+    let (registry, always) = (node.ledger.view().funds.clone(), Span::new(0, Height::MAX));
+    let shared_wallets = block_in_place(|| {
+        holdings::shared_wallets((&registry, version), always, |fund| names.contains(fund), |_| true)
+    });
+    Ok(with_titles(&titles, Json(FundsImported { funds_version: version.0, funds, wallets, shared_wallets })))
 }
 
 #[derive(Serialize, ToSchema)]

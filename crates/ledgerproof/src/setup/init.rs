@@ -4,7 +4,7 @@ use super::archiving::Choice;
 use super::config::Role;
 use super::{Backup, Config, Directory, NodeSpec, read};
 use anyhow::{Context, Result, ensure};
-use corvid::{B256, Chain};
+use corvid::{B256, Chain, Height, Span};
 use ledger::{Genesis, SigningSecret};
 use net::Authority;
 use std::collections::BTreeSet;
@@ -49,7 +49,10 @@ impl Registries {
             let funds = import::funds(&read(path)?, &self.files, &genesis.funds);
             let (funds, titles) = funds.with_context(|| path.display().to_string())?;
             super::note_titles(path.display(), titles.listed().as_deref());
-            genesis.funds.import(funds);
+            let (version, always) = (genesis.funds.import(funds), Span::new(0, Height::MAX));
+            for shared in holdings::shared_wallets((&genesis.funds, version), always, |_| true, |_| true) {
+                eprintln!("note: {:?} own {:#x} at once, and it counts in full in each", shared.funds, shared.wallet);
+            }
         }
         if let Some(path) = &self.tokens {
             let tokens = import::tokens(&read(path)?, &self.files, &genesis.tokens);

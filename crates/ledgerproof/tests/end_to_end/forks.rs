@@ -1,6 +1,7 @@
 //! A chain with two branches: above its last checkpoint, or both signed.
 
-use crate::operations::{assert_refused, cli, start_nodes, text};
+use crate::operations::{assert_refused, cli, start_nodes, text, verdict};
+use crate::tokens::key_options;
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::{Context, Result};
 use harness::cluster::Manifest;
@@ -42,6 +43,11 @@ async fn a_dispute_of_checkpoints_outlives_a_restore() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (old, site) = (&world.cluster.manifest, &world.turn.site);
     let [undisputed, disputed] = ["--at=1151", "--at=1152"].map(|at| ["sql", "select count(*) from events", at]);
+    let [before, within, dispute] = ["before", "within", "dispute"].map(|name| site.dir.join(name));
+    for (at, file) in [("--at=1151", &before), ("--at=1152", &within)] {
+        verdict(old, &["certify", "fund-0001", at, "--out", text(file)]).await?;
+    }
+    assert_refused(cli(old, &["prove", "dispute", "--out", text(&dispute)]).await, "knows of no dispute");
     world.chain.control("conflicting_checkpoint", &json!({"block": 1215})).await?;
     let is_disputed = async |cluster: &Manifest| {
         let watermark = cluster.clients()?[0].get("/v1/watermark", &[]).await?.ok()?;
@@ -50,6 +56,11 @@ async fn a_dispute_of_checkpoints_outlives_a_restore() -> Result<()> {
     until("the dispute", || is_disputed(old)).await?;
     world.chain.control("release", &json!({})).await?;
     let (answer, backup) = (cli(old, &undisputed).await?, site.dir.join("backup.json"));
+    cli(old, &["prove", "dispute", "--out", text(&dispute)]).await?;
+    let keys = key_options(old).await?;
+    let verify = async |file| cli(old, &["verify", text(file), text(&dispute), &keys[0], &keys[1]]).await;
+    assert_eq!(verify(&before).await?["files"][1]["title"], "Dispute of the blocks from 1152 on");
+    assert_refused(verify(&within).await, "from 1152 on, which are disputed");
     cli(old, &["backup", "--out", text(&backup)]).await?;
     world.cluster.kill()?;
 

@@ -1,6 +1,7 @@
 //! Versions of the funds, the tokens and the ABIs, through the command line of a running cluster.
 
 mod changes;
+mod other_funds;
 
 use crate::operations::{assert_refused, cli, text};
 use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
@@ -150,7 +151,7 @@ async fn a_certificate_is_replayed_under_the_rules_that_it_lists() -> Result<()>
     assert_eq!(rows, json!([["450", null], ["2", null], ["40", null]]));
     assert_eq!(after["token_rules"][0], json!({"token": address(1), "rule": "wrapped"}));
     let answer = cli(admin, &["holdings", "--wallet", &wallet, "--at=255"]).await?;
-    for field in ["tokens_version", "funds_digest", "tokens_digest", "decoder_digest", "unexplained"] {
+    for field in ["tokens_version", "tokens_digest", "decoder_digest", "unexplained"] {
         assert!(after[field] == answer[field] && !answer[field].is_null(), "{field}");
     }
     Ok(())

@@ -111,14 +111,21 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         let token = then["token"].as_str().context("a token")?;
         manifest.clients()?[0].with_token(token).certified(1151).await?;
         let ask = async || {
+            let mut counts = Vec::new();
             for pair in then["answers"].as_array().context("answers")? {
                 let question: Vec<&str> = pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
-                let now = without_new_fields(cli_as(&manifest, token, &question).await?, &pair[1]);
-                assert_eq!(now, pair[1], "{question:?} in {}", archive.display());
+                let (now, mut then) = (cli_as(&manifest, token, &question).await?, pair[1].clone());
+                counts.push(now["unexplained"]["wallet_events"].as_u64());
+                if let Some(earlier) = then.get_mut("unexplained").filter(|it| it["harmless_version"] == 1) {
+                    // That version missed the contracts that show themselves to be tokens only by `TransferBatch`.
+                    assert!(counts[counts.len() - 1] >= earlier["wallet_events"].as_u64(), "{now}");
+                    *earlier = json!({"tokens": earlier["tokens"]});
+                }
+                assert_eq!(without_new_fields(now, &then), then, "{question:?} in {}", archive.display());
             }
-            anyhow::Ok(())
+            anyhow::Ok(counts)
         };
-        ask().await?;
+        let first_counts = ask().await?;
         let is_converted = || async {
             ensure!(files_in_format(&manifest, b'1')? == 0, "segments are left in the released format");
             Ok(())
@@ -127,6 +134,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         ask().await?;
         until_indexed(&manifest, token).await?;
         assert_eq!(cli_as(&manifest, token, &["check"]).await?["clean"], true);
+        assert_eq!(ask().await?, first_counts, "the first answers differ from those of a checked index");
         let fresh = site.dir.join("fresh.json");
         let certify = ["certify", "fund-0001", "--at=1151", "--out", text(&fresh)];
         if is_first_format {
