@@ -246,7 +246,9 @@ fn plain_state(runtime: RuntimeEnv, config: &Config) -> SessionState {
     options.sql_parser.enable_subquery_sort_elimination = false;
     // It fails a query if only the logical plan can tell that a column has no NULL.
     options.execution.skip_physical_aggregate_schema_check = true;
-    // A join that swaps its sides reads one again, and a filter left from the first reading would lose rows.
+    // Dynamic filters are off. They let a scan skip rows that a join or a top-N cannot use, which `narrowing` does for
+    // ours. A join that swaps its sides reads one again, and a filter left from the first reading would lose rows. Turn
+    // them on only for a scan that takes them, in plans that read nothing twice. See journal/optimiser-rules.md.
     options.optimizer.enable_dynamic_filter_pushdown = false;
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;

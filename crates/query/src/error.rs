@@ -4,7 +4,7 @@ use crate::plan::names::without_numbers;
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
 use serde::{Deserialize, Serialize};
-use std::{error::Error, fmt::Display};
+use std::{error::Error, fmt::Display, sync::Arc};
 use tokio::task::JoinError;
 
 /// What DataFusion's messages call our types, and what users know them as.
@@ -141,7 +141,7 @@ impl From<DataFusionError> for QueryError {
             (Some(Self::Invalid(message)), _) => return Self::Invalid(named(message.clone())),
             (Some(Self::Mistaken(mistake, message)), _) => return mistake.of(named(message.clone())),
             (Some(ours), _) => return ours.clone(),
-            (None, _) if let Some(task) = causes().find_map(|cause| cause.downcast_ref::<JoinError>()) => {
+            (None, _) if let Some(task) = causes().find_map(failed_task) => {
                 return task.into();
             }
             (None, DataFusionError::ResourcesExhausted(cause)) => {
@@ -169,6 +169,11 @@ impl From<DataFusionError> for QueryError {
         };
         mistake.of(named(root.strip_backtrace()))
     }
+}
+
+/// A step with several readers gives each a share in the error.
+fn failed_task<'a>(cause: &'a (dyn Error + 'static)) -> Option<&'a JoinError> {
+    cause.downcast_ref().or_else(|| cause.downcast_ref::<Arc<JoinError>>().map(Arc::as_ref))
 }
 
 impl From<ArrowError> for QueryError {

@@ -50,12 +50,8 @@ pub(crate) enum Exact {
     Part,
     /// Its argument, unless that is too large.
     Limited(Size),
-    /// Its argument, which the simplifier then cannot combine with its neighbours.
-    Hidden,
     /// Its argument, whose order then does not follow from that of its operands.
     Unordered,
-    /// Its argument, as a value for each row even where there are none.
-    Varying,
     /// Its argument, which is then known to be possibly NULL.
     Nullable,
     /// An integer, or zero if it is negative.
@@ -111,10 +107,7 @@ impl Exact {
     /// Whether it gives its argument, or else fails.
     pub fn keeps_value(&self) -> bool {
         use Exact::*;
-        matches!(
-            self,
-            Written(_) | Within(_) | Shared | Declared | Untied | Limited(_) | Hidden | Varying | Nullable | Finite
-        )
+        matches!(self, Written(_) | Within(_) | Shared | Declared | Untied | Limited(_) | Nullable | Finite)
     }
 
     /// The function and arguments of `expr`, if it is a call of one of these.
@@ -145,12 +138,10 @@ impl ScalarUDFImpl for Exact {
             Self::Declared => "declared",
             Self::Untied => "untied",
             Self::Limited(_) => "limited",
-            Self::Hidden => "hidden",
             Self::Unordered => "unordered",
             Self::Positions => "positions",
             Self::Packed => "packed",
             Self::Only => "only",
-            Self::Varying => "varying",
             Self::Nullable => "nullable",
             Self::NotNegative => "not_negative",
             Self::Finite => "finite",
@@ -160,8 +151,7 @@ impl ScalarUDFImpl for Exact {
 
     fn schema_name(&self, args: &[Expr]) -> Result<String> {
         let names: Vec<_> = args.iter().map(|arg| arg.schema_name().to_string()).collect();
-        let is_unseen = matches!(self, Self::Hidden | Self::Unordered);
-        Ok(if is_unseen { names.concat() } else { format!("{}({})", self.name(), names.join(",")) })
+        Ok(if *self == Self::Unordered { names.concat() } else { format!("{}({})", self.name(), names.join(",")) })
     }
 
     fn signature(&self) -> &Signature {
@@ -225,12 +215,7 @@ impl ScalarUDFImpl for Exact {
             Self::Places(places) => with_places(&args[0], usize::from(*places))?,
             Self::Part => pattern::parts(&args, rows)?,
             Self::Limited(size) => size.check(&args[0], is_constant, call.number_rows).map(|()| args[0].clone())?,
-            Self::Varying if is_constant => {
-                return Ok(ScalarValue::try_from_array(&args[0], 0)?.to_array_of_size(call.number_rows)?.into());
-            }
-            Self::Hidden | Self::Varying | Self::Nullable | Self::Written(_) | Self::Shared | Self::Declared => {
-                args[0].clone()
-            }
+            Self::Nullable | Self::Written(_) | Self::Shared | Self::Declared => args[0].clone(),
             Self::Within(bits) => check_bits(&args[0], *bits).map(|()| args[0].clone())?,
             Self::Untied => check_untied(&args[0]).map(|()| args[0].clone())?,
             Self::Unordered => args[0].clone(),

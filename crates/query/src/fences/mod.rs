@@ -160,3 +160,28 @@ impl ExecutionPlan for FenceExec {
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use datafusion::arrow::array::{Int64Array, RecordBatch};
+    use datafusion::datasource::memory::MemorySourceConfig;
+    use datafusion::physical_expr::{PhysicalSortExpr, expressions::Column};
+    use datafusion::physical_plan::{collect, execution_plan::replace_children_if_necessary};
+
+    fn rows(keys: [i64; 2]) -> Plan {
+        let batch = RecordBatch::try_from_iter([("k", Arc::new(Int64Array::from(keys.to_vec())) as _)]).unwrap();
+        MemorySourceConfig::try_new_exec(&[vec![batch.clone()]], batch.schema(), None).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_copy_of_a_top_n_keeps_rows_that_are_worse_than_another_copys() {
+        let order = [PhysicalSortExpr::new_default(Arc::new(Column::new("k", 0)))].into();
+        let least: Plan = Arc::new(SortExec::new(order, rows([0, 0])).with_fetch(Some(1)));
+        let copy = |keys| afresh(replace_children_if_necessary(least.clone(), vec![rows(keys)]).unwrap()).unwrap();
+        for copy in [copy([1, 2]), copy([8, 9])] {
+            let batches = collect(copy, Arc::default()).await.unwrap();
+            assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 1);
+        }
+    }
+}

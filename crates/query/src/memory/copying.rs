@@ -4,6 +4,7 @@
 //! that such a step could build is reserved as its input arrives, before it sees that input.
 
 use super::values::{is_unbounded, longest};
+use crate::engine::BATCH_ROWS;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::common::Result;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
@@ -11,9 +12,6 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, scalar_subquery::ScalarSubqueryExec, unnest::UnnestExec};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
-
-/// The rows in a batch that a step gives.
-const BATCH_ROWS: usize = 8192;
 
 /// How a step copies the rows of one of its inputs.
 #[derive(Clone, Debug)]

@@ -9,9 +9,7 @@ use super::coercion::{is_constant, lower_hex_literals, with_types};
 use super::functions::Deferred;
 use super::lineage::Scope;
 use super::membership::{Place, as_result, with_unknowns};
-use super::{
-    correlated, floats, guards, intervals, lists, logic, numerics, refusals, repeats, texts, times, widths, windows,
-};
+use super::{correlated, floats, guards, intervals, lists, numerics, refusals, repeats, texts, times, widths, windows};
 use crate::error::invalid;
 use crate::exact::{collecting::Collecting, is_hex, is_ours, time::INTERVAL};
 use crate::{memory::values::Size, supported};
@@ -190,7 +188,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
             lists::check_list_end(&binary.left, &binary.right, schema)?;
             compare(vec![&mut binary.left, &mut binary.right], schema)?;
-            // In a join DataFusion leaves the constant on the left, and then takes `1 = x and x = 1` for false.
+            // Later steps look for a constant on the right, where DataFusion does not put it in a join.
             if let Some(swapped) = binary.op.swap().filter(|_| is_constant(&binary.left)) {
                 std::mem::swap(&mut binary.left, &mut binary.right);
                 binary.op = swapped;
@@ -238,10 +236,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
             compare(vec![&mut between.expr, &mut between.low, &mut between.high], schema)?
         }
-        Expr::InList(list) => {
-            compare([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?;
-            list.list.iter_mut().for_each(logic::keep_varying);
-        }
+        Expr::InList(list) => compare([&mut *list.expr].into_iter().chain(&mut list.list).collect(), schema)?,
         Expr::Case(case) => {
             let (whens, thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();

@@ -1,6 +1,5 @@
 //! Evaluates what may fail only for the rows that the conditions beside it leave, as in `d <> 0 and x / d > 1`.
 
-use super::logic::is_logic;
 use crate::exact::{ADDRESS, NUMERIC, arithmetic::Operation, function::Exact, time::Clock};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
@@ -56,7 +55,7 @@ fn guard(mut expr: Expr) -> Result<Transformed<Expr>> {
         return Ok(Transformed::yes(expr));
     }
     let operator = match &expr {
-        Expr::BinaryExpr(binary) if is_logic(&expr) && may_fail(&expr) => binary.op,
+        Expr::BinaryExpr(binary) if binary.op.is_logic_operator() && may_fail(&expr) => binary.op,
         _ => return Ok(Transformed::no(expr)),
     };
     let (risky, safe): (Vec<_>, Vec<_>) = split_binary_owned(expr, operator).into_iter().partition(may_fail);
@@ -91,27 +90,4 @@ fn terms(expr: &Expr) -> Result<usize> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(terms)
-}
-
-/// The half of DataFusion's `ProjectionPushdown` that merges lists of results into the steps below them. Its other half
-/// computes parts of a join's condition below the join, for rows that their guards would have left out.
-#[derive(Debug)]
-pub(crate) struct MergeProjections;
-
-impl datafusion::physical_optimizer::PhysicalOptimizerRule for MergeProjections {
-    fn optimize(
-        &self,
-        plan: crate::fences::Plan,
-        _: &datafusion::common::config::ConfigOptions,
-    ) -> Result<crate::fences::Plan> {
-        Ok(plan.transform_down(datafusion::physical_plan::projection::remove_unnecessary_projections)?.data)
-    }
-
-    fn name(&self) -> &str {
-        "MergeProjections"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
 }

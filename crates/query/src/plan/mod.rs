@@ -28,7 +28,6 @@ pub(crate) mod keys;
 pub(crate) mod limits;
 mod lineage;
 pub mod lists;
-mod logic;
 mod lookups;
 mod membership;
 mod moves;

@@ -1,10 +1,9 @@
 //! The rules that move conditions about a plan, kept from losing one.
 
 use super::names::own_name_of;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Window, binary_expr, lit};
-use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
+use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerContext, OptimizerRule};
@@ -32,74 +31,7 @@ impl OptimizerRule for PushFiltersToTotals {
             LogicalPlan::Aggregate(rows) if matches!(rows.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
                 Ok(Transformed::no(plan))
             }
-            LogicalPlan::Window(step) if has_key_named_as_column(step)? => Ok(Transformed::no(plan)),
-            _ => with_plain_limits(plan)?.transform_data(|plan| PushDownFilter::new().rewrite(plan, config)),
-        }
-    }
-}
-
-/// Whether a window is partitioned by an expression that has a column's name, as a cast of that column does. The
-/// pushdown would take a condition on the column for one that keeps or drops whole partitions.
-fn has_key_named_as_column(step: &Window) -> Result<bool> {
-    let is_named_as_column = |key: &Expr| {
-        let (table, name) = key.qualified_name();
-        let column = Column::new(table, name);
-        key.try_as_col().is_none() && step.input.schema().columns().contains(&column)
-    };
-    step.window_expr.iter().try_fold(false, |has_one, call| {
-        let has_key = |part: &Expr| {
-            Ok(matches!(part, Expr::WindowFunction(call) if call.params.partition_by.iter().any(is_named_as_column)))
-        };
-        Ok(has_one || call.exists(has_key)?)
-    })
-}
-
-/// Turns `1 = x` round in a run of filters, and makes `x > NULL` unknown. The pushdown merges them. It would take
-/// `1 = x and x = 1` for false, and drop `x > NULL` as the weaker of two limits.
-fn with_plain_limits(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    if !matches!(plan, LogicalPlan::Filter(_)) {
-        return Ok(Transformed::no(plan));
-    }
-    let is_null = |operand: &Expr| operand.as_literal().is_some_and(ScalarValue::is_null);
-    let turn = |expr| match expr {
-        Expr::BinaryExpr(test)
-            if matches!(test.op, Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq)
-                && (is_null(&test.left) || is_null(&test.right)) =>
-        {
-            Ok(Transformed::yes(lit(ScalarValue::Boolean(None))))
-        }
-        Expr::BinaryExpr(test)
-            if test.left.as_literal().is_some()
-                && test.right.as_literal().is_none()
-                && let Some(swapped) = test.op.swap() =>
-        {
-            Ok(Transformed::yes(binary_expr(*test.right, swapped, *test.left)))
-        }
-        other => Ok(Transformed::no(other)),
-    };
-    plan.map_expressions(|expr| expr.transform_up(turn))?.transform_data(|plan| plan.map_children(with_plain_limits))
-}
-
-/// DataFusion's reordering of inner joins, kept from plans with a key made of several columns. If those came from two
-/// tables, the new order might have no join for the key, which would then be dropped.
-#[derive(Debug)]
-pub(crate) struct ReorderPlainJoins;
-
-impl OptimizerRule for ReorderPlainJoins {
-    fn name(&self) -> &str {
-        "eliminate_cross_join"
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let is_plain = |(left, right): &(Expr, Expr)| [left, right].iter().all(|key| key.column_refs().len() == 1);
-        let walk = plan.apply_with_subqueries(|step| match step {
-            LogicalPlan::Join(join) if !join.on.iter().all(is_plain) => Ok(TreeNodeRecursion::Stop),
-            _ => Ok(TreeNodeRecursion::Continue),
-        })?;
-        if walk == TreeNodeRecursion::Stop {
-            Ok(Transformed::no(plan))
-        } else {
-            EliminateCrossJoin::new().rewrite(plan, config)
+            _ => PushDownFilter::new().rewrite(plan, config),
         }
     }
 }

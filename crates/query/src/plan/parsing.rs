@@ -57,8 +57,8 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
     }
     // Even dropping a refused tree takes a deep stack.
     let parser = std::thread::Builder::new().stack_size(crate::threads::STACK_BYTES).spawn(|| statements(tokens));
-    let parsed = parser.ok().and_then(|parser| parser.join().ok());
-    parsed.ok_or_else(|| QueryError::Unavailable("the parser could not run".into()))?
+    let parser = parser.map_err(|error| QueryError::Unavailable(format!("the parser could not run: {error}")))?;
+    parser.join().map_err(|_| QueryError::Internal("the parser panicked".into()))?
 }
 
 /// The tokenizer takes the `>-` of `x>-1` for one operator.

@@ -1,14 +1,13 @@
 //! The optimiser rules that run. One that is not named here does not, also in a later version of DataFusion.
 //!
 //! A query cannot run without some of them. The others are optional: each is here because an ordinary query would
-//! otherwise read or hold far more, and the tests compare answers with and without them.
+//! otherwise read or hold far more, and the tests compare answers with and without them. journal/optimiser-rules.md
+//! has what each gains.
 
 use super::correlated::Decorrelate;
 use super::floats::GroupByDistinctValue;
-use super::guards::MergeProjections;
 use super::keys::ForgetKeys;
-use super::logic::SimplifyWithUnknowns;
-use super::moves::{FindEqualKeys, PushFiltersToTotals, ReorderPlainJoins};
+use super::moves::{FindEqualKeys, PushFiltersToTotals};
 use crate::fences::{ForgetOrders, Restrain};
 use crate::tables::{count::CountFromLedger, order::ReadInOrder};
 use datafusion::optimizer::{self as logical, OptimizerRule};
@@ -33,16 +32,18 @@ fn chosen<Rule>(rules: Vec<(Need, Rule)>, with_optional: bool) -> Vec<Rule> {
 pub(crate) fn logical(with_optional: bool) -> Vec<Logical> {
     let rules: Vec<(_, Logical)> = vec![
         (Optional, Arc::new(logical::optimize_unions::OptimizeUnions::new())),
-        (Required, Arc::new(SimplifyWithUnknowns)),
+        (Required, Arc::new(logical::simplify_expressions::SimplifyExpressions::new())),
         (Required, Arc::new(ForgetKeys)),
         (Required, Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new())),
         (Required, Arc::new(Decorrelate)),
         (Required, Arc::new(FindEqualKeys)),
         (Required, Arc::new(ForgetKeys)),
-        (Optional, Arc::new(logical::eliminate_duplicated_expr::EliminateDuplicatedExpr::new())),
-        (Optional, Arc::new(logical::eliminate_filter::EliminateFilter::new())),
-        (Optional, Arc::new(ReorderPlainJoins)),
-        (Optional, Arc::new(logical::eliminate_limit::EliminateLimit::new())),
+        (Required, Arc::new(logical::eliminate_duplicated_expr::EliminateDuplicatedExpr::new())),
+        // `EliminateFilter` is off. It skips the steps below `WHERE false`, but that condition reaches the scans, which
+        // then read nothing. It also rewrites conditions with NULL. Turn it on if a benchmark shows a gain. See
+        // journal/optimiser-rules.md.
+        (Optional, Arc::new(logical::eliminate_cross_join::EliminateCrossJoin::new())),
+        (Required, Arc::new(logical::eliminate_limit::EliminateLimit::new())),
         (Optional, Arc::new(logical::eliminate_outer_join::EliminateOuterJoin::new())),
         (Optional, Arc::new(logical::push_down_limit::PushDownLimit::new())),
         (Optional, Arc::new(PushFiltersToTotals)),
@@ -62,7 +63,9 @@ pub(crate) fn physical(with_optional: bool) -> Vec<Physical> {
         (Required, Arc::new(physical::join_selection::JoinSelection::new())),
         (Required, Arc::new(physical::ensure_requirements::EnsureRequirements::new())),
         (Optional, Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new())),
-        (Optional, Arc::new(MergeProjections)),
+        // `ProjectionPushdown` is off. It spares a join the copying of its keys, which no benchmark's question shows,
+        // and it computes guarded parts of a join's condition for all rows. Turn it on once a release has mended that,
+        // if a benchmark then gains. See journal/optimiser-rules.md.
         (Required, Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode())),
         (Optional, Arc::new(physical::limit_pushdown::LimitPushdown::new())),
         (Required, Arc::new(physical::ensure_coop::EnsureCooperative::new())),

@@ -89,7 +89,7 @@ pub(super) fn can_be_sent(step: &Plan, context: &TaskContext) -> bool {
     arrives().unwrap_or(false)
 }
 
-/// All of a window, such as its `FILTER`, which is lost. Its aggregate arrives with a wider schema, and is left out.
+/// All of a window, which a plan does not show. Its aggregate arrives with a wider schema, and is left out.
 fn without_aggregate(window: &Arc<dyn WindowExpr>) -> String {
     let plain = window.as_any().downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
     let aggregate = plain.or(window.as_any().downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr));

@@ -1,7 +1,7 @@
 //! Rows as bytes: Arrow's stream format, packed, with the schema sent once and apart from the frames.
 
 use super::{Batches, packing};
-use crate::QueryError;
+use crate::{QueryError, engine::BATCH_ROWS};
 use bytes::Bytes;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, StructArray};
 use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -12,9 +12,6 @@ use datafusion::common::Result;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 use std::{io::Read, sync::Arc};
-
-/// The most rows in a frame or a batch.
-pub(super) const BATCH_ROWS: usize = crate::engine::BATCH_ROWS;
 
 /// The schema of some frames.
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! A node's side of an exchange: it sorts rows by the hash of their keys, keeps them, and serves any range of hashes.
 
-use super::frames::{BATCH_ROWS, bytes_of, compacted, encode, map_columns};
+use super::frames::{bytes_of, compacted, encode, map_columns};
 use super::{Cluster, packing::plain_bytes, spool::Spool};
 use crate::QueryError;
+use crate::engine::BATCH_ROWS;
 use bytes::Bytes;
 use datafusion::arrow::array::{BooleanArray, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{concat_batches, filter_record_batch, take};

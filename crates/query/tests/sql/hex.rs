@@ -57,14 +57,62 @@ async fn addresses_and_hashes_read_as_hex_everywhere() {
     Cluster::wide().await.expect(&cases).await;
 }
 
-/// `postgres_fdw` imports the column as `text`, and leaves such a condition to this side.
+/// The rows of a session in which hex is text, as that of `postgres_fdw` is.
+async fn as_text(cluster: &Cluster, sql: &str) -> Result<serde_json::Value, query::QueryError> {
+    let session = cluster.engine().session(cluster.engine().pin(Default::default()).await?, &user(None));
+    Ok(to_json(session.with_hex_as_text().run(sql, Vec::new()).await?).await?["rows"].take())
+}
+
+/// PostgreSQL computes some expressions itself, on the text that it was given, and sends others here.
 #[tokio::test]
-#[should_panic(expected = "an address is not measured as its text")]
-async fn known_issue_an_address_that_clients_get_as_text_is_measured_as_bytes() {
-    let sql = "select count(*) from transfers where octet_length(sender) <> octet_length(sender::text)";
-    assert_eq!(
-        joined(Cluster::new().await.rows(sql).await[0].as_array().unwrap(), ""),
-        "0",
-        "an address is not measured as its text"
-    );
+async fn for_postgres_fdw_an_expression_means_what_it_does_on_the_text() {
+    let (cluster, upper) = (Cluster::new().await, ALICE[..8].to_uppercase().replace('X', "x"));
+    let rows = format!("from events where block < 40 and contract = '{EDGE}'");
+    let texts =
+        "contract::text contract, topic1::text topic1, topic2::text topic2, topic3::text topic3, data::text data";
+    let expressions = [
+        "octet_length(contract), octet_length(data), md5(topic1), md5(data), length(topic3)".into(),
+        format!("contract ~~ '{}%', topic1 like '%{}%'", &EDGE[..8], &upper[2..]),
+        format!("contract = '{EDGE}'::text, contract <> '{ALICE}', contract in ('{EDGE}', null), data = '0x00'"),
+        "contract = 'none', contract < '0x1', contract > '0x00', topic1 in ('0x', 'a'), data >= '0x0000f'".into(),
+        "topic1 < topic2, topic1 is distinct from topic3, data > topic1, contract <> data".into(),
+        "coalesce(topic3, contract), greatest(contract, topic1), nullif(contract, data), topic3 is null".into(),
+        "case contract when 'a' then topic1 else contract end, contract || data, contract between '0' and '1'".into(),
+        "min(contract), max(data), count(distinct topic1), max(md5(contract)), sum(octet_length(topic2))".into(),
+    ];
+    for results in expressions {
+        let sent = as_text(&cluster, &format!("select {results} {rows}")).await;
+        let computed = cluster.rows(&format!("select {results} from (select {texts} {rows}) texts")).await;
+        assert_eq!(sent, Ok(computed), "{results}");
+    }
+    let grouped = format!("select md5(contract), count(*) {rows} and octet_length(contract) = 42 group by 1");
+    let expected = cluster.rows(&format!("select md5('{EDGE}'), {}", edge_amounts().len())).await;
+    assert_eq!(as_text(&cluster, &grouped).await, Ok(expected));
+}
+
+#[tokio::test]
+async fn for_postgres_fdw_a_comparison_that_would_silently_match_nothing_is_refused() {
+    let (cluster, upper) = (Cluster::new().await, ALICE.to_uppercase().replace('X', "x"));
+    for (condition, advice) in [
+        (format!("contract = '{upper}'"), "lower case"),
+        (format!("contract <> '{upper}'::text"), "lower case"),
+        (format!("contract = any('{{{BOB},{upper}}}'::text[])"), "lower case"),
+        ("contract = topic1".into(), "right(topic, 40)"),
+    ] {
+        let refusal = as_text(&cluster, &format!("select 1 from events where {condition}")).await.unwrap_err();
+        assert!(refusal.to_string().contains(advice), "{condition}: {refusal}");
+    }
+}
+
+#[tokio::test]
+async fn for_postgres_fdw_an_address_is_still_looked_up() {
+    let cluster = Cluster::new().await;
+    for rows in [
+        format!("transfers where sender = '{ALICE}'::text"),
+        format!("transfers where token = any('{{{EDGE},{BOB}}}'::text[])"),
+        "transfers join funds on wallet = sender".into(),
+    ] {
+        let sql = format!("explain select sender, amount from {rows}");
+        assert_eq!(as_text(&cluster, &sql).await, Ok(cluster.rows(&sql).await), "{rows}");
+    }
 }

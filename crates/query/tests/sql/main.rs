@@ -20,6 +20,7 @@ mod numbers;
 mod orders;
 mod overload;
 mod pacing;
+mod panics;
 mod postgres;
 mod refusals;
 mod regressions;

@@ -75,6 +75,7 @@ async fn what_is_not_listed_is_refused_by_name() {
         ("select count(distinct block) over () from blocks", "DISTINCT with OVER is not"),
         ("select count(block, time) from blocks", "count is not supported for"),
         ("select string_agg(fund, ',') from funds", "string_agg needs its own ORDER BY"),
+        ("select percentile_cont(0.5) within group (order by amount) from transfers", "use percentile_disc"),
         ("select percentile_cont(block, 0.5) from blocks", "needs its own WITHIN GROUP"),
         ("select x as a, x as b from (values (7)) v(x) group by a, rollup(b) order by 2", "a result twice"),
         ("select x, v.x from (values (7)) v(x) group by cube (1, 2)", "a result twice"),

@@ -35,13 +35,16 @@ async fn a_sort_above_a_limit_keeps_the_rows_that_the_limit_takes() {
 
 #[tokio::test]
 async fn a_recursive_union_keeps_the_rows_after_two_that_mirror_each_other() {
-    let trace = "with recursive paid(payer, payee) as (values (1, 2), (1, 3), (2, 3), (3, 2), (3, 4), (3, 5), (5, 6)),
+    let trace = "with recursive
+        paid(payer, payee) as (values ('a', 'b'), ('a', 'c'), ('b', 'c'), ('c', 'b'), ('c', 'd'), ('c', 'e'), ('e', 'f')),
         flow(token, payer, payee) as (
-            select 7, * from paid where payer = 1 union select token, p.* from flow f join paid p on p.payer = f.payee)
-        select payer * 10 + payee v from flow";
-    let first_rows = "with recursive r(x, a, b) as (values (0, 1, 2), (0, 2, 1), (0, 3, 4) union select * from r)
-        select a * 10 + b v from r";
-    expect(&[(listed(trace), "12,13,23,32,34,35,56"), (listed(first_rows), "12,21,34")]).await;
+            select 't', * from paid where payer = 'a'
+            union select token, p.* from flow f join paid p on p.payer = f.payee)
+        select payer || payee v from flow";
+    let first_rows = "with recursive
+        r(x, a, b) as (values ('t', 'a', 'b'), ('t', 'b', 'a'), ('t', 'c', 'd') union select * from r)
+        select a || b v from r";
+    expect(&[(listed(trace), "ab,ac,bc,cb,cd,ce,ef"), (listed(first_rows), "ab,ba,cd")]).await;
 }
 
 #[tokio::test]
@@ -134,4 +137,29 @@ async fn a_guard_holds_in_the_condition_of_a_join_with_no_equality() {
         (matches("full join", "high > 99 and b / d > 0 or low = 0"), "5"),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn a_lateral_subquery_may_have_only_results() {
+    let lateral = |join: &str, on: &str| {
+        let rows = format!("(values (1), (2), (3)) t(a) {join} lateral (select a * 10 b, a / 1e1 c) l {on}");
+        format!("select count(*), count(b), sum(b + c) from {rows}")
+    };
+    expect(&[
+        (lateral("cross join", ""), "3 3 60.6"),
+        (lateral("join", "on b > 10"), "2 2 50.5"),
+        (lateral("left join", "on b > 10"), "3 2 50.5"),
+        (lateral("left join", "on true, lateral (select b + a d) m where d = 22"), "1 1 20.2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_correlated_total_may_be_divided_by_a_subquery() {
+    let share = |total: &str| {
+        let share =
+            format!("select {total} / (select count(*) from funds) from blocks where block / 4 = k and block < 99");
+        listed(&format!("select coalesce(({share}), -1)::bigint v from (values (0), (1), (900)) t(k)"))
+    };
+    expect(&[(share("sum(block)"), "-1,3,11"), (share("count(*)"), "0,2,2")]).await;
 }

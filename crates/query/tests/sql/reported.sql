@@ -74,9 +74,9 @@ with c as materialized (select * from t) select x.k, y.b from c x join c y using
 select * from p, lateral (with c as materialized (select * from q) select count(*) from c where c.k = p.k) z
 
 -- Recursion: 22034, 27556, 28406, 28483
-with recursive r(x, k, b) as (select 0, * from t union select x, b, k from r) select * from r
+with recursive r(x, k, b) as (select 'x'::text, k::text, b::text from t union select x, b, k from r) select * from r
 with recursive r(k) as (select 1::bigint union all select nullif(k + 1, 3) from r where k is not null) select * from r where k is null
-with recursive r(n) as (select 1::bigint union all select n from (select n + 1 n from r where n % 2 = 1 union all (select 2 * block + 1001 from blocks order by 1 limit 1) limit 1) z) select count(*) from (select n from r limit 50) z
+with recursive r(n) as (select 1::bigint union all select n from ((select n + 1 n from r where n < 30) union all (select block + 99 from blocks where block < 0 order by 1 limit 1) limit 1) z) select count(*) from r
 with recursive r(n) as (select 1::bigint union all select * from (select n + 1 from r join t on k >= 0 where n < 40 limit 1) z) select count(*) from r
 
 -- Names: 27188, 27473, 27573, 27773, 27802, 27936

@@ -56,6 +56,11 @@ async fn times_are_written_and_read_by_postgres_patterns() {
             "to_date(«'03/04/2025'», 'DD/MM/YYYY'), to_date(«'Mar 2025'», 'Mon YYYY'), to_date(«null::text», 'YYYY')",
             "2025-04-03 2025-03-01 null",
         ),
+        (
+            "to_timestamp(«'2025-03-31 17:05:09.000250'», 'YYYY-MM-DD HH24:MI:SS.US')::text",
+            "2025-03-31 17:05:09.00025+00",
+        ),
+        ("to_timestamp(«'2025 17:05:09.3'», 'YYYY HH24:MI:SS.MS')::text", "2025-01-01 17:05:09.3+00"),
         ("to_timestamp(«'20250331 17:05'», 'YYYYMMDD HH24:MI')::text", "2025-03-31 17:05:00+00"),
         ("to_date(«'30/02/2025'», 'DD/MM/YYYY')", "!is not a date"),
         (r#"count(*) from blocks where to_char(time, 'YYYY-"Q"Q') = '2025-Q4'"#, "!past_watermark"),
@@ -185,6 +190,7 @@ async fn odd_operands_give_postgres_answer_or_none() {
         ("«'5:03:02.5'»::time::text, «null::text»::time", "05:03:02.5 null"),
         ("to_date(«'9999-12-31'», 'YYYY-MM-DD')::text", "9999-12-31"),
         ("to_date(«'03 -2025'», 'MM YYYY')", "!is not a date"),
+        ("to_timestamp(«'2025 09.0000010'», 'YYYY SS.US')", "!is not a date"),
         ("to_timestamp(«'2025 23:59:60'», 'YYYY HH24:MI:SS')", "!is not a date"),
         ("split_part(«'a,,,b'», «',,'», «-1»), split_part(«'aaa'», 'aa', -1), split_part(«'a,b'», ',', «2»)", ",b a b"),
         (

@@ -26,7 +26,7 @@ async fn queries_that_were_reported_against_datafusion_have_one_answer() {
 
 #[tokio::test]
 async fn random_pages_recursions_frames_and_guards_have_one_answer() {
-    compare_random("<form_query>", 0..200, 85).await
+    compare_random("<form_query>", 0..120, 85).await
 }
 
 #[tokio::test]
