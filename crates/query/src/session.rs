@@ -295,6 +295,7 @@ impl Session {
         binder::bind(&mut statement, &self.state).await?;
         syntax::prepare(&mut statement, params)?;
         let plan = self.state.statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
+        let plan = crate::plan::lookups::with_lateral_columns(plan)?;
         size::check_plan(&plan)?;
         let memory = self.memory.try_hold(size::planning_bytes(&plan)?)?;
         SQLOptions::new()

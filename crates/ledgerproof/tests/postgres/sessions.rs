@@ -56,6 +56,24 @@ fn sync() -> Vec<u8> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_address_is_text_in_a_session_that_begins_as_those_of_postgres_fdw_do() {
+    let length = || query(&format!("SELECT octet_length('0x{}'::address) FROM pg_database LIMIT 1", "ab".repeat(20)));
+    let (federated, usual) = (query("SET search_path = pg_catalog"), query("SET search_path = pg_catalog, public"));
+    assert_eq!(session(&[length(), federated, length(), usual, length()]).await, "20 42 20");
+}
+
+/// So node-postgres sends a `Buffer`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_binary_value_of_no_type_is_bytes_where_it_is_cast_to_them() {
+    let (one_binary_value, bytes) = (b"B\0\0\0\x01\0\x01\0\x01\0\0\0\x14", [0xab; 20]);
+    for name in ["bytea", "address"] {
+        let statement = parse("", &format!("SELECT $1::{name} FROM pg_database LIMIT 1"));
+        let values = [&one_binary_value[..], &bytes, &[0, 0]].concat();
+        assert_eq!(session(&[statement, values, execute("", 0), sync()]).await, format!("0x{}", "ab".repeat(20)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn prepared_statements_are_charged_to_their_user() {
     let sql = format!("SELECT '{}'", "x".repeat(USERS_MEMORY / 100));
     let prepare = async |count| {

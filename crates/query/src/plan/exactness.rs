@@ -109,7 +109,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
             }
             correlated::without_keys(&mut join);
             join.filter = join.filter.map(|filter| with_unknowns(filter, Place::Tested, &schema)).transpose()?;
-            super::lookups::as_columns(&join)?.map_or_else(|| repeats::counted(join), Ok)?
+            repeats::counted(join)?
         }
         other => other,
     };

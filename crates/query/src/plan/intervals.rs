@@ -60,6 +60,9 @@ pub(super) fn check_keys(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
         LogicalPlan::Window(step) => in_calls(&step.window_expr),
         LogicalPlan::Distinct(Distinct::On(step)) => step.on_expr.iter().any(is_interval),
         LogicalPlan::Distinct(_) => schema.fields().iter().any(|field| holds_interval(field.data_type())),
+        LogicalPlan::RecursiveQuery(query) => {
+            query.is_distinct && step.schema().fields().iter().any(|field| holds_interval(field.data_type()))
+        }
         LogicalPlan::Join(join) => join.on.iter().any(|(left, _)| is_interval(left)),
         _ => false,
     };

@@ -73,8 +73,22 @@ fn has_subquery(expr: &Expr) -> Result<bool> {
     expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_))))
 }
 
-/// Makes more columns of the left side of a lateral subquery that has only results, as in `lateral (select t.a + 1)`.
-pub(super) fn as_columns(join: &Join) -> Result<Option<LogicalPlan>> {
+/// Turns each lateral subquery that has only results, as in `lateral (select t.a + 1)`, into columns of its left side.
+/// `plan` must come straight from the SQL planner, so that every check sees them as computed columns.
+pub(crate) fn with_lateral_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let inlined = |step: LogicalPlan| match &step {
+        LogicalPlan::Join(join)
+            if join.on.is_empty()
+                && let Some(rows) = as_columns(join)? =>
+        {
+            Ok(Transformed::yes(rows))
+        }
+        _ => Ok(Transformed::no(step)),
+    };
+    Ok(plan.transform_up_with_subqueries(inlined)?.data)
+}
+
+fn as_columns(join: &Join) -> Result<Option<LogicalPlan>> {
     let right = if let LogicalPlan::SubqueryAlias(named) = &*join.right { &named.input } else { &join.right };
     let (LogicalPlan::Subquery(lateral), JoinType::Inner | JoinType::Left) = (&**right, join.join_type) else {
         return Ok(None);

@@ -28,7 +28,7 @@ pub(crate) mod keys;
 pub(crate) mod limits;
 mod lineage;
 pub mod lists;
-mod lookups;
+pub(crate) mod lookups;
 mod membership;
 mod moves;
 pub(crate) mod names;

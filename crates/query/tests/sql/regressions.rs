@@ -48,6 +48,13 @@ async fn a_recursive_union_keeps_the_rows_after_two_that_mirror_each_other() {
 }
 
 #[tokio::test]
+async fn a_recursive_union_does_not_take_a_day_and_24_hours_for_two_rows() {
+    let sql =
+        "with recursive r(i) as (select interval '1 day' union select interval '24 hours' from r) select * from r";
+    expect(&[(sql, "!intervals cannot be grouped or matched")]).await;
+}
+
+#[tokio::test]
 async fn each_round_of_a_recursion_starts_afresh() {
     // The best row of one round is better than all rows of the next.
     let next_block = "with recursive r(v) as (select 100::bigint union all
@@ -152,6 +159,8 @@ async fn a_lateral_subquery_may_have_only_results() {
         (lateral("left join", "on true, lateral (select b + a d) m where d = 22"), "1 1 20.2"),
     ])
     .await;
+    let doubling: String = (0..40).map(|n| format!(", lateral (select l{n}.x + l{n}.x x) l{}", n + 1)).collect();
+    expect(&[(format!("select 1 from (select tx_count x from blocks) l0{doubling} where l40.x > 0"), "!limit")]).await;
 }
 
 #[tokio::test]
