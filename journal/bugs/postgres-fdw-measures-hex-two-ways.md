@@ -1,5 +1,7 @@
 # Through `postgres_fdw`, `md5` and `octet_length` of a hex column have two meanings
 
+**Reversed.** It is [fixed](fdw-condition-has-two-meanings.md), for such sessions alone.
+
 **Found by.** An independent test, run by a model, as a lead. It was then repeated with PostgreSQL 15.
 
 **How it showed.** On an imported `transfers`, `select octet_length(sender)` gives 42, and `where octet_length(sender) = 42` matches no row.
