@@ -23,9 +23,11 @@ Code that compiled was not enough.
 | A recursive step must have types that DataFusion can widen | Its list lacks one kind of text for another, and an integer for a `numeric` | The planner is told that the step has the first rows' types. Our own check and casts come later |
 | A copy of a top-N shares its threshold with the original | The parts of a wide query, and the two tries of a join, run such copies at once. No wrong answer was seen | `fences::afresh` gives each its own |
 | `WITH ... AS MATERIALIZED` is a new kind of step | The checks of limits and ties do not know it, and it has had three fixes of wrong rows since | The hint is dropped, as before |
+| A nested loop spills its kept side as it reads it, and no longer reads it twice | The fence that refused the second reading never acted. Two sides that do not fit were compared for ever, where they had got `limit` | The join runs with no disk, and its sides with the real one |
 | The parser counts a type as a level | A cast inside 22 pairs of conditions was too deep | One more level |
 
-Our tests showed the second and the last. The others were found by reading its changes and its source.
+Our tests showed the second and the last two, and the others were found by reading its changes and its source. The nested loop
+was first judged harmless from the description of its new option. Its test was only slow, and passed for a victim of a busy machine.
 
 ## Its new rules and defaults
 
@@ -34,7 +36,6 @@ Our tests showed the second and the last. The others were found by reading its c
 | Default or behaviour | Verdict |
 |---|---|
 | A join's side is gathered up to 4 MiB, not 1 | Kept. It changes no row |
-| A nested loop may spill with shared state | Never reached: a fence lets its left side be read only once |
 | A time with a zone meets one without in the session's zone | Ours is always UTC there, and `plan/zones.rs` has already written the casts |
 | An offset may be pushed into a scan | Only if the table asks, and none does |
 | Filter pushdown drops ranges that contradict each other, and passes windows on computed keys | Read, and left to the random queries. It compares only bare columns with literals, and our numbers sort as their bytes |

@@ -16,6 +16,6 @@ no row by then, and all its partitions change over together. If neither side fit
 of its rows, and a series has no known size. So a large table was refused beside a few periods, which 0.3.0 answered.
 
 **Cost.** A wrong guess fills the user's memory once, and that much is read twice. An inner join of two sides that are both too large, which spilled
-rightly, now gets `limit`. The manual never promised that joins spill. A join in the step of a recursion does not change sides.
+rightly, now gets `limit`. The manual never promised that joins spill. A join in the step of a recursion did not change sides, until [its rounds became ours](recursive-union-loses-rows.md).
 
 **Test.** `a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row` and `a_range_join_keeps_the_side_that_fits_whichever_was_guessed_to`.

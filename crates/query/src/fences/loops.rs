@@ -1,13 +1,14 @@
 //! A nested loop keeps its left side in memory, and that side is chosen by a guess. If it does not fit, the other is kept.
 //!
-//! DataFusion would spill it instead. Each partition then gives the unmatched rows for itself.
+//! DataFusion would spill it instead, and then compare two large sides for hours. So the join is given no disk.
 
 use super::{Fence, FenceExec, Plan, afresh};
 use crate::memory::Copying;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DataFusionError, Result, internal_err};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext, runtime_env::RuntimeEnv};
 use datafusion::physical_expr::{Partitioning, expressions::UnKnownColumn};
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -21,17 +22,31 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 /// What the partitions of one run of a fence share.
 #[derive(Debug, Default)]
 pub(super) struct Run {
-    pub has_begun: AtomicBool,
     pub has_ended: AtomicBool,
     swapped: Mutex<Option<Plan>>,
 }
 
-pub(super) fn never_spilled(step: Plan) -> Result<Transformed<Plan>> {
+pub(super) fn never_spilled(step: Plan, disk: &Arc<DiskManager>) -> Result<Transformed<Plan>> {
     let Some(join) = step.downcast_ref::<NestedLoopJoinExec>() else { return Ok(Transformed::no(step)) };
-    let sides = vec![fenced(join.left().clone(), Fence::Once), join.right().clone()];
     let is_swappable = join.join_type().supports_swap();
-    let join = over(step, sides)?;
+    let sides = vec![fenced(on_disk(join.left(), disk), Fence::Kept), on_disk(join.right(), disk)];
+    let join = fenced(over(step, sides)?, Fence::Disk(None));
     Ok(Transformed::yes(if is_swappable { fenced(join, Fence::Swappable) } else { join }))
+}
+
+/// The steps below a join may spill, though it may not.
+fn on_disk(side: &Plan, disk: &Arc<DiskManager>) -> Plan {
+    fenced(side.clone(), Fence::Disk(Some(disk.clone())))
+}
+
+pub(super) fn with_disk(context: &TaskContext, disk: Option<Arc<DiskManager>>) -> Result<Arc<TaskContext>> {
+    let none = || DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled).build().map(Arc::new);
+    let runtime = RuntimeEnv { disk_manager: disk.map_or_else(none, Ok)?, ..RuntimeEnv::clone(&context.runtime_env()) };
+    // A plan holds its functions, and looks none up as it runs.
+    let config = context.session_config().clone();
+    let (scalars, higher_order, aggregates, windows) = Default::default();
+    let (task, session) = (context.task_id(), context.session_id());
+    Ok(TaskContext::new(task, session, config, scalars, higher_order, aggregates, windows, runtime.into()).into())
 }
 
 /// One partition of `join`, whose `batches` those are, or else of the join that keeps its other side.
@@ -46,6 +61,7 @@ pub(super) fn either_way(
     context: Arc<TaskContext>,
 ) -> impl Stream<Item = Result<RecordBatch>> {
     let choose = async move {
+        let join = bare(&join);
         let first = batches.next().await;
         let lacks_memory = matches!(&first, Some(Err(error))
             if matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)));
@@ -56,7 +72,7 @@ pub(super) fn either_way(
         drop(batches);
         let other = match &mut *run.swapped.lock() {
             Some(other) => other.clone(),
-            none => none.insert(swapped(&join)?).clone(),
+            none => none.insert(swapped(&join, &context.runtime_env().disk_manager)?).clone(),
         };
         Ok(other.execute(partition, context)?.boxed())
     };
@@ -64,19 +80,19 @@ pub(super) fn either_way(
 }
 
 /// `join` with its sides swapped and not yet read. It has the same columns, and keeps to the same partitioning.
-fn swapped(join: &Plan) -> Result<Plan> {
+fn swapped(join: &Plan, disk: &Arc<DiskManager>) -> Result<Plan> {
     let [left, right] = join.children()[..] else { return internal_err!("a join has two sides") };
     let partitioning = join.output_partitioning().clone();
     let dealt = Partitioning::RoundRobinBatch(partitioning.partition_count());
     let kept: Plan = Arc::new(CoalescePartitionsExec::new(afresh(bare(right))?));
     let passing: Plan = Arc::new(RepartitionExec::try_new(afresh(bare(left))?, dealt)?);
     let copied = Copying::of(join).into_iter().flatten().zip([kept, passing]);
-    let mut sides: Vec<_> = copied.map(|(copying, side)| fenced(side, Fence::Copied(copying))).collect();
-    sides[0] = fenced(sides[0].clone(), Fence::Once);
+    let mut sides: Vec<_> =
+        copied.map(|(copying, side)| fenced(on_disk(&side, disk), Fence::Copied(copying))).collect();
     sides.reverse();
     let join = over(join.clone(), sides)?;
     let Some(join) = join.downcast_ref::<NestedLoopJoinExec>() else { return internal_err!("it is no nested loop") };
-    let rows = fenced(join.swap_inputs()?, Fence::Aside);
+    let rows = fenced(fenced(join.swap_inputs()?, Fence::Disk(None)), Fence::Aside);
     match &partitioning {
         Partitioning::Hash(keys, 2..) if !keys.iter().any(|key| key.is::<UnKnownColumn>()) => {
             Ok(Arc::new(RepartitionExec::try_new(rows, partitioning)?))
@@ -85,10 +101,10 @@ fn swapped(join: &Plan) -> Result<Plan> {
     }
 }
 
-/// A side without the fences that its place in the join gave it.
+/// A join or one of its sides, without the fences that it got as such.
 fn bare(side: &Plan) -> Plan {
     match side.downcast_ref::<FenceExec>() {
-        Some(FenceExec { input, fence: Fence::Once | Fence::Copied(_), .. }) => bare(input),
+        Some(FenceExec { input, fence: Fence::Kept | Fence::Disk(_) | Fence::Copied(_), .. }) => bare(input),
         _ => side.clone(),
     }
 }

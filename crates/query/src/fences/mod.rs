@@ -11,8 +11,8 @@ use crate::groups::with_quick_groups;
 use crate::memory::{Copying, Seen};
 use crate::recursion::with_own_rounds;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, Statistics, resources_err};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
+use datafusion::common::{Result, Statistics};
+use datafusion::execution::{DiskManager, SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs, execute_stream,
@@ -26,7 +26,8 @@ pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 
 /// Runs `plan`, with the steps that no rule knows, and that cannot be sent to another node.
 pub(crate) fn execute(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-    let fenced = plan.transform_up(pacing::paced)?.data.transform_up(loops::never_spilled)?.data;
+    let (paced, disk) = (plan.transform_up(pacing::paced)?.data, &context.runtime_env().disk_manager);
+    let fenced = paced.transform_up(|step| loops::never_spilled(step, disk))?.data;
     execute_stream(with_quick_groups(fenced.transform_up(with_own_rounds)?.data)?, context)
 }
 
@@ -54,10 +55,12 @@ enum Fence {
     Yielding,
     /// The input is made on a thread that nothing else waits for.
     Aside,
-    /// The input is not read a second time, as a join would that has no memory for it.
-    Once,
-    /// The input is such a join, and may keep its other side instead.
+    /// The input is the side that a nested loop keeps, and its end is noted.
+    Kept,
+    /// The input is a nested loop, which may keep its other side instead.
     Swappable,
+    /// The input spills to this disk, or with none not at all.
+    Disk(Option<Arc<DiskManager>>),
 }
 
 /// Passes its input on unchanged.
@@ -85,7 +88,7 @@ impl DisplayAs for FenceExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         let held_back = match self.fence {
             Fence::Unknown => "order",
-            Fence::Copied(_) | Fence::Once | Fence::Swappable => "memory",
+            Fence::Copied(_) | Fence::Kept | Fence::Swappable | Fence::Disk(_) => "memory",
             Fence::Yielding | Fence::Aside => "time",
         };
         write!(f, "FenceExec: {held_back}")
@@ -127,13 +130,13 @@ impl ExecutionPlan for FenceExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        if matches!(self.fence, Fence::Once) && self.run.has_begun.swap(true, SeqCst) {
-            return resources_err!("one side of a join with no equality must fit in memory");
+        if let Fence::Disk(disk) = &self.fence {
+            return self.input.execute(partition, loops::with_disk(&context, disk.clone())?);
         }
         let batches = self.input.execute(partition, context.clone())?;
         let batches = match self.fence.clone() {
-            Fence::Unknown => return Ok(batches),
-            Fence::Once => {
+            Fence::Unknown | Fence::Disk(_) => return Ok(batches),
+            Fence::Kept => {
                 let run = self.run.clone();
                 let end = stream::poll_fn(move |_| {
                     run.has_ended.store(true, SeqCst);

@@ -168,7 +168,7 @@ async fn a_correlated_total_may_be_divided_by_a_subquery() {
     let share = |total: &str| {
         let share =
             format!("select {total} / (select count(*) from funds) from blocks where block / 4 = k and block < 99");
-        listed(&format!("select coalesce(({share}), -1)::bigint v from (values (0), (1), (900)) t(k)"))
+        listed(&format!("select coalesce(({share}), -1)::bigint v from (values (0), (1), (100)) t(k)"))
     };
     expect(&[(share("sum(block)"), "-1,3,11"), (share("count(*)"), "0,2,2")]).await;
 }
