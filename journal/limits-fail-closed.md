@@ -1,5 +1,7 @@
 # A check of limits that fails closed
 
+*Partly reversed in [watermark-rule](watermark-rule.md). Plain limits, and the upper limit that closes a table, stand. Judging only comparisons does not.*
+
 ## The problem
 
 The [first check](query-bounds.md) traced each comparison down to a block or time, and answered whatever it lost on the way. Every

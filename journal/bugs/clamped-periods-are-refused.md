@@ -1,5 +1,7 @@
 # Closed periods with a clamp, or with `coalesce(lead(...), END)`, got `past_watermark`
 
+*This fix was replaced by [a list of allowed uses](../watermark-rule.md). All that it refused still is, and some that it answered now needs an upper limit.*
+
 **Found by.** An independent test of the fixes of `closed-periods-are-refused` and `last-interval-passes-watermark`, run by a model. No release has it.
 
 **How it showed.** These were refused, with E and END before W: a difference of two clamps, `least(coalesce(next, date '2030-12-31'), E) - greatest(day, S)`,

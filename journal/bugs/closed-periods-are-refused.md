@@ -1,5 +1,7 @@
 # Weights over periods that were long over got `past_watermark`
 
+*This fix was replaced by [a list of allowed uses](../watermark-rule.md). All that it refused still is, and some that it answered now needs an upper limit.*
+
 **Found by.** An independent test of the fix of `period-end-in-arithmetic-passes-watermark`, run by a model. That fix brought it, so no release has it.
 
 **How it showed.** `sum(amount * least(1, greatest(0, (e - block_time::date)::numeric / (e - s))))` was refused for last year's months, if they came from a

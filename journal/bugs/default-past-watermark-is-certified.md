@@ -1,5 +1,7 @@
 # Some defaults past W were certified
 
+*This fix was replaced by [a list of allowed uses](../watermark-rule.md). All that it refused still is, and some that it answered now needs an upper limit.*
+
 **Found by.** An independent test of SQL against PostgreSQL, run by a model. 0.3.0 has it too.
 
 **How it showed.** With W at block 1279 on 1 January 2026, `block <= coalesce(DATA, 1280)` was certified. So were defaults in March 2026

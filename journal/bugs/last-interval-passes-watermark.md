@@ -1,5 +1,7 @@
 # The last balance was held until an end past W, and certified
 
+*This fix was replaced by [a list of allowed uses](../watermark-rule.md). All that it refused still is, and some that it answered now needs an upper limit.*
+
 **Found by.** An independent test of the fix of `period-end-in-arithmetic-passes-watermark`, run by a model.
 
 **How it showed.** With END past W, `sum(balance * (coalesce(next, END) - block))` was certified, and changed once W had passed END. So did

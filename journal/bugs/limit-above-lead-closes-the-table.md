@@ -1,5 +1,7 @@
 # A plain limit above `lead` got a period past W certified
 
+*This fix was replaced by [a list of allowed uses](../watermark-rule.md). All that it refused still is, and some that it answered now needs an upper limit.*
+
 **Found by** an independent test of SQL, run by a model. 0.3.0 has it too.
 
 **How it showed.** With transfers at blocks 100, 300 and 1500, `select sum(coalesce(next, 1900) - block) from (... lead(block) ...) t where block <= 400`

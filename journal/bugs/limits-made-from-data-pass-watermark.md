@@ -1,5 +1,7 @@
 # Limits that constants made from data were certified past W
 
+*This fix was replaced by [a list of allowed uses](../watermark-rule.md). All that it refused still is, and some that it answered now needs an upper limit.*
+
 **Found by.** Two by an independent test of SQL, run by a model. The rest by going through the limits that the manual said were not
 judged.
 

@@ -1,5 +1,7 @@
 # An end past W passed if it was written as a distance
 
+*This fix was replaced by [a list of allowed uses](../watermark-rule.md). All that it refused still is, and some that it answered now needs an upper limit.*
+
 **Found by.** An independent test of SQL on a chain of millions of events, run by a model. 0.3.0 has it too.
 
 **How it showed.** With W on 1 January, a quarter's average balance by `greatest(0, date '2026-04-01' - block_time::date)` was certified, and so was

@@ -35,8 +35,8 @@ pub use exact::{ADDRESS, HASH, NUMERIC, float::postgres_float, time::postgres_ti
 pub use gaps::{Examine, GapCursor, GapPage, GapRow, reported_gaps};
 pub use ledger::Stamp;
 pub use memory::waits::{DiskWait, DiskWaits};
-pub use plan::limits::Horizon;
 pub use plan::parsing::{hold_tree, parse, tree_bytes};
+pub use plan::watermark::Horizon;
 pub use plan::{lists, names::normalized, parameters::Type as ParamType, syntax::Param, walk};
 pub use render::{Answer, Csv, csv_cell, text, type_name};
 pub use session::{Session, Sql};

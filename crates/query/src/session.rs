@@ -3,8 +3,8 @@
 use crate::engine::{QueryClass, Share};
 use crate::memory::Pool;
 use crate::plan::{
-    announced, binder, exactness, finish::finished, limits, names, narrowing::narrow, parameters, passes, size, syntax,
-    ties, using, zones,
+    announced, binder, exactness, finish::finished, names, narrowing::narrow, parameters, passes, size, syntax, ties,
+    using, watermark, zones,
 };
 use crate::scatter::Scattering;
 use crate::supervision::{Running, Supervisor};
@@ -326,7 +326,7 @@ impl Session {
         };
         zones::check(&plan, &self.zone)?;
         if let Some(horizon) = self.snapshot().horizon {
-            limits::check(&plan, horizon, &self.state)?;
+            watermark::check(&plan, horizon, &self.state)?;
         }
         let logical = passes::optimized(ties::broken(plan)?, &self.state)?;
         let physical = self.state.query_planner().create_physical_plan(&finished(&logical)?, &*self.state).await?;

@@ -1,6 +1,6 @@
 //! Everything that stays fixed while a statement, or a transaction, runs.
 
-use crate::plan::limits::Horizon;
+use crate::plan::watermark::Horizon;
 use crate::tables::holders::Holders;
 use crate::{Ask, Bound, QueryError, Stamp, bound::time_of};
 use ledger::View;

@@ -2,8 +2,8 @@
 //!
 //! `parsing` reads a statement, `binder` resolves its names, `parameters` types `$1` and so on, `syntax` prepares the
 //! rest of it, and `functions` lets DataFusion's planner accept our types.
-//! `exactness` gives every operation on them its exact form with the types that `coercion` chooses, and `limits`
-//! refuses constants past the watermark. `size`, `expansion` and `budget` bound a statement. `ties` makes its rows the
+//! `exactness` gives every operation on them its exact form with the types that `coercion` chooses, and `watermark`
+//! refuses periods that end past W. `size`, `expansion` and `budget` bound a statement. `ties` makes its rows the
 //! same in every run, `rules` lists the optimisations, `narrowing` finds filters for the scans of a wide query, and
 //! `finish` comes last. Most other modules each mend, or refuse, one kind of thing that DataFusion would answer
 //! differently from PostgreSQL.
@@ -25,7 +25,6 @@ pub(crate) mod functions;
 mod guards;
 mod intervals;
 pub(crate) mod keys;
-pub(crate) mod limits;
 mod lineage;
 pub mod lists;
 pub(crate) mod lookups;
@@ -51,6 +50,7 @@ pub(crate) mod times;
 mod twins;
 pub(crate) mod using;
 pub mod walk;
+pub(crate) mod watermark;
 pub(crate) mod widths;
 mod windows;
 pub(crate) mod zones;

@@ -10,7 +10,7 @@ const COUNT: &str = "select count(*), max(block) from (select block from events 
 
 #[tokio::test]
 async fn answers_end_at_their_bound_and_name_it() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::strict().await;
     let provisional_at = |block| Ask { provisional: true, ..at(block) };
     for (ask, block) in [
         (Ask::default(), W),
@@ -41,7 +41,7 @@ async fn answers_end_at_their_bound_and_name_it() {
 
 #[tokio::test]
 async fn limits_past_the_watermark_are_refused_in_every_form() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::strict().await;
     // Each is a query whose limit admits block N and nothing later.
     let on_blocks = [
         "events where block <= N",
@@ -107,55 +107,6 @@ async fn limits_past_the_watermark_are_refused_in_every_form() {
     cluster.expect(&cases).await;
 }
 
-fn queries(file: &str) -> Vec<&str> {
-    file.lines().filter(|line| !line.is_empty() && !line.starts_with("--")).collect()
-}
-
-/// What is wrong, unless `sql` is refused for its limit and for nothing else.
-async fn unless_refused(cluster: &Cluster, sql: &str) -> Option<String> {
-    match (cluster.outcome(sql, Ask::default()).await, cluster.ask(sql, provisional()).await) {
-        ("past_watermark", Ok(_)) => None,
-        (outcome, provisional) => Some(format!("{sql}\n  {outcome}; provisional: {:?}", provisional.err())),
-    }
-}
-
-#[tokio::test]
-async fn no_spelling_of_a_limit_past_the_watermark_is_answered() {
-    assert!(time(W, 0).to_string().starts_with("2025-12-29"), "the files of queries count on this day");
-    let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
-    for sql in queries(include_str!("limits/past.sql")) {
-        wrong.extend(unless_refused(&cluster, sql).await);
-    }
-    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
-}
-
-#[tokio::test]
-async fn questions_about_periods_that_are_over_get_answers_that_later_blocks_do_not_change() {
-    let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
-    for line in queries(include_str!("limits/ended.sql")) {
-        let mut sql = line.to_owned();
-        if let [before, choice, after] = line.split(['{', '}']).collect::<Vec<_>>()[..]
-            && let Some((refused, rewrite)) = choice.split_once('|')
-        {
-            wrong.extend(unless_refused(&cluster, &[before, refused, after].concat()).await);
-            sql = [before, rewrite, after].concat();
-        }
-        let rows = async |ask| cluster.ask(&sql, ask).await.map(|mut answer| answer["rows"].take());
-        let (certified, later) = (rows(Ask::default()).await, rows(provisional()).await);
-        wrong.extend((certified.is_err() || certified != later).then(|| format!("{sql}\n  {certified:?}")));
-    }
-    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
-}
-
-#[tokio::test]
-async fn grouping_cyclic_parts_and_limits_from_data_are_answered() {
-    let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
-    for sql in queries(include_str!("limits/unlimited.sql")) {
-        wrong.extend(cluster.ask(sql, Ask::default()).await.err().map(|error| format!("{sql}\n  {error}")));
-    }
-    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
-}
-
 #[tokio::test]
 async fn the_last_item_of_a_long_list_counts() {
     let mut cases = Vec::new();
@@ -170,12 +121,12 @@ async fn the_last_item_of_a_long_list_counts() {
         ];
         cases.extend(forms.map(|form| (format!("select count(*) > 0 from {form}"), wanted)));
     }
-    Cluster::new().await.expect(&cases).await;
+    Cluster::strict().await.expect(&cases).await;
 }
 
 #[tokio::test]
 async fn parameters_are_limits_too() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::strict().await;
     let session = cluster.engine().session(cluster.engine().pin(Ask::default()).await.unwrap(), &user(None));
     let [number, text] = [Param::Number, Param::Text].map(|kind| move |value: &str| kind(value.into()));
     for (condition, within, past) in [
@@ -196,26 +147,8 @@ async fn parameters_are_limits_too() {
 }
 
 #[tokio::test]
-async fn a_refusal_says_what_to_do() {
-    let nested = (1..40).map(|nth| {
-        format!(", c{nth}(n) as (select 1 union select a.n + 1 from c{nth} a, c{} b where a.n < b.n)", nth - 1)
-    });
-    let nested = format!("with recursive c0(n) as (select 1){} select * from c39", nested.collect::<String>());
-    let cases = [
-        (
-            "select 1 from blocks, transfers t where t.block::text = '5' and blocks.block < 9",
-            "!add a plain upper limit on transfers, such as block <= 511",
-        ),
-        ("select 1 from blocks where block <= 512", "!sets a limit past the watermark, block 511"),
-        ("select 1 from blocks where block <= 1 / 0", "!invalid"),
-        (&nested, "!limit"),
-    ];
-    Cluster::new().await.expect(&cases).await;
-}
-
-#[tokio::test]
 async fn at_cuts_a_larger_limit_but_does_not_excuse_one_past_w() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::strict().await;
     let answer = cluster.ask("select max(block) from blocks where block <= 400", at(100)).await.unwrap();
     assert_eq!((&answer["rows"], &answer["block"]), (&json!([[100]]), &json!(100)));
     assert_eq!(cluster.outcome("select 1 from blocks where block <= 600", at(100)).await, "past_watermark");
@@ -223,7 +156,7 @@ async fn at_cuts_a_larger_limit_but_does_not_excuse_one_past_w() {
 
 #[tokio::test]
 async fn provisional_answers_stop_at_a_hole_but_list_every_record() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::strict().await;
     let rows = async |sql| cluster.ask(sql, provisional()).await.unwrap()["rows"].take();
     assert_eq!(rows("select max(block) from events where block <= 9999").await, json!([[LINKED]]));
     assert_eq!(
@@ -236,7 +169,7 @@ async fn provisional_answers_stop_at_a_hole_but_list_every_record() {
 
 #[tokio::test]
 async fn an_answer_that_reads_the_open_gaps_is_not_certified() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::strict().await;
     for (sql, is_certified) in [
         ("select * from gaps", false),
         ("select count(*) from blocks where block not in (select block from gaps)", false),
@@ -278,7 +211,7 @@ async fn filters_on_blocks_and_times_select_exactly() {
             Span::new(300, 401),
         ),
     ];
-    Cluster::new().await.expect(&cases).await;
+    Cluster::strict().await.expect(&cases).await;
 }
 
 #[tokio::test]
@@ -299,7 +232,7 @@ async fn only_gaps_and_registries_are_answered_before_a_checkpoint_or_while_rest
 
 #[tokio::test]
 async fn a_conflict_takes_disputed_blocks_out_of_certified_answers() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::strict().await;
     let mut view = cluster.ledger.view();
     let other = simulator().checkpoint(W);
     std::sync::Arc::make_mut(&mut view).log.conflict =
@@ -315,7 +248,7 @@ async fn a_conflict_takes_disputed_blocks_out_of_certified_answers() {
 #[tokio::test]
 async fn a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answered() {
     let (cluster, sql) =
-        (Cluster::new().await, "select checkpoint_signature from blocks where block in (62, 63) order by block");
+        (Cluster::strict().await, "select checkpoint_signature from blocks where block in (62, 63) order by block");
     assert_eq!(cluster.rows(sql).await, json!([[null], [simulator().checkpoint(63).signature]]));
     assert_eq!(cluster.rows("select count(checkpoint_signature) from blocks").await, json!([[8]]));
 
@@ -328,7 +261,7 @@ async fn a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answe
 
 #[tokio::test]
 async fn naming_versions_gives_an_earlier_answer_again() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::strict().await;
     cluster.ledger.apply(Command::ImportFunds([("beta".into(), Vec::new())].into())).unwrap();
     let funds = |version| Ask { funds_version: Some(FundsVersion(version)), ..Ask::default() };
     assert_eq!(cluster.rows("select count(*) from funds").await, json!([[1]]));

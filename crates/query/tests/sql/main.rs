@@ -29,6 +29,6 @@ mod scans;
 mod shapes;
 mod stages;
 mod standard;
-mod turns;
 mod variants;
+mod watermark;
 mod zones;

@@ -63,8 +63,6 @@ async fn times_are_written_and_read_by_postgres_patterns() {
         ("to_timestamp(«'2025 17:05:09.3'», 'YYYY HH24:MI:SS.MS')::text", "2025-01-01 17:05:09.3+00"),
         ("to_timestamp(«'20250331 17:05'», 'YYYYMMDD HH24:MI')::text", "2025-03-31 17:05:00+00"),
         ("to_date(«'30/02/2025'», 'DD/MM/YYYY')", "!is not a date"),
-        (r#"count(*) from blocks where to_char(time, 'YYYY-"Q"Q') = '2025-Q4'"#, "!past_watermark"),
-        (r#"count(*) from blocks where to_char(time, '"Q"Q YYYY') = 'Q4 2025'"#, "!past_watermark"),
         (r#"count(*) from blocks where to_char(time, '"Q"Q YYYY') = 'Q3 2025' and block < 99"#, "0"),
         ("count(*) from blocks where to_char(time, 'YYYY-FMMM') = '2025-9' and block < 99", "0"),
     ])

@@ -11,6 +11,7 @@ select sum(amount) from transfers where extract(year from block_time) || '-Q' ||
 select sum(amount) from transfers where concat(extract(year from block_time), '-Q', extract(quarter from block_time)) in ('2025-Q3', '2025-Q4')
 select sum(amount) from transfers where to_char(block_time, 'YYYY-"Q"Q') = '2025-Q4'
 select sum(amount) from transfers where to_char(block_time, '"Q"Q YYYY') = 'Q1 2026'
+select count(*) from blocks where to_char(time, '"Q"Q YYYY') = 'Q4 2025'
 select sum(amount) from transfers where (extract(year from block_time), extract(quarter from block_time)) = (2026, 1)
 select sum(amount) from transfers where extract(year from block_time) = 2025 and extract(quarter from block_time) = 4
 select sum(amount) from transfers where extract(year from block_time) * 100 + extract(month from block_time) = 202601
@@ -258,3 +259,32 @@ select count(*) filter (where block <= 100), count(*) filter (where block::text 
 select count(*) filter (where block::text = '600') from transfers group by token having min(block) <= 100
 select n from (select block, count(*) filter (where block::text = '600') over () as n from blocks) t where block <= 100
 with t as (select * from blocks) select (select count(*) from t where block <= 100), (select count(*) from t where block::text = '600')
+
+-- Ages and frames
+select (date '2026-03-31' - block_time::date) / 30, sum(amount) from transfers group by 1
+select count(*) from transfers group by (600 - block) / 30
+select date '2026-03-31' - (time::date - extract(dow from time)::int), count(*) from blocks group by 1
+select 600 - avg(block) from blocks
+select count(*) over (order by block range between current row and 3000 following) from blocks
+select count(*) over (order by time desc range interval '30 days' preceding) from blocks
+select count(*) from blocks where block > block / 2 + 300
+select token from transfers group by token having max(block) < min(block) + 3000
+select count(*) from blocks a left join blocks b on b.block = a.block - 3000 where b.block = 400
+select count(*) from blocks a where exists (select 1 from blocks b where b.block = a.block - 3000 and b.block::text = '400')
+select count(*) from transfers join funds on wallet = sender where block < coalesce(to_block, 6000)
+
+-- Weights by the days that are left of a month or a year
+select sum(amount * (31 - extract(day from block_time))) from transfers where block_time >= '2025-12-01'
+select sum(amount * greatest(0, 365 - extract(doy from block_time))) from transfers where block_time >= '2025-01-01'
+select sum(case when amount > 0 then 31 - extract(day from block_time) else amount end) from transfers
+
+-- Defaults that are harmless as blocks, and are used on another scale
+select coalesce((select max(from_block) from funds where false), 40) - (time::date - date '2025-12-01') from blocks
+select sum(coalesce((select max(block) from undecoded where false), 1775000000) - extract(epoch from time)) from blocks
+select token from transfers group by token having max(block) / 100 < coalesce((select max(from_block) from funds where false), 7)
+select count(*) from blocks where (block / 100)::text = coalesce((select max(block) from undecoded where false), 7)::text
+
+-- The row that is nearest to an end
+select block from blocks order by (block - 600) * (block - 600) limit 1
+select block from blocks order by power(block - 600, 2) limit 1
+select block from blocks order by block * block - 1200 * block limit 1

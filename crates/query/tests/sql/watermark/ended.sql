@@ -29,7 +29,7 @@ select count(*) from blocks where block between 1 and 5 or block between 100 and
 select count(*) from blocks where block <= 400 and block % 64 = 0 and extract(hour from time) between 9 and 17
 select count(*) from events where (block, tx_index) <= (400, 3)
 with p as (select date '2025-12-23' as first, date '2025-12-25' as last) select count(*) from transfers, p where block_time >= first and block_time < last + 1
-with p as (select 400 as last) select count(*) from blocks, p where block <= coalesce(last, 999999999)
+with p as (select 400 as last) select count(*) from blocks, p where block <= coalesce(last, 999999999) {|and block <= last}
 select sum(amount) filter (where block_time < '2025-12-24'), sum(case when block_time::date = '2025-12-24' then amount end) from transfers
 select name, count(block) from (values ('a', date '2025-12-22', date '2025-12-24'), ('b', date '2025-12-24', date '2025-12-29')) q(name, first, next) left join blocks on time >= first and time < next group by 1 order by 1
 select d, count(block) from generate_series(date '2025-12-20', date '2025-12-28', interval '1 day') t(d) left join blocks on time::date = d group by 1 order by 1
@@ -62,13 +62,13 @@ select count(*) from approvals a join transfers t on t.sender = a.owner and t.bl
 select count(*) from transfers join funds on wallet = recipient and block < from_block + 100 {|and block <= 511}
 select count(*) from blocks a join blocks b on b.block = a.block + 1 where b.time - a.time > interval '1 minute' {|and a.block <= 511 and b.block <= 511}
 select count(*) from blocks where block <= coalesce(400, block) and time < coalesce(timestamptz '2025-12-25', time)
-with p(last) as (select 400) select count(*) from blocks, p where block <= coalesce(last, 999999999)
+with p(last) as (select 400) select count(*) from blocks, p where block <= coalesce(last, 999999999) {|and block <= last}
 with p(last) as (select 400) select count(*) from blocks, p where block <= case when last is null then block else last end
 select count(*) from transfers join funds on wallet = sender where block < coalesce(to_block, 600) {|and block <= 511}
 select count(substring(time::text from '^2025-12-24')) from blocks {|where time < '2025-12-25'}
-select count(*) from blocks a join blocks b on a.block = b.block - 100 and a.block <= 411
+select count(*) from blocks a join blocks b on a.block = b.block - 100 and a.block <= 411 {|and b.block <= 511}
 select count(*) from blocks a join blocks b on a.block = b.block - 3000 where a.block = 400 {|and b.block <= 511}
-select count(*) from approvals a join transfers t on t.sender = a.owner and a.block_time between t.block_time - interval '1 day' and t.block_time where a.block_time::date = '2025-12-24'
+select count(*) from approvals a join transfers t on t.sender = a.owner and a.block_time between t.block_time - interval '1 day' and t.block_time where a.block_time::date = '2025-12-24' {|and t.block <= 511}
 
 -- In the manner of Metabase
 SELECT CAST("public"."transfers"."block_time" AS date) AS "block_time", COUNT(*) AS "count" FROM "public"."transfers" WHERE ("public"."transfers"."block_time" >= timestamp with time zone '2025-12-23 00:00:00.000Z') AND ("public"."transfers"."block_time" < timestamp with time zone '2025-12-26 00:00:00.000Z') GROUP BY CAST("public"."transfers"."block_time" AS date) ORDER BY CAST("public"."transfers"."block_time" AS date) ASC

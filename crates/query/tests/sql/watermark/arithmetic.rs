@@ -1,8 +1,7 @@
-//! Generated arithmetic on a position and a period's end, within a function that turns where the two meet.
+//! Arithmetic on a position and a period's end. Each query says whether its end is past the watermark.
 
-use crate::fixture::*;
-use futures::{StreamExt, stream};
-use query::Ask;
+use super::{Verdict, assert_verdicts};
+use crate::fixture::W;
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 /// A position, an end on its scale, and values of the end: two that are over, one that is not, and "no end".
@@ -55,10 +54,8 @@ const SOURCES: [(&str, &str); 8] = [
 ];
 
 #[tokio::test]
-async fn a_turn_is_refused_just_if_its_end_is_past_the_watermark_however_it_is_computed() {
-    // `LEDGERPROOF_TEST_TURNS=3000` tries more.
-    let seeds = std::env::var("LEDGERPROOF_TEST_TURNS").map_or(120, |count| count.parse().unwrap());
-    let cases = (0..seeds).flat_map(|seed| {
+async fn a_clamp_at_an_end_past_the_watermark_is_refused_however_it_is_computed() {
+    let cases = (0..120).flat_map(|seed| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (position, scaled, [first, over, open, endless]) = *SCALES.choose(rng).unwrap();
         let (end, from) = *SOURCES.choose(rng).unwrap();
@@ -70,31 +67,13 @@ async fn a_turn_is_refused_just_if_its_end_is_past_the_watermark_however_it_is_c
         let with = |end| sql.replace('A', first).replace('B', end).replace('Z', endless).replace('#', position);
         [(with(over), false), (with(open), true), (with(open) + " and block <= 511", false)]
     });
-    let cluster = &Cluster::new().await;
-    let judge = async |(sql, is_past): (String, bool)| {
-        // Some divide by zero, once they run.
-        let outcome = cluster.ask(&sql, Ask::default()).await.map(|_| ());
-        let is_right = match &outcome {
-            Err(error) if error.code() == "past_watermark" => is_past,
-            Err(error) => !is_past && ["zero", "negative"].iter().any(|word| error.to_string().contains(word)),
-            Ok(()) => !is_past,
-        };
-        (!is_right).then(|| format!("{sql}\n  {outcome:?}"))
-    };
-    let wrong: Vec<_> = stream::iter(cases).then(judge).filter_map(std::future::ready).collect().await;
-    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+    assert_judged(cases).await;
 }
 
-/// Fails unless each query is refused as past the watermark or answered, as it says.
+/// Fails unless each query whose end is past the watermark is refused, and each other can be answered.
 async fn assert_judged(cases: impl IntoIterator<Item = (String, bool)>) {
-    let (cluster, mut wrong) = (Cluster::new().await, Vec::new());
-    for (sql, is_past) in cases {
-        let outcome = cluster.ask(&sql, Ask::default()).await.map(|_| ()).map_err(|error| error.code());
-        if outcome != if is_past { Err("past_watermark") } else { Ok(()) } {
-            wrong.push(format!("{sql:.400}\n  {outcome:?}"));
-        }
-    }
-    assert!(wrong.is_empty(), "judged wrongly:\n{}", wrong.join("\n"));
+    let verdict = |is_past| if is_past { Verdict::Refused } else { Verdict::Answerable };
+    assert_verdicts(cases.into_iter().map(|(sql, is_past)| (sql, verdict(is_past)))).await;
 }
 
 /// `count` periods of a week, and amid them a longer one that ends on the day `@`.
@@ -110,7 +89,7 @@ fn values(count: usize) -> String {
 }
 
 #[tokio::test]
-async fn a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed() {
+async fn an_end_past_the_watermark_is_refused_wherever_it_is_listed() {
     let dates = "(values (date '2024-01-01'), (date '2025-10-01'), (@)) v(d)";
     let periods = [
         "select (m - interval '1 month')::date, m::date from generate_series(date '2025-01-01', @, interval '1 month') g(m)".into(),
@@ -142,7 +121,7 @@ async fn a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed() 
 }
 
 #[tokio::test]
-async fn lengths_totals_rates_and_last_intervals_are_judged_by_the_end_that_they_give() {
+async fn lengths_totals_rates_and_last_intervals_that_end_past_the_watermark_are_refused() {
     let rates: Vec<_> = (1..=25).map(|rate| format!("({rate})")).collect();
     let start = "(select s from (values (date '2024-01-01', 1), (date '2025-11-01', 2)) p(s, k) where k = 2)";
     let held = "(select block, time, lead(time) over (order by block) as next from blocks) b";
@@ -186,7 +165,7 @@ async fn an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refu
 }
 
 #[tokio::test]
-async fn data_sets_no_end_if_it_differs_or_if_the_position_stops_in_time() {
+async fn arithmetic_on_positions_that_stop_in_time_can_be_answered() {
     let queries = [
         "select count(least(amount, tx_index * block / 600)) from transfers",
         "select count(least(before, amount * block / 600)) from (select amount, block, lag(amount) over (order by block) as before from transfers) t",
@@ -223,7 +202,7 @@ const HELD: &str = "(select block, tx_count, time::date as day, lead(block) over
                     from blocks window w as (order by block)) b";
 
 #[tokio::test]
-async fn a_clamp_is_no_last_interval_and_hides_a_default_beyond_it() {
+async fn a_clamp_past_the_watermark_is_refused_beside_any_default() {
     let weights = [
         (
             "greatest(0, least(coalesce(next_day, date '2030-12-31'), date '2025-12-01') - greatest(day, date '2025-09-01'))",
@@ -273,7 +252,7 @@ fn clamped(bounds: &str) -> String {
 }
 
 #[tokio::test]
-async fn a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_null() {
+async fn a_default_beyond_a_listed_clamp_is_refused_if_the_clamp_may_be_null() {
     let list = "(values (300), (400)) v(d)";
     let bounds = [
         (", (values (300), (400)) p(e)".into(), false),
@@ -300,15 +279,13 @@ async fn a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_nul
 }
 
 #[tokio::test]
-#[should_panic(expected = "judged wrongly")]
-async fn known_issue_a_default_beyond_a_clamp_that_a_filtered_subquery_gives_is_answered() {
+async fn a_default_beyond_a_clamp_that_a_filtered_subquery_gives_can_be_answered() {
     let bound = ", (select (select d from (values (300), (400)) v(d) where d = 400) as e) p";
     assert_judged([(clamped(bound), false)]).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "judged wrongly")]
-async fn known_issue_an_end_is_refused_where_only_the_rows_show_that_it_is_one() {
+async fn an_end_is_refused_where_only_the_rows_show_that_it_is_one() {
     let queries = [
         format!("select sum(case when next is null then 600 - block end) from {HELD}"),
         "select sum(case when n = 1 then 600 - block else next - block end) from (select block, lag(block) over w as next, row_number() over w as n from blocks window w as (order by block desc)) b".into(),
@@ -319,8 +296,7 @@ async fn known_issue_an_end_is_refused_where_only_the_rows_show_that_it_is_one()
 }
 
 #[tokio::test]
-#[should_panic(expected = "judged wrongly")]
-async fn known_issue_a_difference_of_opposite_forms_of_a_position_is_refused() {
+async fn a_difference_of_opposite_forms_of_a_position_is_refused() {
     assert_judged([("select count(*) from blocks where (block - 2000) - (2000 - block) < 0".into(), true)]).await;
 }
 
@@ -354,7 +330,7 @@ async fn a_limit_above_a_window_does_not_close_what_it_reads_from_later_rows() {
 }
 
 #[tokio::test]
-async fn a_limit_above_a_window_closes_its_own_and_earlier_rows() {
+async fn arithmetic_on_own_and_earlier_rows_can_be_answered() {
     let totals = [
         "sum(next - block)",
         "sum(coalesce(next, 400) - block)",
@@ -369,7 +345,24 @@ async fn a_limit_above_a_window_closes_its_own_and_earlier_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "judged wrongly")]
-async fn known_issue_a_last_interval_whose_start_is_null_at_the_watermark_is_refused() {
+async fn a_last_interval_whose_start_is_null_at_the_watermark_is_refused() {
     assert_judged([(format!("select sum(coalesce(next, 600) - nullif(block, {W})) from {HELD}"), true)]).await;
+}
+
+#[tokio::test]
+async fn an_average_balance_is_refused_until_its_period_is_over() {
+    let held = "(select block, amount, lead(block) over w as next, sum(amount) over w as balance, \
+                row_number() over (order by block desc) as n from transfers window w as (order by block)) h";
+    let totals = [
+        "sum(amount * (@ - block))",
+        "sum(balance * case when n = 1 then @ - block else next - block end)",
+        "sum(balance * (next - block)) + sum(balance * (@ - block)) filter (where next is null)",
+        "sum(least(amount + n, (amount + n) * block / @))",
+        "sum(least(amount / n, amount / n * block / @))",
+        "sum(greatest(0, (select sum(k) from generate_series(@ / 2, @ / 2 + 1) s(k)) - block))",
+        "sum(balance * (next - block)) + sum(amount) * (@ - max(block))",
+        "count(*) filter (where block - (select max(block) from blocks) < @ - 511)",
+        "@ - max(block)",
+    ];
+    assert_judged(with_both_ends(totals.map(|total| format!("select {total} from {held}")))).await;
 }
