@@ -14,6 +14,7 @@ mod files;
 mod folders;
 mod forks;
 mod interface;
+mod manual;
 mod operations;
 mod overload;
 mod promises;
