@@ -1,5 +1,7 @@
 # Reading files without guessing
 
+**Partly reversed.** Titles, split numbers and formulas now follow [files that fail closed](files-that-fail-closed.md).
+
 The reader of 0.2.0 refused a list of suspect headings and ignored all others. Each probe found another that mattered:
 `Opened` and `Closed` made wallets owned for ever, and `as_of` was dropped. It also took `50000.00` as 50,000 base units,
 to be kind to files that had been through floating point, and a certificate then signed the false break.

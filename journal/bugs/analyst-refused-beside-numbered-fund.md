@@ -1,5 +1,7 @@
 # A limited analyst was refused books with a numbered sister fund
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of the fixes to files and the console, run by a model.
 
 **How it showed.** The analyst of `Oak Income` could not send books that also had `Oak Income III`. 0.3.0 took them.

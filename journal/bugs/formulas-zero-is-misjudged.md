@@ -1,5 +1,7 @@
 # A formula's 0 was misjudged in both directions
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of the fixes to files and evidence, run by a model.
 
 **How it showed.** In a workbook that asks to be recalculated, a placeholder saved as the text `0` was read as an amount, and

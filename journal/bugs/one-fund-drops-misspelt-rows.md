@@ -1,5 +1,7 @@
 # With one fund asked about, misspelt rows were dropped
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of holdings, files and certificates, run by a model.
 
 **How it showed.** `reconcile --fund "Oak Income"` exited 0 on books that had a break in a row spelt `Oak Incme`.

@@ -1,5 +1,7 @@
 # A row of books above the header was dropped
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of holdings, files and certificates, run by a model.
 
 **How it showed.** After a sheet was sorted with its header, `Oak,DAIX,5000000` stood above it. `reconcile` found no break,

@@ -1,5 +1,7 @@
 # Books under a bare `'000` were read unscaled
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by** an independent test of the analyst's manual, run by a model. It tried the manual's own example of a refused title.
 
 **How it showed.** Books with `'000`, `£'000` or `(000)` over the amounts were reconciled and certified at a thousandth of what they meant,

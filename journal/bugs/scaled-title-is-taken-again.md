@@ -1,5 +1,7 @@
 # A title that went on after its scale was not noticed
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of the fixes to files and the console, run by a model.
 
 **How it showed.** Books under `Amounts in $m, unless otherwise stated` were read unscaled.

@@ -1,5 +1,7 @@
 # A scale after a currency was not noticed in a title
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of the fixes to files, run by a model.
 
 **How it showed.** Books under "Amounts in USD thousands (unaudited)", "US$m" or "EUR bn" were read as written.

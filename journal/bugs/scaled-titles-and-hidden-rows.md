@@ -1,5 +1,7 @@
 # A title that scaled the amounts, and hidden rows, went unnoticed
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** A model's reading of the code and the manual, for the list of known bugs. It had not been run.
 
 **How it showed.** Books under `Amounts in thousands` were read as written, with only a note of the skipped line. A

@@ -1,5 +1,7 @@
 # A mark after a fund's number made it another fund
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by** an independent test of the analyst's manual, run by a model. 0.3.0 has it too.
 
 **How it showed.** An analyst who is limited to `fund-0001` sent books with a row for `fund-0001.`, `fund-0001*` or `fund-OO01`. The row was left out with a note,

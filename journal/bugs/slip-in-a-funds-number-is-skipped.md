@@ -1,5 +1,7 @@
 # A slip within a fund's number passed for another fund
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of the fixes to files, run by a model.
 
 **How it showed.** A limited analyst reconciled `fund-0001`. A row of `fund-000l` was skipped with a note, and the books agreed.

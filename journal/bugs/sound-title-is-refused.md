@@ -1,5 +1,7 @@
 # Ordinary titles of books were refused
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of the fixes to files and evidence, run by a model.
 
 **How it showed.** A title with the fund's name, some words and a date was called a row above the header. `in M&G custody`

@@ -1,5 +1,7 @@
 # An unquoted 1,100 became the blocks 1 to 100
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of holdings, files and certificates, run by a model.
 
 **How it showed.** A row with `from_block` written as `1,100`, and its empty `to_block` left out, was imported as ownership

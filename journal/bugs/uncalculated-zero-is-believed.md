@@ -1,5 +1,7 @@
 # A library's placeholder 0 was read as an amount
 
+**Replaced.** The guess that this entry describes is gone: see [files that fail closed](../files-that-fail-closed.md).
+
 **Found by.** An independent test of the fixes to files and the console, run by a model.
 
 **How it showed.** XlsxWriter saves 0 for `=2500*2`. With manual calculation, or with a formula that had a result above the

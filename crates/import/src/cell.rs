@@ -9,7 +9,7 @@ use std::str::FromStr;
 const MAX_NAME_BYTES: usize = 200;
 
 /// What a workbook's cell reads as if its formula was never worked out.
-pub const NO_RESULT: &str = "=(a formula with no saved result)";
+pub const NO_RESULT: &str = "=(a formula)";
 
 pub type Parsed<T> = Result<T, &'static str>;
 
@@ -22,6 +22,8 @@ pub struct Cell<'a> {
     pub is_present: bool,
     /// Whether a workbook holds it as a number, so that a point in it is a decimal mark.
     pub is_numeric: bool,
+    /// The next cell, if the two could also be one number with a comma in it.
+    pub may_go_on: Option<&'a str>,
 }
 
 impl<'a> Cell<'a> {
@@ -35,6 +37,11 @@ impl<'a> Cell<'a> {
             "" => format!("{} is empty", self.column),
             text => format!("{} {} {cause}", self.column, quoted(text)),
         }
+    }
+
+    /// The refusal of a number that [may go on](Self::may_go_on).
+    pub fn split(self) -> Option<String> {
+        self.may_go_on.map(|second| crate::split::refusal(self.column, self.text, second))
     }
 
     pub fn number(self) -> Result<Number<'a>, String> {
@@ -71,6 +78,13 @@ impl<'a> Cell<'a> {
 /// The start of a user's text, for a message.
 pub fn quoted(text: &str) -> String {
     format!("{:?}", text.chars().take(100).collect::<String>())
+}
+
+/// A user's text as an argument that is safe to paste into a shell. It has the [same words](crate::header::same_words).
+pub fn argument(text: &str) -> String {
+    let is_special =
+        |c: char| "\"`\\!".contains(c) || (!c.is_alphanumeric() && c != '\'' && c.escape_debug().len() > 1);
+    format!("\"{}\"", text.replace(is_special, " ").replace('$', "\\$"))
 }
 
 pub fn name(text: &str) -> Parsed<&str> {

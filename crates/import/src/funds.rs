@@ -1,10 +1,12 @@
 //! The funds file.
 
-use crate::header::Column;
+use crate::cell::{self, Cell};
+use crate::header::{Column, Holds};
 use crate::names::{as_typed, outline};
 use crate::stand_ins::{NO_NAME, is_stand_in, may_be_stand_in};
 use crate::table::read_rows;
-use crate::{ImportError, Options, TitleLines, cell};
+use crate::{ImportError, Options, TitleLines};
+use corvid::Height;
 use foldhash::HashMap;
 use ledger::{Funds, Ownership};
 use std::collections::BTreeMap;
@@ -14,9 +16,9 @@ pub const FUND: Column = Column::required("fund", &["fund", "fund name"]);
 
 const COLUMNS: [Column; 4] = [
     FUND,
-    Column::required("wallet", &["wallet", "wallet address", "address"]).of_addresses(),
-    Column::optional("from_block", &["from_block"]).of_numbers(),
-    Column::optional("to_block", &["to_block"]).of_numbers(),
+    Column::required("wallet", &["wallet", "wallet address", "address"]).of(Holds::Addresses),
+    Column::optional("from_block", &["from_block"]).of(Holds::Blocks),
+    Column::optional("to_block", &["to_block"]).of(Holds::Blocks),
 ];
 
 /// Reads a file for [`ledger::Command::ImportFunds`]. A new name must not be another spelling of one in `registry`.
@@ -51,6 +53,7 @@ pub fn funds(
             let name = name_of(if is_registered(fund.text) { fund.text } else { fund.parse(cell::name)? })?;
             by_written.insert(fund.text.to_owned(), (name, Vec::new()));
         }
+        [from, to].into_iter().try_for_each(|cell| check_two_blocks(cell, options))?;
         let (from_block, to_block) = (from.block()?.unwrap_or(0), to.block()?);
         if let Some(to) = to_block.filter(|&to| to <= from_block) {
             return Err(format!(
@@ -73,4 +76,14 @@ pub fn funds(
         funds.entry(fund).or_default().extend(wallets);
     }
     Ok((funds, header.title_lines()))
+}
+
+/// Refuses `1,100` as two blocks if it could be one: a block that the chain has, or will have once it is twice as long.
+fn check_two_blocks(cell: Cell, options: &Options) -> Result<(), String> {
+    let Some(second) = cell.may_go_on else { return Ok(()) };
+    let is_out_of_reach = |(block, length): (Height, Height)| block / 2 >= length.max(1000);
+    match [cell.text, second].concat().parse().ok().zip(options.chain_length).is_some_and(is_out_of_reach) {
+        true => Ok(()),
+        false => cell.split().map_or(Ok(()), Err),
+    }
 }

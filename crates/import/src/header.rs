@@ -1,6 +1,6 @@
 //! Finds the header row, and which heading names which column.
 
-use crate::cell::{self, quoted};
+use crate::cell::{argument, quoted};
 use crate::table::{Row, Rows};
 use crate::{ImportError, Options, TitleLines};
 use foldhash::HashSet;
@@ -14,38 +14,48 @@ pub struct Column {
     /// The headings that name it. If a file has several, the first here is taken.
     headings: &'static [&'static str],
     is_required: bool,
-    is_address: bool,
-    pub is_number: bool,
-    pub may_have_fraction: bool,
+    pub holds: Holds,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Holds {
+    Text,
+    Addresses,
+    Decimals,
+    Blocks,
+    Amounts,
+}
+
+impl Holds {
+    /// Whether a value may be written with thousands separators.
+    pub fn may_be_grouped(self) -> bool {
+        matches!(self, Self::Blocks | Self::Amounts)
+    }
 }
 
 impl Column {
     pub const fn required(name: &'static str, headings: &'static [&'static str]) -> Self {
-        Self { name, headings, is_required: true, is_address: false, is_number: false, may_have_fraction: false }
+        Self { name, headings, is_required: true, holds: Holds::Text }
     }
 
     pub const fn optional(name: &'static str, headings: &'static [&'static str]) -> Self {
         Self { is_required: false, ..Self::required(name, headings) }
     }
 
-    pub const fn of_addresses(self) -> Self {
-        Self { is_address: true, ..self }
-    }
-
-    pub const fn of_numbers(self) -> Self {
-        Self { is_number: true, ..self }
-    }
-
-    pub const fn of_amounts(self) -> Self {
-        Self { may_have_fraction: true, ..self.of_numbers() }
+    pub const fn of(self, holds: Holds) -> Self {
+        Self { holds, ..self }
     }
 }
 
 /// `From Block`, `from-block` and `FromBlock` are all the same. A sign of a unit counts: `Amount ($)` is not `Amount`.
 pub fn same_words(a: &str, b: &str) -> bool {
+    words(a).eq(words(b))
+}
+
+/// What [`same_words`] compares.
+pub fn words(text: &str) -> impl Iterator<Item = char> {
     let is_unit = |c: &char| matches!(c, '%' | '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}');
-    let letters = |text| str::chars(text).filter(|c| c.is_alphanumeric() || is_unit(c)).flat_map(char::to_lowercase);
-    letters(a).eq(letters(b))
+    text.chars().filter(move |c| c.is_alphanumeric() || is_unit(c)).flat_map(char::to_lowercase)
 }
 
 pub struct Header<const N: usize> {
@@ -74,11 +84,6 @@ pub struct Shape {
     pub has_address: bool,
 }
 
-/// The refusal of a row of data that was taken for a title.
-pub fn above_header(row: &Row) -> ImportError {
-    ImportError::at(row.line, "this row stands above the header, and would be lost")
-}
-
 impl<const N: usize> Header<N> {
     /// The header is the first row that names every required column. `rows` is left below it.
     pub fn find(rows: &mut impl Rows, columns: &[Column; N], options: &Options) -> Result<Option<Self>, ImportError> {
@@ -91,7 +96,7 @@ impl<const N: usize> Header<N> {
             let mut unknown: Vec<usize> = (0..width).filter(|place| !ignored.contains(place)).collect();
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
             if columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
-                titles.retain(|title: &Row| !title.is_blank());
+                titles.retain(|title: &Row| !title.is_blank() && !names_the_delimiter(title));
                 let header = Self { row, places, unknown, width, titles };
                 return header.check(columns).map(|()| Some(header));
             }
@@ -111,7 +116,7 @@ impl<const N: usize> Header<N> {
             width: self.width,
             written_width: self.row.cells.len(),
             read: self.places.into_iter().flatten().collect(),
-            has_address: columns.iter().any(|column| column.is_address),
+            has_address: columns.iter().any(|column| column.holds == Holds::Addresses),
         }
     }
 
@@ -138,13 +143,7 @@ impl<const N: usize> Header<N> {
                 return Err(ImportError::at(self.row.line, cause));
             }
         }
-        // Sorting a sheet can move its header down among the rows.
-        let required = || required(columns, self.places);
-        let is_data = |row: &&Row| {
-            required().all(|place| !row.text(place).is_empty())
-                && required().any(|place| cell::starts_an_address(row.text(place)))
-        };
-        self.titles.iter().find(is_data).map_or(Ok(()), |row| Err(above_header(row)))
+        Ok(())
     }
 
     /// The refusal of unknown columns that hold values.
@@ -153,13 +152,18 @@ impl<const N: usize> Header<N> {
         let known: Vec<&str> = columns.iter().map(|column| column.name).collect();
         let cause = format!(
             "unknown columns could change what the file means: {}. Rename each to one of {}. Or, if they are only \
-             notes, give them as the columns to ignore (--ignore-columns {:?})",
+             notes, give them as the columns to ignore (--ignore-columns {})",
             labels.iter().map(|label| quoted(label)).collect::<Vec<_>>().join(", "),
             known.join(", "),
-            labels.join(","),
+            argument(&labels.join(",")),
         );
         ImportError::at(self.row.line, cause)
     }
+}
+
+/// As `sep=;` does for Excel.
+fn names_the_delimiter(row: &Row) -> bool {
+    row.line == 1 && same_words(&row.joined(), "sep")
 }
 
 /// The places of the required columns.

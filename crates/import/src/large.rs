@@ -62,7 +62,9 @@ impl Input<'_> {
             let mut seen = table::Seen::default();
             for stretch in std::iter::from_fn(|| stretches.lock().next()).take(most) {
                 let (bytes, line) = stretch?;
-                let read = dialect.records(&bytes, line).and_then(|rows| seen.read(rows, &header, columns, &mut *each));
+                let read = dialect
+                    .records(&bytes, line)
+                    .and_then(|rows| seen.read(rows, &header, options, columns, &mut *each));
                 read.inspect_err(|_| stretches.lock().offset = len)?;
             }
             Ok::<_, ImportError>(seen)
@@ -71,7 +73,7 @@ impl Input<'_> {
         let rest = in_parallel(readers.iter_mut().map(|each| || read(each, usize::MAX)));
         match rest.iter().filter_map(|result| result.as_ref().err()).min_by_key(|error| error.line) {
             Some(error) => Err(error.clone()),
-            None => rest.into_iter().flatten().fold(first, table::Seen::and).check(header, columns),
+            None => rest.into_iter().flatten().fold(first, table::Seen::and).check(header, options, columns),
         }
     }
 }

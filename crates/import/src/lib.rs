@@ -1,7 +1,8 @@
 //! Funds, books and token lists from files as people save them. `docs/files.md` is the user's guide.
 //!
 //! A file is taken whole or not at all. `text` and `workbook` give rows, `header` finds the columns, and `table` hands
-//! each row's cells to `funds`, `tokens` or `books`. Whatever could be read in two ways is refused.
+//! each row's cells to `funds`, `tokens` or `books`. Whatever could be read in two ways is refused, and so is whatever
+//! is not read, unless the user names it.
 
 mod books;
 mod cell;
@@ -11,13 +12,15 @@ mod large;
 mod names;
 mod number;
 mod quotes;
+mod split;
 mod stand_ins;
 mod table;
 mod text;
 mod tokens;
+mod unread;
 mod workbook;
 
-pub use books::{AsOfHeading, BooksFile, Lists, Unit, UnitCheck, books, books_from, token_named};
+pub use books::{AsOfHeading, BooksFile, DigitsCheck, Lists, Unit, UnitCheck, books, books_from, token_named};
 pub use cell::address;
 pub use funds::funds;
 pub use large::Input;
@@ -31,9 +34,20 @@ pub struct Options {
     /// Columns of the file that are only notes, with commas between. Any other unknown column is refused
     #[arg(long, value_name = "HEADINGS", value_delimiter = ',')]
     pub ignore_columns: Vec<String>,
+    /// Titles and other text outside the table that change nothing, with | between. A refusal spells them out
+    #[arg(long, value_name = "TEXT", value_delimiter = Options::BETWEEN_TEXTS, allow_hyphen_values = true)]
+    pub ignore_text: Vec<String>,
     /// The sheet of a workbook [default: the only one that has the table]
     #[arg(long, value_name = "NAME")]
     pub sheet: Option<String>,
+    /// How many blocks the chain has, if that is known. It tells the blocks `100,600` from the block 100,600.
+    #[arg(skip)]
+    pub chain_length: Option<corvid::Height>,
+}
+
+impl Options {
+    /// Titles often have commas.
+    pub const BETWEEN_TEXTS: char = '|';
 }
 
 /// The lines above a file's header that hold anything. They are not read.

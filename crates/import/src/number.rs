@@ -102,6 +102,14 @@ impl<'a> Number<'a> {
         self.fraction.bytes().any(|digit| digit != b'0')
     }
 
+    /// How many digits it has from the first that is not 0 through the last.
+    pub fn significant_digits(&self) -> usize {
+        let digits = || self.whole.bytes().chain(self.fraction.bytes());
+        let is_zero = |digit: &u8| *digit == b'0';
+        let zeros = digits().take_while(is_zero).count() + digits().rev().take_while(is_zero).count();
+        (self.whole.len() + self.fraction.len()).saturating_sub(zeros)
+    }
+
     /// The number times ten to the power of `places`, or `None` if that is not whole.
     pub fn scaled(&self, places: usize) -> Parsed<Option<Amount>> {
         let fraction = self.fraction.trim_end_matches('0');

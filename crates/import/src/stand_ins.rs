@@ -1,6 +1,5 @@
 //! Tells a name from what stands in for one: a ditto mark, or what a formula left.
 
-use crate::cell::NO_RESULT;
 use crate::names::QUOTATION_MARKS;
 use crate::number::is_digits;
 
@@ -23,10 +22,7 @@ pub fn is_stand_in(text: &str) -> bool {
         let word = code.trim_matches(['¡', '¿', '!', '?']);
         word.contains('/') || word.ends_with('#') || ERRORS.split(' ').any(|error| error == word)
     };
-    text == NO_RESULT
-        || is_ditto(text)
-        || error_code(text).is_some_and(is_error)
-        || text.strip_prefix("Err:").is_some_and(is_digits)
+    is_ditto(text) || error_code(text).is_some_and(is_error) || text.strip_prefix("Err:").is_some_and(is_digits)
 }
 
 /// Also an error of a language that is not listed, or the 0 that a formula makes of an empty cell. A fund so named would take

@@ -1,16 +1,19 @@
 //! Reads the table in a saved spreadsheet, and lets no value in it go unread unless the user has said so.
 
-use crate::cell::Cell;
+use crate::cell::{self, Cell, NO_RESULT};
 use crate::header::{Column, Header, Shape};
-use crate::number::is_digits;
 use crate::text::Text;
+use crate::unread::Ignored;
 use crate::workbook::Workbook;
-use crate::{ImportError, Options};
+use crate::{ImportError, Options, split};
 use csv::StringRecord;
 use std::collections::BTreeSet;
 
 /// How a ZIP archive starts, and so a workbook.
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
+
+const NOT_CALCULATED: &str = "is a formula with no saved result, or in a workbook that is yet to be calculated: open it in a \
+    spreadsheet, recalculate it and save it, or write values in place of formulas";
 
 #[derive(Default)]
 pub struct Row {
@@ -26,7 +29,16 @@ impl Row {
     }
 
     pub fn is_blank(&self) -> bool {
-        self.cells.iter().all(|cell| cell.trim().is_empty())
+        self.values().next().is_none()
+    }
+
+    /// All that it says, as one text.
+    pub fn joined(&self) -> String {
+        self.values().collect::<Vec<_>>().join(" ")
+    }
+
+    fn values(&self) -> impl Iterator<Item = &str> {
+        self.cells.iter().map(str::trim).filter(|cell| !cell.is_empty())
     }
 }
 
@@ -54,14 +66,14 @@ pub fn read_rows<const N: usize>(
     if bytes.starts_with(ZIP_SIGNATURE) {
         let mut workbook = Workbook::open(bytes)?;
         let (sheet, header) = workbook.table(columns, options)?;
-        return read_below(sheet, header, columns, each);
+        return read_below(sheet, header, options, columns, each);
     }
     if options.sheet.is_some() {
         return Err(ImportError::of_file("a sheet is named, but the file is not an .xlsx workbook"));
     }
     let text = Text::decode(bytes)?;
     let (records, header) = text.table(columns, options)?;
-    read_below(records, header, columns, each)
+    read_below(records, header, options, columns, each)
 }
 
 /// Whether a file that starts so is neither a workbook nor UTF-16.
@@ -73,12 +85,13 @@ pub fn is_utf8_text(start: &[u8], options: &Options) -> bool {
 fn read_below<const N: usize>(
     rows: impl Rows,
     header: Header<N>,
+    options: &Options,
     columns: &[Column; N],
     each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
 ) -> Result<Header<N>, ImportError> {
     let mut seen = Seen::default();
-    seen.read(rows, &header, columns, each)?;
-    seen.check(header, columns)
+    seen.read(rows, &header, options, columns, each)?;
+    seen.check(header, options, columns)
 }
 
 /// What the rows that were read show of the whole table.
@@ -87,103 +100,74 @@ pub struct Seen {
     has_rows: bool,
     /// The unknown columns that hold a value.
     filled: BTreeSet<usize>,
-    /// Whether some row leaves out its last cells. A full row may then be a short one in which a number was split.
-    has_short_rows: bool,
-    /// The first full row that would be in doubt.
-    split: Option<ImportError>,
 }
 
 impl Seen {
     pub fn and(mut self, other: Seen) -> Seen {
         self.filled.extend(other.filled);
         self.has_rows |= other.has_rows;
-        self.has_short_rows |= other.has_short_rows;
-        Seen { split: self.split.into_iter().chain(other.split).min_by_key(|error| error.line), ..self }
+        self
     }
 
     pub fn read<const N: usize>(
         &mut self,
         mut rows: impl Rows,
         header: &Header<N>,
+        options: &Options,
         columns: &[Column; N],
         mut each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
     ) -> Result<(), ImportError> {
-        let (mut row, shape) = (Row::default(), header.shape(columns));
+        let (mut row, shape, ignored) = (Row::default(), header.shape(columns), Ignored::by(options));
+        let is_note = |row: &Row| row.values().nth(1).is_none();
         while rows.next(&mut row)? {
             if row.is_blank() || row.cells == header.row.cells {
                 continue;
             }
+            let refuse = |cause| ImportError::at(row.line, cause);
+            rows.check_whole(&row, &shape).map_err(refuse)?;
+            if !ignored.is_empty() && is_note(&row) && ignored.has(&row.joined()) {
+                continue;
+            }
             self.filled.extend(header.unknown.iter().filter(|&&place| !row.text(place).is_empty()));
-            let cells = std::array::from_fn(|nth| {
+            let halves = split::check(&rows, &row, (header, &shape), columns).map_err(refuse)?;
+            let cells: [Cell; N] = std::array::from_fn(|nth| {
                 let place = header.places[nth];
                 Cell {
                     column: columns[nth].name,
                     text: place.map_or("", |place| row.text(place)),
                     is_present: place.is_some(),
                     is_numeric: place.is_some_and(|place| row.numeric.contains(&place)),
+                    may_go_on: halves[nth],
                 }
             });
-            let refuse = |cause| ImportError::at(row.line, cause);
-            rows.check_whole(&row, &shape).map_err(refuse)?;
-            let split = check_unsplit(&rows, &row, header, columns).map_err(refuse)?;
-            each(row.line, cells).map_err(refuse)?;
-            self.split = self.split.take().or(split.map(refuse));
-            self.has_short_rows |= row.cells.len() < header.width;
+            if let Some(cell) = cells.iter().find(|cell| cell.text == NO_RESULT) {
+                return Err(refuse(format!("{} {NOT_CALCULATED}", cell.column)));
+            }
+            each(row.line, cells).map_err(|cause| match is_note(&row) {
+                true => refuse(format!("{cause}, so this row is not read. {}", ignored.advice(&[row.joined()]))),
+                false => refuse(cause),
+            })?;
             self.has_rows = true;
         }
         Ok(())
     }
 
-    pub fn check<const N: usize>(self, header: Header<N>, columns: &[Column; N]) -> Result<Header<N>, ImportError> {
+    pub fn check<const N: usize>(
+        self,
+        header: Header<N>,
+        options: &Options,
+        columns: &[Column; N],
+    ) -> Result<Header<N>, ImportError> {
+        if header.shape(columns).has_address {
+            // Sorting a sheet can move its header down among the rows. No other title bears on a list of addresses.
+            let rows = header.titles.iter().filter(|title| title.values().any(cell::starts_an_address));
+            let doubt = "may be a row that stands above the header";
+            Ignored::by(options).check(rows.map(|row| (row.line, row.joined())), doubt)?;
+        }
         let filled: Vec<usize> = self.filled.into_iter().collect();
-        match self.split {
-            _ if !self.has_rows => Err(ImportError::at(header.row.line, "there are no rows below the header")),
-            Some(split) if self.has_short_rows => Err(split),
-            _ if !filled.is_empty() => Err(header.refuse(&filled, columns)),
-            _ => Ok(header),
+        if !self.has_rows {
+            return Err(ImportError::at(header.row.line, "there are no rows below the header"));
         }
+        if filled.is_empty() { Ok(header) } else { Err(header.refuse(&filled, columns)) }
     }
-}
-
-/// Refuses a row in which a number may have been split at its own comma. If both halves fit columns that are read, it
-/// gives the cause instead, since only the whole file can tell.
-fn check_unsplit<const N: usize>(
-    rows: &impl Rows,
-    row: &Row,
-    header: &Header<N>,
-    columns: &[Column; N],
-) -> Result<Option<String>, String> {
-    if (header.width..row.cells.len()).any(|place| !row.text(place).is_empty()) {
-        return Err("there are more values than headings: head every column, and quote a number with commas".into());
-    }
-    let (is_too_wide, mut doubt) = (row.cells.len() > header.row.cells.len(), None);
-    for (column, place) in columns.iter().zip(header.places).filter(|(column, _)| column.is_number) {
-        let Some(place) = place.filter(|place| place + 1 < row.cells.len()) else { continue };
-        let (first, second) = (row.text(place), row.text(place + 1));
-        let start = first.trim_start_matches(['-', '\u{2212}', '+', '(', '\'']);
-        let next = second.split(['.', ')']).next().unwrap_or("");
-        let last_group = start.rsplit(['.', ' ']).next().unwrap_or("");
-        if !is_digits(last_group) || !is_digits(next) {
-            continue;
-        }
-        let is_thousands = start.len() <= 3 && !start.starts_with('0') && next.len() == 3;
-        let is_whole = last_group == start || last_group.len() == 3;
-        let is_fraction = column.may_have_fraction && is_whole && is_digits(second.trim_end_matches(')'));
-        let is_suspect = match header.places.contains(&Some(place + 1)) {
-            true => is_thousands && (is_too_wide || next.starts_with('0')),
-            false => is_thousands || is_fraction || is_too_wide || (next.len() > 1 && next.starts_with('0')),
-        };
-        if (is_suspect || is_thousands) && rows.joins_by_comma(first, second) {
-            let cause = format!(
-                "{} {first},{second} may be one number that is split at its comma: put the value in quotation marks, \
-                 or save the file as .xlsx",
-                column.name
-            );
-            if is_suspect {
-                return Err(cause);
-            }
-            doubt = Some(cause);
-        }
-    }
-    Ok(doubt)
 }

@@ -1,7 +1,7 @@
 //! The tokens file.
 
 use crate::cell::{self, Cell};
-use crate::header::{Column, same_words};
+use crate::header::{Column, Holds, same_words};
 use crate::names::as_typed;
 use crate::table::read_rows;
 use crate::{ImportError, Options, TitleLines};
@@ -10,9 +10,10 @@ use ledger::{Token, TokenRule, Tokens};
 use std::collections::BTreeMap;
 
 const COLUMNS: [Column; 4] = [
-    Column::required("token", &["token address", "contract address", "contract", "address", "token"]).of_addresses(),
+    Column::required("token", &["token address", "contract address", "contract", "address", "token"])
+        .of(Holds::Addresses),
     Column::required("symbol", &["symbol", "token symbol", "ticker", "token"]),
-    Column::required("decimals", &["decimals", "token decimals"]).of_numbers(),
+    Column::required("decimals", &["decimals", "token decimals"]).of(Holds::Decimals),
     Column::optional("rule", &["rule"]),
 ];
 

@@ -1,12 +1,33 @@
 //! The rows of a JSON reply, as the command line prints them and the console exports them.
 
 use anyhow::Result;
-use serde::Deserialize;
+use corvid::{Address, Height};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 pub const MOVEMENT_COLUMNS: &str = "block tx_index event_index kind token amount balance symbol sender recipient \
     tx_hash token_id time whole_amount whole_balance";
 pub const WALLET_COLUMNS: &str = "wallet token symbol whole_amount amount decimals undecoded unexplained";
+
+/// What a list in pages is narrowed to.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Narrowed {
+    token: Option<Address>,
+    from_block: Height,
+}
+
+impl Narrowed {
+    /// `None` for the whole list.
+    pub fn by(cursor: &holdings::Cursor) -> Option<Self> {
+        Some(Self { token: cursor.token, from_block: cursor.period_start }).filter(|it| *it != Self::default())
+    }
+
+    /// What it adds to the heading of a CSV file.
+    pub fn in_heading(self) -> String {
+        let token = self.token.map(|token| format!("; only token {token:#x}"));
+        token.into_iter().chain((self.from_block > 0).then(|| format!("; from block {}", self.from_block))).collect()
+    }
+}
 
 pub struct Rows {
     pub columns: Vec<String>,
@@ -30,7 +51,8 @@ impl Rows {
     /// The start of a CSV file with these columns, and the bound if `reply` names one.
     pub fn csv_heading(&self, reply: &Value) -> Result<query::Csv> {
         let bound = names_bound(reply).then(|| query::Stamp::deserialize(reply)).transpose()?;
-        Ok(query::Csv::new(&self.columns, bound))
+        let narrowed = Option::<Narrowed>::deserialize(&reply["narrowed"])?.unwrap_or_default();
+        Ok(query::Csv::narrowed(&self.columns, bound, &narrowed.in_heading()))
     }
 
     /// Returns what the file has gained since it was last added to.

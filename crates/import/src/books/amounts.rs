@@ -37,8 +37,13 @@ impl<'a> Amounts<'a> {
         cell.number()?.settled(|| self.survey().mark).map_err(|cause| cell.complaint(cause))
     }
 
-    pub fn in_base_units(&self, cell: Cell, decimals: impl FnOnce() -> Result<u8, String>) -> Result<Amount, String> {
-        let number = self.as_written(cell)?;
+    /// The `number` that is [written](Self::as_written) in `cell`.
+    pub fn in_base_units(
+        &self,
+        cell: Cell,
+        number: &Number,
+        decimals: impl FnOnce() -> Result<u8, String>,
+    ) -> Result<Amount, String> {
         if number.is_zero() {
             return Ok(Amount::ZERO);
         }

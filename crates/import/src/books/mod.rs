@@ -4,22 +4,26 @@
 //! another only if there is a total to check (`totals`).
 
 mod amounts;
+mod digits;
+mod labels;
 mod lists;
-mod others;
-mod titles;
 mod totals;
 mod unit;
 
+pub use digits::DigitsCheck;
 pub use lists::{Lists, token_named};
 pub use unit::{Unit, UnitCheck};
 
 use crate::cell::{self, Cell, quoted};
-use crate::header::{Column, same_words};
+use crate::header::{Column, Holds, same_words};
 use crate::large::{Input, in_parallel};
+use crate::names::plain;
 use crate::number::TOO_LONG;
+use crate::unread::{Ignored, says_something};
 use crate::{ImportError, Options};
 use amounts::Amounts;
 use corvid::Address;
+use digits::Round;
 use foldhash::{HashMap, HashSet};
 use holdings::{Amount, BookEntry, Books, FundBooks};
 use lists::{FundNames, TokenNames};
@@ -34,11 +38,11 @@ const COLUMNS: [Column; 7] = [
         "token",
         &["token address", "contract address", "contract", "token", "asset", "token symbol", "symbol", "ticker"],
     ),
-    Column::required("amount", &["amount", "balance", "closing balance", "quantity"]).of_amounts(),
+    Column::required("amount", &["amount", "balance", "closing balance", "quantity"]).of(Holds::Amounts),
     Column::optional("wallet", &["wallet", "wallet address"]),
     Column::optional("symbol", &["token symbol", "symbol", "ticker", "token", "asset"]),
-    Column::optional("decimals", &["decimals", "token decimals"]).of_numbers(),
-    Column::optional("as_of", &["as_of", "as at", "as of date", "as of block"]),
+    Column::optional("decimals", &["decimals", "token decimals"]).of(Holds::Decimals),
+    Column::optional("as_of", &["as_of", "as at", "as of date", "as of block"]).of(Holds::Blocks),
 ];
 
 #[derive(Debug, PartialEq, Eq)]
@@ -48,13 +52,30 @@ pub struct BooksFile {
     /// What the column `as_of` says, in every row.
     pub as_of: Option<String>,
     pub as_of_heading: AsOfHeading,
+    /// The refusal that is due unless the user gives that bound too, if in every row it could be part of an amount.
+    pub as_of_doubt: Option<ImportError>,
     /// The first line of each fund that is not in the lists.
     pub unlisted_funds: BTreeMap<String, u64>,
     /// Those that were taken for other funds than the one asked about, the most like it first.
     pub skipped_funds: Vec<String>,
     /// The unit that the amounts were taken to be in, if the user did not state it.
     pub assumed_unit: Option<Unit>,
+    pub digits: DigitsCheck,
     pub titles: crate::TitleLines,
+}
+
+impl BooksFile {
+    /// Takes the unlisted funds for others than `fund`, if the user names them. Any of them could be a slip for it.
+    pub fn skip_unlisted_beside(&mut self, fund: &str, options: &Options) -> Result<(), ImportError> {
+        let mut others: Vec<_> = self.unlisted_funds.iter().map(|(name, &line)| (line, name.clone())).collect();
+        let own = plain(fund);
+        others.sort_by_cached_key(|(_, name)| strsim::osa_distance(&plain(name), &own));
+        let doubt = format!("may be meant for the fund {}", quoted(fund));
+        Ignored::by(options).check(others.iter().cloned(), &doubt)?;
+        self.skipped_funds = others.into_iter().map(|(_, name)| name).collect();
+        self.unlisted_funds.clear();
+        Ok(())
+    }
 }
 
 /// What the heading of `as_of` says of a bare number in it, which may be a block, or a date that has lost its format.
@@ -95,6 +116,8 @@ struct Balance {
     line: u32,
     /// Counted from 1 in order of appearance. 0 if the row names none.
     wallet: u32,
+    /// Those of a [`Round`] amount, or else 0.
+    zeros: u8,
 }
 
 /// Reads what each fund holds, with amounts in `unit` if the user has stated it.
@@ -108,7 +131,10 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let shared = Shared { amounts: Amounts::new(file, unit), wallets: Mutex::default(), as_of: OnceLock::new() };
     let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
     let header = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
-    titles::check(&header, lists)?;
+    let is_in_doubt = readers.iter().all(|reader| !reader.has_sure_as_of);
+    let splits = readers.iter_mut().filter_map(|reader| reader.split.take());
+    let as_of_doubt = splits.min_by_key(|error| error.line).filter(|_| is_in_doubt);
+    let mut digits = DigitsCheck { long: readers.iter().map(|reader| reader.long_amounts).sum(), ..Default::default() };
     let (mut totals, mut funds) = (Vec::new(), BTreeMap::<String, Vec<Vec<Balance>>>::new());
     for reader in readers {
         totals.extend(reader.totals);
@@ -116,7 +142,10 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
         read.for_each(|(fund, rows)| funds.entry(fund).or_default().push(rows));
     }
     totals.sort_unstable();
-    totals::check(file, &totals, &shared.amounts)?;
+    totals::check(file, &Vec::from_iter(totals.iter().map(|&(line, _)| line)), &shared.amounts)?;
+    let titles = header.titles.iter().map(|title| (title.line, title.joined())).filter(|it| says_something(&it.1));
+    let doubt = "could change what the books mean, as \"in thousands\" or a row above the header would";
+    Ignored::by(options).check(titles.chain(labels::unread(totals, lists)), doubt)?;
     if funds.is_empty() {
         return Err(ImportError::of_file("there are no rows but totals"));
     }
@@ -127,17 +156,32 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let (funds, (wallets, places)) = (Mutex::new(funds.into_iter()), in_order(shared.wallets.into_inner()));
     let sum = |(fund, parts): (String, Vec<Vec<_>>)| {
         let rows = parts.into_iter().reduce(|mut all, part| (all.extend(part), all).1).unwrap_or_default();
-        entries(&fund, rows, &places).map(|entries| (fund, FundBooks::new(entries, wallets.clone())))
+        entries(&fund, rows, &places).map(|(entries, round)| (fund, FundBooks::new(entries, wallets.clone()), round))
     };
     let sum_some = || std::iter::from_fn(|| funds.lock().next()).map(sum).collect::<Vec<_>>();
     let mut sums: Vec<_> = in_parallel((0..input.threads()).map(|_| sum_some)).into_iter().flatten().collect();
     sums.sort_by_key(|sum| sum.as_ref().err().map(|error| error.line));
-    let books = Books { funds: sums.into_iter().collect::<Result<_, _>>()? };
+    let mut books = Books::default();
+    for sum in sums {
+        let (fund, entries, round) = sum?;
+        digits.round.extend((!round.is_empty()).then(|| (fund.clone(), round)));
+        books.funds.insert(fund, entries);
+    }
     let assumed_unit = shared.amounts.assumed_unit();
     let [.., as_of_heading] = header.texts(&header.row).map(AsOfHeading::of);
     let as_of = shared.as_of.into_inner().filter(|as_of| !as_of.is_empty());
     let (titles, skipped_funds) = (header.title_lines(), Vec::new());
-    Ok(BooksFile { books, as_of, as_of_heading, unlisted_funds, skipped_funds, assumed_unit, titles })
+    Ok(BooksFile {
+        books,
+        as_of,
+        as_of_heading,
+        as_of_doubt,
+        unlisted_funds,
+        skipped_funds,
+        assumed_unit,
+        digits,
+        titles,
+    })
 }
 
 /// What all readers of a file must agree on.
@@ -158,14 +202,21 @@ struct Reader<'a> {
     last_wallet: (String, u32),
     /// For each of `funds`.
     balances: Vec<Vec<Balance>>,
-    /// Their lines.
-    totals: Vec<u64>,
+    /// Their lines and labels.
+    totals: Vec<(u64, String)>,
+    /// How many have more digits than a spreadsheet keeps.
+    long_amounts: usize,
+    /// The first row in which `as_of` and the amount could be one number.
+    split: Option<ImportError>,
+    /// Whether they could not in some row. All rows have one `as_of`.
+    has_sure_as_of: bool,
 }
 
 impl<'a> Reader<'a> {
     fn new(shared: &'a Shared<'a>, lists: Lists<'a>) -> Self {
-        let (last_wallet, balances, totals) = Default::default();
-        Self { shared, funds: FundNames::new(lists), tokens: TokenNames::new(lists), last_wallet, balances, totals }
+        let (last_wallet, balances, totals, long_amounts, split, has_sure_as_of) = Default::default();
+        let (funds, tokens) = (FundNames::new(lists), TokenNames::new(lists));
+        Self { shared, funds, tokens, last_wallet, balances, totals, long_amounts, split, has_sure_as_of }
     }
 
     fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 7]) -> Result<(), String> + Send {
@@ -175,8 +226,8 @@ impl<'a> Reader<'a> {
     fn take(&mut self, line: u64, cells: [Cell<'_>; 7]) -> Result<(), String> {
         let [fund, token, amount, wallet, symbol, decimals, as_of] = cells;
         if is_total(fund, token, wallet, &self.funds, &self.tokens) && !amount.text.is_empty() {
-            titles::check_unscaled([amount.text], amount.text)?;
-            self.totals.push(line);
+            let label = [fund, token, wallet, symbol].map(|cell| cell.text).join(" ");
+            self.totals.push((line, label.trim().into()));
             return Ok(());
         }
         let (nth, token) = (self.funds.number(fund)?, self.tokens.identify(token, symbol, decimals)?);
@@ -185,11 +236,20 @@ impl<'a> Reader<'a> {
             let (now, first) = (quoted(as_of.text), quoted(first));
             return Err(format!("as_of is {now} here and {first} above: a file holds the books of one moment"));
         }
-        let amount = self.shared.amounts.in_base_units(amount, || self.tokens.decimals(token))?;
+        match [amount, as_of].into_iter().find(|cell| cell.may_go_on.is_some()) {
+            Some(cell) if self.split.is_none() => self.split = cell.split().map(|cause| ImportError::at(line, cause)),
+            Some(_) => {}
+            None => self.has_sure_as_of = true,
+        }
+        let number = self.shared.amounts.as_written(amount)?;
+        let amount = self.shared.amounts.in_base_units(amount, &number, || self.tokens.decimals(token))?;
+        let is_long = number.significant_digits() > digits::KEPT;
+        self.long_amounts += usize::from(is_long);
+        let zeros = if is_long { 0 } else { digits::zeros_after_kept(amount) };
         let line = u32::try_from(line).map_err(|_| "the file has too many lines")?;
         let wallet = self.number_wallet(wallet)?;
         self.balances.resize_with(self.balances.len().max(nth + 1), Vec::new);
-        self.balances[nth].push(Balance { token, amount, line, wallet });
+        self.balances[nth].push(Balance { token, amount, line, wallet, zeros });
         Ok(())
     }
 
@@ -233,7 +293,7 @@ fn in_order(numbers: HashMap<Address, u32>) -> (Arc<[Address]>, Vec<u32>) {
 }
 
 /// A fund's rows in order. A token may stand once for each wallet. Any other repeat may be a mistake, or a subtotal.
-fn entries(fund: &str, mut rows: Vec<Balance>, places: &[u32]) -> Result<Vec<BookEntry>, ImportError> {
+fn entries(fund: &str, mut rows: Vec<Balance>, places: &[u32]) -> Result<(Vec<BookEntry>, Vec<Round>), ImportError> {
     rows.iter_mut().for_each(|row| row.wallet = places[row.wallet as usize]);
     let prefix = |row: &Balance| u128::from_be_bytes(*row.token.first_chunk().expect("16 of 20 bytes"));
     let rest = |row: &Balance| (row.token, row.wallet, row.line);
@@ -259,7 +319,8 @@ fn entries(fund: &str, mut rows: Vec<Balance>, places: &[u32]) -> Result<Vec<Boo
         }
     }
     let entry = |&Balance { token, amount, wallet, .. }| BookEntry { token, wallet: NonZeroU32::new(wallet), amount };
-    Ok(rows.iter().map(entry).collect())
+    let round = |&Balance { token, line, zeros, .. }| (zeros > 0).then_some(Round { token, line, zeros });
+    Ok((rows.iter().map(entry).collect(), rows.iter().filter_map(round).collect()))
 }
 
 /// `None` if the sum is longer than an amount may be.

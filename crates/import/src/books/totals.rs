@@ -17,7 +17,7 @@ pub fn check(file: File, lines: &[u64], amounts: &Amounts) -> Result<(), ImportE
         return Ok(());
     }
     let places = amounts.places();
-    let (mut totals, mut recent, mut all) = (Vec::new(), Amount::ZERO, Amount::ZERO);
+    let (mut totals, mut recent, mut all, mut has_rows) = (Vec::new(), Amount::ZERO, Amount::ZERO, false);
     file.read(|line, [_, _, amount, ..]| {
         let exact = || {
             let number = amounts.as_written(amount)?;
@@ -26,9 +26,16 @@ pub fn check(file: File, lines: &[u64], amounts: &Amounts) -> Result<(), ImportE
         if lines.get(totals.len()) == Some(&line) {
             let total =
                 Rounded::parse(amount.text).map_or_else(|| exact().map(Total::Exact), |it| Ok(Total::Rounded(it)))?;
+            // Such as `'000` under the heading. It would pass for the sum of no rows.
+            if !has_rows && matches!(total, Total::Exact(total) if total.is_zero()) && amount.text.len() > 1 {
+                return Err(
+                    amount.complaint("is no total, and may scale the amounts: write them in full, and remove it")
+                );
+            }
             totals.push((line, total, std::mem::take(&mut recent), all));
         } else {
             let amount = exact()?;
+            has_rows = true;
             (recent, all) = add(recent, amount).zip(add(all, amount)).ok_or_else(|| format!("the sum {TOO_LONG}"))?;
         }
         Ok(())

@@ -7,7 +7,6 @@ use crate::header::{Column, Header, Shape};
 use crate::table::{Row, Rows};
 use crate::{ImportError, Options};
 use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
-use foldhash::HashSet;
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Cursor;
@@ -46,9 +45,7 @@ impl<'a> Workbook<'a> {
     ) -> Result<(Sheet<'_, 'a>, Header<N>), ImportError> {
         let name = self.choose(columns, options)?;
         let merged = self.xlsx.merge_cells_by_sheet_name(&name).map_err(damaged)?;
-        let header_line = Header::find(&mut self.sheet(&name)?, columns, options)?.map_or(0, |header| header.row.line);
-        let uncalculated = self.uncalculated_columns(&name, header_line)?;
-        let mut sheet = Sheet { uncalculated, ..self.sheet(&name)? };
+        let mut sheet = self.sheet(&name)?;
         let header = Header::find(&mut sheet, columns, options)?.ok_or_else(|| Header::missing(columns))?;
         // Only the first of the merged cells has the value, so the others would read as empty.
         let hides_a_cell = |cells: &&calamine::Dimensions| {
@@ -99,32 +96,12 @@ impl<'a> Workbook<'a> {
         Ok(name)
     }
 
-    /// The columns in which a formula's 0 is only what the writer saves for every formula, since none below the header has
-    /// another number as its result.
-    fn uncalculated_columns(&mut self, name: &str, header_line: u64) -> Result<HashSet<u32>, ImportError> {
-        let (mut zeros, mut others) = (HashSet::default(), HashSet::default());
-        if self.survey.may_be_uncalculated() {
-            let mut cells = self.xlsx.worksheet_cells_reader(name).map_err(damaged)?;
-            while let Some(cell) = cells.next_cell_with_formula_metadata().map_err(damaged)? {
-                if is_formulas_zero(&cell) {
-                    zeros.insert(cell.pos.1);
-                } else if cell.formula.is_some()
-                    && is_number(&text_of(&cell, false))
-                    && u64::from(cell.pos.0) >= header_line
-                {
-                    others.insert(cell.pos.1);
-                }
-            }
-        }
-        Ok(&zeros - &others)
-    }
-
     fn sheet(&mut self, name: &str) -> Result<Sheet<'_, 'a>, ImportError> {
         let nth = self.xlsx.sheets_metadata().iter().position(|sheet| sheet.name == name);
         let hidden = nth.map_or(&[][..], |nth| self.survey.hidden_lines(nth));
         let mut cells = self.xlsx.worksheet_cells_reader(name).map_err(damaged)?;
         let next = cells.next_cell_with_formula_metadata().map_err(damaged)?;
-        Ok(Sheet { cells, next, bytes: 0, hidden, uncalculated: HashSet::default() })
+        Ok(Sheet { cells, next, bytes: 0, hidden, is_uncalculated: self.survey.asks_for_calculation })
     }
 }
 
@@ -135,8 +112,7 @@ pub struct Sheet<'a, 'file> {
     bytes: u64,
     /// The lines of hidden rows, in order.
     hidden: &'a [u32],
-    /// The columns whose formulas have no results.
-    uncalculated: HashSet<u32>,
+    is_uncalculated: bool,
 }
 
 impl Rows for Sheet<'_, '_> {
@@ -146,7 +122,7 @@ impl Rows for Sheet<'_, '_> {
         row.cells.clear();
         row.numeric.clear();
         while let Some(cell) = self.next.take_if(|cell| cell.pos.0 == line) {
-            let (place, text) = (cell.pos.1 as usize, text_of(&cell, self.uncalculated.contains(&cell.pos.1)));
+            let (place, text) = (cell.pos.1 as usize, text_of(&cell, self.is_uncalculated));
             if !text.is_empty() {
                 let gap = place.checked_sub(row.cells.len()).ok_or_else(|| damaged("its cells are out of order"))?;
                 self.bytes += (gap + text.len()) as u64;
@@ -171,23 +147,10 @@ impl Rows for Sheet<'_, '_> {
     }
 }
 
-fn is_number(text: &str) -> bool {
-    text.contains(|c: char| c.is_ascii_digit()) && !text.contains(char::is_alphabetic)
-}
-
-fn is_formulas_zero(cell: &XlsxCellFormulaMetadataRecord<'_>) -> bool {
-    cell.formula.is_some()
-        && match &cell.value {
-            DataRef::Float(number) => *number == 0.0,
-            DataRef::String(text) => text == "0",
-            _ => false,
-        }
-}
-
 fn text_of<'a>(cell: &'a XlsxCellFormulaMetadataRecord<'_>, is_uncalculated: bool) -> Cow<'a, str> {
     match &cell.value {
         DataRef::Empty if cell.formula.is_some() => NO_RESULT.into(),
-        _ if is_uncalculated && is_formulas_zero(cell) => NO_RESULT.into(),
+        _ if is_uncalculated && cell.formula.is_some() => NO_RESULT.into(),
         DataRef::Empty => "".into(),
         DataRef::SharedString(text) => (*text).into(),
         DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.into(),

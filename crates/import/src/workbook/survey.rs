@@ -17,8 +17,8 @@ pub struct Survey {
     files: HashMap<String, String>,
     /// The lines of each file's hidden rows, in order.
     hidden: HashMap<String, Vec<u32>>,
-    has_formulas: bool,
-    asks_for_calculation: bool,
+    /// Whether its writer has left the formulas for a spreadsheet to work out. Their saved results are then anything, often 0.
+    pub asks_for_calculation: bool,
 }
 
 impl Survey {
@@ -44,11 +44,6 @@ impl Survey {
         Ok(survey)
     }
 
-    /// Whether its writer leaves formulas for a spreadsheet to work out. Some then save 0 as each one's result.
-    pub fn may_be_uncalculated(&self) -> bool {
-        self.has_formulas && self.asks_for_calculation
-    }
-
     /// Of the workbook's `nth` sheet.
     pub fn hidden_lines(&self, nth: usize) -> &[u32] {
         let file = self.sheets.get(nth).and_then(|id| self.files.get(id));
@@ -72,11 +67,12 @@ impl Survey {
             match element.local_name().as_ref() {
                 "sheet" => self.sheets.extend(attribute(&element, "id").map(Cow::into_owned)),
                 "calcPr" => {
-                    let is_saved_as_it_was = attribute(&element, "calcMode").is_some_and(|mode| mode == "manual")
-                        && attribute(&element, "calcOnSave").is_some_and(|value| matches!(&*value, "0" | "false"));
-                    self.asks_for_calculation |= is_saved_as_it_was || is_set(&element, "fullCalcOnLoad");
+                    let is_off = |name| attribute(&element, name).is_some_and(|value| matches!(&*value, "0" | "false"));
+                    let is_manual = attribute(&element, "calcMode").is_some_and(|mode| mode == "manual");
+                    self.asks_for_calculation |= (is_manual && is_off("calcOnSave"))
+                        || is_off("calcCompleted")
+                        || is_set(&element, "fullCalcOnLoad");
                 }
-                "f" => self.has_formulas = true,
                 "Relationship" => {
                     let [id, kind, target] =
                         ["Id", "Type", "Target"].map(|it| attribute(&element, it).unwrap_or_default());

@@ -9,7 +9,7 @@ fn read_both_ways(text: &[u8]) -> Result<BooksFile, ImportError> {
     let (tokens, mut file) = (ledger::Tokens::default(), tempfile::tempfile().unwrap());
     file.write_all(text).unwrap();
     let lists = Lists { funds: &["Oak", "Öl; \"Yew\""], tokens: &tokens, tokens_version: tokens.version };
-    let options = Options { ignore_columns: vec!["note".into()], sheet: None };
+    let options = Options { ignore_text: vec!["Books".into()], ..crate::ignoring("note") };
     let on_disk = import::books_from(Input::Disk(&file, text.len() as u64), &options, None, lists);
     let in_memory = import::books(text, &options, None, lists);
     assert!(on_disk == in_memory, "{:?} against {:?}", on_disk.err(), in_memory.err());

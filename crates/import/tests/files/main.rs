@@ -2,6 +2,7 @@
 
 mod books;
 mod large;
+mod readings;
 mod slips;
 mod tables;
 mod workbooks;
@@ -34,7 +35,11 @@ fn token_list() -> Tokens {
 }
 
 fn ignoring(columns: &str) -> Options {
-    Options { ignore_columns: columns.split_terminator(',').map(Into::into).collect(), sheet: None }
+    Options { ignore_columns: columns.split_terminator(',').map(Into::into).collect(), ..Options::default() }
+}
+
+fn naming(text: &str) -> Options {
+    Options { ignore_text: text.split('|').map(Into::into).collect(), ..Options::default() }
 }
 
 /// Reads books against the funds `Oak I` and `Yew`, and [`token_list`].

@@ -1,7 +1,7 @@
 //! After any one slip in a good file, the result is the same or a refusal.
 
 use crate::{CASH, GOLD, TWINS, WALLET, amounts, assert_refused, books, books_with, funds, funds_with, ignoring};
-use import::{ImportError, Unit};
+use import::ImportError;
 use std::fmt::Debug;
 
 const OTHER: &str = "0x0101010101010101010101010101010101010101";
@@ -216,148 +216,8 @@ fn a_fund_that_is_named_like_an_error_can_be_ended() {
 }
 
 #[test]
-fn a_title_may_have_the_funds_name_a_date_and_codes() {
-    let read = |above: &str| books(format!("{above}\nfund,token,amount\nYew,GOLD,7"));
-    for title in [
-        "Yew,Holdings report,31/12/2026",
-        "Yew,Holdings,2026-12-31",
-        "Yew,Bestand,31.12.2026",
-        "Yew,Trial balance,2026",
-        "Yew,As of block,9000",
-        "Positions in M&G custody",
-        "Held in K Street",
-        "Account GL-000-12",
-    ] {
-        assert_eq!(amounts(read(title)), ["7"], "{title}");
-    }
-    for row in ["Yew,LEAD,2026", "Yew,Lead Coin,5", "Yew,LEAD,1.234.567", "Yew,LEAD,-5", "Yeww,CASH,2026"] {
-        assert_refused(read(row), 1, "above the header");
-    }
-    for title in ["Amounts in k", "in M USD", "in m of tokens", "USD'000", "M&G (in thousands)"] {
-        assert_refused(read(title), 1, "in full");
-    }
-}
-
-#[test]
 fn a_row_above_the_header_is_refused_though_its_address_is_cut_short() {
     assert_refused(funds(format!("Oak,{}\nfund,wallet\nOak,{OTHER}", &WALLET[..30])), 1, "above the header");
-}
-
-#[test]
-fn a_row_of_books_above_the_header_is_refused_and_a_title_is_not() {
-    let read = |above: &str| books(format!("Books\n{above}\nfund,token,amount\nYew,GOLD,7"));
-    for row in ["Yew,CASH,5", "yew,LEAD,(5)", "Yeww,cash,1.2E+21", "Yew,CASH,#N/A"] {
-        assert_refused(read(row), 2, "above the header");
-    }
-    for title in ["As of,block,60", "Yew,Books,March", "Total,,7", "Thousand Oaks", "Ten Millions Fund", "10,000 rows"]
-    {
-        assert_eq!(amounts(read(title)), ["7"], "{title}");
-    }
-}
-
-#[test]
-fn an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about() {
-    let skipped = |asked: &str, other: &str| {
-        let mut file = books(format!("fund,token,amount\nYew,GOLD,7\n{other},GOLD,1\nAlder and Birch,GOLD,2"))?;
-        file.skip_unlisted_beside(asked).map(|()| file.skipped_funds)
-    };
-    let slips = [("Oak Income", "Oak Incme"), ("Oak Income", "Oka Icnome"), ("Oak I", "Oak 1"), ("Oak I", "Oak l")];
-    for (asked, other) in slips.into_iter().chain([("Oak I", "Oak"), ("fund-0002", "fund-002"), ("Oak I", "#WORD!")]) {
-        assert_refused(skipped(asked, other), 3, "may be meant for");
-    }
-    for (asked, other) in [("Oak I", "Oak II"), ("fund-0002", "fund-0001"), ("Class A", "Class B"), ("Oak", "Elm")] {
-        assert_eq!(skipped(asked, other).unwrap(), [other, "Alder and Birch"]);
-    }
-    for other in ["Oak Income II", "Oak Income III", "Oak Income B", "Oak Income 2026"] {
-        assert_eq!(skipped("Oak Income", other).unwrap(), [other, "Alder and Birch"]);
-    }
-    for other in ["Oak Incme II", "Oak Income2", "Oak Incom E"] {
-        assert_refused(skipped("Oak Income", other), 3, "may be meant for");
-    }
-}
-
-#[test]
-fn a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund() {
-    let skips = |asked: &str, other: &str| {
-        books(format!("fund,token,amount\nYew,GOLD,7\n{other},GOLD,1")).unwrap().skip_unlisted_beside(asked)
-    };
-    for slip in ["fund-000l", "fund-00o1", "fund-O001", "fund-00x01", "fund-0001q"] {
-        assert_refused(skips("fund-0001", slip), 3, "may be meant for");
-    }
-    for slip in ["fund-0001.", "fund-0001*", "fund-0001 *", "fund-0001..", "fund-OO01", "fund-0O0l", "fund-OO02"] {
-        assert_eq!(skips("fund-0001", slip).is_ok(), slip == "fund-OO02", "{slip}");
-    }
-    for slip in ["'fund-0001'", "(fund-0001)", "fnud-0001.", "fnd-0001.", "fund-000l."] {
-        assert_refused(skips("fund-0001", slip), 3, "may be meant for");
-    }
-    assert_refused(skips("Oak I", "Oak I."), 3, "may be meant for");
-    for (asked, other) in [
-        ("fund-0001", "fund-0011"),
-        ("Class 1", "Class 1A"),
-        ("Class 1", "Class A"),
-        ("Oak 1", "Oak 10"),
-        ("Oak II", "Oak II A"),
-        ("Elm 1", "Elm 1 B"),
-        ("Class A", "Class A2"),
-        ("Class A", "Class B2"),
-        ("Class 1", "Class 2A"),
-        ("Oak I", "Oak II."),
-        ("Harbour", "Harbour (A)"),
-        ("Harbour", "Harbour Co."),
-    ] {
-        assert_eq!(skips(asked, other), Ok(()), "{other}");
-    }
-}
-
-#[test]
-fn a_scale_is_noticed_beside_a_currency() {
-    let read = |title: &str| books(format!("\"{title}\"\nfund,token,amount\nYew,GOLD,7"));
-    for title in [
-        "Amounts in USD thousands (unaudited)",
-        "ETH millions, unless otherwise stated",
-        "US$m",
-        "EUR bn",
-        "USD million-equivalent",
-        "Books, \u{20ac} Million rounded",
-        "Positions (USDm)",
-        "Bilanz in TEUR",
-    ] {
-        assert_refused(read(title), 1, "in full");
-    }
-    for title in
-        ["USDM positions", "TUSD and USDT", "USD M&G custody", "EUR March 2026", "Class M USD", "Schedule USD K-1"]
-    {
-        assert_eq!(amounts(read(title)), ["7"], "{title}");
-    }
-}
-
-#[test]
-fn a_short_scale_is_noticed_though_the_title_goes_on() {
-    for title in ["Amounts in $m, unless otherwise stated", "in $bn rounded", "(in k) audited", "in mn except prices"] {
-        assert_refused(books(format!("\"{title}\"\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
-    }
-}
-
-#[test]
-fn a_title_that_scales_the_amounts_is_refused() {
-    for title in ["Amounts in thousands", ",,(in MILLIONS)", "USD '000", "All figures in 000s", "Betr\u{e4}ge in Tsd."]
-    {
-        assert_refused(books(format!("Books\n{title}\nfund,token,amount\nYew,GOLD,7")), 2, "in full");
-    }
-}
-
-#[test]
-fn three_zeros_scale_the_amounts_above_the_header_and_below_it() {
-    for scale in ["'000", "\u{2019}000", "\u{a3}'000", "$000", "($'000)", "(000)", "000"] {
-        assert_refused(books(format!(",,{scale}\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
-        assert_refused(books(format!("fund,token,amount\n,,{scale}\nYew,GOLD,7")), 2, "in full");
-    }
-    for title in ["2026 \u{a3}'000", "31 Dec 2026 $000", "As at 31 December 2026 ($'000)", "\u{a3}'m", "US$\u{2019}bn"]
-    {
-        assert_refused(books(format!(",,{title}\nfund,token,amount\nYew,GOLD,7")), 1, "in full");
-    }
-    books("fund,token,amount\nYew,GOLD,7\nGlobal Bond EUR M Total,,7").unwrap();
-    books("Entity,000\nVersion v1.000\nfund,token,amount\nYew,GOLD,7000\nTotal,,7'000").unwrap();
 }
 
 #[test]
@@ -370,18 +230,6 @@ fn of_two_like_headings_only_the_named_one_is_ignored() {
     assert_refused(end("to_block", "to_block"), 1, "\"column 4\"");
     assert_eq!(end("to_block", "column 4"), Ok(Some(6000)));
     funds_with(format!("fund,wallet,Note,note\nOak,{WALLET},a,b"), &ignoring("note")).unwrap();
-}
-
-#[test]
-fn a_block_may_be_split_wherever_rows_leave_out_their_last_cells() {
-    let read = |rows: [&str; 2]| {
-        funds(format!("fund,wallet,from_block,to_block\nOak,{WALLET},{}\nOak,{OTHER},{}", rows[0], rows[1]))
-    };
-    assert_refused(read(["0", "1,100"]), 3, "split at its comma");
-    assert_refused(read(["1,100", "0"]), 2, "split at its comma");
-    for rows in [["0,", "1,100"], ["0", "\"1\",100"], ["0", "1,1000"]] {
-        read(rows).unwrap();
-    }
 }
 
 #[test]
@@ -401,29 +249,4 @@ fn lines_are_counted_whichever_endings_are_mixed() {
         assert_eq!(amounts(read(107)), ["100", "7"]);
         assert_refused(read(108), 5, "add up to 107");
     }
-}
-
-/// A spreadsheet saves 1234567890123456789 so, and the text is also that of a true amount.
-#[test]
-#[should_panic(expected = "the zeros were taken for digits")]
-fn known_issue_digits_that_a_spreadsheet_saved_as_zeros_are_not_noticed() {
-    let read = books_with("fund,token,amount\nYew,GOLD,1234567890123450000", &ignoring(""), Some(Unit::Base));
-    assert!(read.is_err(), "the zeros were taken for digits");
-}
-
-/// A sound file for the blocks 1 to 100 has the same bytes.
-#[test]
-#[should_panic(expected = "it was read as two columns")]
-fn known_issue_a_split_block_in_the_only_short_row_reads_as_two_columns() {
-    assert!(
-        funds(format!("fund,wallet,from_block,to_block\nOak,{WALLET},1,100")).is_err(),
-        "it was read as two columns"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the amount was read as it is written")]
-fn known_issue_a_title_that_scales_the_amounts_in_an_uncommon_wording_is_passed_over() {
-    let read = books("Importi in migliaia\nfund,token,amount\nYew,GOLD,7");
-    assert!(read.is_err(), "the amount was read as it is written");
 }

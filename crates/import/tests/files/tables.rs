@@ -189,7 +189,6 @@ fn a_number_that_spills_into_spare_columns_is_refused() {
     }
     assert_refused(funds(format!("fund,wallet,from_block,to_block\nA,{WALLET},1,500,")), 2, "split at its comma");
     assert_refused(funds(format!("fund,wallet,from_block,to_block\nA,{WALLET},41,050")), 2, "split at its comma");
-    funds(format!("fund,wallet,from_block,to_block\nA,{WALLET},1,500")).unwrap();
 }
 
 #[test]
@@ -231,6 +230,9 @@ fn a_token_loses_its_rule_only_when_the_file_says_so() {
 #[test]
 fn title_rows_are_listed_and_blank_ones_are_not() {
     let titled = format!("As of block 60\n,,\n\n,Unaudited\nfund,token,amount\nA,{WALLET},1\n");
-    assert_eq!(books(titled).unwrap().titles.listed().as_deref(), Some("1, 4"));
+    assert_eq!(
+        books_with(titled, &crate::naming("As of block 60|Unaudited"), None).unwrap().titles.listed().as_deref(),
+        Some("1, 4")
+    );
     assert_eq!(books(format!("\nfund,token,amount\nA,{WALLET},1\n")).unwrap().titles.listed(), None);
 }

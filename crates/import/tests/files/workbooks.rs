@@ -1,6 +1,6 @@
 //! Workbooks, written part by part so that a test says just what each cell holds.
 
-use crate::{WALLET, amounts, assert_refused, books, books_with, funds};
+use crate::{WALLET, amounts, assert_refused, books, books_with, funds, ignoring, naming};
 use import::{Options, Unit};
 use std::io::{Cursor, Write};
 use zip::{ZipWriter, write::SimpleFileOptions};
@@ -66,8 +66,9 @@ fn a_workbook_equals_its_csv() {
 |<c t="s"><v>0</v></c>|CASH|<c><f>2*3</f><v>6</v></c>
 |Yew|GOLD|1200000000000000000001
 |Total||#1.2E+21"#;
-    assert_eq!(books(of(rows)), books("Quarter end\nfund,token,amount\nYew,CASH,6\nYew,GOLD,1200000000000000000001"));
-    assert_eq!(amounts(books(of(rows))), ["6", "1200000000000000000001"]);
+    let read = |file: &[u8]| books_with(file, &naming("Quarter end"), None);
+    assert_eq!(read(&of(rows)), read(b"Quarter end\nfund,token,amount\nYew,CASH,6\nYew,GOLD,1200000000000000000001"));
+    assert_eq!(amounts(read(&of(rows))), ["6", "1200000000000000000001"]);
     let expected = funds(format!("fund,wallet,from_block,to_block\n7,{WALLET},,9")).unwrap();
     assert_eq!(funds(of(&format!("fund|wallet|from_block|to_block\n#7|{WALLET}||#9"))), Ok(expected));
 }
@@ -135,7 +136,7 @@ Yew|GOLD|<c><f t="shared" si="0"/><v>7</v></c>|<c s="1"><v>46000.5</v></c>"#;
     let merged = r#"<mergeCells count="1"><mergeCell ref="E1:F1"/></mergeCells>"#;
     let table = sheet(&rows.replacen("amount", "amount|note", 1));
     let sound = parts(&[format!(r#"<dimension ref="A1:D3"/>{table}{merged}"#)]);
-    let read = |parts: &[_]| books_with(zipped(parts), &crate::ignoring("note"), None);
+    let read = |parts: &[_]| books_with(zipped(parts), &ignoring("note"), None);
     assert_eq!(amounts(read(&sound)), ["6", "7"]);
     for (nth, (_, xml)) in sound.iter().enumerate() {
         let with = |xml: String| {
@@ -207,7 +208,8 @@ fn a_shared_string_needs_a_number() {
 #[test]
 fn a_hidden_row_of_the_table_is_refused() {
     let hiding = |sheets: &[String], line: u8| {
-        books(edited(sheets, &format!(r#"<row r="{line}">"#), &format!(r#"<row r="{line}" hidden="1">"#)))
+        let file = edited(sheets, &format!(r#"<row r="{line}">"#), &format!(r#"<row r="{line}" hidden="1">"#));
+        books_with(file, &naming("Title"), None)
     };
     let sheets = [sheet("a\nb\nc\nd\ne\nf"), sheet("Title\nfund|token|amount\nYew|CASH|#6\n\nYew|GOLD|#7")];
     assert_refused(hiding(&sheets, 5), 5, "hidden");
@@ -254,35 +256,23 @@ fn a_formulas_zero_is_no_result_in_a_workbook_that_is_saved_without_calculating(
 }
 
 #[test]
-fn a_formula_above_the_header_vouches_for_no_zero() {
-    let title = r#"Books|Yew|<c t="str"><f>A9</f><v>Draft</v></c>"#;
-    let sheets = [sheet(&format!("{title}\nfund|token|amount\nYew|CASH|<c><f>2*3</f><v>0</v></c>"))];
-    assert_refused(
-        books(edited(&sheets, "</sheets>", r#"</sheets><calcPr fullCalcOnLoad="1"/>"#)),
-        3,
-        "no saved result",
-    );
-}
-
-#[test]
-fn a_formulas_zero_is_a_result_only_if_its_column_has_another() {
-    for zero in ["<c><f>5-5</f><v>0</v></c>", r#"<c t="str"><f>5-5</f><v>0</v></c>"#] {
-        let read = |other: &str| {
-            let sheets = [sheet(&format!("fund|token|amount\nYew|CASH|{zero}\n{other}"))];
-            books(edited(&sheets, "</sheets>", r#"</sheets><calcPr fullCalcOnLoad="1"/>"#))
-        };
-        assert_eq!(amounts(read("Yew|GOLD|<c><f>3+4</f><v>7</v></c>")), ["0", "7"]);
-        assert_refused(read("Yew|GOLD|#7"), 2, "no saved result");
-        assert_refused(read(r#"||<c t="str"><f>A9</f><v xml:space="preserve"> </v></c>"#), 2, "no saved result");
-        assert_refused(read(r#"<c t="str"><f>A2</f><v>Yew</v></c>|GOLD|#7"#), 2, "no saved result");
+fn no_formula_is_read_from_a_workbook_that_is_yet_to_be_calculated() {
+    let good = [["Yew", "CASH", "#6", "#9", "cold"], ["Yew", "GOLD", "#7", "#9", "cold"]];
+    let file = |rows: [[&str; 5]; 2], calculation: &str| {
+        let sheets = [sheet(&format!("fund|token|amount|as_of|note\n{}", rows.map(|row| row.join("|")).join("\n")))];
+        books_with(edited(&sheets, "</sheets>", &format!("</sheets><calcPr {calculation}/>")), &ignoring("note"), None)
+    };
+    for calculation in [r#"fullCalcOnLoad="1""#, r#"calcMode="manual" calcOnSave="0""#, r#"calcCompleted="0""#] {
+        for (place, saved) in (0..5).flat_map(|place| ["0", "5", ""].map(|saved| (place, saved))) {
+            let (mut rows, formula) = (good, format!("<c><f>2*3</f><v>{saved}</v></c>"));
+            (rows[0][place], rows[1][2]) = (&formula, if place == 4 { "#7" } else { "<c><f>3+4</f><v>7</v></c>" });
+            match place {
+                4 => assert_eq!(amounts(file(rows, calculation)), ["6", "7"]),
+                _ => assert_refused(file(rows, calculation), 2, "recalculate it and save it"),
+            }
+        }
     }
-}
-
-/// The workbook asks for its formulas to be worked out, and only one of them has been.
-#[test]
-#[should_panic(expected = "2*3 was read as 0")]
-fn known_issue_a_formulas_unsaved_zero_is_believed_beside_a_saved_number() {
-    let sheets = [sheet("fund|token|amount\nYew|CASH|<c><f>2*3</f><v>0</v></c>\nYew|GOLD|<c><f>3+4</f><v>7</v></c>")];
-    let read = books(edited(&sheets, "</sheets>", r#"</sheets><calcPr fullCalcOnLoad="1"/>"#));
-    assert!(read.is_err() || amounts(read) != ["0", "7"], "2*3 was read as 0");
+    let mut calculated = good;
+    calculated[0][2] = "<c><f>5-5</f><v>0</v></c>";
+    assert_eq!(amounts(file(calculated, r#"calcId="191029""#)), ["0", "7"]);
 }

@@ -13,6 +13,9 @@ pub struct BooksOptions {
     /// The unit of the books' amounts [default: as they are written, unless that leaves a doubt]
     #[arg(long, requires = "books")]
     unit: Option<Unit>,
+    /// States that no spreadsheet has cut the amounts to 15 digits, so that a difference after those is a break
+    #[arg(long, requires = "books")]
+    exact_digits: bool,
     #[command(flatten)]
     file: Options,
 }
@@ -23,16 +26,23 @@ pub fn upload(path: &str, file: &Path, options: &Options) -> Result<Call> {
 
 fn upload_up_to(path: &str, file: &Path, options: &Options, most_bytes: usize) -> Result<Call> {
     let call = Call::post(path, read_up_to(file, most_bytes)?);
-    Ok(call.with("ignore_columns", ignored(options)).with("sheet", options.sheet.as_ref()))
+    Ok(said(options).into_iter().fold(call, |call, (name, value)| call.with(name, value)))
 }
 
-fn ignored(options: &Options) -> Option<String> {
-    (!options.ignore_columns.is_empty()).then(|| options.ignore_columns.join(","))
+/// Under the names that they have over HTTP.
+fn said(options: &Options) -> [(&'static str, Option<String>); 3] {
+    let joined = |list: &[String], between: char| (!list.is_empty()).then(|| list.join(&between.to_string()));
+    [
+        ("ignore_columns", joined(&options.ignore_columns, ',')),
+        ("ignore_text", joined(&options.ignore_text, Options::BETWEEN_TEXTS)),
+        ("sheet", options.sheet.clone()),
+    ]
 }
 
 impl BooksOptions {
     pub fn upload(&self, path: &str, books: &Path) -> Result<Call> {
-        Ok(upload_up_to(path, books, &self.file, MAX_BOOKS_BYTES)?.with("unit", self.unit))
+        let call = upload_up_to(path, books, &self.file, MAX_BOOKS_BYTES)?;
+        Ok(call.with("unit", self.unit).with("exact_digits", self.exact_digits.then_some(true)))
     }
 
     /// Puts the books into a SQL request.
@@ -42,8 +52,10 @@ impl BooksOptions {
             Err(other) => request["books_base64"] = BASE64_STANDARD.encode(other.as_bytes()).into(),
         }
         let unit = self.unit.map(|unit| unit.to_string());
-        request["books_options"] =
-            json!({"unit": unit, "ignore_columns": ignored(&self.file), "sheet": self.file.sheet});
+        request["books_options"] = json!({"unit": unit});
+        let exact = self.exact_digits.then_some(("exact_digits", json!(true)));
+        let said = said(&self.file).into_iter().filter_map(|(name, value)| Some((name, json!(value?))));
+        said.chain(exact).for_each(|(name, value)| request["books_options"][name] = value);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ use super::parts::{self, JSON};
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Upload, parse_json};
 use crate::node::Node;
+use crate::rows::Narrowed;
 use crate::sql_holdings::as_of;
 use axum::extract::State;
 use axum::http::{Uri, Version, header::CONTENT_TYPE};
@@ -71,7 +72,7 @@ struct SqlRequest {
     sql: String,
     /// The bound: a block, or a date or time with its zone. By default, W.
     #[schema(value_type = Option<Value>)]
-    at: Option<At>,
+    at: Option<serde_json::Value>,
     provisional: Option<bool>,
     #[schema(value_type = Option<Value>)]
     funds_version: Option<Pin>,
@@ -140,13 +141,18 @@ async fn sql(
         entry.rename(with_file(books_options.noted_on(&sql), books));
     }
     let mut unread = Unread::default();
+    let written = at.as_ref().and_then(serde_json::Value::as_str);
+    let at = at.clone().map(At::try_from).transpose()?;
     let ask = Ask { at, provisional: provisional.unwrap_or(false), ..caller.ask() };
     let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
     let (ask, books) =
         match books.map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file))).transpose()? {
             Some(file) => {
                 unread = Unread::of(&file);
-                (dated_in_unit(&node, &caller, ask, &file).await?, Some(block_in_place(|| books_table(file.books))?))
+                (
+                    dated_in_unit(&node, &caller, ask, written, &file).await?,
+                    Some(block_in_place(|| books_table(file.books))?),
+                )
             }
             None => (ask, None),
         };
@@ -161,6 +167,18 @@ async fn sql(
     };
     let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
     Ok(unread.noted_on(bounded(stamp, export.send(content_type))))
+}
+
+/// A page, which says so if its list is of one token, or starts after block 0.
+fn stamped_page(bound: &Bound, cursor: &Cursor, page: impl Serialize) -> Result<Response> {
+    #[derive(Serialize)]
+    struct Page<T> {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        narrowed: Option<Narrowed>,
+        #[serde(flatten)]
+        page: T,
+    }
+    stamped(bound, Page { narrowed: Narrowed::by(cursor), page })
 }
 
 fn books_table(books: Books) -> Result<Extra> {
@@ -221,7 +239,7 @@ async fn get_holdings(
 async fn holdings_by_wallet(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     let (bound, cursor) = question.page_by_wallet(&node, &caller).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-    stamped(&bound, node.holdings.holdings_by_wallet(&as_of(&bound), &cursor, limit).await?)
+    stamped_page(&bound, &cursor, node.holdings.holdings_by_wallet(&as_of(&bound), &cursor, limit).await?)
 }
 
 /// A roll-forward from `after` through `at`: of each token, of one `token`, or a page if there is a `limit` or a `cursor`.
@@ -287,7 +305,7 @@ async fn movements(
     let (bound, cursor) = question.page(&node, &caller).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
     pass.memory().try_take(limit.min(MAX_PAGE_ROWS) * MOVEMENT_BYTES)?;
-    stamped(&bound, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
+    stamped_page(&bound, &cursor, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
 }
 
 /// A page of the events behind the mark `unexplained`: those that name a fund or wallet, those of a token, or both.
@@ -299,7 +317,7 @@ async fn movements(
 async fn unexplained(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     let (bound, cursor) = question.page(&node, &caller).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-    stamped(&bound, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
+    stamped_page(&bound, &cursor, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
 }
 
 #[derive(Serialize)]

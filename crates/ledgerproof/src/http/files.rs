@@ -9,9 +9,9 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::{Uri, request::Parts};
 use axum::response::{IntoResponse, Response};
 use corvid::Height;
-use holdings::{Books, HoldingsError, Reconciliation};
-use import::{AsOfHeading, BooksFile, ImportError, Input, Lists, TitleLines, Unit, UnitCheck};
-use jiff::civil::Date;
+use holdings::{HoldingsError, Reconciliation};
+use import::{AsOfHeading, BooksFile, DigitsCheck, ImportError, Input, Lists, TitleLines, Unit, UnitCheck};
+use jiff::{civil::Date, fmt::temporal::Pieces};
 use ledger::IngestLog;
 use query::{Ask, At, Bound};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -27,12 +27,17 @@ const FUNDS_IN_A_HINT: usize = 5;
 pub struct FileParams {
     /// Headings of columns that are only notes, with commas between. Any other unknown column is refused.
     ignore_columns: Option<String>,
+    /// Titles and other text outside the table that change nothing, with `|` between. A refusal spells them out.
+    ignore_text: Option<String>,
     /// The sheet of a workbook. By default, the only one that has the table.
     sheet: Option<String>,
     /// For books: whether amounts are in `base` units or whole `tokens`. Without it, a unit in doubt is refused.
     #[param(value_type = Option<String>)]
     #[schema(value_type = Option<String>)]
     unit: Option<Unit>,
+    /// For books: no spreadsheet has cut the amounts to 15 digits, so a difference after those is a break.
+    #[serde(default)]
+    exact_digits: bool,
 }
 
 /// A query string that has [`FileParams`] beside the parameters `T`.
@@ -44,7 +49,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for WithFileParams<T> {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         super::taken::check(parts)?;
         // A struct that refuses unknown fields cannot have another flattened into it.
-        let is_of_file = |pair: &&str| matches!(pair.split('=').next(), Some("ignore_columns" | "sheet" | "unit"));
+        let is_of_file = |pair: &&str| {
+            matches!(pair.split('=').next(), Some("ignore_columns" | "ignore_text" | "sheet" | "unit" | "exact_digits"))
+        };
         let (of_file, others): (Vec<_>, Vec<_>) = parts.uri.query().unwrap_or("").split('&').partition(is_of_file);
         let uri = |pairs: Vec<&str>| format!("/?{}", pairs.join("&")).parse::<Uri>().map_err(ApiError::invalid);
         Ok(Self(Query::try_from_uri(&uri(others)?)?.0, Query::try_from_uri(&uri(of_file)?)?.0))
@@ -64,14 +71,33 @@ impl HasBooks for Input<'_> {
 
 impl FileParams {
     pub fn options(&self) -> import::Options {
-        let ignore_columns = self.ignore_columns.iter().flat_map(|list| list.split(',')).map(Into::into).collect();
-        import::Options { ignore_columns, sheet: self.sheet.clone() }
+        let split = |list: &Option<String>, between: char| {
+            list.iter().flat_map(|list| list.split_terminator(between)).map(Into::into).collect()
+        };
+        import::Options {
+            ignore_columns: split(&self.ignore_columns, ','),
+            ignore_text: split(&self.ignore_text, import::Options::BETWEEN_TEXTS),
+            sheet: self.sheet.clone(),
+            chain_length: None,
+        }
+    }
+
+    /// The same for a file that names blocks of the chain in `log`.
+    pub fn options_for(&self, log: &IngestLog) -> import::Options {
+        import::Options { chain_length: log.settled_tip().map(|tip| tip.end()), ..self.options() }
     }
 
     /// How the query log names a request, with what the user said of its file.
     pub fn noted_on(&self, request: &str) -> String {
         let unit = self.unit.map(|unit| unit.to_string());
-        let said = [("ignore_columns", &self.ignore_columns), ("sheet", &self.sheet), ("unit", &unit)];
+        let exact = self.exact_digits.then(|| true.to_string());
+        let said = [
+            ("ignore_columns", &self.ignore_columns),
+            ("ignore_text", &self.ignore_text),
+            ("sheet", &self.sheet),
+            ("unit", &unit),
+            ("exact_digits", &exact),
+        ];
         let said = said.into_iter().filter_map(|(name, value)| Some(format!(" ({name} {:?})", value.as_ref()?)));
         std::iter::once(request.to_owned()).chain(said).collect()
     }
@@ -86,6 +112,9 @@ impl FileParams {
         let tokens_version = ask.tokens_version.unwrap_or(view.tokens.version);
         let lists = Lists { funds: &funds, tokens: &view.tokens, tokens_version };
         let mut file = block_in_place(|| file.read(self, lists))?;
+        if self.exact_digits {
+            file.digits = DigitsCheck::default();
+        }
         let check = |name: &str| {
             caller.check_fund(name)?;
             let unknown = || HoldingsError::UnknownFund { name: name.into(), version };
@@ -94,7 +123,7 @@ impl FileParams {
         fund.map(check).transpose()?;
         // To let only a registered fund's rows pass would tell a limited caller which funds there are.
         if let Some(fund) = fund.filter(|_| caller.user.funds.is_some()) {
-            file.skip_unlisted_beside(fund)?;
+            file.skip_unlisted_beside(fund, &self.options())?;
         }
         // A misspelt fund's rows would be lost, and a total under a label such as `Total` would be counted twice.
         if let Some((name, line)) = file.unlisted_funds.iter().min_by_key(|&(_, line)| line) {
@@ -145,15 +174,25 @@ impl Unread {
     }
 }
 
-/// Bounds a question by the `as_of` of its books. If it has a bound of its own, they must come to the same block.
-pub async fn dated(node: &Node, caller: &Caller, ask: Ask, file: &BooksFile) -> Result<Ask> {
+/// Bounds a question by the `as_of` of its books. If it has a bound of its own, they must come to the same block. `at` is
+/// that bound as the user wrote it.
+pub async fn dated(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, file: &BooksFile) -> Result<Ask> {
     let Some(as_of) = &file.as_of else { return Ok(ask) };
     let refuse = |cause: String| {
-        let advice = "or give the bound yourself (--at) and have the column ignored (--ignore-columns)";
+        let advice =
+            "or give the bound yourself (--at), and if that differs have the column ignored (--ignore-columns)";
         ApiError::invalid(format!("the books' as_of is {as_of:?}, {cause}, {advice}"))
     };
-    let unread = |_| refuse("which is no block, and no date or time with its zone: write it as in 2026-12-31Z".into());
-    let of_books = Ask { at: Some(as_of.parse::<At>().map_err(unread)?), ..ask };
+    if let (None, Some(doubt)) = (ask.at, &file.as_of_doubt) {
+        return Err(doubt.clone().into());
+    }
+    if at.is_some_and(|at| adds_a_zone(at, as_of)) {
+        return Ok(ask);
+    }
+    // Beside a block, the zone decides nothing: it only has to be one in which the two agree.
+    let in_utc = || format!("{as_of}Z").parse().ok().filter(|_| matches!(ask.at, Some(At::Block(_))));
+    let unread = || refuse("which is no block, and no date or time with its zone: write it as in 2026-12-31Z".into());
+    let of_books = Ask { at: Some(as_of.parse::<At>().ok().or_else(in_utc).ok_or_else(unread)?), ..ask };
     if let (None, Some(At::Block(number))) = (ask.at, of_books.at)
         && may_be_a_date(number, file.as_of_heading, &caller.view.log)
     {
@@ -173,6 +212,23 @@ pub async fn dated(node: &Node, caller: &Caller, ask: Ask, file: &BooksFile) -> 
     }
 }
 
+/// Whether `as_of` is a date or time with no zone, as a spreadsheet holds it, and `at` is the same with one.
+fn adds_a_zone(at: &str, as_of: &str) -> bool {
+    let (Ok(at), Ok(as_of)) = (Pieces::parse(without_zone(at)), Pieces::parse(as_of)) else { return false };
+    let has_zone = as_of.offset().is_some() || as_of.time_zone_annotation().is_some();
+    !has_zone && as_of.date() == at.date() && as_of.time().is_none_or(|time| at.time() == Some(time))
+}
+
+/// The date that a bound starts with, and its time if it has one.
+fn without_zone(at: &str) -> &str {
+    let Some((date, rest)) = at.trim().split_at_checked("2026-12-31".len()).filter(|it| it.0.contains('-')) else {
+        return "";
+    };
+    let clock = rest.strip_prefix(['T', 't', ' ']).unwrap_or("");
+    let length = clock.find(|c: char| !c.is_ascii_digit() && !":.".contains(c)).unwrap_or(clock.len());
+    if length == 0 { date } else { &at.trim()[..date.len() + 1 + length] }
+}
+
 /// Under a heading that does not tell, whether `number` is a day of the chain's life or of the year after W, written as
 /// 20261231 or counted as spreadsheets do.
 fn may_be_a_date(number: Height, heading: AsOfHeading, log: &IngestLog) -> bool {
@@ -190,28 +246,30 @@ fn may_be_a_date(number: Height, heading: AsOfHeading, log: &IngestLog) -> bool 
     [number.checked_sub(EPOCH_DAY), of_digits].into_iter().flatten().any(|day| days.contains(&day))
 }
 
-/// Compares books with the chain, unless that shows that they are not in the unit that was assumed.
+/// Compares books with the chain, unless that shows that they are not in the unit that was assumed, or have lost digits.
 pub async fn compare(
     node: &Node,
     caller: &Caller,
     ask: Ask,
-    books: Books,
-    assumed: Option<Unit>,
+    file: &BooksFile,
     memory: &Account,
 ) -> Result<(Bound, Reconciliation)> {
     let bound = Bound::resolve(caller.view.clone(), &*node.store, ask).await?;
-    let unit = assumed.map(|unit| block_in_place(|| UnitCheck::new(unit, &books)));
-    let result = node.holdings.reconcile(&as_of(&bound), books, memory).await?;
-    unit.map_or(Ok(()), |unit| block_in_place(|| unit.judge(&result.breaks)))?;
+    let result = node.holdings.reconcile(&as_of(&bound), file.books.clone(), memory).await?;
+    if !result.breaks.is_empty() {
+        block_in_place(|| {
+            file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(&result.breaks))?;
+            file.digits.judge(&result.breaks)
+        })?;
+    }
     Ok((bound, result))
 }
 
-/// The bound of a SQL query with books, whose unit is checked as a reconciliation would check it.
-pub async fn dated_in_unit(node: &Node, caller: &Caller, ask: Ask, file: &BooksFile) -> Result<Ask> {
-    let ask = dated(node, caller, ask, file).await?;
-    if file.assumed_unit.is_some() {
-        let memory = node.engine.memory(&caller.user.name).for_request();
-        compare(node, caller, ask, file.books.clone(), file.assumed_unit, &memory).await?;
+/// The bound of a SQL query with books, which are checked as a reconciliation would check them.
+pub async fn dated_in_unit(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, file: &BooksFile) -> Result<Ask> {
+    let ask = dated(node, caller, ask, at, file).await?;
+    if file.assumed_unit.is_some() || file.digits.is_needed() {
+        compare(node, caller, ask, file, &node.engine.memory(&caller.user.name).for_request()).await?;
     }
     Ok(ask)
 }

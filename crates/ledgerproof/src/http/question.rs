@@ -93,8 +93,9 @@ impl Question {
         file: BooksFile,
         memory: &admission::Account,
     ) -> Result<(Bound, Reconciliation)> {
-        let ask = dated(node, caller, self.ask(caller, self.at.as_deref().map(str::parse).transpose()?), &file).await?;
-        let (bound, mut result) = compare(node, caller, ask, file.books, file.assumed_unit, memory).await?;
+        let at = self.at.as_deref();
+        let ask = dated(node, caller, self.ask(caller, at.map(str::parse).transpose()?), at, &file).await?;
+        let (bound, mut result) = compare(node, caller, ask, &file, memory).await?;
         result.not_in_books.retain(|fund| self.fund.is_none() && caller.user.may_see(fund));
         Ok((bound, result))
     }

@@ -72,7 +72,7 @@ async fn import_funds(
     Params(params): Params<FileParams>,
     Upload(change, file): Upload<Change>,
 ) -> Result<Response> {
-    let options = params.options();
+    let options = params.options_for(&change.view.log);
     let (import, titles) = block_in_place(|| import::funds(&file, &options, &change.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
     let request = with_file(params.noted_on("import funds"), &file);

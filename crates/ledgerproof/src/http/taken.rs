@@ -11,7 +11,7 @@ pub fn left_out(method: &Method, path: &str) -> &'static [&'static str] {
         "/v1/holdings/wallets" => &["wallet", "after"],
         "/v1/reconcile" => &["wallet", "after", "token", "cursor", "limit"],
         "/v1/certificate" if method == Method::POST => &["wallet", "kind", "after"],
-        "/v1/funds" | "/v1/tokens" => &["unit"],
+        "/v1/funds" | "/v1/tokens" => &["unit", "exact_digits"],
         "/v1/console/balances" | "/v1/console/movements.csv" => &["cursor", "limit"],
         "/v1/console/wallets.csv" => &["wallet", "after", "cursor", "limit"],
         _ => &[],

@@ -62,6 +62,10 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     let dated = |as_of: &str| headed("as_of", as_of);
     let day = "select time::date - date '1899-12-30', replace(time::date::text, '-', '') from blocks where block = 200";
     let (serial, digits): (u64, String) = serde_json::from_value(world.client().rows(day).await?[0].take())?;
+    let moment = "select to_char(time + interval '1 hour', 'YYYY-MM-DD HH24:MI:SS.MS') from blocks where block = 200";
+    let local: String = serde_json::from_value(world.client().rows(moment).await?[0][0].take())?;
+    let titled = format!("Quarter end\n\nAs of block 60\nfund,token,amount\nOak I,{CASH},2500000000");
+    let title = ["--ignore-text", "Quarter end|As of block 60"];
     let of_cash = |amount: &str| format!("fund,token,amount\nOak I,{CASH},{amount}").into_bytes();
     let noted = "\u{feff}Fund Name\tSymbol\tBalance\tNote\nOak\u{a0}I\tCASH\t2.500,00\tx\nTotal\t\t2.500";
     let noted: Vec<u8> = noted.encode_utf16().flat_map(u16::to_le_bytes).collect();
@@ -71,6 +75,8 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
         (&headed("As Of Date", "200"), &["--at", "200"]),
         (&headed("As Of Block", "200"), &[]),
         (&dated("last year"), &["--at", "200", "--ignore-columns", "as_of"]),
+        (&headed("As Of Date", &local), &["--at", &format!("{local}+01:00")]),
+        (&titled.clone().into(), &["--at", "200", title[0], title[1]]),
         (&of_cash("2500"), &["--at", "200", "--unit", "tokens"]),
         (&noted, &["--at", "200", "--unit", "tokens", "--ignore-columns", "note"]),
     ] {
@@ -81,6 +87,9 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     for (books, options, cause) in [
         (&dated("200"), &["--at", "300"][..], "but block 300 was asked for"),
         (&dated("2026-12-31"), &[], "with its zone"),
+        (&dated("2025-03-31"), &["--at", "2025-03-30Z"], "with its zone"),
+        (&titled.clone().into(), &[], "line 1: \"Quarter end\" is not read"),
+        (&b"fund,token,amount,as_of\nOak I,CASH,2,500".into(), &[], "line 2: amount 2,500 may be one number"),
         (&dated("99999999"), &[], "[past_watermark]"),
         (&headed("As Of Date", "200"), &[], "may be a date"),
         (&dated(&serial.to_string()), &[], "may be a date"),
@@ -100,7 +109,6 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     std::fs::write(&books, of_cash("2500"))?;
     assert_refused(cli(admin, &["reconcile", text(&books), "--unit", "base"]).await, "Breaks: 1.");
     assert_refused(cli(admin, &["reconcile", text(&books), "--fund", other]).await, "no row of the fund");
-    let titled = format!("Quarter end\n\nAs of block 60\nfund,token,amount\nOak I,{CASH},2500000000");
     let (titled, list) = (world.turn.site.write("titled.csv", &titled)?, format!("a\n\nb\nfund,wallet\nElm,{WALLET}"));
     let list = world.turn.site.write("titled-list.csv", &list)?;
     for command in [
@@ -110,12 +118,41 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
         &["funds", "import", text(&list)],
     ] {
         let mut product = std::process::Command::new(&world.turn.site.binary);
-        let output = product.args(command).args(["--url", world.client().url(), "--token", &admin.token]).output()?;
+        let output = product
+            .args(command)
+            .args(title)
+            .args(["--url", world.client().url(), "--token", &admin.token])
+            .output()?;
         let notes = String::from_utf8(output.stderr)?;
         assert!(output.status.success() && notes.contains("were not read: 1, 3"), "{command:?}: {notes}");
     }
     let certify = ["certify", other, "--books", text(&books), "--out", text(&out)];
     assert_refused(cli(admin, &certify).await, "no row of the fund");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_only_the_chain_shows_to_read_two_ways_is_refused() -> Result<()> {
+    let world = oak().await?;
+    let admin = &world.cluster.manifest;
+    let import = async |blocks: &str| {
+        let list = format!("fund,wallet,from_block,to_block\nElm,{WALLET},{blocks}");
+        cli(admin, &["funds", "import", text(&world.turn.site.write("list.csv", &list)?)]).await
+    };
+    assert_refused(import("1,100").await, "line 2: from_block 1,100 may be one number");
+    import("900,950").await?;
+
+    let at = (world.chain.history_end() - 1).to_string();
+    let largest = "select fund, token, amount from fund_balances(null) order by 3 desc limit 1";
+    let whale = cli(admin, &["sql", largest, "--at", &at]).await?["rows"].take();
+    let [fund, token, amount]: [String; 3] = serde_json::from_value(whale[0].clone())?;
+    let cut = format!("fund,token,amount\n{fund},{token},{:0<1$}", &amount[..15], amount.len());
+    for answer in on_every_path(&world, cut.as_bytes(), &["--at", &at, "--unit", "base"]).await? {
+        assert_refused(answer, "may have saved the others as zeros");
+    }
+    let file = world.turn.site.write("cut.csv", &cut)?;
+    assert_refused(cli(admin, &["reconcile", text(&file), "--at", &at, "--exact-digits"]).await, "Breaks: ");
+    cli(admin, &["sql", "select * from books", "--books", text(&file), "--at", &at, "--exact-digits"]).await?;
     Ok(())
 }
 

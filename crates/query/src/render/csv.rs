@@ -15,8 +15,13 @@ pub struct Csv {
 
 impl Csv {
     pub fn new(columns: impl IntoIterator<Item = impl AsRef<str>>, bound: Option<Stamp>) -> Self {
+        Self::narrowed(columns, bound, "")
+    }
+
+    /// The same for part of a list. The heading says which, or a file with few rows would pass for the whole.
+    pub fn narrowed(columns: impl IntoIterator<Item = impl AsRef<str>>, bound: Option<Stamp>, part: &str) -> Self {
         let mut csv = Self { out: String::new(), has_bound: bound.is_some() };
-        csv.write(columns, bound.map(heading).as_deref());
+        csv.write(columns, bound.map(|bound| heading(bound, part)).as_deref());
         csv
     }
 
@@ -44,12 +49,12 @@ impl Csv {
     }
 }
 
-fn heading(bound: Stamp) -> String {
+fn heading(bound: Stamp, part: &str) -> String {
     let standing = if bound.certified { "certified" } else { "provisional" };
     let block =
         bound.block.zip(bound.block_hash).map_or("no block".into(), |(block, hash)| format!("block {block} {hash}"));
     format!(
-        "{standing} at {block} (funds version {}; decoder version {}) [{}]",
+        "{standing} at {block} (funds version {}; decoder version {}{part}) [{}]",
         bound.funds_version,
         bound.decoder_version,
         bound.pins()
