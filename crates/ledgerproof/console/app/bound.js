@@ -144,10 +144,14 @@ function listsWarning(stamp) {
 }
 
 /** @type {(answer: Answer) => Child} */
-function unexplainedWarning({ unexplained: { wallet_events: events, tokens }, block, certified }) {
+function unexplainedWarning(answer) {
+  const { wallet_events: events, tokens } = answer.unexplained;
   if (!events && !tokens) return null;
-  const { fund, wallet } = askedParams();
-  const list = subjectHref({ fund, wallet, tab: "unexplained", at: block, provisional: !certified });
+  const { fund, wallet, tab, token: asked } = askedParams();
+  // The chart's answer is of every token, whichever is drawn.
+  const token = tab === "chart" || tab === "reconcile" ? undefined : asked;
+  const [at, provisional, lists] = [answer.block, !answer.certified, listsOf(answer)];
+  const list = subjectHref({ fund, wallet, token, tab: "unexplained", at, provisional, lists });
   return notice(
     "warning",
     "Events that are in no balance may have moved one",
@@ -155,7 +159,7 @@ function unexplainedWarning({ unexplained: { wallet_events: events, tokens }, bl
       h(
         "p",
         {},
-        `These wallets are named in ${plural(events, "unexplained event")}. `,
+        `These wallets are named in ${plural(events, "unexplained event")}${token ? " of this token" : ""}. `,
         fund || wallet ? h("a", { href: list }, "List them") : "Each fund’s page lists its own.",
       ),
     tokens > 0 && `‡ marks ${plural(tokens, "token")} with unexplained events, and leads to them.`,

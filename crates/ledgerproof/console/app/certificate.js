@@ -64,7 +64,9 @@ export function certificateTools(stamp, kind, { params, body, signal: page, toke
   const buttons = h(
     "div",
     { class: "buttons" },
-    token && h("span", { class: "muted" }, "The certificate covers every token, not only this one."),
+    token
+      ? h("span", { class: "muted" }, "The certificate covers every token, not only this one.")
+      : h("span", { class: "muted while-searched" }, "The certificate covers every token, whatever the search."),
     button("Download certificate", () => load(outcome, page, download)),
     button("Print certificate", () => load(outcome, page, print)),
   );

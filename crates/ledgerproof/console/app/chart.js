@@ -16,11 +16,19 @@ const QUARTERS = [0, 1, 2, 3, 4];
 
 /** @type {Tab} */
 export function chartTab(panel, { fund, wallet, at, after, token, provisional }, page) {
+  /** @type {(stamp: Stamp, signal: AbortSignal) => Promise<Token[]>} Those that were held at some time in the period. */
+  async function earlierTokens(stamp, signal) {
+    const params = { fund, wallet, after, provisional, limit: MOST_TOKENS, ...pinned(stamp) };
+    /** @type {{ lines: Line[] }} */
+    const { lines } = await get("statement", { params, signal });
+    return lines;
+  }
+
   load(panel, page, async (signal) => {
     /** @type {Holdings} */
     const answer = await get("holdings", { params: { fund, wallet, at, provisional, limit: MOST_TOKENS }, signal });
     /** @type {Token[]} */
-    const tokens = bySymbol(answer.holdings);
+    const tokens = bySymbol(answer.holdings.length ? answer.holdings : await earlierTokens(answer, signal));
     let first = tokens.find((held) => held.token === token);
     if (token && !first) {
       // It may be named by its symbol, be past the first page, or not be held at the end.
@@ -32,15 +40,23 @@ export function chartTab(panel, { fund, wallet, at, after, token, provisional },
     }
     const nameOf = (/** @type {Token} */ held) =>
       `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}`;
-    if (!tokens.length) return bounded(answer, empty("Nothing is held at this block."));
-    const choice = h("select", { class: "wide", change: () => draw() });
+    if (!tokens.length) return bounded(answer, empty("Nothing was held in this period."));
+    const choice = h("select", { class: "wide", change: () => draw(true) });
     for (const held of tokens)
-      choice.add(new Option("amount" in held ? nameOf(held) : held.token, held.token, false, held === first));
+      choice.add(
+        new Option(
+          "amount" in held || "closing" in held ? nameOf(held) : held.token,
+          held.token,
+          false,
+          held === first,
+        ),
+      );
     const [figure, movements] = [h("div"), h("a", {}, "See its movements →")];
 
-    function draw() {
+    /** @param {boolean} isChosen By the user, so that the other tabs keep to it. */
+    function draw(isChosen) {
       const [chosen, option] = [tokens[choice.selectedIndex], choice.selectedOptions[0]];
-      amend({ token: chosen.token });
+      if (isChosen) amend({ token: chosen.token });
       movements.href = tabHref(answer, "movements", { token: chosen.token });
       load(figure, signal, async (signal) => {
         const params = { fund, wallet, after, provisional, token: chosen.token, ...pinned(answer) };
@@ -54,7 +70,7 @@ export function chartTab(panel, { fund, wallet, at, after, token, provisional },
       });
     }
 
-    draw();
+    draw(Boolean(token));
     const partial = `The choice and the warnings cover the first ${count(MOST_TOKENS)} tokens. Holdings leads to the chart of any.`;
     return bounded(
       answer,

@@ -53,7 +53,7 @@ export function gapsPage(main, params, page) {
     const gap =
       gaps.find((gap) => isNamed && gapLink(gap) === location.hash) ??
       gaps.find((gap) => gap.last_block >= block && (!isNamed || gap.block <= block));
-    refresh(detail, ...(gap ? describe(gap) : [isNamed && !next && closed(params)]));
+    refresh(detail, ...(gap ? describe(gap) : [isNamed && !next && (await closed(params, signal))]));
     refresh(more, next && `These are the first ${count(LISTED_GAPS)}. The SQL table “gaps” has all of them.`);
     list.update(gaps);
   });
@@ -74,13 +74,16 @@ function describe(gap) {
   ];
 }
 
-/** @type {(params: URLSearchParams) => HTMLElement} */
-function closed(params) {
+/** @type {(params: URLSearchParams, signal: AbortSignal) => Promise<HTMLElement>} */
+async function closed(params, signal) {
+  /** @type {{ block: number | null }} */
+  const watermark = await get("watermark", { signal });
   const block = Number(params.get("block"));
   const inTransaction = params.has("tx") ? ` and tx_index = ${Number(params.get("tx"))}` : "";
+  const provisional = block > (watermark.block ?? -1);
   const link = h(
     "a",
-    { href: href("sql", { q: `select * from events\nwhere block = ${block}${inTransaction}` }) },
+    { href: href("sql", { q: `select * from events\nwhere block = ${block}${inTransaction}`, provisional }) },
     "See the events in SQL →",
   );
   return notice("good", `That gap in block ${count(block)} is not open now`, link);

@@ -22,7 +22,7 @@ export function holdingsTab(panel, question, page) {
   const { fund, wallet, at, token } = question;
   tokenPages(panel, { call: "holdings", name: "holdings" }, question, page, ({ answer, rows, extent }, signal) => {
     const { buttons, outcome } = certificateTools(answer, "holdings", { params: { fund, wallet, at }, signal, token });
-    const none = "Nothing is held at this block.";
+    const none = `${token ? "None of this token" : "Nothing"} is held at this block.`;
     const table = pagedTable({
       name: "holdings",
       columns: columns(answer),

@@ -7,10 +7,10 @@ import { shortHex } from "./values.js";
 /** @type {(params: Params) => string} The page of the fund or of the address that `params` name. */
 export const subjectHref = (params) => href(params.wallet ? "wallet" : "fund", params);
 
-/** @type {(stamp: Stamp, tab: string, params: Params) => string} Another tab, with W pinned to the block shown. */
+/** @type {(stamp: Stamp, tab: string, params: Params) => string} Another tab, with W pinned to the block shown, and the lists that it rests on. */
 export function tabHref(stamp, tab, params) {
   const { at = stamp.block, ...question } = askedParams();
-  return subjectHref({ ...question, at, tab, ...params });
+  return subjectHref({ ...question, at, tab, lists: listsOf(stamp), ...params });
 }
 
 /** @type {(stamp: Stamp) => string} A link carries these versions, so that its page can tell if they have changed. */
@@ -19,7 +19,7 @@ export const listsOf = (stamp) => `${stamp.funds_version}.${stamp.tokens_version
 /** @type {(stamp: Stamp, row: Token & { fund?: string }) => HTMLElement} */
 export function behind(stamp, { token, fund = askedParams().fund }) {
   const link = (/** @type {string} */ tab) =>
-    h("a", { href: tabHref(stamp, tab, { fund, token, after: null, lists: listsOf(stamp) }) }, `Its ${tab}`);
+    h("a", { href: tabHref(stamp, tab, { fund, token, after: null }) }, `Its ${tab}`);
   return h("span", { class: "links" }, link("movements"), fund !== undefined && link("wallets"));
 }
 

@@ -26,6 +26,7 @@ const LIST = {
   name: "movements",
   columns,
   none: "Nothing moved in this period.",
+  noneOfToken: "None of this token moved in this period.",
   file: "movements.csv",
 };
 

@@ -38,6 +38,16 @@ function addWarnings(answer, earlier) {
 }
 
 /**
+ * One token's warnings are those of its holding, so that every tab gives the same.
+ * @type {(known: Stamp | undefined, stamp: Stamp, question: Question, signal: AbortSignal) => Promise<object>}
+ */
+async function warningsOfToken(known, stamp, { fund, wallet, token, provisional }, signal) {
+  const params = { fund, wallet, token, provisional, ...pinned(stamp) };
+  const { undecoded, unexplained } = /** @type {Answer} */ (known ?? (await get("holdings", { params, signal })));
+  return { undecoded, unexplained };
+}
+
+/**
  * Shows one page at a time, as `draw` draws it.
  * @param {HTMLElement} panel
  * @param {{ call: string, name: string, limit?: number, labels: string[], addsUp?: boolean }} list `name` is the field with
@@ -57,7 +67,9 @@ function inPages(panel, { call, name, limit, labels, addsUp }, question, page, d
     while (!pages[nth]) {
       /** @type {Fetched["answer"]} */
       const answer = await get(call, { params: { ...params, limit }, signal });
-      if (earlier && addsUp) addWarnings(answer, earlier);
+      if (addsUp && question.token && (question.fund || question.wallet))
+        Object.assign(answer, await warningsOfToken(earlier, answer, question, signal));
+      else if (earlier && addsUp) addWarnings(answer, earlier);
       earlier = answer;
       if (answer[name].length || !answer.next) pages[nth] = { answer, rows: answer[name] };
       params = { cursor: answer.next };
@@ -102,23 +114,26 @@ function onlyToken(stamp, { fund, wallet, token }) {
  * A list that is read a screenful at a time. `file` names its export, if it has one.
  * @template Row
  * @param {HTMLElement} panel
- * @param {{ call: string, name: string, columns: (stamp: Stamp) => Column<Row>[], none: string, file?: string }} list
+ * @param {{ call: string, name: string, columns: (stamp: Stamp) => Column<Row>[], none: string, noneOfToken: string,
+ *   file?: string }} list
  * @param {Question} question
  * @param {AbortSignal} page
  */
-export function cursorPages(panel, { call, name, columns, none, file }, question, page) {
+export function cursorPages(panel, { call, name, columns, none, noneOfToken, file }, question, page) {
   const list = { call, name, limit: PAGE_ROWS, labels: ["Previous", "Next"], addsUp: true };
   inPages(panel, list, question, page, ({ answer, rows, before, turns }, shown) => {
     const outcome = h("div", { class: "outcome" });
     async function exportAll(/** @type {AbortSignal} */ signal) {
       const whole = await getFile(`console/${file}`, { params: { ...question, ...pinned(answer) }, signal });
-      return saveExport(whole, `${question.fund ?? question.wallet}-${answer.block}-${file}`, answer);
+      const { fund, wallet, token, after } = question;
+      const parts = [fund ?? wallet, token, after && `after-${after}`, String(answer.block), file];
+      return saveExport(whole, parts.filter(Boolean).join("-"), answer);
     }
     const position = h("span", {}, rows.length > 0 && `${capital(name)} ${span(before + 1, before + rows.length)}`);
     const exporting = file && button("Export CSV", () => load(outcome, shown, exportAll));
     const found = rows.length
       ? table(name, columns(answer), rows)
-      : empty(before ? `There are no more ${name}.` : none);
+      : empty(before ? `There are no more ${name}.` : question.token ? noneOfToken : none);
     found.classList.add("many-amounts");
     return bounded(
       answer,

@@ -31,18 +31,33 @@ export function filePicker(accept) {
     handle = picked;
   });
 
-  /** @returns {Promise<File>} A copy of the file as it is now. */
-  async function read() {
+  /** @returns {Promise<File | undefined>} A copy of the file as it is now, if the browser gives it. */
+  async function copy() {
     try {
       const file = (await handle?.getFile()) ?? input.files?.[0];
-      if (file) return new File([await file.arrayBuffer()], file.name);
+      return file && new File([await file.arrayBuffer()], file.name);
     } catch {
-      input.value = "";
+      return undefined;
     }
+  }
+
+  /** @type {(earlier: File) => Promise<boolean>} Whether the file still has the bytes of a copy. */
+  async function isStill(earlier) {
+    const now = await copy();
+    if (now?.size !== earlier.size) return false;
+    const [a, b] = await Promise.all([now, earlier].map(async (file) => new Uint8Array(await file.arrayBuffer())));
+    return a.every((byte, at) => byte === b[at]);
+  }
+
+  /** @returns {Promise<File>} Such a copy. */
+  async function read() {
+    const file = await copy();
+    if (file) return file;
+    input.value = "";
     [handle, isAwaited] = [undefined, true];
     input.click();
     throw new ApiError("changed", "this browser needs you to choose it again, and it is then read at once");
   }
 
-  return { input, read };
+  return { input, read, isStill };
 }

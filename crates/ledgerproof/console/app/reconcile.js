@@ -1,15 +1,15 @@
 // Compares an uploaded books file with the chain, for one fund or for all that it names.
 
-import { get, getWithHeaders, session } from "./api.js";
+import { ApiError, get, getWithHeaders, session } from "./api.js";
 import { boundFields, bounded, markWhileEdited } from "./bound.js";
 import { certificateTools } from "./certificate.js";
-import { field, fill, form, h, submitButton } from "./dom.js";
-import { count, plural, visible } from "./format.js";
+import { button, field, fill, form, h, submitButton } from "./dom.js";
+import { count, moment, plural, visible } from "./format.js";
 import { addressLink, behind } from "./links.js";
 import { filePicker } from "./picker.js";
 import { current, markAsked } from "./route.js";
 import { sharing } from "./sharing.js";
-import { empty, load, notice } from "./states.js";
+import { OPTION, empty, failure, load, notice } from "./states.js";
 import { pagedTable } from "./table.js";
 import { amount, text, tokenColumn, tokenWords } from "./values.js";
 
@@ -50,6 +50,8 @@ function fileControls() {
     picker: filePicker(".csv,.tsv,.txt,.xlsx"),
     unit: h("select", {}, ...Object.entries(UNITS).map(([value, name]) => h("option", { value }, name))),
     ignored: h("input", { type: "text", placeholder: "None" }),
+    skipped: h("input", { type: "text", placeholder: "None" }),
+    exact: h("input", { type: "checkbox" }),
     sheet: h("input", { type: "text", size: 12, placeholder: "The only one" }),
   };
 }
@@ -75,7 +77,7 @@ function breaks({ answer, headers, params, body }, signal) {
     tools: buttons,
   });
   element.classList.add("many-amounts");
-  const remarks = [verdict(answer, body.name, isOfAll), ...unread(headers), sharing(answer.shared_wallets)];
+  const remarks = [verdict(answer, body, isOfAll), ...unread(headers), sharing(answer.shared_wallets)];
   return bounded(answer, ...remarks, outcome, element);
 }
 
@@ -94,32 +96,55 @@ function unread(headers) {
 /** @type {(keyof Stamp)[]} What a reconciliation rests on, beside its file. */
 const GROUNDS = ["certified", "block_hash", "funds_digest", "tokens_digest", "decoder_digest"];
 
-/** @type {(compared: Compared, signal: AbortSignal) => Promise<HTMLElement>} Earlier breaks, if they still hold. */
-async function breaksAgain(compared, signal) {
-  const { answer, provisional } = compared;
+/**
+ * Earlier breaks, if they still hold.
+ * @type {(compared: Compared, picker: ReturnType<typeof filePicker>, signal: AbortSignal) => Promise<HTMLElement>}
+ */
+async function breaksAgain(compared, picker, signal) {
+  const { answer, provisional, body } = compared;
+  const outdated = (/** @type {string} */ cause) =>
+    notice("warning", "The last reconciliation is out of date", `${cause} Choose Reconcile.`);
+  if (!(await picker.isStill(body))) return outdated("The books file has been saved again, or moved.");
   /** @type {SqlAnswer} */
   const now = await get("sql", { body: JSON.stringify({ sql: "select 1", at: answer.block, provisional }), signal });
   if (GROUNDS.every((name) => now[name] === answer[name])) return breaks(compared, signal);
-  const cause = "The funds, the tokens or the ABIs have changed, or a fork has replaced its block. Choose Reconcile.";
-  return notice("warning", "The last reconciliation is out of date", cause);
+  return outdated("The funds, the tokens or the ABIs have changed, or a fork has replaced its block.");
+}
+
+/** @type {(compared: Compared, params: Params, provisional: boolean) => boolean} */
+function isSameQuestion(compared, params, provisional) {
+  // A link from the breaks puts their block in the address, also if it came from the books or was W.
+  const at = compared.params.at === undefined && params.at === String(compared.answer.block) ? undefined : params.at;
+  return compared.provisional === provisional && JSON.stringify(compared.params) === JSON.stringify({ ...params, at });
+}
+
+/** @type {(error: ApiError, field: HTMLInputElement) => Child} Puts in the text that a refusal offers to ignore. */
+function offer(error, field) {
+  const [, option, value] = [...error.message.matchAll(OPTION)].at(-1) ?? [];
+  function accept() {
+    field.value = value.slice(1, -1).replaceAll("\\$", "$");
+    field.form?.requestSubmit();
+  }
+  return option === "--ignore-text" && button("Ignore this text and reconcile", accept);
 }
 
 /** @type {(fund: string | undefined, page: AbortSignal) => HTMLElement} */
 function reconciler(fund, page) {
   const token = session.token();
   const own = (kept = kept?.token === token && kept.fund === fund ? kept : { token, fund, ...fileControls() });
-  const [{ picker, unit, ignored, sheet, compared }, bound] = [own, boundFields(current().params)];
+  const [{ picker, unit, ignored, skipped, exact, sheet, compared }, bound] = [own, boundFields(current().params)];
   const asked = () => ({
     fund,
     at: bound.asked().at,
     unit: unit.value,
     ignore_columns: ignored.value,
+    ignore_text: skipped.value,
+    exact_digits: exact.checked,
     sheet: sheet.value,
   });
   const result = h("div", {}, empty(HELP));
-  const isAskedAgain =
-    compared?.provisional === bound.asked().provisional && JSON.stringify(compared.params) === JSON.stringify(asked());
-  if (isAskedAgain) load(result, page, (signal) => breaksAgain(compared, signal));
+  if (compared && isSameQuestion(compared, asked(), bound.asked().provisional))
+    load(result, page, (signal) => breaksAgain(compared, picker, signal));
 
   async function compare(/** @type {AbortSignal} */ signal) {
     markAsked();
@@ -127,9 +152,14 @@ function reconciler(fund, page) {
     const [params, { provisional }] = [asked(), bound.asked()];
     // A copy, so that the certificate is of the bytes that were compared even if the file is edited meanwhile.
     const body = await picker.read();
-    /** @type {[Reconciliation, Headers]} */
-    const [answer, headers] = await getWithHeaders("reconcile", { params: { ...params, provisional }, body, signal });
-    return breaks((own.compared = { answer, headers, params, provisional, body }), signal);
+    try {
+      /** @type {[Reconciliation, Headers]} */
+      const [answer, headers] = await getWithHeaders("reconcile", { params: { ...params, provisional }, body, signal });
+      return breaks((own.compared = { answer, headers, params, provisional, body }), signal);
+    } catch (error) {
+      if (error instanceof ApiError && error.code === "invalid") return failure(error, offer(error, skipped));
+      throw error;
+    }
   }
 
   const controls = form(
@@ -138,8 +168,10 @@ function reconciler(fund, page) {
     field("Books file", picker.input),
     field("Unit", unit),
     field("Columns to ignore", ignored),
+    field("Text to ignore", skipped),
     field("Sheet", sheet),
     ...bound.elements,
+    h("label", { class: "check" }, exact, "The digits are exact"),
     submitButton("Reconcile"),
   );
   controls.addEventListener("input", ({ target }) => target === picker.input && (own.compared = undefined));
@@ -147,9 +179,9 @@ function reconciler(fund, page) {
   return h("div", { class: "sections" }, controls, result);
 }
 
-/** @type {(answer: Reconciliation, file: string, isOfAll: boolean) => HTMLElement} */
+/** @type {(answer: Reconciliation, file: File, isOfAll: boolean) => HTMLElement} */
 function verdict({ breaks, matched, funds, not_in_books: others, certified }, file, isOfAll) {
-  const extent = `Compared ${plural(funds, "fund")} in ${visible(file)}. Balances that agree exactly: ${count(matched)}. Amounts are shown in whole tokens.`;
+  const extent = `Compared ${plural(funds, "fund")} in ${visible(file.name)}, as it was on ${moment(file.lastModified)}. Balances that agree exactly: ${count(matched)}. Amounts are shown in whole tokens.`;
   const omitted =
     isOfAll && others.length > 0 && `Not in the file, and not compared: ${plural(others.length, "fund")}.`;
   if (breaks.length) return notice("bad", plural(breaks.length, "break"), extent, omitted);

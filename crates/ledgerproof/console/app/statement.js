@@ -38,7 +38,7 @@ export function statementTab(panel, question, page) {
       name: "statement",
       columns: [tokenColumn(answer, ({ token }) => tabHref(answer, "movements", { token })), ...amounts],
       rows: lines,
-      none: "There was no balance and no movement in this period.",
+      none: `${token ? "This token had" : "There was"} no balance and no movement in this period.`,
       words: tokenWords,
       tools: buttons,
     });

@@ -37,10 +37,30 @@ export const empty = (message) => h("p", { class: "empty" }, message);
 
 export const loading = (message = "Loading…") => h("p", { class: "empty loading", role: "status" }, message);
 
+/** What the forms have for the command line's options. */
+const FIELDS = {
+  "--at": "“At block or YYYY-MM-DD”",
+  "--exact-digits": "“The digits are exact”",
+  "--ignore-columns": "“Columns to ignore”",
+  "--ignore-text": "“Text to ignore”",
+  "--sheet": "“Sheet”",
+  "--unit": "“Unit”",
+};
+
+/** An option in brackets, as a refusal names it, with any value. */
+export const OPTION = /\((--[a-z-]+)(?: tokens| base| ("[^"]*"(?: or "[^"]*")?))?\)/g;
+
+/** @type {(message: string) => string} */
+const inScreenWords = (message) =>
+  message.replace(/^Failed to deserialize query string: (\w+: )?/, "").replace(OPTION, (whole, option, value) => {
+    const label = FIELDS[/** @type {keyof FIELDS} */ (option)];
+    return label ? `(${value ? `${value.replaceAll("\\$", "$")} ` : ""}under ${label})` : whole;
+  });
+
 /** @type {(error: unknown, ...more: Child[]) => HTMLElement} */
 export function failure(error, ...more) {
   const code = error instanceof ApiError ? error.code : "";
-  const message = sentence(error instanceof Error ? error.message : String(error));
+  const message = sentence(inScreenWords(error instanceof Error ? error.message : String(error)));
   return notice(code === "past_watermark" ? "warning" : "bad", HEADLINES[code] ?? "That failed", message, ...more);
 }
 

@@ -20,6 +20,7 @@ const LIST = {
   name: "events",
   columns: () => COLUMNS,
   none: "No event is unexplained in this period.",
+  noneOfToken: "No event of this token is unexplained in this period.",
 };
 
 /** @type {Tab} */

@@ -2,6 +2,7 @@
 
 import { h } from "./dom.js";
 import { byName, scaled, visible } from "./format.js";
+import { listsOf } from "./links.js";
 import { askedParams, href } from "./route.js";
 
 /** @type {(text: string) => HTMLElement} */
@@ -57,7 +58,11 @@ export function tokenName(token, stamp, link) {
 function unexplainedMark(token, stamp) {
   const { at = stamp.block, zone, provisional } = askedParams();
   const title = "List this token’s unexplained events";
-  return h("a", { href: href("unexplained", { token, at, zone, provisional }), title, "aria-label": title }, "‡");
+  return h(
+    "a",
+    { href: href("unexplained", { token, at, zone, provisional, lists: listsOf(stamp) }), title, "aria-label": title },
+    "‡",
+  );
 }
 
 /** @type {(stamp: Stamp, link?: (token: Token) => string) => Column<Token>} Symbols are not unique, so the address goes with one. */

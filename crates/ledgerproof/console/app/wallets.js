@@ -26,6 +26,7 @@ const LIST = {
   name: "holdings",
   columns,
   none: "No wallet has a balance at this block.",
+  noneOfToken: "No wallet has any of this token at this block.",
   file: "wallets.csv",
 };
 

@@ -1,64 +1,14 @@
-// What the screen says of a fund with a known history, on a chain that is slow enough to be forked on purpose.
+// What the screen says of a fund with a known history.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync, utimesSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { utimesSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, afterEach, test } from "node:test";
-import { BINARY, startDemo, until } from "./demo.js";
-import { openBrowser } from "./visitor.js";
+import { test } from "node:test";
+import { BINARY, until } from "./demo.js";
+import { BOOKS, KEPT, LARGE, OTHER, SOLD, STAYS, WALLET } from "./known.js";
+import { books, certificateButtons, demo, dir, find, page, plot, reconcile, user, word } from "./known.js";
 import { writeWorkbook } from "./workbook.js";
-
-const [KEPT, SOLD, WALLET, OTHER] = ["01", "02", "a1", "a2"].map((byte) => `0x${byte.repeat(20)}`);
-const [BIG, DUST, STAYS, JOINS, LEAVES] = ["03", "04", "b1", "b2", "b3"].map((byte) => `0x${byte.repeat(20)}`);
-/** Billions, with 18 decimal places. */
-const LARGE = 8_888_888_888_888888888888888888n;
-const DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c";
-const TRANSFER = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
-
-/** @type {(value: string | number | bigint) => string} */
-const word = (value) => `0x${BigInt(value).toString(16).padStart(64, "0")}`;
-
-/** @type {(block: number, address: string, topics: (string | number)[], amount: number | bigint) => string} */
-const event = (block, address, topics, amount) =>
-  JSON.stringify({ block, address, topics: topics.map(word), data: word(amount) });
-
-const EVENTS = [
-  event(10, KEPT, [TRANSFER, OTHER, WALLET], 700),
-  event(10, SOLD, [TRANSFER, OTHER, WALLET], 2_500_000),
-  event(100, SOLD, [TRANSFER, WALLET, OTHER], 2_500_000),
-  event(121, KEPT, [DEPOSIT, WALLET], 50),
-  event(122, KEPT, [DEPOSIT, OTHER], 60),
-  ...[STAYS, JOINS, LEAVES].map((wallet) => event(5, BIG, [TRANSFER, OTHER, wallet], 3n * LARGE)),
-  event(6, DUST, [TRANSFER, OTHER, LEAVES], 658_000_000_000_001n),
-  event(40, BIG, [TRANSFER, OTHER, STAYS], LARGE),
-  event(41, BIG, [TRANSFER, STAYS, OTHER], LARGE),
-  event(42, BIG, [TRANSFER, STAYS, JOINS], LARGE),
-];
-const PROFILE = `history_blocks = 256
-history_events = 1000
-tip_events = [1, 3]
-fork_rate = 0.0
-funds = 2
-extra_events = "extra.jsonl"`;
-
-const dir = mkdtempSync(join(tmpdir(), "ledgerproof-answers-"));
-writeFileSync(join(dir, "extra.jsonl"), EVENTS.join("\n"));
-writeFileSync(join(dir, "chain.toml"), PROFILE);
-const demo = await startDemo(join(dir, "chain.toml"), 3);
-const user = await openBrowser(demo.url);
-const { page } = user;
-after(() => Promise.all([user.close(), demo.stop()]).then(() => rmSync(dir, { recursive: true })));
-afterEach(() => page.unrouteAll().then(() => assert.deepEqual(user.mishaps.splice(0), [])));
-
-await demo.api("tokens", `token,symbol,decimals\n${KEPT},KEPT,2\n${SOLD},SOLD,6\n${BIG},BIG,18\n${DUST},DUST,18`);
-await demo.api("funds", `fund,wallet\nknown,${WALLET}`);
-await demo.api("funds", `fund,wallet,from_block,to_block\nwide,${STAYS},0,\nwide,${JOINS},30,\nwide,${LEAVES},0,50`);
-await until("block 127 is certified", async () => (await demo.api("watermark")).block >= 127);
-await user.visit(`token=${demo.token}`);
-
-const plot = () => page.getByRole("img", { name: /^The balance of/ }).getAttribute("aria-label");
 
 test("the chart keeps the chosen token on Show", async () => {
   await user.visit(`/fund?fund=known&tab=chart&at=50&token=${KEPT}`);
@@ -99,17 +49,6 @@ test("an unexplained event raises a warning and a mark, and each leads to its ev
   await user.photograph("unexplained-events");
 });
 
-const BOOKS = join(dir, "books.csv");
-
-/** @type {(amount: number) => string} */
-const books = (amount) => `fund,token,amount\nknown,${KEPT},${amount}`;
-
-/** @type {(text: string) => Promise<void>} */
-async function find(text) {
-  await page.getByLabel("Find an address").fill(text);
-  await page.keyboard.press("Enter");
-}
-
 test("a break leads to its movements and its wallets, and is still there afterwards", async () => {
   await user.visit("/reconcile?at=120");
   writeFileSync(BOOKS, books(701));
@@ -144,7 +83,7 @@ test("a line that closed at zero leads to its movements, and those to a transact
   const [hash] = await user.column(2);
   await page.getByLabel("Only this token").fill("kept");
   await user.press("Show");
-  await user.sees("Nothing moved in this period.");
+  await user.sees("None of this token moved in this period.");
   await find(` ${hash.toUpperCase()} `);
   await user.sees(/^Transaction \d+ of block 100$/);
   const cells = await page.getByRole("region", { name: "transfers" }).locator("td").allTextContents();
@@ -218,23 +157,12 @@ test("a browser that cannot read a corrected file again asks for it, and goes on
   await user.sees("The books agree with the chain");
 });
 
-/** @type {(text: string, path?: string) => Promise<void>} Opens a page afresh, and reconciles books on it. */
-async function reconcile(text, path = "/reconcile?at=120") {
-  await user.visit(path);
-  await page.reload();
-  writeFileSync(BOOKS, text);
-  await page.getByLabel("Books file").setInputFiles(BOOKS);
-  await user.press("Reconcile");
-}
-
 /** @type {(sql: string) => Promise<void>} */
 async function runSql(sql) {
   await user.visit("/sql");
   await page.getByLabel("Query").fill(sql);
   await user.press("Run");
 }
-
-const certificateButtons = () => page.getByRole("button", { name: /certificate/ }).count();
 
 test("a corrected file can be chosen again after a refusal or a break", async () => {
   await reconcile(`${books(700)}x`);
@@ -300,7 +228,11 @@ test("a wallet that the fund does not own is a break, and one that it shares is 
 });
 
 test("the lines of a file that were not read are named", async () => {
-  await reconcile(`Quarter end\n\nDraft\n${books(700)}`);
+  await reconcile(`Quarter end, in $\n\nDraft\n${books(700)}`);
+  await user.sees('"Quarter end in $" is not read');
+  await user.photograph("title");
+  await user.press("Ignore this text and reconcile");
+  await user.sees("The books agree with the chain");
   await user.sees("These lines stand above the header, and were not read: 1, 3.");
 });
 
@@ -310,6 +242,8 @@ test("a limited analyst's books may have other funds, which are named", async ()
   await user.sees("limited to 1 fund");
   try {
     await reconcile(`${books(700)}\nwide,BIG,5\nÅs & Co,BIG,5`, "/fund?fund=known&tab=reconcile&at=120");
+    await user.sees("may be meant for the fund");
+    await user.press("Ignore this text and reconcile");
     await user.sees("The books agree with the chain");
     await user.sees("Not compared: 2 other funds in the file");
     await user.sees("wide, Ås & Co");
@@ -320,7 +254,7 @@ test("a limited analyst's books may have other funds, which are named", async ()
 });
 
 test("with books that have as_of, the unexplained mark keeps their bound", async () => {
-  await reconcile(`fund,token,amount,as of block\nknown,${KEPT},701,121`, "/reconcile");
+  await reconcile(`fund,token,amount,as of block\nknown,${KEPT},"701",121`, "/reconcile");
   await user.follow("List this token’s unexplained events");
   await user.sees(/^Events 1/);
   assert.deepEqual(await user.column(5), [word(50)]);

@@ -51,7 +51,11 @@ export async function startDemo(profile = join(import.meta.dirname, "chain.toml"
     dir,
     url,
     /** @type {(path: string, body?: string, method?: string) => Promise<any>} */
-    api: (path, body, method = body ? "POST" : "GET") => json(`${url}/v1/${path}`, { method, headers, body }),
+    async api(path, body, method = body ? "POST" : "GET") {
+      const me = method === "GET" ? undefined : await fetch(`${url}/v1/me`, { headers });
+      const revision = me && { "ledger-revision": me.headers.get("ledger-revision") ?? "" };
+      return json(`${url}/v1/${path}`, { method, headers: { ...headers, ...revision }, body });
+    },
     /** @type {(call: string, order: object) => Promise<any>} */
     control: (call, order) =>
       json(`${cluster.corvid}/control/${call}`, { method: "POST", body: JSON.stringify(order) }),
