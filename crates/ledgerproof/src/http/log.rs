@@ -4,7 +4,7 @@ use super::App;
 use super::error::{ApiError, Result};
 use super::request::{Admin, Caller, NoParams, Params};
 use crate::node::Node;
-use crate::setup::Backup;
+use crate::setup::{Backup, NamedArchive};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -58,7 +58,7 @@ async fn query_log(State(node): App, admin: Admin, Params(selection): Params<Sel
     Ok(send(json::write(reading)))
 }
 
-/// What the chain cannot give again, for `ledgerproof restore`. It holds the signing key, so keep it secret.
+/// A file for `ledgerproof restore`. It holds the signing key and the keys to the archive, so keep it secret.
 #[utoipa::path(get, path = "/v1/backup", responses(
     (status = OK, body = Object, description = "A file. The query log is in the archive, and whole only if `losses` is empty."),
     ApiError,
@@ -72,6 +72,8 @@ async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params
     let mut backup = Backup::new(genesis);
     backup.has_shared_secret = matches!(view.access.signing_key, SigningSecret::Plain(_));
     backup.losses = losses;
+    let archive = NamedArchive::new(&node.archive, &node.keys, view.record.head.revision);
+    backup.archive = Some(archive.map_err(ApiError::unavailable)?);
     Ok(send(futures::stream::iter([block_in_place(|| backup.text().0)])))
 }
 

@@ -1,9 +1,11 @@
-//! The file that holds what the chain cannot give again. A new cluster is founded from one too.
+//! The file that names a cluster's archive, and holds its registries in case that is lost. A new cluster is founded from one too.
 
-use super::checksum;
+use super::wrapping::WrappingKey;
+use super::{archiving, checksum};
 use anyhow::{Context, Result, bail};
+use archive::{Archive, Location};
 use corvid::B256;
-use ledger::Genesis;
+use ledger::{Genesis, Revision};
 use query_log::Loss;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -11,8 +13,8 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
-/// It is the second with a checksum.
-const FORMAT: u32 = 3;
+/// Format 3 added the checksum, and 4 the archive.
+const FORMAT: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Backup {
@@ -21,12 +23,34 @@ pub struct Backup {
     /// Whether its signing secret is from 0.2.0 or earlier, so that every node had it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_shared_secret: bool,
+    /// Absent from a founder's file, and from a backup of 0.4.0 or earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<NamedArchive>,
     /// What the query log in the archive lacked when it was taken.
     #[serde(default)]
     pub losses: Vec<Loss>,
     /// The file that it was read from. One of 0.4.0 or earlier also has the query log, which is never held in memory.
     #[serde(skip)]
     pub file: Option<PathBuf>,
+}
+
+/// All that a restore needs to find an archive, to open it, and to see that it has not gone back.
+#[derive(Serialize, Deserialize)]
+pub struct NamedArchive {
+    pub location: Location,
+    pub key: B256,
+    pub wrapping_key: WrappingKey,
+    /// How far its record went.
+    pub recorded: Revision,
+}
+
+impl NamedArchive {
+    /// `keys` is the folder of a query node's credentials.
+    pub fn new(archive: &Archive, keys: &Path, recorded: Revision) -> Result<Self> {
+        let location = archive.location().parse::<Location>().map_err(anyhow::Error::msg)?;
+        let key = archiving::read_key(&keys.join(archiving::KEY_FILE))?.0.into();
+        Ok(Self { location, key, wrapping_key: WrappingKey::load(keys)?, recorded })
+    }
 }
 
 /// As 0.1.0 and 0.2.0 wrote it.
@@ -38,7 +62,7 @@ struct FirstFormat {
 
 impl Backup {
     pub fn new(genesis: Genesis) -> Self {
-        Self { format: FORMAT, genesis, has_shared_secret: false, losses: Vec::new(), file: None }
+        Self { format: FORMAT, genesis, has_shared_secret: false, archive: None, losses: Vec::new(), file: None }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -59,8 +83,8 @@ fn read_checked(path: &Path) -> Result<Backup> {
     }
     let has_checksum = checksum::verify(&File::open(path)?)?.is_some();
     let unchecked = match parse::<Head>(path)?.format {
-        FORMAT if has_checksum => return parse(path),
-        FORMAT => bail!("it does not end in its checksum, so it has been changed"),
+        3..=FORMAT if has_checksum => return parse(path),
+        3..=FORMAT => bail!("it does not end in its checksum, so it has been changed"),
         2 => parse(path)?,
         1 => Backup { has_shared_secret: true, ..Backup::new(parse::<FirstFormat>(path)?.genesis) },
         other => bail!("it has format {other}, and this version reads formats up to {FORMAT}"),

@@ -79,7 +79,9 @@ impl Config {
         for path in [&mut config.data, &mut config.keys].into_iter().chain(&mut config.client_keys) {
             *path = base.join(&path);
         }
-        config.archive = config.archive.map(|archive| archive.seen_from(base));
+        // A backup names it, and may be restored from anywhere.
+        let base = std::env::current_dir().unwrap_or_default().join(base);
+        config.archive = config.archive.map(|archive| archive.seen_from(&base));
         Ok(config)
     }
 

@@ -80,6 +80,10 @@ impl Founding {
         Ok(Self { location: location.seen_from(&dir.join("")), dir, configs })
     }
 
+    pub fn cluster(&self) -> &str {
+        &self.configs[0].cluster
+    }
+
     /// Shows that the folder can be written, before anything is done that cannot be undone.
     pub fn begin(&self) -> Result<PathBuf> {
         let unfinished = self.dir.join(UNFINISHED);
@@ -93,7 +97,11 @@ impl Founding {
         let wrapping = if is_repeat { WrappingKey::load(&self.dir.join(UNFINISHED))? } else { WrappingKey::generate() };
         let archive = Archive::open(&self.location, wrapping.archive_key())?;
         let is_taken = !is_repeat && archive.is_established().await?;
-        ensure!(!is_taken, "the archive {} is another cluster's: name a new place", self.location);
+        ensure!(
+            !is_taken,
+            "the archive {} is another cluster's: name a new place, or `restore` from it with --wrapping-key",
+            self.location
+        );
         wrapping.save(&self.begin()?)?;
         archive.establish().await?;
         Ok((archive, Keys { archive: wrapping.archive_key(), wrapping }))

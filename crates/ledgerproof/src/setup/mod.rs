@@ -16,7 +16,7 @@ mod pointer;
 mod restore;
 pub mod wrapping;
 
-pub use backup::Backup;
+pub use backup::{Backup, NamedArchive};
 pub use claim::claim_data;
 pub use config::{Config, NodeSpec};
 pub use directory::{ClusterFile, Directory};
@@ -46,7 +46,7 @@ pub enum Setup {
         #[command(flatten)]
         registries: Registries,
     },
-    /// Writes the configuration of a cluster that takes over from a backup
+    /// Writes the configuration of a cluster that takes over from a lost one, with every change in its archive
     Restore(restore::Restore),
     /// Writes the configuration and credentials of one more node, which joins when it is started
     AddNode {

@@ -1,10 +1,11 @@
 //! The key under which the ledger keeps the secret that signs certificates. Every node has the ledger, and only those
 //! that answer clients have this key.
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use corvid::B256;
 use ledger::{SigningSecret, public_key};
+use serde::{Deserialize, Serialize};
 use std::path::Path;
 
 pub const FILE: &str = "wrapping.key";
@@ -12,6 +13,7 @@ pub const FILE: &str = "wrapping.key";
 /// What RFC 3394 makes of a secret.
 const WRAPPED_BYTES: usize = 40;
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct WrappingKey(B256);
 
 impl WrappingKey {
@@ -24,8 +26,11 @@ impl WrappingKey {
     }
 
     pub fn load(dir: &Path) -> Result<Self> {
-        let path = dir.join(FILE);
-        let key = read_secret(&path).map(Self);
+        Self::read(&dir.join(FILE))
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let key = read_secret(path).map(Self);
         key.with_context(|| format!("cannot use {}, which must be the same on every query node", path.display()))
     }
 
@@ -43,6 +48,18 @@ impl WrappingKey {
         let mut wrapped = vec![0; WRAPPED_BYTES];
         self.cipher().wrap(secret.as_slice(), &mut wrapped).expect("the sizes are the standard's");
         (SigningSecret::Wrapped(wrapped), public_key(secret))
+    }
+
+    /// The secret itself, unless another key has wrapped it.
+    pub fn open(&self, secret: &SigningSecret) -> Option<B256> {
+        match secret {
+            SigningSecret::Plain(secret) => Some(*secret),
+            SigningSecret::Wrapped(wrapped) => {
+                let mut secret = B256::ZERO;
+                self.cipher().unwrap(wrapped, secret.as_mut_slice()).ok()?;
+                Some(secret)
+            }
+        }
     }
 
     fn cipher(&self) -> AesKek {
@@ -64,12 +81,8 @@ pub fn write_secret(path: &Path, secret: &B256) -> Result<()> {
 pub fn reveal(secret: &SigningSecret, keys: &Path) -> Result<B256> {
     match secret {
         SigningSecret::Plain(secret) => Ok(*secret),
-        SigningSecret::Wrapped(wrapped) => {
-            let mut secret = B256::ZERO;
-            let unwrapped = WrappingKey::load(keys)?.cipher().unwrap(wrapped, secret.as_mut_slice()).map(drop);
-            unwrapped.map_err(|_| anyhow!("{} does not open the signing key", keys.join(FILE).display()))?;
-            Ok(secret)
-        }
+        wrapped => (WrappingKey::load(keys)?.open(wrapped))
+            .with_context(|| format!("{} does not open the signing key", keys.join(FILE).display())),
     }
 }
 

@@ -14,19 +14,20 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-/// The arguments that restore `backup` to the nodes `r1` and so on.
-fn restoring(backup: &Path, dir: &Path, source: &str, nodes: usize) -> Vec<String> {
+/// The arguments that restore to the nodes `r1` and so on, but for what they restore from.
+fn restoring(dir: &Path, source: &str, nodes: usize) -> Vec<String> {
     let nodes = (1..=nodes).map(|nth| format!("--node=r{nth}=127.0.0.1:{},workers=1", free_ports(3)));
-    ["restore", text(backup), "--dir", text(dir), "--source", source]
-        .map(String::from)
-        .into_iter()
-        .chain(nodes)
-        .collect()
+    ["restore", "--dir", text(dir), "--source", source].map(String::from).into_iter().chain(nodes).collect()
 }
 
 pub fn restore(site: &Site, backup: &Path, name: &str, source: &str, nodes: usize) -> Result<Manifest> {
+    restore_with(site, &[text(backup)], name, source, nodes)
+}
+
+/// `options` name what to restore from.
+pub fn restore_with(site: &Site, options: &[&str], name: &str, source: &str, nodes: usize) -> Result<Manifest> {
     let dir = site.dir.join(name);
-    run(Command::new(&site.binary).args(restoring(backup, &dir, source, nodes)))?;
+    run(Command::new(&site.binary).args(restoring(&dir, source, nodes)).args(options))?;
     Manifest::read(&dir)
 }
 
@@ -121,7 +122,7 @@ async fn a_restore_that_is_killed_in_the_query_log_leaves_no_node_and_can_be_run
     // The kernel kills it when a file outgrows the limit.
     let limited = format!("ulimit -c 0; ulimit -f {blocks}; exec \"$@\"");
     let mut command = Command::new("sh");
-    command.args(["-c", &limited, "sh"]).arg(&site.binary).args(restoring(&backup, &dir, &NoSource::new()?.url, 3));
+    command.args(["-c", &limited, "sh"]).arg(&site.binary).args(restoring(&dir, &NoSource::new()?.url, 3)).arg(&backup);
     assert_eq!(command.output()?.status.code(), None);
     assert!((1..=3).all(|nth| !dir.join(format!("r{nth}.toml")).exists()));
     restore(site, &backup, "restored", &NoSource::new()?.url, 3).map(drop)
@@ -176,7 +177,30 @@ async fn a_second_restore_keeps_the_admin_of_the_first() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed() -> Result<()> {
+async fn a_restored_cluster_shows_no_lower_w_than_the_old_one_whatever_its_source_says() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (site, source) = (&world.turn.site, world.chain.rpc().url());
+    let backup = back_up(site, &world.cluster.manifest).await?;
+    let shown = world.cluster.certified(world.chain.rpc().settled().await? + 1).await?;
+    world.cluster.kill()?;
+    world.chain.control("behind", &json!({"blocks": 1024})).await?;
+
+    let new = restore_with(site, &[text(&backup), "--allow-lower-watermark"], "new", source, 3)?;
+    let (_running, client) = (start_nodes(site, &new, 0)?, &new.clients()?[0]);
+    let has_all_that_is_served = || async {
+        let status: Value = client.get("/v1/status", &[]).await?.ok()?;
+        require(status["ranges_left"] == 0 && status["stored_events"].as_u64() > Some(0), status.to_string())
+    };
+    until("the backfill to end", has_all_that_is_served).await?;
+    let first = client.watermark().await;
+    assert!(first.as_ref().is_ok_and(|&first| first >= Some(shown)) || first.is_err(), "{first:?} after {shown}");
+    world.chain.control("release", &json!({})).await?;
+    assert!(until("the first W", || client.watermark()).await? >= Some(shown));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_alone_waits_for_the_chains_newest_checkpoint_unless_a_lower_w_is_allowed() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (site, source) = (&world.turn.site, world.chain.rpc().url());
     let backup = back_up(site, &world.cluster.manifest).await?;
@@ -187,9 +211,9 @@ async fn a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_all
     let event = world.chain.rpc().logs(saved + 1..=shown).await?[0].position();
     world.chain.withhold(&[event]).await?;
 
-    let dir = site.dir.join("hasty");
-    run(Command::new(&site.binary).args(restoring(&backup, &dir, source, 3)).arg("--allow-lower-watermark"))?;
-    let (hasty, patient) = (Manifest::read(&dir)?, restore(site, &backup, "patient", source, 3)?);
+    let alone = [text(&backup), "--accept-loss", "--allow-lower-watermark"];
+    let hasty = restore_with(site, &alone, "hasty", source, 3)?;
+    let patient = restore_with(site, &alone[..2], "patient", source, 3)?;
     let running = start_nodes(site, &hasty, 0)?;
     let client = &hasty.clients()?[0];
     assert_eq!(until("the first W", || client.watermark()).await?, Some(saved));
@@ -265,7 +289,7 @@ async fn a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_und
     let of_oak = until("the holdings", || cli(old, &["holdings", "oak", "--at", "1000"])).await?;
     world.cluster.kill()?;
 
-    let new = restore(site, &backup, "new", world.chain.rpc().url(), 3)?;
+    let new = restore_with(site, &[text(&backup), "--accept-loss"], "new", world.chain.rpc().url(), 3)?;
     let _running = start_nodes(site, &new, 0)?;
     until("the first answer", || cli(&new, &["sql", "select count(*) from blocks"])).await?;
     let given = change_all(&new, "ash").await?;

@@ -199,7 +199,7 @@ async fn a_backup_outlives_the_whole_cluster() -> Result<()> {
     let (backup, dir) = (site.dir.join("backup.json"), site.dir.join("restored"));
     cli(old, &["backup", "--out", text(&backup)]).await?;
     world.cluster.kill()?;
-    std::fs::remove_dir_all(site.dir.join("cluster"))?;
+    old.nodes.iter().try_for_each(|node| std::fs::remove_dir_all(&node.dir))?;
 
     let nodes = ["r1", "r2", "r3"].map(|name| format!("--node={name}=127.0.0.1:{},workers=1", free_ports(3)));
     let source = world.chain.rpc().url();

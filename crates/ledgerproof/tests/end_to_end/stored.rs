@@ -7,7 +7,7 @@
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
 use crate::archives::setting_up::remove_archive;
-use crate::backups::{cluster_keys, restore};
+use crate::backups::{cluster_keys, restore_with};
 use crate::operations::{assert_refused, cli, cli_as, start_nodes, text};
 use crate::world::{NoSource, Turn};
 use anyhow::{Context, Result, bail, ensure};
@@ -171,7 +171,7 @@ async fn assert_restore_rotates(site: &Site, manifest: &Manifest, token: &str, s
     let backup = site.dir.join("unrotated.json");
     cli_as(manifest, token, &["backup", "--out", text(&backup), "--known-losses-until", &Timestamp::now().to_string()])
         .await?;
-    let restored = restore(site, &backup, "unrotated", &source.url, 3)?;
+    let restored = restore_with(site, &[text(&backup), "--rehearse"], "unrotated", &source.url, 3)?;
     assert_eq!(cluster_keys(&restored.nodes[0].dir.join("genesis.json"))?.len(), cluster_keys(&backup)?.len() + 1);
     Ok(())
 }

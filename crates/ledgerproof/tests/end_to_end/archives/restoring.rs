@@ -1,0 +1,141 @@
+//! A restore is brought up to date from the archive, and never leaves two clusters that answer.
+
+use super::keeping::{Archived, copy, files_in, in_both};
+use super::setting_up::last_words;
+use crate::operations::{assert_refused, cli, cli_as, text, verdict};
+use anyhow::{Context, Result};
+use harness::cluster::Manifest;
+use harness::minio::Link;
+use harness::wait::{require, until};
+use std::fs;
+use std::time::Duration;
+
+in_both!(
+    a_restore_loses_nothing_that_came_after_the_backup,
+    a_running_cluster_is_replaced_only_by_a_take_over_and_then_stops_for_good,
+    a_rehearsal_leaves_the_running_cluster_alone,
+    a_restore_refuses_an_archive_that_is_gone_older_than_the_backup_or_damaged,
+);
+
+fn assert_not_restored(restored: Result<Manifest>, expected: &str) {
+    let error = restored.expect_err("it should be refused");
+    assert!(error.root_cause().to_string().contains(expected), "{error:#}");
+}
+
+async fn a_restore_loses_nothing_that_came_after_the_backup(it: Archived) -> Result<()> {
+    let backup = it.back_up().await?;
+    let acknowledged = it.make_changes().await?;
+    it.world.cluster.kill()?;
+    let key = it.dir().join("kept.key");
+    fs::rename(it.dir().join("cluster/wrapping.key"), &key)?;
+    fs::remove_dir_all(it.dir().join("cluster"))?;
+
+    let alone = ["--archive", &it.location, "--wrapping-key", text(&key)];
+    for (name, from) in [("from-backup", &[text(&backup)][..]), ("from-archive", &alone)] {
+        let restored = it.restore(name, from)?;
+        let _running = it.start(&restored)?;
+        acknowledged.assert_kept(&restored).await?;
+    }
+    fs::write(&key, "12".repeat(32))?;
+    assert_not_restored(it.restore("refused", &alone), "another key");
+    Ok(())
+}
+
+async fn a_running_cluster_is_replaced_only_by_a_take_over_and_then_stops_for_good(it: Archived) -> Result<()> {
+    let (backup, old) = (it.back_up().await?, &it.world.cluster);
+    assert_not_restored(it.restore("heir", &[text(&backup)]), "the old cluster is alive");
+    assert!(!it.dir().join("heir").exists());
+    let acknowledged = it.make_changes().await?;
+
+    let heir = it.restore("heir", &[text(&backup), "--take-over"])?;
+    assert!(cli(it.admin(), &["users", "add", "too-late"]).await.is_err());
+    for node in &old.nodes {
+        until("an old node to end", || async { node.process.take_exit().context("it runs") }).await?;
+    }
+    let said = last_words(&it.world.turn.site, &it.dir().join("cluster/n1.toml")).await?;
+    assert!(said.contains("taken over"), "{said}");
+    let _running = it.start(&heir)?;
+    acknowledged.assert_kept(&heir).await?;
+    assert!(!cli(&heir, &["users", "list"]).await?.to_string().contains("too-late"));
+    Ok(())
+}
+
+async fn a_rehearsal_leaves_the_running_cluster_alone(it: Archived) -> Result<()> {
+    let backup = it.back_up().await?;
+    let acknowledged = it.make_changes().await?;
+    let copy = it.restore("copy", &[text(&backup), "--rehearse"])?;
+    let running = it.start(&copy)?;
+    acknowledged.assert_kept(&copy).await?;
+    verdict(&copy, &["users", "add", "rehearsed"]).await?;
+    verdict(it.admin(), &["users", "add", "real"]).await?;
+    acknowledged.assert_kept(it.admin()).await?;
+    drop(running);
+    it.world.cluster.kill()?;
+
+    let outside = || -> Result<Vec<_>> {
+        let files =
+            files_in(&it.stored())?.into_iter().filter(|file| !file.starts_with(it.stored().join("rehearsals")));
+        files.map(|file| Ok((fs::read(&file)?, file))).collect()
+    };
+    // Writes that the killed nodes had sent are over once a restore has listened for them.
+    let heir = it.restore("heir", &[text(&backup)])?;
+    let before = outside()?;
+    let second = it.restore("second", &[text(&backup), "--rehearse"])?;
+    let _running = it.start(&second)?;
+    let users = verdict(&second, &["users", "add", "another"]).await.and(cli(&second, &["users", "list"]).await)?;
+    assert!(users.to_string().contains("\"real\"") && !users.to_string().contains("rehearsed"), "{users}");
+    assert!(outside()? == before, "the rehearsal wrote outside its prefix");
+    cli_as(&second, &heir.token, &["users", "list"]).await.map(drop)
+}
+
+async fn a_restore_refuses_an_archive_that_is_gone_older_than_the_backup_or_damaged(it: Archived) -> Result<()> {
+    let (early, whole) = (it.dir().join("early"), it.dir().join("whole"));
+    it.tamper(|stored| copy(stored, &early)).await?;
+    let acknowledged = it.make_changes().await?;
+    let backup = it.back_up().await?;
+    it.world.cluster.kill()?;
+    let restore = || it.restore("refused", &[text(&backup)]);
+
+    it.set_gone(true)?;
+    assert_not_restored(restore(), "cannot be reached");
+    it.set_gone(false)?;
+    it.tamper(|stored| copy(stored, &whole).and_then(|()| copy(&early, stored))).await?;
+    assert_not_restored(restore(), "older than the backup");
+    // Entries change places, since MinIO has checksums of its own.
+    let swap_last_two = |stored: &std::path::Path| {
+        copy(&whole, stored)?;
+        let mut entries = Vec::from_iter(fs::read_dir(stored.join("record/000000/000"))?.flatten().map(|it| it.path()));
+        entries.sort();
+        let [.., one, other] = &entries[..] else { panic!("{entries:?}") };
+        let aside = stored.join("aside");
+        [(one, &aside), (other, one), (&aside, other)].into_iter().try_for_each(|(from, to)| Ok(fs::rename(from, to)?))
+    };
+    it.tamper(swap_last_two).await?;
+    assert_not_restored(restore(), "damaged");
+    assert!(!it.dir().join("refused").exists());
+
+    let restored = it.restore("accepted", &[text(&backup), "--accept-loss"])?;
+    let _running = it.start(&restored)?;
+    acknowledged.assert_kept(&restored).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs minio"]
+async fn in_a_bucket_that_is_slow_answers_and_changes_go_on_and_a_restore_still_finds_the_cluster() -> Result<()> {
+    let it = Archived::new(true).await?;
+    let (backup, mut acknowledged) = (it.back_up().await?, it.make_changes().await?);
+    let (_, proxy) = it.bucket.as_ref().context("a bucket")?;
+    proxy.set(Link::Delayed(Duration::from_millis(2500)));
+    let names_it = || async {
+        let status = cli(it.admin(), &["status"]).await?;
+        require(status["archive"]["wait"].as_str().is_some_and(|it| it.contains("slow")), status.to_string())
+    };
+    until("status to name the slow archive", names_it).await?;
+    acknowledged.watermark = it.world.cluster.certified(it.world.chain.rpc().settled().await? + 1).await?;
+    acknowledged.assert_kept(it.admin()).await?;
+    assert_not_restored(it.restore("heir", &[text(&backup)]), "the old cluster is alive");
+    proxy.set(Link::LosesReplies);
+    assert_refused(cli(it.admin(), &["users", "add", "unsure"]).await, "archive");
+    proxy.set(Link::SOUND);
+    verdict(it.admin(), &["users", "add", "sure"]).await.map(drop)
+}
