@@ -3,7 +3,8 @@
 use anyhow::Result;
 use archive::{Archive, Error};
 use bytes::Bytes;
-use ledger::Vitals;
+use consensus::{Consensus, Halt};
+use ledger::{Ledger, Vitals};
 use std::time::Duration;
 
 /// A cluster may have hundreds of nodes without the ledger role, and a bucket charges for each request.
@@ -11,7 +12,8 @@ const OTHERS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Ends only if the archive that the node was started with turns out to be one that it must not use. A node that has
 /// used its archive goes on answering whatever becomes of it.
-pub async fn watch(archive: &Archive, vitals: &Vitals, is_member: bool) -> Result<()> {
+pub async fn watch(archive: &Archive, ledger: &Consensus, is_member: bool) -> Result<()> {
+    let vitals = ledger.vitals();
     let looks = async {
         let (mut was_usable, mut answered) = (false, Bytes::new());
         loop {
@@ -19,7 +21,7 @@ pub async fn watch(archive: &Archive, vitals: &Vitals, is_member: bool) -> Resul
                 Err(refusal @ Error::Refused(_)) if !was_usable => return Err(refusal.into()),
                 checked => was_usable |= checked.is_ok(),
             }
-            if is_member {
+            if is_member && ledger.halt() != Some(&Halt::TakenOver) {
                 archive.answer_roll_call(&vitals.node().to_string(), &mut answered).await.ok();
             }
             tokio::time::sleep(if is_member { Archive::ROLL_CALL_INTERVAL } else { OTHERS_INTERVAL }).await;

@@ -165,7 +165,7 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     };
     tokio::select! {
         served = async { tokio::try_join!(async { http.await? }, postgres, prepared) } => served.map(drop),
-        refused = crate::archive_watch::watch(&node.archive, node.ledger.vitals(), config.info().roles.ledger) => refused,
+        refused = crate::archive_watch::watch(&node.archive, &node.ledger, config.info().roles.ledger) => refused,
         never = report_hangs(&node) => never,
         stopped = supervisor::watch(|problem| node.ledger.vitals().set_problem("tasks", problem)) => Err(stopped.into()),
     }

@@ -1,7 +1,6 @@
 //! A restore is brought up to date from the archive, and never leaves two clusters that answer.
 
 use super::keeping::{Archived, copy, files_in, in_both};
-use super::setting_up::last_words;
 use crate::operations::{assert_refused, cli, cli_as, text, verdict};
 use anyhow::{Context, Result};
 use harness::cluster::Manifest;
@@ -47,13 +46,23 @@ async fn a_running_cluster_is_replaced_only_by_a_take_over_and_then_stops_for_go
     assert!(!it.dir().join("heir").exists());
     let acknowledged = it.make_changes().await?;
 
-    let heir = it.restore("heir", &[text(&backup), "--take-over"])?;
+    it.restore("heir", &[text(&backup), "--take-over"])?;
     assert!(cli(it.admin(), &["users", "add", "too-late"]).await.is_err());
-    for node in &old.nodes {
-        until("an old node to end", || async { node.process.take_exit().context("it runs") }).await?;
+    for is_restarted in [false, true] {
+        if is_restarted {
+            old.kill().and_then(|()| old.start())?;
+        }
+        for client in &old.clients {
+            let says_why = || async {
+                let said = client.get("/v1/status", &[]).await?.body.to_string();
+                require(said.contains("has taken it over"), said)
+            };
+            until("an old node to stop", says_why).await?;
+            assert!(client.watermark().await.is_err());
+        }
     }
-    let said = last_words(&it.world.turn.site, &it.dir().join("cluster/n1.toml")).await?;
-    assert!(said.contains("taken over"), "{said}");
+    // Nodes that have been taken over do not count as alive.
+    let heir = it.restore("next", &[text(&backup)])?;
     let _running = it.start(&heir)?;
     acknowledged.assert_kept(&heir).await?;
     assert!(!cli(&heir, &["users", "list"]).await?.to_string().contains("too-late"));

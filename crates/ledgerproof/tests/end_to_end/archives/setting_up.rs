@@ -31,7 +31,7 @@ fn assert_fails(command: &mut Command, expected: &str) {
 }
 
 /// What a node says as it ends by itself.
-pub async fn last_words(site: &Site, config: &Path) -> Result<String> {
+async fn last_words(site: &Site, config: &Path) -> Result<String> {
     let mut node = tokio::process::Command::new(&site.binary);
     let ended = node.args(["node", "--config", text(config)]).kill_on_drop(true).output();
     let output = tokio::time::timeout(PATIENCE, ended).await.context("the node went on")??;
