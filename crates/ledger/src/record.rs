@@ -126,6 +126,11 @@ impl Recording {
         self.waiting.iter().any(|waiting| waiting.id == id)
     }
 
+    /// How many changes are committed, and wait to be recorded.
+    pub fn waiting_changes(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// The voters at the last cut.
     pub fn voters_at_cut(&self) -> &Voters {
         self.cuts.last().map_or(&self.voters, |cut| &cut.voters)

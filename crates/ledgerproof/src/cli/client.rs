@@ -160,13 +160,14 @@ impl Client {
             Ok(user) => return Ok(user),
             Err(error) => error,
         };
-        match (Self { token: token.into(), ..self.clone() }).json::<Value>(&Call::get("me")).await {
-            Ok(mut user) => {
+        let holder = Self { token: token.into(), ..self.clone() };
+        match holder.json::<Value>(&Call::get("me")).await {
+            Ok(mut user) if holder.is_all_recorded().await => {
                 user["token"] = token.into();
                 Ok(user)
             }
             Err(_) if error.is::<Refused>() => Err(error),
-            Err(_) => bail!("{error:#}\nIf the change is made all the same, the user's token is {token}"),
+            _ => bail!("{error:#}\nIf the change is made all the same, the user's token is {token}"),
         }
     }
 
@@ -186,9 +187,21 @@ impl Client {
         let is_admin = self.json::<Value>(&Call::get("me")).await.is_ok_and(|me| me["role"] == "admin");
         let (Ok(before), true) = (before, is_admin) else { return Err(error) };
         match self.json(listing).await {
-            Ok(now) if is_made(&before, &now) => Ok(now.to_string().into()),
+            Ok(now) if is_made(&before, &now) && self.is_all_recorded().await => Ok(now.to_string().into()),
             _ => Err(error),
         }
+    }
+
+    /// A change of users shows from its commit, but is safe only once the archive has it.
+    async fn is_all_recorded(&self) -> bool {
+        let started = Instant::now();
+        while started.elapsed() < UNAVAILABLE_PATIENCE {
+            if self.json::<Value>(&Call::get("status")).await.is_ok_and(|it| it["archive"]["waiting_changes"] == 0) {
+                return true;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        false
     }
 
     pub async fn is_ready(&self) -> bool {

@@ -109,6 +109,8 @@ pub struct ArchiveStatus {
     pub location: String,
     /// Why the leader cannot write to it, or only slowly. Changes and W wait meanwhile.
     pub wait: Option<String>,
+    /// Admins' changes that the archive does not have yet. Those of users and nodes show already, but could be lost.
+    pub waiting_changes: usize,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -225,7 +227,11 @@ impl Status {
             leader,
             tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
             stalled: stall(&view, certified_losses, wait.as_deref(), standstill),
-            archive: ArchiveStatus { location: node.archive.location().into(), wait },
+            archive: ArchiveStatus {
+                location: node.archive.location().into(),
+                wait,
+                waiting_changes: view.record.waiting_changes(),
+            },
             watermark: Watermark::of(&view).ok(),
             restoring: check_restored(&view).err().map(|refusal| refusal.message),
             lag_blocks: lag(&view),

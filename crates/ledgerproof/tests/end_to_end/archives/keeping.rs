@@ -224,7 +224,11 @@ async fn w_and_changes_wait_for_an_archive_that_is_gone_and_status_says_so(it: A
     until("the tip to be stored", stores_the_tip).await?;
     assert_eq!(client.watermark().await?, stood);
     acknowledged.assert_kept(admin).await?;
-    assert_refused(cli(admin, &["users", "add", "early"]).await, "archive");
+    let (added, removed) =
+        tokio::join!(cli(admin, &["users", "add", "early"]), cli(admin, &["users", "remove", "auditor-of-oak"]));
+    assert_refused(added, "archive");
+    assert_refused(removed, "archive");
+    assert_refused(cli_as(admin, &acknowledged.token, &["gaps"]).await, "[unauthorized]");
 
     it.set_gone(false)?;
     it.world.cluster.certified(later).await?;
