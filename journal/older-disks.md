@@ -1,5 +1,7 @@
 # Several older disks at once
 
+*Reversed: [the record](record.md) replaces all of this.*
+
 [The restart rule](restart-rule.md) was built for one bad disk, and the manual said that two might go unnoticed. Restoring two
 machines from snapshots showed what that means. With n4 and n5 down, n1 to n3 revoked a token, imported a fund and moved W. Then n1
 and n2 got their older folders back. In 2 of 8 starts of all five, and always when n3 came last, the token worked again, the fund was

@@ -1,6 +1,6 @@
 # The restart rule
 
-*Partly reversed: [older-disks](older-disks.md) waits for more answers and takes a higher floor.*
+*Reversed: [older-disks](older-disks.md) first raised the floor, and [the record](record.md) has since replaced the rule.*
 
 Raft assumes that a disk never goes back. With openraft's defaults, an experiment before this work lost ten acknowledged
 writes to one wiped follower. An empty disk can be recognised and given a new ID. An older one passes every checksum, so

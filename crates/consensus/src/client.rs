@@ -2,7 +2,7 @@
 
 use crate::detour::ForwardedBeats;
 use crate::leader::{Answer, Ask};
-use crate::{Consensus, transport::timeout_for, types::Encoded};
+use crate::{Consensus, reads::Confirmed, transport::timeout_for, types::Encoded};
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Request, Revision, View, Vitals};
 use std::sync::atomic::Ordering;
@@ -75,7 +75,22 @@ impl Ledger for Consensus {
     }
 
     async fn confirmed_view(&self) -> Result<View, LedgerError> {
-        let confirmed = async { Some(self.local.replica.demand(self.confirmed_revision().await?).await) };
+        let confirmed = async {
+            loop {
+                let Confirmed { generation, revision, recorded } = self.confirm_read().await?;
+                let view = self.local.replica.demand(revision).await;
+                // A view of another generation is either later, or of a history that was lost.
+                if view.record.generation == generation {
+                    if view.record.head.number >= recorded.number {
+                        return Some(view);
+                    }
+                    // It has parted from the others' log, which takes a machine that was resumed from the past.
+                    self.local.ended.fetch_max(generation.number, Ordering::Relaxed);
+                }
+                drop(view);
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
         let confirmed = tokio::select! {
             biased;
             _ = self.local.alarm.raised() => None,
@@ -95,7 +110,7 @@ impl Ledger for Consensus {
 
 impl Consensus {
     /// Waits for a revision that includes everything committed before the call.
-    pub(crate) async fn confirmed_revision(&self) -> Option<Revision> {
+    pub(crate) async fn confirm_read(&self) -> Option<Confirmed> {
         let (reader, revision) = oneshot::channel();
         self.readers.send(reader).ok();
         revision.await.ok()

@@ -17,10 +17,13 @@ use ledger::{Command, NodeInfo, NodeName, Revision, State, stored::Versioned};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{path::Path, sync::Arc};
-use tokio::{sync::SetOnce, time::sleep};
+use tokio::{sync::SetOnce, time::sleep, time::timeout};
 
 /// An operator's choice skips so many generations, to come after all that the other history may have had.
 const SKIPPED_GENERATIONS: u64 = 1 << 12;
+
+/// A mirror's reads wait for this check, and must not wait for a slow archive.
+const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
 const TELL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -88,7 +91,9 @@ impl LocalNode {
     /// Whether this node's view may give way to one of another generation: not if the record lacks what it has seen there.
     pub async fn may_forget_view(&self) -> bool {
         let (mark, generation) = (self.replica.view().record.head, self.replica.view().record.generation);
-        let Ok((_, reading)) = self.read_record(mark).await else { return self.alarm.check().is_ok() };
+        let Ok(Ok((_, reading))) = timeout(CHECK_PATIENCE, self.read_record(mark)).await else {
+            return self.alarm.check().is_ok();
+        };
         let is_overruled = reading.head.as_ref().is_some_and(|head| generation.number < head.overrules);
         let is_short = mark.number > reading.last;
         let is_led =

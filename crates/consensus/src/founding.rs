@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 pub const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The pause grows to this while an obstacle lasts, since each survey reads the archive.
-const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
+pub const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a majority waits for the other voters.
 const LATECOMERS: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! The life of a member: open the disk, come to a generation, run Raft, and start over when that ends or the disk allows.
 
 use crate::folder::Folder;
-use crate::founding::{Founded, SURVEY_INTERVAL, Start};
+use crate::founding::{Founded, LONGEST_INTERVAL, SURVEY_INTERVAL, Start};
 use crate::leader::PROBLEM_KEY;
 use crate::local::{LocalMember, LocalNode, Phase};
 use crate::machine::Machine;
@@ -174,17 +174,21 @@ impl LocalNode {
     }
 
     async fn until_over(self: &Arc<Self>, member: &LocalMember) {
-        let mut surveyor = Surveyor::default();
+        let (mut surveyor, mut surveys) = (Surveyor::default(), 0);
         while self.ended.load(Ordering::Relaxed) < member.generation.number {
             sleep(SURVEY_INTERVAL).await;
-            if member.is_left_out() {
-                surveyor.read_record(self, member).await;
-                surveyor.ask_members(self).await;
-                if surveyor.decide(&self.standing(member), false) != Decision::Stay {
-                    break;
-                }
-                sleep(SURVEY_INTERVAL).await;
+            if !member.is_left_out() {
+                surveys = 0;
+                continue;
             }
+            surveyor.read_record(self, member).await;
+            surveyor.ask_members(self).await;
+            if surveyor.decide(&self.standing(member), false) != Decision::Stay {
+                break;
+            }
+            // One that was removed is left out for good.
+            surveys += 1;
+            sleep(LONGEST_INTERVAL.min(SURVEY_INTERVAL / 4 * surveys)).await;
         }
         tracing::warn!(generation = member.generation.number, "this generation of the ledger is over");
     }

@@ -30,7 +30,15 @@ const VOUCH_PATIENCE: Duration = Duration::from_millis(100);
 const FAILURE_PAUSE: Duration = Duration::from_millis(25);
 
 /// Callers of [`ledger::Ledger::confirmed_view`], each waiting for a revision.
-pub type Readers = mpsc::UnboundedSender<oneshot::Sender<Revision>>;
+pub type Readers = mpsc::UnboundedSender<oneshot::Sender<Confirmed>>;
+
+/// A state that includes everything committed before a read began.
+#[derive(Clone, Copy, Default)]
+pub struct Confirmed {
+    pub generation: Generation,
+    pub revision: Revision,
+    pub recorded: Mark,
+}
 
 /// How far a member has got.
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,19 +105,19 @@ type Turns = BTreeMap<Option<String>, Arc<Mutex<()>>>;
 
 impl Consensus {
     /// One round serves every reader that came before it began. Later ones wait for the next.
-    pub(crate) async fn confirm_reads(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<oneshot::Sender<Revision>>) {
+    pub(crate) async fn confirm_reads(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<oneshot::Sender<Confirmed>>) {
         let (mut readers, mut turns) = (Vec::new(), Turns::new());
         while !readers.is_empty() || queue.recv_many(&mut readers, 1).await > 0 {
             readers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            if let Ok(Some(revision)) = timeout(READ_PATIENCE, self.confirm(&mut turns)).await {
-                readers.drain(..).for_each(|reader| _ = reader.send(revision));
+            if let Ok(Some(confirmed)) = timeout(READ_PATIENCE, self.confirm(&mut turns)).await {
+                readers.drain(..).for_each(|reader| _ = reader.send(confirmed));
             }
             readers.retain(|reader| !reader.is_closed());
         }
     }
 
     /// `None` if it has to begin again.
-    async fn confirm(self: &Arc<Self>, turns: &mut Turns) -> Option<Revision> {
+    async fn confirm(self: &Arc<Self>, turns: &mut Turns) -> Option<Confirmed> {
         let (local, began) = (&self.local, Instant::now());
         let (mut answers, mut positions) = (self.ask_all(turns), Vec::new());
         let confirmed = loop {
@@ -158,13 +166,7 @@ impl Consensus {
             vouched = by_voters => vouched?,
             looked = by_record => looked?,
         }
-        // A view of any other generation is either later, so that this one is over, or of a history that was lost.
-        let viewed = local.replica.view().record.generation;
-        if viewed == confirmed.generation || viewed.number < confirmed.generation.number {
-            return Some(confirmed.revision);
-        }
-        sleep(FIRST_PAUSE).await;
-        None
+        Some(Confirmed { generation: confirmed.generation, revision: confirmed.revision, recorded: confirmed.recorded })
     }
 
     /// Asks the leader for a revision, and every member for its position, over and over until the answers are dropped.

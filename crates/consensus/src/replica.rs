@@ -68,17 +68,12 @@ impl Replica {
         self.newest.subscribe().wait_for(|view| view.revision >= revision).await.expect("this is the sender").clone()
     }
 
-    /// The same for a revision that is known to be committed, and that someone is waiting for. After an upgrade it also waits for
-    /// the first request of this version.
+    /// The same for a revision that is known to be committed, and that someone is waiting for.
     pub async fn demand(&self, revision: Revision) -> View {
         if revision > self.revision() {
             self.demanded.send_modify(|demanded| *demanded = revision.max(*demanded));
         }
-        let mut view = self.reach(revision).await;
-        while !view.is_upgraded() {
-            view = self.reach(view.revision.next()).await;
-        }
-        view
+        self.reach(revision).await
     }
 
     /// Takes the last requests that led up to a snapshot, newest first, if that is all that has been published.
@@ -199,26 +194,4 @@ pub async fn advance(
     let (next, results) = tokio::task::spawn_blocking(work).await??;
     *state = next;
     Ok(results)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use futures::FutureExt;
-    use ledger::{Command, NodeInfo, Request, Roles};
-
-    #[tokio::test]
-    async fn a_read_after_an_upgrade_gets_no_view_that_still_has_the_index_of_0_3() {
-        let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
-        let register = |id| Request { id, command: Command::Register(node.clone()) }.encode();
-        let mut of_0_3 = register(1);
-        *of_0_3.iter_mut().find(|byte| **byte == 5).expect("the format's number follows a mark") = 3;
-        let (replica, mut state) = (Arc::new(Replica::new(false)), Versioned::default());
-        advance(&replica, &mut state, vec![Encoded(of_0_3.into())]).await.unwrap();
-
-        let mut read = Box::pin(replica.demand(replica.revision()));
-        assert!(replica.revision() > Revision(0) && (&mut read).now_or_never().is_none());
-        advance(&replica, &mut state, vec![Encoded(register(2).into())]).await.unwrap();
-        assert_eq!(read.await.revision, state.revision());
-    }
 }

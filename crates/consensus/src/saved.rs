@@ -34,7 +34,7 @@ pub async fn resume(consensus: &Consensus, dir: &Path) -> Option<Revision> {
             return None;
         }
     };
-    let call = CatchUp { seen: saved.revision(), confirmed: consensus.confirmed_revision().await? };
+    let call = CatchUp { seen: saved.revision(), confirmed: consensus.confirm_read().await?.revision };
     let mut resumed = None;
     for member in consensus.members_to_follow() {
         let Ok(Some((requests, lineage))) = local.peers.call(&member, &call, CATCH_UP_TIMEOUT).await else { continue };

@@ -17,9 +17,10 @@ use tokio::{task::JoinHandle, time::timeout};
 const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Asks for a member's standing. It says where the caller is, which a member that has moved may be alone in knowing.
+/// Asks for a member's standing. It says where the caller is, and which generations it knows to be over. It may be alone in
+/// knowing either.
 #[derive(Serialize, Deserialize)]
-struct Inquire(MemberInfo);
+struct Inquire(MemberInfo, u64);
 
 impl net::Call for Inquire {
     const NAME: &'static str = "ledger.standing";
@@ -27,7 +28,8 @@ impl net::Call for Inquire {
 }
 
 pub fn serve(local: Arc<LocalNode>, routes: &mut net::Routes) {
-    routes.handle(move |Inquire(caller)| {
+    routes.handle(move |Inquire(caller, ended)| {
+        local.ended.fetch_max(ended, Ordering::Relaxed);
         local.callers.lock().insert(caller.name.clone(), caller);
         let answer = |member: Arc<LocalMember>| (local.standing(&member), member.listed());
         std::future::ready(local.alarm.check().map(|()| local.member().map(answer)))
@@ -46,6 +48,11 @@ pub struct Surveyor {
 }
 
 impl LocalNode {
+    fn inquiry(&self) -> Inquire {
+        let own = MemberInfo { name: self.node.name.clone(), address: self.node.address.clone() };
+        Inquire(own, self.ended.load(Ordering::Relaxed))
+    }
+
     pub fn standing(&self, member: &LocalMember) -> Standing {
         let activity = match member.raft.get() {
             Some(_) if member.is_in_touch() => Activity::Led,
@@ -79,15 +86,14 @@ impl Surveyor {
     /// Asks every member that anyone has told of.
     pub async fn ask_members(&mut self, local: &Arc<LocalNode>) {
         let (answered, mut answers) = tokio::sync::mpsc::unbounded_channel();
-        let own = MemberInfo { name: local.node.name.clone(), address: local.node.address.clone() };
         self.heard_of.extend(local.callers.lock().values().map(MemberInfo::callee));
         self.heard_of.extend(local.member_addresses());
-        self.heard_of.remove(&own.callee());
+        self.heard_of.remove(&local.node.callee());
         self.calls.retain(|_, call| !call.is_finished());
         for address in &self.heard_of {
             self.calls.entry(address.clone()).or_insert_with_key(|address| {
                 let (local, address, answered, call) =
-                    (local.clone(), address.clone(), answered.clone(), Inquire(own.clone()));
+                    (local.clone(), address.clone(), answered.clone(), local.inquiry());
                 tokio::spawn(async move {
                     match local.peers.call(&address, &call, CALL_TIMEOUT).await {
                         Ok(Ok(Some(answer))) => drop(answered.send((answer, address))),
@@ -102,7 +108,7 @@ impl Surveyor {
         let gather = async {
             while let Some(((standing, listed), address)) = answers.recv().await {
                 self.heard_of.extend(listed.iter().map(MemberInfo::callee));
-                if standing.name != own.name && self.others.iter().all(|(other, _)| other.id != standing.id) {
+                if standing.name != local.node.name && self.others.iter().all(|(other, _)| other.id != standing.id) {
                     self.others.push((standing, address));
                 }
             }
@@ -145,7 +151,7 @@ impl Surveyor {
 
 /// Whether the others have a leader, and so do without this node's member.
 pub async fn is_led_without(local: &Arc<LocalNode>) -> bool {
-    let own = Inquire(MemberInfo { name: local.node.name.clone(), address: local.node.address.clone() });
+    let own = local.inquiry();
     let addresses = local.member_addresses();
     let replies = join_all(addresses.iter().map(|at| local.peers.call(at, &own, CALL_TIMEOUT))).await;
     replies.into_iter().flatten().flatten().flatten().any(|(standing, _)| standing.activity == Activity::Led)

@@ -68,7 +68,7 @@ struct Writer<'a> {
 impl LocalNode {
     pub async fn keep_recording(&self, member: &LocalMember, raft: &Raft) -> Infallible {
         let writer = Writer { local: self, member, raft, last: Mutex::default(), overrules: Mutex::default() };
-        let mut is_flawed = false;
+        let (mut is_flawed, mut told) = (false, None);
         loop {
             let setback = match writer.find_end(is_flawed).await {
                 Err(setback) => setback,
@@ -80,7 +80,9 @@ impl LocalNode {
             // A flaw stays until an entry has been written past it.
             is_flawed &= writer.last.lock().is_none();
             if let Setback::Archive(error) = setback {
-                tracing::warn!(%error, "cannot write or read the record");
+                if told.replace(error.clone()).as_ref() != Some(&error) {
+                    tracing::warn!(%error, "cannot write or read the record");
+                }
                 is_flawed |= matches!(error, Error::Damaged { .. } | Error::Lacks { .. });
                 // The archive's handle reports it if calls fail.
                 let problem = (!matches!(error, Error::Unreachable(_))).then(|| error.to_string());

@@ -7,8 +7,8 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use std::collections::HashSet;
 use world::{Entry, Process, Set, World, has_name, members, subsets, voters};
 
-const NOTHING_LOST: &str = "the record's last generation has every acknowledged change";
-const NO_COMMIT_LOST: &str = "it has every commit";
+const NOTHING_LOST: &str = "each generation begins with every acknowledged change";
+const NO_COMMIT_LOST: &str = "the last generation has every commit";
 const NO_STALE_READ: &str = "no read is confirmed without every acknowledged change";
 const NO_CONFLICT: &str = "no conflict is raised";
 const RESTARTS: &str = "any majority of the voters comes to a quorum";
@@ -20,9 +20,15 @@ struct Budget {
     restarts: u8,
     /// Restarts after which the old process lives on.
     moves: u8,
+    /// A restarted voter gets its seat back within a generation.
+    swaps: u8,
     /// A standby takes a voter's seat.
     replacements: u8,
     archive_rollbacks: u8,
+    /// A member that runs leaves its generation.
+    leavings: u8,
+    /// The voters that no fault has come to yet.
+    spared: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -66,10 +72,9 @@ impl Cluster {
             }
             for nth in members(world.running(generation) & !seated) {
                 let (Process { node, id, .. }, mut seats) = (world.processes[nth], log.seats);
-                let is_latest = world.processes[nth + 1..].iter().all(|later| later.node != node);
                 let had_seat = seats[node].replace(id).is_some();
-                if had_seat && (is_latest || !world.processes.iter().any(|it| log.seats[node] == Some(it.id))) {
-                    commit(world::Log { seats, ..log }, quorum | 1 << nth, *left);
+                if let Some(swaps) = left.swaps.checked_sub(1).filter(|_| had_seat) {
+                    commit(world::Log { seats, ..log }, quorum | 1 << nth, Budget { swaps, ..*left });
                 } else if let Some(replacements) = left.replacements.checked_sub(1)
                     && !had_seat
                     && log.voters() == log.recorded_voters
@@ -85,11 +90,13 @@ impl Cluster {
     }
 
     fn faults(&self, (world, left): &State, next: &mut Vec<State>) {
-        for (nth, old) in world.processes.iter().enumerate() {
+        // The voters are alike, so faults may as well come to them in order.
+        let is_due = |(_, old): &(usize, &Process)| old.node + usize::from(left.spared) <= self.voters;
+        for (nth, old) in world.processes.iter().enumerate().filter(is_due) {
             let images = world.images.iter().filter(|_| self.has_images);
             for &log in images.chain([&old.log]) {
-                let log = if log.length == 0 { Default::default() } else { log };
-                let new = Process { id: world.new_id(old.node), log, is_running: false, ..*old };
+                let new = world.restarted(old.node, log);
+                let left = &Budget { spared: left.spared.min(self.voters.saturating_sub(old.node + 1) as u8), ..*left };
                 if let Some(restarts) = left.restarts.checked_sub(1) {
                     let mut world = world.clone();
                     world.processes[nth] = new;
@@ -123,7 +130,11 @@ impl Cluster {
                 }
             }
         }
-        next.extend(outcomes.into_iter().filter(|it| it.generations <= self.generations).map(|world| (world, *left)));
+        let running = |world: &World| world.processes.iter().filter(|it| it.is_running).count();
+        next.extend(outcomes.into_iter().filter(|it| it.generations <= self.generations).filter_map(|after| {
+            let leavings = left.leavings.checked_sub(u8::from(running(&after) < running(world)))?;
+            Some((after, Budget { leavings, ..*left }))
+        }));
     }
 
     fn confirms_stale_read(&self, world: &World, generation: u8) -> bool {
@@ -156,7 +167,10 @@ impl Model for Cluster {
     type Action = State;
 
     fn init_states(&self) -> Vec<State> {
-        vec![(World::new(self.voters + usize::from(self.budget.replacements), self.voters), self.budget)]
+        vec![(
+            World::new(self.voters + usize::from(self.budget.replacements), self.voters),
+            Budget { spared: self.voters as u8, ..self.budget },
+        )]
     }
 
     fn actions(&self, state: &State, next: &mut Vec<State>) {
@@ -173,14 +187,8 @@ impl Model for Cluster {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        fn latest(world: &World) -> Option<Set> {
-            let logs = world.processes.iter().map(|it| it.log).filter(|log| log.generation == world.generations);
-            logs.filter(|log| log.length > 0 && log.generation > 1).max().map(|log| log.changes)
-        }
         let all = [
-            Property::always(NOTHING_LOST, |_, (world, _): &State| {
-                latest(world).is_none_or(|it| world.acknowledged & !it == 0)
-            }),
+            Property::always(NOTHING_LOST, |_, (world, _): &State| !world.has_lost),
             Property::always(NO_COMMIT_LOST, |_, (world, _): &State| {
                 world.quorum(world.generations, Set::MAX).is_none_or(|(log, _)| world.committed & !log.changes == 0)
             }),
@@ -235,69 +243,81 @@ impl Cluster {
 const SAFE: &[&str] = &[NOTHING_LOST, NO_STALE_READ, NO_CONFLICT];
 const SAFE_AND_LIVE: &[&str] = &[NOTHING_LOST, NO_STALE_READ, NO_CONFLICT, RESTARTS];
 
-fn restarts(restarts: u8) -> Budget {
-    Budget { changes: 1, restarts, ..Budget::default() }
+fn budget(restarts: u8, swaps: u8, leavings: u8) -> Budget {
+    Budget { changes: 1, restarts, swaps, leavings, ..Budget::default() }
+}
+
+fn with_a_move(restarts: u8, swaps: u8, leavings: u8) -> Budget {
+    Budget { moves: 1, ..budget(restarts, swaps, leavings) }
 }
 
 #[test]
 fn any_number_of_older_disks_lose_nothing_and_any_majority_restarts() {
-    for (voters, generations, count) in [(1, 4, 3), (2, 3, 3), (3, 3, 3), (4, 2, 2), (5, 2, 1)] {
-        Cluster::of(voters, generations, restarts(count), SAFE_AND_LIVE).with_images().assert_holds();
+    let clusters = [
+        (1, 4, budget(3, 0, 0)),
+        (2, 3, budget(3, 1, 2)),
+        (3, 2, budget(3, 1, 1)),
+        (4, 2, budget(2, 0, 1)),
+        (5, 2, budget(3, 0, 0)),
+    ];
+    for (voters, generations, budget) in clusters {
+        Cluster::of(voters, generations, budget, SAFE_AND_LIVE).with_images().assert_holds();
     }
 }
 
 #[test]
 fn without_older_disks_no_commit_is_lost_though_it_is_not_recorded() {
-    for (voters, generations, count) in [(3, 3, 3), (5, 2, 1)] {
-        Cluster::of(voters, generations, restarts(count), &[NO_COMMIT_LOST]).assert_holds();
-    }
+    Cluster::of(3, 3, budget(3, 1, 1), &[NO_COMMIT_LOST]).assert_holds();
+    Cluster::of(5, 2, budget(3, 0, 0), &[NO_COMMIT_LOST]).assert_holds();
 }
 
 #[test]
 fn an_old_process_that_lives_on_confirms_no_stale_read_even_without_the_archive() {
-    for (voters, count) in [(2, 2), (3, 1), (4, 0), (5, 0)] {
-        Cluster::of(voters, 2, Budget { moves: 1, ..restarts(count) }, SAFE).assert_holds();
+    for (voters, budget) in [(2, with_a_move(2, 1, 2)), (3, with_a_move(1, 1, 1)), (4, with_a_move(0, 0, 2))] {
+        Cluster::of(voters, 2, budget, SAFE).assert_holds();
     }
 }
 
 #[test]
 fn any_old_processes_and_older_disks_lose_nothing() {
-    Cluster::of(3, 2, Budget { moves: 2, ..restarts(0) }, &[NOTHING_LOST, NO_CONFLICT]).with_images().assert_holds();
+    Cluster::of(3, 3, Budget { moves: 2, ..budget(0, 0, 0) }, &[NOTHING_LOST, NO_CONFLICT])
+        .with_images()
+        .assert_holds();
 }
 
 #[test]
 fn a_standby_may_take_a_seat_before_that_is_recorded() {
-    Cluster::of(3, 2, Budget { replacements: 1, ..restarts(1) }, SAFE).with_images().assert_holds();
-    Cluster::of(3, 2, Budget { replacements: 1, moves: 1, ..restarts(0) }, SAFE).assert_holds();
+    Cluster::of(3, 2, Budget { replacements: 1, ..budget(1, 0, 1) }, SAFE).with_images().assert_holds();
 }
 
 #[test]
 fn an_archive_that_goes_back_alone_loses_nothing() {
-    Cluster::of(3, 2, Budget { archive_rollbacks: 1, ..restarts(3) }, &[NOTHING_LOST]).assert_holds();
+    Cluster::of(3, 2, Budget { archive_rollbacks: 1, ..budget(3, 0, 0) }, &[NOTHING_LOST]).assert_holds();
 }
 
 #[test]
 fn a_bare_majority_must_not_vouch() {
-    let cluster = Cluster::of(3, 2, Budget { moves: 1, ..restarts(0) }, &[NO_STALE_READ]);
-    Cluster { trusts_bare_majority: true, ..cluster }.assert_fails();
+    Cluster { trusts_bare_majority: true, ..Cluster::of(3, 2, with_a_move(0, 0, 1), &[NO_STALE_READ]) }.assert_fails();
 }
 
 /// To the old part of the cluster, each is a restart while the archive is gone. Only a look at the record tells.
 #[test]
 fn an_old_process_with_an_older_disk_or_a_second_old_process_needs_the_archive() {
-    Cluster::of(3, 2, Budget { moves: 1, ..restarts(1) }, &[NO_STALE_READ]).with_images().assert_fails();
-    Cluster::of(3, 2, Budget { moves: 2, ..restarts(0) }, &[NO_STALE_READ]).assert_fails();
+    Cluster::of(3, 2, with_a_move(1, 0, 1), &[NO_STALE_READ]).with_images().assert_fails();
+    Cluster::of(3, 2, Budget { moves: 2, ..budget(0, 0, 0) }, &[NO_STALE_READ]).assert_fails();
 }
 
 #[test]
 fn an_older_disk_may_lose_a_commit_that_is_not_recorded() {
-    Cluster::of(3, 2, restarts(1), &[NO_COMMIT_LOST]).with_images().assert_fails();
+    Cluster::of(3, 2, budget(1, 0, 1), &[NO_COMMIT_LOST]).with_images().assert_fails();
 }
 
 #[test]
 #[ignore = "takes many minutes"]
 fn larger_bounds() {
-    Cluster::of(5, 2, restarts(2), SAFE_AND_LIVE).with_images().assert_holds();
-    Cluster::of(3, 3, Budget { changes: 2, ..restarts(3) }, SAFE).with_images().assert_holds();
-    Cluster::of(5, 2, Budget { moves: 1, ..restarts(1) }, SAFE).assert_holds();
+    Cluster::of(3, 3, budget(3, 1, 1), SAFE_AND_LIVE).with_images().assert_holds();
+    Cluster::of(3, 2, Budget { changes: 2, ..budget(3, 1, 1) }, SAFE).with_images().assert_holds();
+    Cluster::of(3, 2, Budget { replacements: 1, ..with_a_move(0, 0, 1) }, SAFE).assert_holds();
+    Cluster::of(5, 2, budget(2, 0, 1), SAFE_AND_LIVE).with_images().assert_holds();
+    Cluster::of(5, 2, with_a_move(0, 0, 2), SAFE).assert_holds();
 }

@@ -83,6 +83,8 @@ pub struct World {
     pub committed: Set,
     pub acknowledged: Set,
     pub has_conflict: bool,
+    /// Whether a generation has begun without an acknowledged change.
+    pub has_lost: bool,
 }
 
 impl World {
@@ -105,6 +107,7 @@ impl World {
             committed: 0,
             acknowledged: 0,
             has_conflict: false,
+            has_lost: false,
         }
     }
 
@@ -143,11 +146,12 @@ impl World {
         (self.committed, self.acknowledged) = (self.committed | log.changes, self.acknowledged | log.shown);
     }
 
-    /// An ID of `node` that no seat and no process has.
-    pub fn new_id(&self, node: usize) -> u8 {
+    /// A member of `node` that starts on `log`, under an ID that no seat and no process has.
+    pub fn restarted(&self, node: usize, log: Log) -> Process {
         let logs = || self.processes.iter().map(|it| &it.log).chain(&self.images);
         let is_used = |id| self.processes.iter().any(|it| it.id == id) || logs().any(|log| log.seats[node] == Some(id));
-        (16 * node as u8..).find(|&id| !is_used(id)).unwrap()
+        let id = (16 * node as u8..).find(|&id| !is_used(id)).unwrap();
+        Process { node, id, log: if log.length == 0 { Log::default() } else { log }, is_running: false }
     }
 
     pub fn standings(&self, is_led: impl Fn(u8) -> bool) -> Vec<Standing> {
@@ -200,9 +204,7 @@ impl World {
         }
         let (mut next, process) = (self.clone(), self.processes[own]);
         match decision {
-            Decision::Leave => {
-                next.processes[own] = Process { id: self.new_id(process.node), is_running: false, ..process }
-            }
+            Decision::Leave => next.processes[own] = self.restarted(process.node, process.log),
             Decision::Join(joined) => {
                 let emptied = Log { generation: joined.number as u8, ..Log::default() };
                 let log = if process.log.generation == emptied.generation { process.log } else { emptied };
@@ -230,6 +232,7 @@ impl World {
         };
         self.record.resize(mends_after.map_or(self.record.len(), |last| last as usize), None);
         self.generations += 1;
+        self.has_lost |= self.acknowledged & !changes != 0;
         let (generation, remembered) = (self.generations, self.record.len() as u8 + 1);
         let mut log = Log { generation, length: 1, changes, shown: changes, remembered, seats, recorded_voters: 0 };
         log.recorded_voters = log.voters();
