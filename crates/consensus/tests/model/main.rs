@@ -4,7 +4,7 @@ mod world;
 
 use consensus::rule::is_vouched_for;
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use world::{Entry, Process, Set, World, has_name, members, subsets, voters};
 
 const NOTHING_LOST: &str = "each generation begins with every acknowledged change";
@@ -120,7 +120,7 @@ impl Cluster {
     }
 
     fn surveys(&self, (world, left): &State, next: &mut Vec<State>) {
-        let mut outcomes = HashSet::new();
+        let mut outcomes = BTreeSet::new();
         let (led, leaderless) = (world.standings(|_| true), world.standings(|_| false));
         for own in members(world.everyone()) {
             let reading = world.reading(own);

@@ -65,14 +65,14 @@ pub struct Process {
     pub is_running: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Entry {
     pub generation: u8,
     pub changes: Set,
     pub voters: Set,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct World {
     pub processes: Vec<Process>,
     /// From entry 1. A mended record has holes.
