@@ -80,4 +80,6 @@ COSTS
 
 - The old process of a moved member was to come back by itself once its successor died. It never did in the first version. It sends no heartbeats while it stands aside, so no leader answered it, so it did not
   mirror, and so it never saw the other listed as down. The test of it found that.
+- A mirror with a saved state never started beside a bare majority. It asked for a confirmed read before it had any view, and that read waited for a view from which to look at
+  the record. No test of this crate had that order. An end-to-end test that was about something else timed out.
 - The first model had no end: a member could leave, join and be seated for ever, and each round made the log longer.

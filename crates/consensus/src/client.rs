@@ -110,7 +110,7 @@ impl Ledger for Consensus {
 
 impl Consensus {
     /// Waits for a revision that includes everything committed before the call.
-    pub(crate) async fn confirm_read(&self) -> Option<Confirmed> {
+    async fn confirm_read(&self) -> Option<Confirmed> {
         let (reader, revision) = oneshot::channel();
         self.readers.send(reader).ok();
         revision.await.ok()

@@ -5,8 +5,9 @@
 
 use crate::feed::CatchUp;
 use crate::folder::{checked, seal};
+use crate::leader::{Answer, Ask};
 use crate::replica::{self, Replica};
-use crate::{Consensus, local::LocalNode};
+use crate::{Consensus, client::READ_PATIENCE, local::LocalNode};
 use ledger::{Revision, State, stored::Versioned};
 use std::path::{Path, PathBuf};
 use std::{fs, io, ops::Range, sync::Arc, time::Duration};
@@ -34,7 +35,9 @@ pub async fn resume(consensus: &Consensus, dir: &Path) -> Option<Revision> {
             return None;
         }
     };
-    let call = CatchUp { seen: saved.revision(), confirmed: consensus.confirm_read().await?.revision };
+    // A client's read may need a view to look past, and there is none until this returns.
+    let Answer::Read(applied) = consensus.ask_leader(Ask::Read, READ_PATIENCE).await else { return None };
+    let call = CatchUp { seen: saved.revision(), confirmed: applied.revision };
     let mut resumed = None;
     for member in consensus.members_to_follow() {
         let Ok(Some((requests, lineage))) = local.peers.call(&member, &call, CATCH_UP_TIMEOUT).await else { continue };

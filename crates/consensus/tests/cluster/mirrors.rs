@@ -50,6 +50,17 @@ fn a_mirror_goes_on_from_its_saved_state_and_shows_none_of_it_before_it_has_caug
 }
 
 #[test]
+fn a_mirror_with_a_saved_state_starts_beside_a_bare_majority() {
+    let mut cluster = Cluster::running(3);
+    let (mirror, mark) = (cluster.add(false), cluster.write(0));
+    cluster.start(mirror);
+    eventually("a saved state", || cluster.dir(mirror).join("mirror").exists().then_some(()));
+    cluster.kill_all();
+    cluster.start_all([0, 1, mirror]);
+    cluster.assert_holds(mirror, &[mark]);
+}
+
+#[test]
 fn a_saved_state_that_is_damaged_or_of_another_log_is_never_shown() {
     let (_other, path, _) = with_a_saved_state(4_000);
     let foreign = std::fs::read(path).unwrap();

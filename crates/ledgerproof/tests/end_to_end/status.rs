@@ -69,11 +69,9 @@ async fn a_node_that_is_no_member_says_whom_the_members_wait_for() -> Result<()>
     world.cluster.start()?;
     world.cluster.certified(world.chain.history_end()).await?;
     world.cluster.kill()?;
-    // Two of three are a majority, but either may have an older disk.
-    let [first, _, absent, asked] = &world.cluster.nodes[..] else { unreachable!() };
-    world.cluster.nodes.iter().filter(|node| node.name != absent.name).try_for_each(|node| node.process.start())?;
-    let (first, absent) = (&first.name, &absent.name);
-    let lines = [format!("{first}: its ledger member is waiting for {absent}"), format!("{absent} does not answer")];
+    let [first, .., asked] = &world.cluster.nodes[..] else { unreachable!() };
+    [first, asked].iter().try_for_each(|node| node.process.start())?;
+    let lines = ["n1: its ledger member is waiting for n2, n3", "n3 does not answer"];
     until("the wait to be explained", || async {
         let reply = asked.client.as_ref().expect("it has the query role").get("/v1/status", &[]).await?;
         let text = reply.body.to_string();
