@@ -78,7 +78,6 @@ pub struct Status {
     pub stored_events: u64,
     pub stored_bytes: u64,
     pub index_backlog: u64,
-    pub problems: Vec<String>,
     pub nodes: Vec<NodeStatus>,
 }
 
@@ -91,6 +90,7 @@ pub struct StatusWatermark {
 pub struct NodeStatus {
     pub name: String,
     pub up: bool,
+    pub voter: Option<bool>,
     pub files: u64,
 }
 

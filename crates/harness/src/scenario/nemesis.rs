@@ -5,6 +5,7 @@ use super::file::{Action, Aim, Lane, Scenario, Service};
 use super::voters::{Standing, Voters};
 use super::{node_faults, service};
 use crate::chain::Chain;
+use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::record::{Entry, Fault, Reach, Recorder, now};
 use crate::wait::{require, until, within};
@@ -94,6 +95,9 @@ impl<'a> Nemesis<'a> {
         let disk = OptionFuture::from((loses_data && outer.is_none()).then(|| self.disk.lock())).await;
         let _wide = OptionFuture::from((is_wide && outer.is_none()).then(|| self.wide.lock())).await;
         let taken = outer.unwrap_or_default();
+        if lane.serves.is_some() {
+            service::await_slack(&self.spared(taken), outer.is_some()).await?;
+        }
         let (victims, aim, _held) =
             if action.hits_the_archive() { (Vec::new(), aim, Vec::new()) } else { self.seize(aim, taken, rng).await };
         let from = now();
@@ -142,10 +146,15 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
+    /// The query nodes that are not `struck`.
+    fn spared(&self, struck: &[usize]) -> Vec<&Client> {
+        let spared = self.cluster.nodes.iter().enumerate().filter(|(nth, _)| !struck.contains(nth));
+        spared.filter_map(|(_, node)| node.client.as_ref()).collect()
+    }
+
     /// Waits until each query node but the `struck` gives that service.
     async fn await_service(&self, wanted: Service, action: &Action, struck: &[usize]) -> Result<()> {
-        let spared = self.cluster.nodes.iter().enumerate().filter(|(nth, _)| !struck.contains(nth));
-        let clients: Vec<_> = spared.filter_map(|(_, node)| node.client.as_ref()).collect();
+        let clients = self.spared(struck);
         let is_archive_blamed = wanted == Service::Answers && *action == Action::ArchiveGone;
         service::demand(wanted, is_archive_blamed, &clients, self.chain, self.recorder).await.context("while it lasted")
     }

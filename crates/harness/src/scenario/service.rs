@@ -2,13 +2,28 @@
 
 use super::file::Service;
 use crate::chain::Chain;
-use crate::client::Client;
+use crate::client::{Client, Status};
 use crate::question::{Question, Subject};
 use crate::record::Recorder;
 use crate::wait::{require, until};
 use anyhow::Result;
 use futures::future::try_join_all;
 use serde_json::json;
+
+/// Service is owed only by a cluster that has got over the last fault. During another, it must have a voter to spare.
+pub async fn await_slack(clients: &[&Client], is_during_another: bool) -> Result<()> {
+    for client in clients {
+        until(&format!("{} to be ready", client.url()), || async { client.get("/readyz", &[]).await?.ok() }).await?;
+    }
+    let has_one_to_spare = || async {
+        let statuses = try_join_all(clients.iter().map(|client| client.status())).await?;
+        let voters =
+            |status: &Status| Vec::from_iter(status.nodes.iter().filter(|it| it.voter == Some(true)).map(|it| it.up));
+        let have_slack = |up: Vec<bool>| up.iter().filter(|up| **up).count() > up.len() / 2 + 1;
+        require(statuses.iter().map(voters).filter(|up| !up.is_empty()).all(have_slack), "a bare majority is up")
+    };
+    if is_during_another { until("a voter to spare", has_one_to_spare).await } else { Ok(()) }
+}
 
 /// Waits until each of `clients` gives `service`, and, if `is_archive_blamed`, names the archive in its status.
 pub async fn demand(
