@@ -282,9 +282,19 @@ async fn users_are_checked_limited_and_logged() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let fund = world.chain.funds()?.names().remove(0);
     let address = format!("{}/v1/users/ana", world.client().url());
-    let user = |method| reqwest::Client::new().request(method, &address).bearer_auth(&world.cluster.manifest.token);
-    let added: Value =
-        user(reqwest::Method::PUT).json(&json!({"role": "analyst", "funds": [fund]})).send().await?.json().await?;
+    let user = async |method| -> Result<_> {
+        let (http, token) = (reqwest::Client::new(), &world.cluster.manifest.token);
+        let me = http.get(format!("{}/v1/me", world.client().url())).bearer_auth(token).send().await?;
+        let revision = me.headers().get("ledger-revision").context("a revision")?;
+        Ok(http.request(method, &address).bearer_auth(token).header("ledger-revision", revision))
+    };
+    let added: Value = user(reqwest::Method::PUT)
+        .await?
+        .json(&json!({"role": "analyst", "funds": [fund]}))
+        .send()
+        .await?
+        .json()
+        .await?;
     let (token, mut config) = (added["token"].as_str().context("a token")?, url(&world).parse::<Config>()?);
     for (name, password) in [("admin", token), ("ana", "wrong")] {
         let refusal =
@@ -297,12 +307,12 @@ async fn users_are_checked_limited_and_logged() -> Result<()> {
     let own = world.client().with_token(token).upload("/v1/sql", &[], r#"{"sql": "select 1"}"#.into()).await?.ok()?;
     assert!(session.notices.try_recv()?.contains(&own["funds_digest"].as_str().context("her funds' digest")?[..18]));
     session.client.query("SELECT hash FROM blocks WHERE block = $1", &[&123i64]).await?;
-    user(reqwest::Method::DELETE).send().await?.error_for_status()?;
+    user(reqwest::Method::DELETE).await?.send().await?.error_for_status()?;
     assert_starts(&session.refusal("SELECT count(*) FROM blocks").await, "28P01");
 
     let limit_to = async |funds: Value| {
         let rights = json!({"role": "analyst", "funds": funds, "token": token});
-        user(reqwest::Method::PUT).json(&rights).send().await?.error_for_status()
+        user(reqwest::Method::PUT).await?.json(&rights).send().await?.error_for_status().map_err(anyhow::Error::from)
     };
     limit_to(json!([fund])).await?;
     let session = Session::open(&config).await?;
