@@ -170,6 +170,8 @@ test("the chart ends on the holding, and the statement is certified for its peri
   assert.equal(last, `${(await holdings()).find((held) => held.token === token)?.amount} in the smallest unit`);
   await user.photograph("chart");
   await user.follow("Statement");
+  await user.follow("Show all tokens");
+  await page.getByRole("link", { name: "Show all tokens" }).waitFor({ state: "detached" });
   await page.getByLabel("After block").fill("11000");
   await user.press("Show");
   await user.sees("Blocks 11,001 – 12,000");
