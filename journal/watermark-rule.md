@@ -63,6 +63,15 @@ The generated test found the first two.
   now keeps its table, and may not be totalled or multiplied by data.
 - **A default of ten times W means "no end".** That was 0.4.0's rule. At W = 200 it lets an end at 2,100 pass. Only 999,999,999 and more do now.
 
+## What it gives
+
+The generated test asks each query while W is 255, before its end, and again after it.
+
+| Check | Queries | Certified early | Other rows later |
+|---|---|---|---|
+| 0.4.0's | 600 | 397 | 108 |
+| This one | 6,000 | 2,080 | 0 |
+
 ## What it costs
 
 Of the 76 queries that `unlimited.sql` had, 32 need a condition, and are now in `unlisted.sql`:
