@@ -60,7 +60,8 @@ impl Call for Read {
 /// Tells a node what it need not keep, now that a round is in the archive.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Release {
-    pub round: LastRound,
+    /// `None` if the round could not list its spool.
+    pub round: Option<LastRound>,
     /// Each with the length that was listed.
     pub copies: Vec<(StreamId, u64)>,
     /// The streams whose marks the round has taken over.
@@ -97,7 +98,7 @@ impl QueryLog {
         routes.handle(move |Release { round, copies, marks }| {
             log.writers.iter().for_each(|writer| writer.marks.forget(&marks));
             log.was_collected.store(true, Relaxed);
-            log.on_disk(move |spool| spool.release(&copies, round))
+            log.on_disk(move |spool| round.map_or(Ok(()), |round| spool.release(&copies, round)))
         });
         let log = self.clone();
         routes.handle(move |IsFull| ready(log.is_full.load(Relaxed)));

@@ -240,7 +240,8 @@ impl<'a> Pass<'a> {
     async fn release(mut self, round: LastRound) {
         let links = &self.log.links;
         let marks = Vec::from_iter(self.survey.streams().into_keys());
-        let releases = self.survey.listings.keys().map(|node| {
+        let releases = self.survey.answering.iter().map(|node| {
+            let round = self.survey.listings.contains_key(node).then_some(round);
             let release = Release { round, copies: self.spent.remove(node).unwrap_or_default(), marks: marks.clone() };
             async move { links.call(node, &release, CALL_TIMEOUT).await }
         });

@@ -26,6 +26,8 @@ pub(super) struct Survey {
     nodes: BTreeSet<NodeName>,
     /// How many of those with a spool gave no listing.
     pub silent: usize,
+    /// Those that have sealed their streams.
+    pub answering: Vec<NodeName>,
     pub listings: BTreeMap<NodeName, Listing>,
     marks: BTreeMap<StreamId, Mark>,
     /// The streams that have a mark in the archive.
@@ -47,7 +49,7 @@ impl Survey {
         });
         let (mut answering, mut next, mut marks) = (Vec::new(), NextStreams::default(), BTreeMap::new());
         for (node, reports) in join_all(Vec::from_iter(seals)).await.into_iter().flatten() {
-            answering.push(node);
+            answering.push(node.clone());
             for report in reports {
                 next.0.insert(report.next.writer, report.next.number);
                 marks.extend(report.marks);
@@ -61,11 +63,11 @@ impl Survey {
         marks.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
 
         let list = &List(next);
-        let lists = answering.into_iter().map(|node| async move {
+        let lists = answering.iter().map(|node| async move {
             Some((node.clone(), links.call(node, list, CALL_TIMEOUT).await.flatten().ok()?))
         });
         let listings = BTreeMap::from_iter(join_all(Vec::from_iter(lists)).await.into_iter().flatten());
-        Ok(Self { nodes, silent: asked.len() - listings.len(), listings, marks, marked })
+        Ok(Self { nodes, silent: asked.len() - listings.len(), answering, listings, marks, marked })
     }
 
     /// Every stream of which there is a trace, with the most that is known of it.
