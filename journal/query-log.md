@@ -1,5 +1,7 @@
 # The query log
 
+**Reversed** by [the query log in the archive](query-log-in-the-archive.md), which also outdates the bug entries about spools, collections and pieces.
+
 **Problem.** An entry went to its node's spool, unsynced, and reached the store up to 2 s later. A node that lost power or
 its disk took those entries with it, although their answers had been sent. The checker excused exactly these losses.
 
