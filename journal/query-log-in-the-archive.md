@@ -9,7 +9,7 @@ unnoticed. A disk that was replaced during a total restart named a loss that was
 256 MiB of waiting entries refused `log`. And every backup copied the whole log, which by extrapolation is 325 GB and four hours after five years.
 
 Most of these have one cause. The log could not tell what a spool ought to have had. So it reasoned from who had lapsed or restarted in which
-round, and that reasoning had been mended in seven bug entries.
+round, and that reasoning had been mended again and again.
 
 ## Options
 
@@ -49,7 +49,29 @@ taking entries, and collects itself in its turn. That made the relay needless. [
 
 ## What it costs
 
-COSTS
+These are development builds on four cores of a shared machine with a load of 100 to 140, so they are upper bounds, and the tails say little.
+
+`benches/rate.rs` runs the log alone: twelve nodes in three zones in one process, on one disk, with a folder as the archive. It times each
+entry from its arrival until its answer may go, and checks that all are read back.
+
+| Entries a second | For | Median | p99 | Objects left |
+|---|---|---|---|---|
+| 1, so each follows a quiet spell and waits for its mark | 24 s | 22 ms | 53 ms | 3 |
+| 300 | 15 s | 4.1 ms | 36 ms | 4 |
+| 2,000, two runs | 45 s | 9.7 and 7.6 ms | 60 and 48 ms | 7 |
+| 10,000, which filled the four cores and ended 3 s late | 45 s | 65 ms | 412 ms | 10 |
+
+At 2,000 a second an entry took 0.85 ms of CPU on all nodes together, over half of it in the kernel, and 37 bytes in the archive. Those entries have no bound, so real ones are larger.
+Reading all 90,000 back took 1.4 and 2.6 s. Reading the 450,000 took 36 s, and why that is more than in proportion was not found out.
+
+Whole answers, with `harness queries --events 200000 --timeline 8` at 300 a second on three nodes, old and new in turn:
+
+| Holdings | Median, ms | p99, ms |
+|---|---|---|
+| The old log | 41, 31, 34 | 204, 257, 191 |
+| This one | 34, 41, 33 | 109, 350, 139 |
+
+No difference shows through that noise. A question now sends two or three lines where it sent one or two, but still waits for one sync. Whole answers at 2,000 a second, and a bucket as the archive, were not measured.
 
 ## Wrong guesses
 
@@ -57,7 +79,7 @@ COSTS
 - A collector that lists the spools while the writers go on sees a writer report more than its holders had when they were listed, and names a false loss. So a round has two
   phases: writers first, and then the spools, which leave newer streams alone.
 - The data folders of 0.3.0 in `tests/stored` were expected to give no loss. Two of their spools carry the marker of unsynced lines from another boot, which 0.3.0 and 0.4.0 also count as lapses. The test now expects those two.
-- The design was meant to shrink the crate, and did not: SIZE. What went is the reasoning about rounds, the relay, the copying between spools, the merging,
+- The design was meant to shrink the crate, and did not: it has 3,700 lines without its tests, 500 of them for old logs, where it had 2,900. What went is the reasoning about rounds, the relay, the copying between spools, the merging,
   and every commit to the ledger. What came is the writer, the index, and the code that moves old logs.
 
 ## What it leaves

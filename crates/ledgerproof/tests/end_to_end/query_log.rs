@@ -151,9 +151,13 @@ async fn interrupt_refused_changes(fault: impl Fn(&World) -> Result<()>) -> Resu
     cli(admin, &["users", "remove", "kim"]).await?;
     assert_eq!(only_entry(world, "remove the user kim").await?["error"], Value::Null);
 
+    let me =
+        reqwest::Client::new().get(format!("{}/v1/me", world.client().url())).bearer_auth(&admin.token).send().await?;
+    // It rides on the token's line, as a header of its own.
+    let token = &format!("{}\r\nledger-revision: {}", admin.token, me.headers()["ledger-revision"].to_str()?);
     for round in 0..3 {
         let removals = futures::stream::iter(0..).map(|nth| async move {
-            let mut reply = send(world, &admin.token, &format!("DELETE /v1/users/nobody-{round}-{nth}"), "").await?;
+            let mut reply = send(world, token, &format!("DELETE /v1/users/nobody-{round}-{nth}"), "").await?;
             anyhow::Ok(reply.read_to_end(&mut Vec::new()).await?)
         });
         let mut removals = removals.buffer_unordered(12);

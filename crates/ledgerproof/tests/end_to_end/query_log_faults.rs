@@ -207,9 +207,12 @@ pub fn assert_has_all(log: &Value, backup: &std::path::Path) -> Result<()> {
     let (saved, entries) =
         (saved["query_log"].as_array().context("a log")?, log["entries"].as_array().context("entries")?);
     assert!(!saved.is_empty());
+    let key = |entry: &Value| format!("{} {}", entry["time"], entry["nonce"]);
+    let logged = BTreeMap::from_iter(entries.iter().map(|entry| (key(entry), entry)));
+    assert_eq!(logged.len(), entries.len());
     for old in saved {
-        let is_same = |entry: &&Value| old.as_object().into_iter().flatten().all(|(name, value)| entry[name] == *value);
-        assert_eq!(entries.iter().filter(is_same).count(), 1, "{old} of {}", backup.display());
+        let entry = logged.get(&key(old)).with_context(|| format!("{old} of {} is missing", backup.display()))?;
+        assert!(old.as_object().into_iter().flatten().all(|(name, value)| entry[name] == *value), "{old}: {entry}");
     }
     Ok(())
 }
