@@ -32,7 +32,7 @@ async fn a_panic_is_an_internal_error_and_the_node_goes_on() {
         for sql in [
             "select k from broken.rows",
             "select k, count(*) from broken.rows group by k",
-            "select count(*) from broken.rows join blocks on k = block",
+            "select count(*) from broken.rows join blocks on k = tx_count",
             "select count(*) from broken.rows join blocks on k <> tx_count",
         ] {
             let error = async { to_json(session.run(sql, Vec::new()).await?).await }.await.unwrap_err();
