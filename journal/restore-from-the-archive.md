@@ -12,7 +12,7 @@ backup of any age would need every entry since. The state now always comes from 
 - how far the record went, so an archive that is older than the backup is refused
 - a last resort, if the archive is lost
 
-So a restore from the archive and `wrapping.key` alone is the same code with no third step.
+So a restore from the archive and `wrapping.key` alone is the same code.
 
 An archive that is missing is refused, and not taken as leave to use the backup alone. It is far more often unmounted than lost, and going on would silently revive
 revoked tokens. `--accept-loss` says that it is lost.
@@ -29,7 +29,13 @@ who meant to rehearse from stopping production.
 | A heartbeat object | 86,400 writes a day for each member, and as many versions in a versioned bucket. |
 | **A roll call** | `restore` writes a random number, and a member that reads it writes it back. A running cluster only reads, once a second. A restore of a dead one takes 3 s longer. |
 
-Each member answers by itself, so a cluster with no leader counts as alive too.
+Each member answers by itself, so a cluster with no leader counts as alive too. One that has been taken over stops answering.
+
+The first take-over read the record, stored a snapshot, appended its entry, and tried again if the old cluster had appended first. With millions of wallets those steps take
+longer than a running cluster's pause between entries, so it would have lost every time. `--take-over` now first appends a small entry that only stops the old cluster. On three
+nodes, all refused questions within 0.04 s of the command's end.
+
+A roll call is made in one archive. If an operator restores from a copy while the cluster runs on the original, nothing notices.
 
 ## The wait of 60 s
 

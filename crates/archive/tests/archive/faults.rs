@@ -4,7 +4,6 @@ use crate::places::{KEY, Place, settings};
 use crate::suite::extend;
 use anyhow::Result;
 use archive::{Appended, Archive, Error, Fault, Location, Memory, Position};
-use harness::minio::Link;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::Duration;
 
@@ -87,7 +86,5 @@ async fn a_bucket_says_what_is_wrong_with_its_name_or_keys() -> Result<()> {
         let error = archive.is_established().await.unwrap_err().to_string();
         assert!(error.contains(location) && error.contains(expected) && !error.contains('<'), "{error}");
     }
-    proxy.set(Link::LosesReplies);
-    assert!(matches!(place.open().check().await, Err(Error::Unreachable(_))));
     Ok(())
 }

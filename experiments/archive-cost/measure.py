@@ -1,0 +1,113 @@
+#!/usr/bin/env python3
+"""What the archive costs: the lag from a checkpoint to W, and the time of an admin's change.
+
+Usage: measure.py BINARY PORT folder|DELAY_MS
+
+With a delay, the archive is a bucket of the `minio` on PATH, and each reply of that comes so much later.
+"""
+
+import contextlib
+import json
+import os
+import pathlib
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
+
+PROFILE = "history_blocks = 640\nhistory_events = 20000\nblock_time_ms = 20\ntip_events = [2, 10]\nfork_rate = 0.0\n"
+CHECKPOINTS, CHANGES = 20, 50
+KEYS = {"AWS_ACCESS_KEY_ID": "ledgerproof", "AWS_SECRET_ACCESS_KEY": "only-for-tests", "AWS_ALLOW_HTTP": "true"}
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def call(url, body=None, method=None, **headers):
+    headers = {name.replace("_", "-"): value for name, value in headers.items()} | {"Content-Type": "application/json"}
+    with OPENER.open(urllib.request.Request(url, body and json.dumps(body).encode(), headers, method=method)) as reply:
+        return json.loads(reply.read() or "null"), reply.headers
+
+
+def until(probe):
+    while True:
+        with contextlib.suppress(OSError):
+            if found := probe():
+                return found
+        time.sleep(0.002)
+
+
+def pump(source, sink, delay):
+    sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    with contextlib.suppress(OSError):
+        while piece := source.recv(1 << 20):
+            # A reply's later pieces follow its first at once.
+            time.sleep(delay if piece.startswith(b"HTTP/") else 0)
+            sink.sendall(piece)
+        sink.shutdown(socket.SHUT_WR)
+
+
+def relay(listener, port, delay):
+    while True:
+        client, server = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+        for way in (client, server, 0), (server, client, delay):
+            threading.Thread(target=pump, args=way, daemon=True).start()
+
+
+def start(stack, command, environment):
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    stack.callback(stack.enter_context(subprocess.Popen(command, env=os.environ | environment, **quiet)).terminate)
+
+
+def summary(seconds):
+    tenths = statistics.quantiles(seconds, n=10)
+    return f"median {tenths[4] * 1000:.0f} ms, p90 {tenths[8] * 1000:.0f}, worst {max(seconds) * 1000:.0f}"
+
+
+def main(stack, binary, port, kind):
+    folder = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    (folder / "profile.toml").write_text(PROFILE)
+    demo = [binary, "demo", f"--dir={folder}/demo", f"--profile={folder}/profile.toml", "--nodes=5", f"--port={port}"]
+    environment = {"HOME": str(folder)}
+    if kind != "folder":
+        (folder / "minio/books").mkdir(parents=True)
+        settings = {f"MINIO_{feature}": "off" for feature in ("UPDATE", "BROWSER", "CALLHOME_ENABLE")} | environment
+        settings |= {"MINIO_ROOT_USER": KEYS["AWS_ACCESS_KEY_ID"], "MINIO_ROOT_PASSWORD": KEYS["AWS_SECRET_ACCESS_KEY"]}
+        start(stack, ["minio", "server", folder / "minio", f"--address=127.0.0.1:{port + 20}"], settings)
+        until(lambda: call(f"http://127.0.0.1:{port + 20}/minio/health/cluster"))
+        listener = socket.create_server(("127.0.0.1", port + 21))
+        threading.Thread(target=relay, args=(listener, port + 20, int(kind) / 1000), daemon=True).start()
+        environment |= KEYS | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{port + 21}"}
+        demo.append("--archive=s3://books/demo")
+    start(stack, demo, environment)
+    cluster = until(lambda: json.loads((folder / "demo/cluster.json").read_text()))
+    node, token = cluster["nodes"][0]["http"], {"Authorization": f"Bearer {cluster['token']}"}
+
+    def settled():
+        request = {"jsonrpc": "2.0", "id": 1, "method": "eth_getBlockByNumber", "params": ["finalized", False]}
+        return int(call(cluster["corvid"] + "/rpc", request)[0]["result"]["number"], 16)
+
+    def watermark():
+        return call(node + "/v1/watermark", **token)[0]["block"] or 0
+
+    until(lambda: watermark() >= settled())
+    time.sleep(5)
+    lags, changes = [], []
+    for _ in range(CHECKPOINTS):
+        last = settled()
+        until(lambda last=last: settled() > last)
+        published = time.monotonic()
+        until(lambda last=last: watermark() > last)
+        lags.append(time.monotonic() - published)
+    for nth in range(CHANGES):
+        revision = call(node + "/v1/me", **token)[1]["Ledger-Revision"]
+        began = time.monotonic()
+        call(f"{node}/v1/users/u{nth}", {"role": "analyst"}, "PUT", Ledger_Revision=revision, **token)
+        changes.append(time.monotonic() - began)
+    print(f"{kind}: lag {summary(lags)}; change {summary(changes)}")
+
+
+with contextlib.ExitStack() as resources:
+    main(resources, sys.argv[1], int(sys.argv[2]), sys.argv[3])
