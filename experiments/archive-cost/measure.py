@@ -18,6 +18,8 @@ import tempfile
 import threading
 import time
 import urllib.request
+from collections.abc import Callable
+from typing import Any
 
 PROFILE = "history_blocks = 640\nhistory_events = 20000\nblock_time_ms = 20\ntip_events = [2, 10]\nfork_rate = 0.0\n"
 CHECKPOINTS, CHANGES = 20, 50
@@ -25,13 +27,13 @@ KEYS = {"AWS_ACCESS_KEY_ID": "ledgerproof", "AWS_SECRET_ACCESS_KEY": "only-for-t
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def call(url, body=None, method=None, **headers):
+def call(url: str, body: object = None, method: str | None = None, **headers: str) -> tuple[Any, Any]:
     headers = {name.replace("_", "-"): value for name, value in headers.items()} | {"Content-Type": "application/json"}
     with OPENER.open(urllib.request.Request(url, body and json.dumps(body).encode(), headers, method=method)) as reply:
         return json.loads(reply.read() or "null"), reply.headers
 
 
-def until(probe):
+def until(probe: Callable[[], object]) -> object:
     while True:
         with contextlib.suppress(OSError):
             if found := probe():
@@ -39,7 +41,7 @@ def until(probe):
         time.sleep(0.002)
 
 
-def pump(source, sink, delay):
+def pump(source: socket.socket, sink: socket.socket, delay: float) -> None:
     sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     with contextlib.suppress(OSError):
         while piece := source.recv(1 << 20):
@@ -49,24 +51,24 @@ def pump(source, sink, delay):
         sink.shutdown(socket.SHUT_WR)
 
 
-def relay(listener, port, delay):
+def relay(listener: socket.socket, port: int, delay: float) -> None:
     while True:
         client, server = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
         for way in (client, server, 0), (server, client, delay):
             threading.Thread(target=pump, args=way, daemon=True).start()
 
 
-def start(stack, command, environment):
+def start(stack: contextlib.ExitStack, command: list[Any], environment: dict[str, str]) -> None:
     quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
     stack.callback(stack.enter_context(subprocess.Popen(command, env=os.environ | environment, **quiet)).terminate)
 
 
-def summary(seconds):
+def summary(seconds: list[float]) -> str:
     tenths = statistics.quantiles(seconds, n=10)
     return f"median {tenths[4] * 1000:.0f} ms, p90 {tenths[8] * 1000:.0f}, worst {max(seconds) * 1000:.0f}"
 
 
-def main(stack, binary, port, kind):
+def main(stack: contextlib.ExitStack, binary: str, port: int, kind: str) -> None:
     folder = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
     (folder / "profile.toml").write_text(PROFILE)
     demo = [binary, "demo", f"--dir={folder}/demo", f"--profile={folder}/profile.toml", "--nodes=5", f"--port={port}"]
@@ -85,11 +87,11 @@ def main(stack, binary, port, kind):
     cluster = until(lambda: json.loads((folder / "demo/cluster.json").read_text()))
     node, token = cluster["nodes"][0]["http"], {"Authorization": f"Bearer {cluster['token']}"}
 
-    def settled():
+    def settled() -> int:
         request = {"jsonrpc": "2.0", "id": 1, "method": "eth_getBlockByNumber", "params": ["finalized", False]}
         return int(call(cluster["corvid"] + "/rpc", request)[0]["result"]["number"], 16)
 
-    def watermark():
+    def watermark() -> int:
         return call(node + "/v1/watermark", **token)[0]["block"] or 0
 
     until(lambda: watermark() >= settled())

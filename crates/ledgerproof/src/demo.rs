@@ -1,6 +1,6 @@
 //! `ledgerproof demo`: a simulated chain and a real cluster, as child processes on loopback.
 
-use crate::cli::{Client, follow};
+use crate::cli::{Call, Client, follow};
 use crate::setup::archiving::{self, Choice};
 use crate::setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
 use anyhow::{Context, Result, bail, ensure};
@@ -24,6 +24,8 @@ const SETTINGS: &str = "demo.json";
 const OWN_FILES: [&str; 4] = ["funds.csv", "tokens.csv", "abis", "ca.pem"];
 
 const DEFAULT_PORT: u16 = 7400;
+
+const START_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Demo {
@@ -185,6 +187,7 @@ async fn run(dir: &Directory, settings: Settings, children: &mut Children) -> Re
         tokio::select! {
             ended = children.next_exit() => bail!(ended),
             () = wait_until(async || client.is_ready().await) => {}
+            never = explain_wait(&client) => never,
         }
     }
     // Whoever waits for cluster.json may run a client command at once.
@@ -205,6 +208,16 @@ async fn run(dir: &Directory, settings: Settings, children: &mut Children) -> Re
 async fn wait_until(is_done: impl AsyncFn() -> bool) {
     while !is_done().await {
         tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// A start can wait for good, as for an archive that has been deleted.
+async fn explain_wait(client: &Client) -> ! {
+    loop {
+        tokio::time::sleep(START_PATIENCE).await;
+        if let Err(error) = client.bytes(&Call::get("status")).await {
+            eprintln!("Still waiting, since {error}");
+        }
     }
 }
 

@@ -20,7 +20,8 @@ static LOG: OnceLock<Arc<Queue>> = OnceLock::new();
 pub fn start() -> io::Result<()> {
     let queue = Queue::start(io::stderr())?;
     LOG.set(queue.clone()).ok();
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off,object_store=warn"));
+    let filter =
+        EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off,object_store=warn"));
     tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter).with_writer(queue.clone()).init();
     std::panic::set_hook(Box::new(move |panic| {
         let (thread, trace) = (std::thread::current(), std::backtrace::Backtrace::capture());

@@ -13,7 +13,7 @@ mod status;
 
 pub use administer::Administer;
 pub use ask::Ask;
-pub use client::Client;
+pub use client::{Call, Client};
 pub use evidence::Evidence;
 pub use status::follow;
 
