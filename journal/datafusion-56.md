@@ -24,9 +24,10 @@ Code that compiled was not enough.
 | A copy of a top-N shares its threshold with the original | The parts of a wide query, and the two tries of a join, run such copies at once. No wrong answer was seen | `fences::afresh` gives each its own |
 | `WITH ... AS MATERIALIZED` is a new kind of step | The checks of limits and ties do not know it, and it has had three fixes of wrong rows since | The hint is dropped, as before |
 | A nested loop spills its kept side as it reads it, and no longer reads it twice | The fence that refused the second reading never acted. Two sides that do not fit were compared for ever, where they had got `limit` | The join runs with no disk, and its sides with the real one |
+| The folder to spill to is made with its first file | A node's part got no mark and no lock, so no later start removed what a crash had left | One file is made and dropped at the start |
 | The parser counts a type as a level | A cast inside 22 pairs of conditions was too deep | One more level |
 
-Our tests showed the second and the last two, and the others were found by reading its changes and its source. The nested loop
+Our tests showed the second and the last three, and the others were found by reading its changes and its source. The nested loop
 was first judged harmless from the description of its new option. Its test was only slow, and passed for a victim of a busy machine.
 
 ## Its new rules and defaults

@@ -36,13 +36,20 @@ impl SpillFolder {
             }
         }
         let files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![dir.into()])).build()?;
+        // The part is made only with its first file. On a full disk it may be made though that file is not.
+        let files = Arc::new(files);
+        if let Err(error) = files.create_tmp_file("start")
+            && files.temp_dir_paths().is_empty()
+        {
+            return Err(error);
+        }
         for part in files.temp_dir_paths() {
             // A full disk must not stop the start.
             fs::create_dir(part.join(MARK)).ok();
         }
         let lock = |part| File::open(part).inspect(|part| drop(part.try_lock()));
         let _locks = files.temp_dir_paths().into_iter().map(lock).collect::<io::Result<_>>()?;
-        Ok(Self { files: Arc::new(files), _locks })
+        Ok(Self { files, _locks })
     }
 }
 
@@ -55,6 +62,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let [abandoned, foreign] = ["datafusion-abcdef", "datafusion-source"].map(|name| dir.path().join(name));
         let running = SpillFolder::open(dir.path()).unwrap();
+        assert!(matches!(&running.files.temp_dir_paths()[..], [part] if part.join(MARK).exists()));
         for folder in [&abandoned, &foreign] {
             fs::create_dir_all(folder.join("inside")).unwrap();
         }
