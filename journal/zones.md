@@ -51,3 +51,22 @@ a new file by the copy's name, and the call needed no new field. The receiver's 
 read and offer the same parcels every 3 s for ever.
 
 The price is that a wiped disk in a cluster that is over 85% full is not refilled whole until stores are added. Status says so.
+
+On six stores of 180 MiB that were 59 to 72% full, a zone's loss had filled the others within 30 s. Now they stop at 75% of the disk, which is 82% of what the ledger's
+reserve leaves. 113 files kept two copies, and W was level with the tip two minutes later.
+
+## Testing it
+
+A cluster that does nothing until a fault ends used to pass every scenario, since nothing was owed meanwhile. A lane can now demand service before its
+fault is undone. On 0.4.0 the short scenario `zones` fails that way, at the restart without a zone, and in `older-disks` W falls, imports are undone, revoked tokens work and version numbers are given twice.
+
+The first long runs hung, and the harness was at fault. Two lanes took turns with no pause, so one cut a zone off in the instant that the other started the last, and then
+killed one of the three voters left. Another cut the archive again before a total restart had ended. A pause would rest on the machine's speed, so a fault that
+demands service now waits for the nodes to be ready, and inside another fault for a voter to spare.
+
+With dev builds on four busy cores, one run each:
+
+| Scenario | Faults | Worst lag with one node or zone failing | Serving after a restart without a zone |
+|---|---|---|---|
+| `short/zones` | 5 | 0.43 s | 3.0 s |
+| `long/zone-outages` | 15 | 1.15 s | 3.6 s, at worst 4.0 s of three |
