@@ -1,6 +1,6 @@
 //! Drives five members with nothing but a catalogue, and times commits, reads, snapshots, fail-over and restarts.
 //!
-//! `cargo bench -p consensus -- [SEGMENTS] [WORKERS] [MIRRORS]`. The default is the catalogue of 110 billion events, nine
+//! `cargo bench -p consensus --bench catalogue -- [SEGMENTS] [WORKERS] [MIRRORS]`. The default is the catalogue of 110 billion events, nine
 //! tenths of them grown through the tip.
 
 #[allow(dead_code)]
@@ -106,7 +106,7 @@ fn fill(cluster: &Cluster, worker: usize, segments: u64, workers: usize) {
         let rate = count as f64 / started.elapsed().as_secs_f64();
         println!("{:>7} segments: {rate:.0} commits/s, {}", segments * tenth / 10, spread(times));
     }
-    assert_eq!(cluster.read(0).log.watermark_end(), segments * SEGMENT_BLOCKS);
+    rig::eventually("W", || (cluster.read(0).log.watermark_end() == segments * SEGMENT_BLOCKS).then_some(()));
 }
 
 fn time_quiet_calls(cluster: &Cluster, mirror: usize) {

@@ -33,6 +33,13 @@ pub struct Looks {
     unknown: Option<Mark>,
 }
 
+impl Looks {
+    /// Whether they have found an entry that the ledger with `state` does not know.
+    pub fn are_ahead_of(&self, state: &State) -> bool {
+        self.unknown.is_some_and(|mark| !has_written(state, mark))
+    }
+}
+
 pub enum Look {
     /// At some moment of the look, the record had nothing that the view lacks.
     Current,
@@ -85,7 +92,7 @@ impl LocalNode {
             monotonic.elapsed().max(wall.elapsed().unwrap_or_default()) < VOUCHES_FOR
         };
         looks.began.is_some_and(is_recent)
-            && looks.unknown.is_none_or(|mark| has_written(&view, mark))
+            && !looks.are_ahead_of(&view)
             && view.record.generation == member.generation
             && self.ended.load(Ordering::Relaxed) < member.generation.number
     }

@@ -205,6 +205,8 @@ impl Writer<'_> {
             let view = self.local.replica.view();
             let spacing = match view.urgency() {
                 _ if self.voters() != view.record.voters => return,
+                // Its next entry then finds its place taken, and that ends the generation.
+                _ if self.member.looks.lock().are_ahead_of(&view) => return,
                 Urgency::High => return,
                 Urgency::Medium => COLLECTION_SPACING,
                 Urgency::Low => IDLE_SPACING,

@@ -2,9 +2,9 @@
 
 use crate::older_disks::{put_all_back, take_images};
 use crate::rig::{Cluster, eventually, has};
-use archive::Fault;
+use archive::{Appended, Fault};
 use consensus::{Halt, Record};
-use ledger::{Command, Ledger, LedgerError, Revision};
+use ledger::{Command, Ledger, LedgerError, Revision, Urgency};
 use std::time::Duration;
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {
@@ -171,6 +171,23 @@ fn older_disks_never_go_on_from_a_damaged_record() {
     cluster.archive.roll_back(&whole);
     cluster.start_all(0..3);
     cluster.assert_holds(0, &marks);
+}
+
+/// Machines that are resumed from images of their memory find the entries that they wrote after those were taken.
+#[test]
+fn an_idle_generation_ends_at_an_entry_of_its_own_that_it_does_not_know() {
+    let cluster = settled(3);
+    let log = cluster.archive.archive().log("record");
+    eventually("a foreign entry", || {
+        let view = Some(cluster.read(0)).filter(|view| view.urgency() == Urgency::None)?;
+        let last = block_on(log.get(view.record.head.number)).unwrap().unwrap();
+        let (mut content, lineage) = (last.content.to_vec(), view.record.head.lineage);
+        let at = content.windows(32).position(|bytes| bytes == lineage.as_slice()).unwrap();
+        content[at] ^= 1;
+        matches!(block_on(log.append(last.position, content.into())).unwrap(), Appended::Done(_)).then_some(())
+    });
+    (0..3).for_each(|n| cluster.await_problem(n, "its ledger member"));
+    assert!(cluster.try_read(0).is_none());
 }
 
 #[test]
