@@ -65,16 +65,78 @@ A majority is enough to found, so an old generation may live on: a moved member'
 | More than a bare majority, or else a look | Needs no clock for one old process. Two get past it, and so does a whole cluster that was frozen and woken. |
 | That, and each voter's word lapses 1 s after its last look | Chosen. A founder waits out the second. |
 
-MODEL
+## The model
 
-COSTS
+`crates/consensus/tests/model` calls `rule.rs` for every decision. A survey hears any subset of the members, with or without the archive, which covers a lost zone. An image is any log that any member
+ever had, or an empty disk. Members vouch without looking, as if all were cut off from the archive. Raft within a generation is taken as given, and so are the comparison of a log with the record and
+uncommitted tails. The tests with sockets cover those. The code was written first and the model within the hour, so the model checked the design and did not shape it.
+
+*Safe* means that each generation begins with every acknowledged change, no read is confirmed without one, and no conflict is raised. *Live* means that from every state, every bare majority comes to a quorum.
+There is one change unless the row says otherwise. A member leaves a generation at most twice, and a restarted one is seated at most once.
+
+| Voters | Generations | Faults | Checked | States |
+|---|---|---|---|---|
+| 1 | 4 | 3 restarts on images | Safe, live | 259 |
+| 2 | 3 | The same | Safe, live | 9,760 |
+| 3 | 3 | The same | Safe, live | 90,328 |
+| 3 | 2 | The same, with two changes | Safe | 597,685 |
+| 4 | 2 | 2 restarts on images | Safe, live | 6,897 |
+| 5 | 2 | 3 restarts on images | Safe, live | 15,666 |
+| 5 | 2 | 2 restarts on images, and a member leaves | Safe, live | 28,805 |
+| 3, 5 | 3, 2 | 3 restarts on their own disks | No commit is lost, recorded or not | 17,344; 2,122 |
+| 2, 3, 4, 5 | 2 | An old process lives on, with 2, 1, 0 and 0 restarts | Safe | 43,791; 18,585; 4,025; 22,597 |
+| 3 | 3 | Two old processes, and images | Nothing is lost | 1,536 |
+| 3 | 2 | A standby takes a seat, with an image or an old process | Safe | 20,896; 20,399 |
+| 3 | 2 | The archive goes back, and 3 restarts | Nothing is lost | 2,822 |
+
+The default tests take 110 CPU-seconds. Four more cases must fail, and do:
+
+| Case | What the checker finds |
+|---|---|
+| A bare majority vouches | A stale read |
+| Two old processes | A stale read |
+| One old process, and a member on an image | A stale read |
+| An image | A commit that was not recorded is lost |
+
+The second and third cannot be closed while questions are answered without the archive: to those members it is an ordinary outage with a restart in it. Members that do reach the archive stop vouching within a second.
+
+## What it costs
+
+`benches/record.rs`: five members in one process on four cores, with the archive in memory behind a delay. It was a test build, on a machine with a load of over 100, so the first column is mostly
+waiting for a core. Figures are medians, of 50 for calls and of 3 for restarts.
+
+| Each call to the archive takes | 0 | 20 ms | 100 ms |
+|---|---|---|---|
+| A commit | 16 ms | 10 ms | 11 ms |
+| A change until it is recorded. W's lag grows by the same, less one commit. | 53 ms | 71 ms | 234 ms |
+| A read | 2.8 ms | 3.2 ms | 2.8 ms |
+| A read with three of five voters up | 4.9 ms | 46 ms | 205 ms |
+| Serving after a restart of all | 1.3 s | 1.8 s | 3.7 s |
+| The same with three of five | 2.3 s | 2.7 s | 5.3 s |
+| Serving after one of those three restarts | 3.6 s | 4.8 s | 8.5 s |
+
+On 0.4.0 the last two never ended, and a restart of four of five took 8 s. A restart of all five took 0.7 to 1.3 s, so that one is a second slower.
+
+| A restart of all, with no delay | Median | Worst of 3 |
+|---|---|---|
+| On empty disks, after 100 entries | 1.2 s | 1.3 s |
+| After 900 | 1.3 s | 1.5 s |
+| After 2,900, each of which added a fund | 2.5 s | 2.5 s |
+| On empty disks, with five million wallets | 8.4 s | 9.0 s |
+| The same on their own disks | 8.1 s | 22.6 s |
+
+The state grew with the third row, so it does not show a flat line by itself. `a_start_reads_nothing_from_before_the_latest_snapshot` does: it deletes the old entries. The 22.6 s was the first restart after the imports,
+which were still in every log.
+
+Availability now depends on the archive for changes, W, a cold start and reads on a bare majority. A healthy read makes five small calls to members more than it did. Each member's looks are
+eight requests a second to a bucket, and the leader's scrub up to nine more: about 130 million a month for five members. Backfill's speed was not measured.
 
 ## What is left
 
 - `numbering.rs` was to go. It stays for the numbers that 0.4.0 has issued, and for the two cases in which the record is lost too: a restore from a backup alone, and an operator's choice in a conflict.
 - `trust-disk` stays for a cluster that has lost most of its voters for good. It no longer risks an acknowledged change while the record is whole.
 - Entries are never deleted. With a block every 2 s there are about 20,000 a day.
-- Machines that are resumed from images of their memory were reasoned about, and not run. Frozen processes were.
+- Machines that are resumed from images of their memory were not run. Frozen processes were, and so was an entry that the running generation does not know.
 
 ## Wrong guesses
 
@@ -82,4 +144,6 @@ COSTS
   mirror, and so it never saw the other listed as down. The test of it found that.
 - A mirror with a saved state never started beside a bare majority. It asked for a confirmed read before it had any view, and that read waited for a view from which to look at
   the record. No test of this crate had that order. An end-to-end test that was about something else timed out.
+- An idle leader never looked at the record's end. Machines resumed from the past would have stopped vouching, rightly, and then refused reads for good. Reading the code again found it.
+- The model's first two counterexamples were its own: a property that read a stopped member's old disk, and an empty log that kept its generation.
 - The first model had no end: a member could leave, join and be seated for ever, and each round made the log longer.
