@@ -55,11 +55,16 @@ fn layout(dir: &Path, source: &str) -> Vec<String> {
     nodes.chain([format!("--dir={}", dir.display()), format!("--source={source}")]).collect()
 }
 
-/// Makes runs from other checkouts take turns at those addresses.
-fn lock_addresses() -> Result<fs::File> {
-    let lock = fs::File::create(std::env::temp_dir().join("ledgerproof-stored-test.lock"))?;
-    lock.lock()?;
-    Ok(lock)
+/// Makes runs from other checkouts take turns at those addresses. The lock is an address too, since runs may share no folder.
+fn lock_addresses() -> Result<std::net::TcpListener> {
+    loop {
+        match std::net::TcpListener::bind("127.0.77.100:7401") {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+                std::thread::sleep(harness::wait::POLL_INTERVAL)
+            }
+            bound => return Ok(bound?),
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
