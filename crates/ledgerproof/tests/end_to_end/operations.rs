@@ -79,7 +79,9 @@ async fn an_analyst_sees_only_their_funds_until_revoked_and_is_logged() -> Resul
     let auditor = async |arguments: &[&str]| cli_as(admin, token, arguments).await;
 
     let own = ["holdings", &funds[0], "--at", "1000"];
-    assert_eq!(auditor(&own).await?, cli(admin, &own).await?);
+    let (mut narrow, mut whole) = (auditor(&own).await?, cli(admin, &own).await?);
+    assert_ne!(narrow["funds_digest"].take(), whole["funds_digest"].take(), "it covers funds that they may not see");
+    assert_eq!(narrow, whole);
     assert_eq!(auditor(&["sql", "select distinct fund from funds"]).await?["rows"], json!([[funds[0]]]));
     assert_eq!(auditor(&["funds", "list"]).await?["funds"].as_array().map(Vec::len), Some(1));
     let books_of = |fund: &str| world.turn.site.write(fund, &format!("fund,token,amount\n{fund},0x{:040x},1\n", 1));
