@@ -20,9 +20,18 @@ found it, its cause, the fix and the wrong guesses.
 - [consensus](consensus.md): who runs Raft, how 400 other nodes follow, and how fast a leader is replaced
 - [restart-rule](restart-rule.md): keeping a member with an older disk from losing acknowledged writes
 - [older-disks](older-disks.md): several older disks at once, finding what they lost without a hash chain, and syncs that say "no room"
+- [record](record.md): why the record is the ledger's own log, why each start is a new Raft member, the model, and the costs. It reverses the two above
+- [zones](zones.md): who votes, where copies may be, and how much room repair leaves when a zone is lost
 - [reads-by-voters](reads-by-voters.md): confirming reads while the leader is silent
 - [catalogue-at-scale](catalogue-at-scale.md): fewer segments, no walks, and mirrors that keep their state
 - [calls-between-nodes](calls-between-nodes.md): heartbeats and large uploads on one port
+
+## The archive
+
+- [archive](archive.md): why "absent" needs a marker, which key encrypts it, and finding a log's end in three listings
+- [restore-from-the-archive](restore-from-the-archive.md): what is left of a backup, asking whether the old cluster is alive, and rehearsals
+- [query-log-in-the-archive](query-log-in-the-archive.md): streams in two zones, marks that show a loss, and rounds in the archive
+- [archive-cost](archive-cost.md): the lag and the requests that the archive adds
 
 ## Ingest
 
@@ -61,9 +70,13 @@ found it, its cause, the fix and the wrong guesses.
 - [cost-of-a-row](cost-of-a-row.md): what a row of holdings costs the node that is asked, large answers beside small ones, and whether keepers earn their place
 - [undecoded-counts](undecoded-counts.md): keeping counts of undecoded events repeatable as ABIs are added
 - [marks-and-rules](marks-and-rules.md): warnings that no ABI removes, and rules that cost nothing to change
+- [standard-events](standard-events.md): which events show a contract to be a token, and what a replay can count of them
+- [books-and-wallets](books-and-wallets.md): wallets that a fund does not own, or shares
 - [reading-files](reading-files.md): unknown columns, units and totals, without guessing
+- [files-that-fail-closed](files-that-fail-closed.md): titles, split numbers, cut digits and formulas, refused by one rule
 - [query-bounds](query-bounds.md): finding the limits in a query that reach past W
 - [limits-fail-closed](limits-fail-closed.md): refusing every limit that is not shown to be within W
+- [watermark-rule](watermark-rule.md): a list of allowed uses of a block or a time, in place of guessing at a period's end
 - [exact-numbers](exact-numbers.md): 256-bit amounts in SQL with no rounding
 - [distributed-scans](distributed-scans.md): running scans where the data is
 - [distributed-joins](distributed-joins.md): joins and groups in stages that outlive a node, and why not `datafusion-distributed`
@@ -73,6 +86,8 @@ found it, its cause, the fix and the wrong guesses.
 - [supported-sql](supported-sql.md): one table of what is supported, and everything else refused
 - [ties](ties.md): how `LIMIT`, `DISTINCT ON` and windows take the same rows in every run, and still stop early
 - [trusting-less](trusting-less.md): taking whole classes of wrong answer out of the SQL optimiser
+- [datafusion-56](datafusion-56.md): what the upgrade mended and broke, and each of DataFusion's later fixes tried here
+- [optimiser-rules](optimiser-rules.md): what each optimiser rule gains, and a check of SQL that needs no PostgreSQL
 - [admission](admission.md): turns by measured cost, one memory budget, and stopping work that does not yield
 - [query-memory](query-memory.md): keeping one query from taking a node's memory
 - [scan-cost](scan-cost.md): what a SQL scan spends on each event
@@ -80,6 +95,8 @@ found it, its cause, the fix and the wrong guesses.
 - [postgres-protocol](postgres-protocol.md): the server, its catalogue, and a transaction's bound
 - [proof-scheme](proof-scheme.md): what a certificate proves, and with which accumulator
 - [large-certificates](large-certificates.md): books named by their digest, proofs of a date's cut-off, and one replay for many files
+- [what-a-certificate-discloses](what-a-certificate-discloses.md): each member of the file, and who should see it
+- [conflicting-histories](conflicting-histories.md): rejecting files of two histories without rejecting honest ones, and the exported dispute
 - [query-log](query-log.md): keeping the record of a question through the loss of its node, naming what it may lack, and merging it
 - [requests](requests.md): when a request's sender is confirmed
 - [console](console.md): a console with no build step
@@ -93,6 +110,7 @@ found it, its cause, the fix and the wrong guesses.
 - [mutations](mutations.md): removing each safeguard to see a test fail
 - [damaged-input](damaged-input.md): what changed and oversized input did to each new reader, and what rests on a checksum alone
 - [build-size](build-size.md): making the binary smaller and its build shorter, without slowing a benchmark
+- [test-loop](test-loop.md): one build of the libraries for every test, and test programs side by side
 - [baseline](baseline.md): against the first version that ran end to end
 - [against-0.1.0](against-0.1.0.md): against the first release, on shapes that were not tuned on
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes since 0.3.0 cost in speed

@@ -27,11 +27,11 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | restore-merges-over-issued | Fixed | [restore-merges-over-issued](bugs/restore-merges-over-issued.md) | `no_merge_takes_the_border_that_a_restore_must_bring_w_to` |
 | K50 | Fixed | [limits-of-a-restore](bugs/limits-of-a-restore.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | narrowed-rights-keep-open-cursors | Fixed | [narrowed-rights-keep-open-cursors](bugs/narrowed-rights-keep-open-cursors.md) | `users_are_checked_limited_and_logged` |
-| K60 | Fixed for W. Fixed for versions' numbers, but for disks that go back unnoticed, a wrong clock, and a moment after `trust-disk --accept-loss` if an unmarked member leads | [lost-versions-numbers](bugs/lost-versions-numbers.md), [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_under_its_own`, `known_issue_a_restore_on_a_clock_that_is_behind_gives_a_lost_versions_number_again` |
-| kept-ledger-shows-lower-w, restore-names-a-passed-block | Fixed | [kept-ledger-shows-lower-w](bugs/kept-ledger-shows-lower-w.md) | `a_kept_ledger_shows_no_w_though_it_never_had_a_backups`; `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed` |
-| stale-endpoint-ends-restore | Fixed, unless the current endpoints are out for 60 s | [stale-endpoint-ends-restore](bugs/stale-endpoint-ends-restore.md) | `a_restore_waits_for_every_endpoint_but_not_for_ever`, `known_issue_a_restore_ends_too_low_if_only_an_outdated_endpoint_answers_for_a_minute` |
+| K60 | Fixed, with the archive | [lost-versions-numbers](bugs/lost-versions-numbers.md), [limits-of-a-restore](bugs/limits-of-a-restore.md) | `a_restored_cluster_refuses_the_numbers_of_lost_versions_and_answers_under_its_own`, `a_restore_from_the_record_keeps_every_version_and_skips_none_whatever_its_clock_says` |
+| kept-ledger-shows-lower-w, restore-names-a-passed-block | Fixed | [kept-ledger-shows-lower-w](bugs/kept-ledger-shows-lower-w.md) | `a_kept_ledger_shows_no_w_though_it_never_had_a_backups`, `a_backup_alone_waits_for_the_chains_newest_checkpoint_unless_a_lower_w_is_allowed` |
+| stale-endpoint-ends-restore | Fixed | [stale-endpoint-ends-restore](bugs/stale-endpoint-ends-restore.md) | `a_restore_with_no_record_waits_for_every_endpoint` |
 | later-bytes-hide-the-wait | Fixed | [later-bytes-hide-the-wait](bugs/later-bytes-hide-the-wait.md) | `a_delayed_change_undoes_no_later_one_on_any_route_whether_or_not_it_names_a_revision` |
-| live-copy-has-no-tally | Fixed | [live-copy-has-no-tally](bugs/live-copy-has-no-tally.md) | `a_copy_of_a_running_member_that_missed_the_tally_is_known` |
+| live-copy-has-no-tally | Fixed | [live-copy-has-no-tally](bugs/live-copy-has-no-tally.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 | new-node-stops-old-cluster | Fixed | [new-node-stops-old-cluster](bugs/new-node-stops-old-cluster.md) | None in the project, since it needs 0.3.0's program. Its script passes |
 | cursor-joins-other-version-after-restore, unexplained-takes-cursor-of-movements, cursor-overrides-earlier-after | Fixed | [cursor-names-too-little](bugs/cursor-names-too-little.md) | `a_cursor_is_refused_by_another_list_and_where_its_version_has_other_content`, `later_pages_are_certified_and_no_parameter_is_ignored` |
 | backward-time-hides-true-events, huge-time-breaks-provisional-sql, backward-time-at-the-frontier | Fixed | [backward-time-hides-true-events](bugs/backward-time-hides-true-events.md) | `a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch` |
@@ -46,10 +46,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Three tests of placement and of the holdings model raced the machine | Fixed | [placement-and-patch-tests-race](bugs/placement-and-patch-tests-race.md) | The tests themselves |
 | The test of released folders met another chain | Fixed | [stored-test-meets-another-chain](bugs/stored-test-meets-another-chain.md) | `every_released_data_folder_opens_and_gives_the_same_answers` |
 | The simulation did not replay | Fixed | [simulation-does-not-replay](bugs/simulation-does-not-replay.md) | `one_seed_gives_the_same_trace_twice` |
-| restore-gap-ends-too-early | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | `a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays_one` |
+| restore-gap-ends-too-early | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | restore-revives-the-secret-of-0-2 | Fixed. No fix is possible for a backup that 0.3.0 wrote, which does not say where its secret is from | [restore-revives-a-shared-secret](bugs/restore-revives-a-shared-secret.md) | `a_restore_replaces_a_signing_key_only_if_every_node_had_its_secret` |
 | An analyst's lost rotation succeeds | Fixed | [analysts-lost-rotation-succeeds](bugs/analysts-lost-rotation-succeeds.md) | `an_admins_rotation_does_not_pass_for_that_of_an_analyst_whose_reply_is_lost` |
-| The status gives no reason during a restore | Fixed | [status-gives-no-reason-for-a-restore](bugs/status-gives-no-reason-for-a-restore.md) | `a_restored_cluster_shows_no_lower_w_than_the_old_one_unless_that_is_allowed` |
+| The status gives no reason during a restore | Fixed | [status-gives-no-reason-for-a-restore](bugs/status-gives-no-reason-for-a-restore.md) | `a_backup_alone_waits_for_the_chains_newest_checkpoint_unless_a_lower_w_is_allowed` |
 
 ## Members, disks and W
 
@@ -58,71 +58,71 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | ready-before-new-disk-rejoins | Fixed | [ready-before-new-disk-rejoins](bugs/ready-before-new-disk-rejoins.md) | `every_disk_is_replaced_as_soon_as_the_last_node_is_ready_and_nothing_is_lost` |
 | ready-before-copies-are-back | Fixed | [ready-before-new-disk-rejoins](bugs/ready-before-new-disk-rejoins.md) | `a_new_disk_is_refilled_only_once_its_files_have_three_copies_even_across_a_restart` |
 | last-member-can-be-removed | Fixed | [last-member-can-be-removed](bugs/last-member-can-be-removed.md) | `three_members_stay_and_two_even_by_force` |
-| conflict-listing-hides-differences | Fixed | [conflict-listing-hides-differences](bugs/conflict-listing-hides-differences.md) | `if_it_was_given_up_every_node_refuses_until_the_operator_keeps_its_ledger` |
-| older-disks-ignore-newer-voter | Fixed | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | `older_disks_heed_voters_that_joined_after_them_and_start_seconds_later` |
-| older-ledger-deletes-kept-log | Fixed | [older-ledger-deletes-kept-log](bugs/older-ledger-deletes-kept-log.md) | `a_restarted_node_stops_a_ledger_that_has_gone_back_until_an_operator_keeps_that` |
-| resolved-conflict-hides-lost-log | Fixed | [kept-ledger-hides-lost-log](bugs/kept-ledger-hides-lost-log.md) | `it_names_the_time_since_its_last_collection_and_each_outage_before` |
-| kept-ledger-loses-log-that-it-listed | Fixed. Open: a piece that overlapped another in time, or that 0.3.0 wrote, stays listed as lost though its entries are back | [kept-ledger-loses-merged-log](bugs/kept-ledger-loses-merged-log.md) | `a_lost_ledgers_piece_is_taken_back_once_and_replaces_just_those_that_it_holds`, `known_issue_a_piece_that_overlapped_another_stays_listed_as_lost_though_its_entries_are_back` |
+| conflict-listing-hides-differences | Fixed | [conflict-listing-hides-differences](bugs/conflict-listing-hides-differences.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| older-disks-ignore-newer-voter | Fixed | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| older-ledger-deletes-kept-log | Fixed | [older-ledger-deletes-kept-log](bugs/older-ledger-deletes-kept-log.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| resolved-conflict-hides-lost-log | Fixed | [kept-ledger-hides-lost-log](bugs/kept-ledger-hides-lost-log.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| kept-ledger-loses-log-that-it-listed | Fixed | [kept-ledger-loses-merged-log](bugs/kept-ledger-loses-merged-log.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | kept-ledger-reuses-file-names | Fixed | [kept-ledger-reuses-file-names](bugs/kept-ledger-reuses-file-names.md) | `a_lost_ledgers_file_is_in_no_writes_way_and_stays_until_it_has_been_seen` |
-| trust-disk-races-its-member | Fixed. Of two such commands at once on one folder, one may fail | [trust-disk-races-its-member](bugs/trust-disk-races-its-member.md) | `an_operator_and_a_running_member_may_adopt_the_files_at_once` |
+| trust-disk-races-its-member | Fixed. Of two such commands at once on one folder, one may fail | [trust-disk-races-its-member](bugs/trust-disk-races-its-member.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 | w-passes-lost-blocks | Fixed | [w-passes-lost-blocks](bugs/w-passes-lost-blocks.md) | `w_stops_below_blocks_that_cannot_be_read_and_goes_on_when_they_can` |
 | two-removals-lose-the-log | Fixed | [two-removals-lose-the-log](bugs/two-removals-lose-the-log.md) | `two_removals_in_a_row_lose_no_entry_of_the_query_log` |
 | one-of-two-disks-loses-ledger | Fixed | [one-of-two-disks-loses-ledger](bugs/one-of-two-disks-loses-ledger.md) | `either_of_two_voters_may_come_back_with_an_empty_or_older_disk` |
-| restored-cluster-is-ready-and-refuses-all | Fixed | [restored-cluster-is-ready-and-refuses-all](bugs/restored-cluster-is-ready-and-refuses-all.md) | `a_node_with_a_new_spool_is_ready_only_once_that_has_been_collected` |
+| restored-cluster-is-ready-and-refuses-all | Fixed | [restored-cluster-is-ready-and-refuses-all](bugs/restored-cluster-is-ready-and-refuses-all.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | moved-member-is-refused-by-clients | Fixed | [moved-member-is-refused-by-clients](bugs/moved-member-is-refused-by-clients.md) | `a_member_starts_under_another_host_only_with_keys_that_clients_accept_there` |
-| K1 | Open for whole-disk images, and the copies that pass for them, with no witness up; fixed for other copied folders and where a node that remembers starts within 5 s | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | `copied_folders_wait_for_the_last_voter_however_late_it_comes`; `known_issue_two_disk_images_go_on_without_a_late_voter_if_no_node_remembers_more` |
-| K2 | Fixed for admins' changes. Open for the last 0.1 s of other entries. No fix is possible with no witness left, for a mirror's window, or for 0.2.0's disks | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | `the_commit_index_is_saved_with_the_entry_that_attests_it_if_the_log_has_that_commit`, `known_issue_a_loss_goes_unnoticed_if_every_node_goes_back` |
-| K3 | Fixed, but for `trust-disk` on a whole-disk image or a copy that passes for one, and a sole voter's image that knows no other member while those are all down | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | `a_disk_from_when_there_was_one_voter_heeds_the_running_voters`; `a_copy_is_trusted_only_if_the_operator_accepts_the_loss` |
+| K1 | Fixed by [the record](record.md) | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| K2 | Fixed by [the record](record.md), unless the archive goes back too | [older-copies-go-on-alone](bugs/older-copies-go-on-alone.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| K3 | Fixed by [the record](record.md) | [older-disks-ignore-newer-voter](bugs/older-disks-ignore-newer-voter.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 | K9 | Fixed | [last-member-can-be-removed](bugs/last-member-can-be-removed.md) | `a_node_that_may_have_the_last_bytes_of_the_query_log_stays_and_others_may_go` |
 | K10 | Fixed | [late-regain-lists-a-deleted-copy](bugs/late-regain-lists-a-deleted-copy.md) | `a_spare_stays_while_a_late_request_may_list_it` |
 | K11 | Fixed: the events are kept. The blocks still leave provisional answers until they settle | [handover-drops-saved-blocks](bugs/handover-drops-saved-blocks.md) | `blocks_saved_beside_a_hole_need_no_endpoint_after_the_tip_has_fallen_behind` |
-| K12 | Fixed for a surviving member. No fix is possible for what was only on the lost disks | [every-copy-is-lost](bugs/every-copy-is-lost.md) | `the_one_member_whose_disk_is_left_goes_on_if_the_operator_accepts_the_loss` |
+| K12 | Fixed for a surviving member. No fix is possible for what was only on the lost disks | [every-copy-is-lost](bugs/every-copy-is-lost.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 | dead-copies-count-as-refilled | Fixed | [dead-copies-count-as-refilled](bugs/dead-copies-count-as-refilled.md) | `the_copies_of_a_store_that_is_down_do_not_make_up_for_those_of_a_new_disk` |
-| upgrade-answers-from-old-index | Fixed | [upgrade-answers-from-old-index](bugs/upgrade-answers-from-old-index.md) | `a_read_after_an_upgrade_gets_no_view_that_still_has_the_index_of_0_3` |
-| known-loss-is-answered-first | Fixed | [known-loss-is-answered-first](bugs/known-loss-is-answered-first.md) | `a_loss_that_starting_members_were_told_of_stops_them_before_any_read_though_the_witness_is_gone` |
+| upgrade-answers-from-old-index | Fixed | [upgrade-answers-from-old-index](bugs/upgrade-answers-from-old-index.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| known-loss-is-answered-first | Fixed | [known-loss-is-answered-first](bugs/known-loss-is-answered-first.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 | moved-member-is-ready-too-soon | Fixed | [moved-member-is-ready-too-soon](bugs/moved-member-is-ready-too-soon.md) | `members_may_move_in_turn_each_as_soon_as_the_last_has_joined` |
-| copies-pass-for-originals | Fixed | [copies-pass-for-originals](bugs/copies-pass-for-originals.md) | `the_folder_of_an_earlier_version_is_told_from_its_copy`; `a_copy_is_known_if_only_the_files_that_differ_are_written_back_in_place`; `a_log_that_alone_is_overwritten_in_place_is_known` |
-| chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | `setting_the_permissions_of_files_makes_them_no_copies` |
+| copies-pass-for-originals | Fixed | [copies-pass-for-originals](bugs/copies-pass-for-originals.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| chmod-makes-start-wait-for-dead-member | Fixed, but for file systems with no times of birth | [chmod-makes-start-wait-for-dead-member](bugs/chmod-makes-start-wait-for-dead-member.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 | host-with-final-dot-does-not-start | Fixed; keys of 0.3.0 need one `reissue` | [host-with-final-dot-does-not-start](bugs/host-with-final-dot-does-not-start.md) | `a_certificate_is_for_its_host_with_or_without_a_final_dot` |
-| second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | `a_ledger_from_before_an_earlier_choice_can_be_kept_too` |
-| fresh-copy-in-place-passes, and the lone log of copies-pass-for-originals | Fixed | [fresh-copy-in-place-passes](bugs/fresh-copy-in-place-passes.md) | `a_copy_from_just_before_the_last_write_is_known_if_it_is_written_back_in_place`; `a_log_that_alone_is_overwritten_in_place_is_known` |
+| second-keep-does-not-resolve | Fixed | [second-keep-does-not-resolve](bugs/second-keep-does-not-resolve.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| fresh-copy-in-place-passes, and the lone log of copies-pass-for-originals | Fixed | [fresh-copy-in-place-passes](bugs/fresh-copy-in-place-passes.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 | trust-disk-as-root-does-nothing | Fixed | [trust-disk-as-root-does-nothing](bugs/trust-disk-as-root-does-nothing.md) | `what_root_writes_in_a_members_folder_belongs_to_the_member` (shows it only as root) |
-| anchor-sync-failure-is-ignored | Fixed | [anchor-sync-failure-is-ignored](bugs/anchor-sync-failure-is-ignored.md) | `a_failed_sync_beside_the_log_stops_a_member_too` |
-| conflict-told-before-noted | Fixed | [conflict-told-before-noted](bugs/conflict-told-before-noted.md) | `a_member_tells_of_a_conflict_only_once_that_would_outlive_a_crash` |
-| discarded-ledger-names-loss | Fixed | [discarded-ledger-names-loss](bugs/discarded-ledger-names-loss.md) | `a_ledger_that_is_kept_by_mistake_and_then_discarded_names_no_loss` |
+| anchor-sync-failure-is-ignored | Fixed | [anchor-sync-failure-is-ignored](bugs/anchor-sync-failure-is-ignored.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| conflict-told-before-noted | Fixed | [conflict-told-before-noted](bugs/conflict-told-before-noted.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| discarded-ledger-names-loss | Fixed | [discarded-ledger-names-loss](bugs/discarded-ledger-names-loss.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 
 ## The query log
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
 | wrong-host-keeps-both-log-copies | Fixed | [wrong-host-keeps-both-log-copies](bugs/wrong-host-keeps-both-log-copies.md) | `a_node_that_reaches_itself_at_another_address_is_no_second_copy` |
-| K4, K5 | Fixed (two lost disks: if a third node answered) | [query-log-answers-before-its-sync](bugs/query-log-answers-before-its-sync.md) | `every_answered_question_stays_in_the_query_log`, `a_third_spool_keeps_what_two_recent_images_lack` |
-| K6 | Fixed, but Open if every holder returns to a recent image | [recent-image-hides-lost-entries](bugs/recent-image-hides-lost-entries.md) | `a_silent_node_or_a_lost_disk_is_a_loss_if_another_node_may_have_restarted_on_a_recent_image`, `known_issue_an_entry_goes_unnoticed_if_every_node_that_has_it_returns_to_a_recent_image` |
-| K7 | Fixed | [spool-lines-have-no-checksum](bugs/spool-lines-have-no-checksum.md) | `a_damaged_line_is_never_read_and_two_are_a_loss` |
-| K8 | Fixed (`check`); no fix is possible for the lost piece | [check-is-clean-with-a-lost-log](bugs/check-is-clean-with-a-lost-log.md) | `a_log_that_lost_every_copy_says_so_and_leaves_no_file_short` |
-| restored-log-lost-unreported | Fixed | [restored-log-lost-unreported](bugs/restored-log-lost-unreported.md) | `a_restored_log_is_a_loss_until_one_copy_is_read_whole_and_its_gap_stays_one` |
-| restore-hides-its-gap-in-the-log | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | `a_restored_log_needs_one_of_three_nodes_and_names_what_came_after_the_backup` |
+| K4, K5 | Fixed (two lost disks: if a third node answered) | [query-log-answers-before-its-sync](bugs/query-log-answers-before-its-sync.md) | `every_answered_question_stays_in_the_query_log` |
+| K6 | Fixed, or named as a loss, unless every holder returns to an image that is newer than the last mark | [recent-image-hides-lost-entries](bugs/recent-image-hides-lost-entries.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| K7 | Fixed | [spool-lines-have-no-checksum](bugs/spool-lines-have-no-checksum.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| K8 | Fixed (`check`); no fix is possible for the lost piece | [check-is-clean-with-a-lost-log](bugs/check-is-clean-with-a-lost-log.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| restored-log-lost-unreported | Fixed | [restored-log-lost-unreported](bugs/restored-log-lost-unreported.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| restore-hides-its-gap-in-the-log | Fixed | [restore-hides-its-gap-in-the-log](bugs/restore-hides-its-gap-in-the-log.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | K74 (query-log losses) | Fixed | [query-log-answers-before-its-sync](bugs/query-log-answers-before-its-sync.md) | `test_a_named_loss_is_no_excuse`; short and long every-field.toml pass |
-| no-backup-while-disks-are-full | Fixed. Open for disks with almost none of their reserve, and for over 256 MiB of waiting entries | [no-backup-while-disks-are-full](bugs/no-backup-while-disks-are-full.md) | `the_log_is_read_whole_while_nothing_can_be_stored`, `known_issue_a_backup_is_refused_while_all_disks_but_one_have_under_a_sixteenth_of_their_reserve`, `known_issue_the_log_is_not_read_while_too_much_of_it_waits_for_room_in_the_stores` |
+| no-backup-while-disks-are-full | Fixed | [no-backup-while-disks-are-full](bugs/no-backup-while-disks-are-full.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | log-rewrites-batched-statements | Fixed | [log-rewrites-batched-statements](bugs/log-rewrites-batched-statements.md) | `statements_that_come_together_are_logged_as_they_were_sent` |
 | abandoned-answers-logged-as-certified | Fixed | [abandoned-answers-logged-as-certified](bugs/abandoned-answers-logged-as-certified.md) | `a_large_answer_counts_as_given_only_once_it_is_sent` |
 | refused-requests-not-logged | Fixed | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `a_refusal_by_any_check_leaves_one_entry_with_its_reason` |
-| K62 | Fixed for a full queue. For a node that stops first: no promise is broken, by an independent review, which called it close. 0.3.0's page on the log excepts it, and two summaries now say so too. No fix was tried | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `no_analyst_can_take_a_node_with_few_descriptors_from_the_others`, `known_issue_a_request_whose_node_stops_before_answering_has_no_entry` |
-| lack-of-files-is-a-lost-log | Fixed | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_moment_in_which_a_spools_folder_cannot_be_opened_is_no_loss` |
-| K63 | Fixed (down, then removed or back); No fix is possible (total restart) | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | `a_disk_that_is_replaced_while_another_node_is_down_is_no_loss_whether_that_returns_or_is_removed`, `known_issue_a_disk_replaced_during_a_total_restart_is_named_as_a_loss` |
+| K62 | Fixed | [refused-requests-not-logged](bugs/refused-requests-not-logged.md) | `no_analyst_can_take_a_node_with_few_descriptors_from_the_others`, `a_question_whose_node_is_killed_has_an_entry` |
+| lack-of-files-is-a-lost-log | Fixed | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| K63 | Fixed | [query-log-names-a-false-loss](bugs/query-log-names-a-false-loss.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | K32 | Fixed (new entries; needs two other clocks) | [clock-ahead-clouds-the-log](bugs/clock-ahead-clouds-the-log.md) | `a_node_whose_clock_is_wrong_or_is_set_logs_by_the_others` |
-| quiet-cluster-names-false-loss | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_restart_after_a_node_went_down_is_no_loss_though_nothing_was_asked_in_between` |
-| a real loss unnamed after a silent node answers again in a quiet cluster | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_loss_is_named_after_a_node_was_out_of_reach_for_a_while` |
-| A returning node beside a recent image; ready-before-restart-is-collected | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | `a_node_that_returns_is_given_no_entry_until_its_loss_would_be_named` |
-| An entry written during the round that misses a node; a silent node beside full stores | Fixed | [missed-spool-hides-a-loss](bugs/missed-spool-hides-a-loss.md) | `an_entry_written_during_the_round_that_misses_a_node_is_collected_at_once`, `a_missed_node_counts_for_as_long_as_its_entries_cannot_be_copied` |
+| quiet-cluster-names-false-loss | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| a real loss unnamed after a silent node answers again in a quiet cluster | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| A returning node beside a recent image; ready-before-restart-is-collected | Fixed | [quiet-cluster-names-a-false-loss](bugs/quiet-cluster-names-a-false-loss.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| An entry written during the round that misses a node; a silent node beside full stores | Fixed | [missed-spool-hides-a-loss](bugs/missed-spool-hides-a-loss.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | left-change-logged-as-made, also when the node stops | Fixed | [left-change-logged-as-made](bugs/left-change-logged-as-made.md) | `a_change_whose_client_leaves_is_not_logged_as_made`, `a_change_whose_node_stops_is_not_logged_as_made` |
-| full-stores-name-a-false-loss | Fixed | [full-stores-name-a-false-loss](bugs/full-stores-name-a-false-loss.md) | `beside_full_stores_a_restart_and_later_lost_disks_lose_nothing_and_name_nothing` |
-| returning-node-never-collected, added-node-never-takes-entries | Fixed | [lone-entry-keeps-nodes-out](bugs/lone-entry-keeps-nodes-out.md) | `beside_full_stores_a_lone_entry_is_copied_to_whichever_spool_has_room`; `an_entry_that_cannot_be_copied_keeps_no_node_out_and_its_loss_is_still_named`; `beside_full_stores_a_damaged_line_keeps_no_node_out` |
+| full-stores-name-a-false-loss | Fixed | [full-stores-name-a-false-loss](bugs/full-stores-name-a-false-loss.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| returning-node-never-collected, added-node-never-takes-entries | Fixed | [lone-entry-keeps-nodes-out](bugs/lone-entry-keeps-nodes-out.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | lost-spool-folder-never-remade | Fixed | [lost-spool-folder-is-not-remade](bugs/lost-spool-folder-is-not-remade.md) | `a_spool_whose_folder_is_removed_takes_entries_again_without_a_restart` |
-| ready-while-no-spool-has-room | Fixed. `backup` works down to a sixteenth of the reserve | [ready-while-no-spool-has-room](bugs/ready-while-no-spool-has-room.md) | `a_node_lacks_room_just_while_fewer_than_two_spools_have_any`, `a_backup_is_logged_when_no_spool_has_room_for_a_question` |
-| long-shortage-keeps-nodes-out | Fixed (`log` and `backup` still get 503 then) | [long-shortage-keeps-nodes-out](bugs/long-shortage-keeps-nodes-out.md) | `more_waiting_entries_than_a_round_can_hold_keep_no_node_out_and_their_loss_is_named` |
-| unreadable-sector spool | Fixed | [unreadable-spool-is-never-collected](bugs/unreadable-spool-is-never-collected.md) | `a_sector_that_stays_unreadable_is_reported_and_counts_as_damage_and_one_that_fails_once_does_not` |
-| remounted-spool-swallows-entries | Fixed | [remounted-spool-swallows-entries](bugs/remounted-spool-swallows-entries.md) | `entries_are_collected_after_each_volume_was_away_in_turn` |
+| ready-while-no-spool-has-room | Fixed. `backup` works down to a sixteenth of the reserve | [ready-while-no-spool-has-room](bugs/ready-while-no-spool-has-room.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| long-shortage-keeps-nodes-out | Fixed (`log` and `backup` still get 503 then) | [long-shortage-keeps-nodes-out](bugs/long-shortage-keeps-nodes-out.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| unreadable-sector spool | Fixed | [unreadable-spool-is-never-collected](bugs/unreadable-spool-is-never-collected.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
+| remounted-spool-swallows-entries | Fixed | [remounted-spool-swallows-entries](bugs/remounted-spool-swallows-entries.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | A question that gets 503 has no entry | Fixed where an entry can be written. No fix is possible for the rest, which the manual lists | [unavailable-question-has-no-entry](bugs/unavailable-question-has-no-entry.md) | `a_question_that_fails_for_a_lost_file_waits_for_its_entry` |
 
 ## SQL
@@ -160,7 +160,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | A rank beside an integer | Fixed | [rank-beside-integer-becomes-numeric](bugs/rank-beside-integer-becomes-numeric.md) | `a_rank_beside_an_integer_is_a_bigint` |
 | optional-limit-passes-watermark | Fixed | [optional-limit-passes-watermark](bugs/optional-limit-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
 | K13: limits that constants make from data | Fixed | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | the same |
-| K13: groups, cyclic parts, neighbours, plain data | No promise is broken, by an independent review: such a query names nothing past W, and its rows are right at its bound | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | `grouping_cyclic_parts_and_limits_from_data_are_answered` |
+| K13: groups, cyclic parts, neighbours, plain data | No promise is broken, by an independent review: such a query names nothing past W, and its rows are right at its bound | [limits-made-from-data-pass-watermark](bugs/limits-made-from-data-pass-watermark.md) | `the_usual_queries_are_answered_with_no_limit` |
 | sql-takes-fund-for-wallet | Fixed | [sql-takes-fund-for-wallet](bugs/sql-takes-fund-for-wallet.md) | `a_name_that_is_both_a_fund_and_a_wallet_is_refused` |
 | sql-refuses-period-from-before-genesis | Fixed | [sql-refuses-period-from-before-genesis](bugs/sql-refuses-period-from-before-genesis.md) | `a_period_that_starts_before_the_chain_has_all_history` |
 | many-joins-fail-when-wide | Fixed | [many-joins-fail-when-wide](bugs/many-joins-fail-when-wide.md) | `a_fragment_may_have_any_number_of_steps` |
@@ -187,14 +187,14 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | constant-key-nulls-equal-constants | Fixed | [constant-key-nulls-equal-constants](bugs/constant-key-nulls-equal-constants.md) | `a_constant_key_of_grouping_sets_leaves_equal_constants_alone` |
 | results-spelt-twice-become-one-key | Fixed (two keys that are planned as one are refused) | [results-spelt-twice-become-one-key](bugs/results-spelt-twice-become-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
 | default-past-watermark-is-certified | Fixed | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
-| A default that first meets other data; default-of-zero-is-refused; int-max-default-is-refused | Fixed, but for a default on a scale of the query's own | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `grouping_cyclic_parts_and_limits_from_data_are_answered` |
+| A default that first meets other data; default-of-zero-is-refused; int-max-default-is-refused | Fixed, but for a default on a scale of the query's own | [default-past-watermark-is-certified](bugs/default-past-watermark-is-certified.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `the_usual_queries_are_answered_with_no_limit` |
 | period-end-in-arithmetic-passes-watermark, listed-period-ends-pass-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
-| listed-end-passes-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `a_turn_is_refused_just_if_its_end_is_past_the_watermark_however_it_is_computed` |
-| Closed periods are refused | Fixed | [closed-periods-are-refused](bugs/closed-periods-are-refused.md) | `a_period_is_judged_by_its_own_start_and_end_wherever_they_are_listed` |
-| A last interval, two opposite forms or a listed sum ends past W | Fixed | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `lengths_totals_rates_and_last_intervals_are_judged_by_the_end_that_they_give` |
-| An end that is multiplied by data or counted by row numbers passes W | Fixed for a shared factor and for rows that are known to exist. Open where only the rows show that it is an end | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused`, `known_issue_an_end_is_refused_where_only_the_rows_show_that_it_is_one` |
-| clamped-default-is-refused, coalesce-of-lead-is-refused | Fixed. Open for a clamp that a filtered subquery gives, a false refusal that 0.3.0 did not give | [clamped-periods-are-refused](bugs/clamped-periods-are-refused.md) | `a_clamp_is_no_last_interval_and_hides_a_default_beyond_it`, `a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_null`, `known_issue_a_default_beyond_a_clamp_that_a_filtered_subquery_gives_is_answered` |
-| last-interval-still-passes | Fixed, but for the open forms above | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_last_interval_is_refused_however_its_length_is_written` |
+| listed-end-passes-watermark | Fixed | [period-end-in-arithmetic-passes-watermark](bugs/period-end-in-arithmetic-passes-watermark.md) | `a_clamp_at_an_end_past_the_watermark_is_refused_however_it_is_computed` |
+| Closed periods are refused | Fixed | [closed-periods-are-refused](bugs/closed-periods-are-refused.md) | `an_end_past_the_watermark_is_refused_wherever_it_is_listed` |
+| A last interval, two opposite forms or a listed sum ends past W | Fixed | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `lengths_totals_rates_and_last_intervals_that_end_past_the_watermark_are_refused` |
+| An end that is multiplied by data or counted by row numbers passes W | Fixed by [the watermark rule](watermark-rule.md) | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `an_end_that_is_multiplied_by_data_or_counted_out_by_row_numbers_is_refused`, `an_end_is_refused_where_only_the_rows_show_that_it_is_one` |
+| clamped-default-is-refused, coalesce-of-lead-is-refused | Refused by [the watermark rule](watermark-rule.md), with the condition to add | [clamped-periods-are-refused](bugs/clamped-periods-are-refused.md) | `a_clamp_past_the_watermark_is_refused_beside_any_default`, `a_default_beyond_a_listed_clamp_is_refused_if_the_clamp_may_be_null`, `a_default_beyond_a_clamp_that_a_filtered_subquery_gives_can_be_answered` |
+| last-interval-still-passes | Fixed by [the watermark rule](watermark-rule.md) | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_last_interval_is_refused_however_its_length_is_written` |
 | in-subquery-gets-planner-errors | Fixed | [in-subquery-gets-planner-errors](bugs/in-subquery-gets-planner-errors.md) | `the_items_of_in_need_no_table_whatever_step_gives_them` |
 | computed-constant-key-keeps-value-in-totals | Fixed | [computed-constant-key-keeps-value-in-totals](bugs/computed-constant-key-keeps-value-in-totals.md) | `a_constant_key_of_grouping_sets_is_null_in_totals_wherever_postgres_takes_it_for_the_key` |
 | zone-spelt-twice-becomes-one-key, respelt-keys-merge-in-grouping-sets, keys-of-grouping-sets-still-differ | Fixed, by a refusal | [zone-spelt-twice-becomes-one-key](bugs/zone-spelt-twice-becomes-one-key.md) | `a_key_of_grouping_sets_is_known_in_each_spelling` |
@@ -209,7 +209,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | wide-union-loses-a-name | Fixed | [wide-union-loses-a-name](bugs/wide-union-loses-a-name.md) | `a_union_keeps_the_names_of_a_first_branch_that_has_distinct_on` |
 | old-transaction-cuts-period-short, transaction-certifies-disputed-blocks | Fixed | [old-transaction-cuts-period-short](bugs/old-transaction-cuts-period-short.md) | `a_transaction_never_certifies_more_than_its_bound_holds` |
 | signature-of-w-comes-later | Fixed | [signature-of-w-comes-later](bugs/signature-of-w-comes-later.md) | `a_certified_checkpoint_has_its_signature_from_the_first_or_is_not_answered` |
-| Two forms of a position meet past W | Fixed for a comparison, and Open for a difference | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_comparison_of_two_forms_of_a_position_ends_where_they_meet`, `known_issue_a_difference_of_opposite_forms_of_a_position_is_refused` |
+| Two forms of a position meet past W | Fixed by [the watermark rule](watermark-rule.md) | [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_comparison_of_two_forms_of_a_position_ends_where_they_meet`, `a_difference_of_opposite_forms_of_a_position_is_refused` |
 | limit-over-lateral-picks-any-rows | Fixed | [limit-over-lateral-picks-any-rows](bugs/limit-over-lateral-picks-any-rows.md) | `a_limit_over_a_lateral_join_breaks_ties` |
 | difference-loses-its-days, date-bin-difference-cannot-be-ordered | Fixed | [difference-loses-its-days](bugs/difference-loses-its-days.md) | `a_difference_of_times_keeps_its_days_whatever_it_meets` |
 | array-length-taken-as-bigint | Fixed | [array-length-taken-as-bigint](bugs/array-length-taken-as-bigint.md) | `array_length_is_an_integer_and_nullif_as_wide_as_its_first_argument` |
@@ -217,9 +217,9 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | exists-correlated-at-two-levels-refused | Fixed | [outer-row-at-two-levels-is-refused](bugs/outer-row-at-two-levels-is-refused.md) | `a_subquery_may_name_the_outer_row_at_two_levels` |
 | two-laterals-refused | Fixed. A lateral join that names a table before a comma is still refused, as the manual says | [second-lateral-is-refused](bugs/second-lateral-is-refused.md) | `lateral_joins_may_follow_and_hold_each_other` |
 | refused-sql-has-another-sqlstate | Fixed | [refused-sql-has-another-sqlstate](bugs/refused-sql-has-another-sqlstate.md) | `a_refused_combination_is_unsupported_and_no_fault_of_the_data` |
-| `postgres_fdw` measures a hex column in two ways | Open: a fix would change answers that the manual promises | [postgres-fdw-measures-hex-two-ways](bugs/postgres-fdw-measures-hex-two-ways.md) | `known_issue_an_address_that_clients_get_as_text_is_measured_as_bytes` |
+| `postgres_fdw` measures a hex column in two ways | Fixed | [postgres-fdw-measures-hex-two-ways](bugs/postgres-fdw-measures-hex-two-ways.md) | `for_postgres_fdw_an_expression_means_what_it_does_on_the_text` |
 | limit-above-lead-closes-the-table | Fixed | [limit-above-lead-closes-the-table](bugs/limit-above-lead-closes-the-table.md) | `a_limit_above_a_window_does_not_close_what_it_reads_from_later_rows` |
-| listed-clamp-hides-an-end-past-w | Fixed. Open for a start that is NULL at W itself | [clamped-periods-are-refused](bugs/clamped-periods-are-refused.md), [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_default_beyond_a_listed_clamp_is_answered_unless_the_clamp_may_be_null`, `known_issue_a_last_interval_whose_start_is_null_at_the_watermark_is_refused` |
+| listed-clamp-hides-an-end-past-w | Fixed by [the watermark rule](watermark-rule.md) | [clamped-periods-are-refused](bugs/clamped-periods-are-refused.md), [last-interval-passes-watermark](bugs/last-interval-passes-watermark.md) | `a_default_beyond_a_listed_clamp_is_refused_if_the_clamp_may_be_null`, `a_last_interval_whose_start_is_null_at_the_watermark_is_refused` |
 | to-char-of-date-in-zone-refused | Fixed | [date-is-written-at-a-skipped-midnight](bugs/date-is-written-at-a-skipped-midnight.md) | `the_text_of_a_date_meets_an_earlier_period_from_data_in_any_zone` |
 
 ## Files, evidence and the console
@@ -228,21 +228,21 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 |---|---|---|---|
 | stray-quote-loses-a-row | Fixed | [stray-quote-loses-a-row](bugs/stray-quote-loses-a-row.md) | `no_slip_changes_a_funds_file`, `quotes_that_take_in_a_row_or_a_cell_are_refused_and_notes_are_not` |
 | unsaved-formula-becomes-a-fund | Fixed | [unsaved-formula-becomes-a-fund](bugs/unsaved-formula-becomes-a-fund.md) | `a_formula_without_a_result_names_no_fund_or_token` |
-| row-above-header-is-dropped | Fixed | [row-above-header-is-dropped](bugs/row-above-header-is-dropped.md) | `a_row_of_books_above_the_header_is_refused_and_a_title_is_not` |
+| row-above-header-is-dropped | Fixed | [row-above-header-is-dropped](bugs/row-above-header-is-dropped.md) | `text_on_any_line_of_books_is_refused_until_it_is_named` |
 | one-fund-drops-misspelt-rows | Fixed | [one-fund-drops-misspelt-rows](bugs/one-fund-drops-misspelt-rows.md) | `a_misspelt_fund_or_a_mistyped_address_is_refused_in_any_question` |
-| A limited analyst's books with other funds were refused | Fixed | [one-fund-drops-misspelt-rows](bugs/one-fund-drops-misspelt-rows.md) | `an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about` |
+| A limited analyst's books with other funds were refused | Fixed | [one-fund-drops-misspelt-rows](bugs/one-fund-drops-misspelt-rows.md) | `an_unlisted_fund_is_skipped_only_if_it_is_named` |
 | ignoring-one-column-ignores-both | Fixed | [ignoring-one-column-ignores-both](bugs/ignoring-one-column-ignores-both.md) | `of_two_like_headings_only_the_named_one_is_ignored` |
 | space-before-quote-splits-a-fund | Fixed | [space-before-quote-splits-a-fund](bugs/space-before-quote-splits-a-fund.md) | `a_quoted_value_may_follow_a_space` |
-| split-block-number-ends-ownership | Fixed; no fix is possible where the bytes are a sound file's | [split-block-number-ends-ownership](bugs/split-block-number-ends-ownership.md) | `a_block_may_be_split_wherever_rows_leave_out_their_last_cells`, `known_issue_a_split_block_in_the_only_short_row_reads_as_two_columns` |
+| split-block-number-ends-ownership | Fixed | [split-block-number-ends-ownership](bugs/split-block-number-ends-ownership.md) | `a_block_with_a_bare_comma_is_refused_in_any_row_and_layout` |
 | shared-symbol-is-not-checked | Fixed | [shared-symbol-is-not-checked](bugs/shared-symbol-is-not-checked.md) | `a_symbol_that_several_tokens_share_must_be_the_rows_own` |
 | carriage-returns-break-totals | Fixed | [carriage-returns-break-totals](bugs/carriage-returns-break-totals.md) | `lines_are_counted_whichever_endings_are_mixed` |
 | date-is-read-as-a-block | Fixed | [date-is-read-as-a-block](bugs/date-is-read-as-a-block.md) | `books_are_read_alike_by_reconcile_certify_and_sql` |
 | K14 | Fixed | [sql-books-skip-the-unit-check](bugs/sql-books-skip-the-unit-check.md) | `books_are_read_alike_by_reconcile_certify_and_sql` |
 | K15 | Fixed | [shared-string-without-a-number](bugs/shared-string-without-a-number.md) | `a_shared_string_needs_a_number` |
-| K16 | Fixed for hidden rows and titles in common wordings, and Open for other wordings; no fix is possible for digits saved as zeros | [scaled-titles-and-hidden-rows](bugs/scaled-titles-and-hidden-rows.md) | `a_title_that_scales_the_amounts_is_refused`, `a_hidden_row_of_the_table_is_refused`, `known_issue_digits_that_a_spreadsheet_saved_as_zeros_are_not_noticed`, `known_issue_a_title_that_scales_the_amounts_in_an_uncommon_wording_is_passed_over` |
+| K16 | Fixed. No fix is possible for lost digits if the books then agree | [scaled-titles-and-hidden-rows](bugs/scaled-titles-and-hidden-rows.md) | `text_on_any_line_of_books_is_refused_until_it_is_named`, `a_hidden_row_of_the_table_is_refused` |
 | K40 | Fixed | [sheets-share-a-part](bugs/sheets-share-a-part.md) | `sheets_that_share_a_part_are_refused` |
-| slip-in-a-funds-number-is-skipped, sibling-fund-is-taken-for-a-slip, stray-letter-after-fund-is-skipped | Fixed | [slip-in-a-funds-number-is-skipped](bugs/slip-in-a-funds-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
-| scaled-title-with-currency-code-is-taken, hyphen-hides-a-scale | Fixed | [scaled-title-with-currency-code-is-taken](bugs/scaled-title-with-currency-code-is-taken.md) | `a_scale_is_noticed_beside_a_currency` |
+| slip-in-a-funds-number-is-skipped, sibling-fund-is-taken-for-a-slip, stray-letter-after-fund-is-skipped | Fixed | [slip-in-a-funds-number-is-skipped](bugs/slip-in-a-funds-number-is-skipped.md) | `an_unlisted_fund_is_skipped_only_if_it_is_named` |
+| scaled-title-with-currency-code-is-taken, hyphen-hides-a-scale | Fixed | [scaled-title-with-currency-code-is-taken](bugs/scaled-title-with-currency-code-is-taken.md) | `text_on_any_line_of_books_is_refused_until_it_is_named` |
 | K22 | No fix is possible | [balances-that-move-with-no-event](bugs/balances-that-move-with-no-event.md) | `known_issue_a_balance_that_moves_with_no_event_is_reported_by_its_events` |
 | K52 | No fix is possible | [certificates-outlive-a-dispute](bugs/certificates-outlive-a-dispute.md) | `known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies` |
 | replay-proves-a-wallet-empty | Fixed | [replay-proves-a-wallet-empty](bugs/replay-proves-a-wallet-empty.md) | `a_wallet_that_is_named_by_its_address_counts_at_every_block` |
@@ -252,10 +252,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | csv-formula-after-separator | Fixed | [csv-formula-after-separator](bugs/csv-formula-after-separator.md) | `no_piece_of_a_csv_line_starts_a_formula_wherever_it_is_split` |
 | dittos-shift-columns-with-trailing-comma | Fixed | [dittos-shift-columns-with-trailing-comma](bugs/dittos-shift-columns-with-trailing-comma.md) | `ditto_marks_side_by_side_are_refused_whichever_lines_end_with_a_comma` |
 | hidden-sheet-is-read, and rows of height 0 | Fixed | [hidden-sheet-is-read](bugs/hidden-sheet-is-read.md) | `a_hidden_sheet_is_read_only_if_it_is_named`, `a_row_with_no_height_is_hidden` |
-| unsaved-text-formula-reads-as-zero, computed-zero-is-refused | Fixed. Open for a zero beside a formula with a saved number | [formulas-zero-is-misjudged](bugs/formulas-zero-is-misjudged.md) | `a_formulas_zero_is_a_result_only_if_its_column_has_another`, `known_issue_a_formulas_unsaved_zero_is_believed_beside_a_saved_number` |
+| unsaved-text-formula-reads-as-zero, computed-zero-is-refused | Fixed | [formulas-zero-is-misjudged](bugs/formulas-zero-is-misjudged.md) | `no_formula_is_read_from_a_workbook_that_is_yet_to_be_calculated` |
 | stand-ins-still-become-funds, `#HODL!`, ending a fund `#N/A` | Fixed | [stand-ins-still-become-funds](bugs/stand-ins-still-become-funds.md) | `errors_of_other_languages_and_other_ditto_marks_are_no_names`, `a_fund_that_is_named_like_an_error_can_be_ended` |
 | sound-multiline-note-is-refused | Fixed | [sound-multiline-note-is-refused](bugs/sound-multiline-note-is-refused.md) | `a_quoted_note_may_have_commas_on_several_lines` |
-| sound-title-is-refused, and a cut address above the header | Fixed | [sound-title-is-refused](bugs/sound-title-is-refused.md) | `a_title_may_have_the_funds_name_a_date_and_codes` |
+| sound-title-is-refused, and a cut address above the header | Fixed | [sound-title-is-refused](bugs/sound-title-is-refused.md) | `text_on_any_line_of_books_is_refused_until_it_is_named` |
 | dispute-refuses-late-checkpoint-for-good | Fixed | [dispute-refuses-late-checkpoint](bugs/dispute-refuses-late-checkpoint.md) | `a_late_checkpoint_is_taken_while_a_higher_one_is_in_dispute` |
 | The log's size was called proved | Fixed | [log-size-is-called-proved](bugs/log-size-is-called-proved.md) | `the_size_of_a_log_is_only_attested` |
 | Console 1, and an edited date | Fixed | [console-shows-an-old-reconciliation](bugs/console-shows-an-old-reconciliation.md) | answers.test.js |
@@ -265,12 +265,12 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Console 6, the mark ‡, the chart, file names | Fixed | [console-loses-what-was-chosen](bugs/console-loses-what-was-chosen.md) | answers.test.js |
 | Console 7 | Fixed | [mistyped-address-holds-nothing](bugs/mistyped-address-holds-nothing.md), [console-loses-what-was-chosen](bugs/console-loses-what-was-chosen.md) | `a_misspelt_fund_or_a_mistyped_address_is_refused_in_any_question`, answers.test.js |
 | Console: wrapped amounts | Fixed | [console-wraps-an-amount-at-its-point](bugs/console-wraps-an-amount-at-its-point.md) | answers.test.js |
-| uncalculated-zero-is-believed | Fixed | [uncalculated-zero-is-believed](bugs/uncalculated-zero-is-believed.md) | `a_formulas_zero_is_no_result_in_a_workbook_that_is_saved_without_calculating`, `a_formula_above_the_header_vouches_for_no_zero` |
-| analyst-refused-beside-numbered-fund | Fixed | [analyst-refused-beside-numbered-fund](bugs/analyst-refused-beside-numbered-fund.md) | `an_unlisted_fund_is_skipped_unless_it_may_be_the_one_that_is_asked_about` (cases added) |
-| scaled-title-is-taken-again | Fixed | [scaled-title-is-taken-again](bugs/scaled-title-is-taken-again.md) | `a_short_scale_is_noticed_though_the_title_goes_on` |
+| uncalculated-zero-is-believed | Fixed | [uncalculated-zero-is-believed](bugs/uncalculated-zero-is-believed.md) | `a_formulas_zero_is_no_result_in_a_workbook_that_is_saved_without_calculating`, `no_formula_is_read_from_a_workbook_that_is_yet_to_be_calculated` |
+| analyst-refused-beside-numbered-fund | Fixed | [analyst-refused-beside-numbered-fund](bugs/analyst-refused-beside-numbered-fund.md) | `an_unlisted_fund_is_skipped_only_if_it_is_named` |
+| scaled-title-is-taken-again | Fixed | [scaled-title-is-taken-again](bugs/scaled-title-is-taken-again.md) | `text_on_any_line_of_books_is_refused_until_it_is_named` |
 | console-keeps-answer-of-edited-sql, Run to CSV, a column named like the bound | Fixed | [console-keeps-answer-of-edited-sql](bugs/console-keeps-answer-of-edited-sql.md) | answers.test.js |
-| scale-row-is-taken, year-hides-the-scale, subtotal-label-is-refused, apostrophe-hides-millions | Fixed | [scale-row-is-taken](bugs/scale-row-is-taken.md) | `three_zeros_scale_the_amounts_above_the_header_and_below_it` |
-| slip-after-number-is-skipped, bracketed-class-is-refused, two-slips-with-a-mark-are-skipped | Fixed | [slip-after-number-is-skipped](bugs/slip-after-number-is-skipped.md) | `a_slip_within_the_number_of_a_fund_is_not_taken_for_another_fund` |
+| scale-row-is-taken, year-hides-the-scale, subtotal-label-is-refused, apostrophe-hides-millions | Fixed | [scale-row-is-taken](bugs/scale-row-is-taken.md) | `text_on_any_line_of_books_is_refused_until_it_is_named` |
+| slip-after-number-is-skipped, bracketed-class-is-refused, two-slips-with-a-mark-are-skipped | Fixed | [slip-after-number-is-skipped](bugs/slip-after-number-is-skipped.md) | `an_unlisted_fund_is_skipped_only_if_it_is_named` |
 | Two apostrophes make two funds, prime-fund-is-merged | Fixed | [apostrophes-split-a-fund](bugs/apostrophes-split-a-fund.md) | `a_table_that_could_be_misread_is_refused`, `funds_that_differ_in_an_apostrophe_stay_apart` |
 
 ## Warnings and audits
@@ -327,12 +327,12 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | endpoint-fills-memory | Fixed | [endpoint-fills-memory](bugs/endpoint-fills-memory.md) | `a_reply_with_blocks_in_place_of_headers_is_dropped_at_the_first`, and two more |
 | invented-header-floods-gaps | Fixed | [invented-header-floods-gaps](bugs/invented-header-floods-gaps.md) | `an_unsigned_header_that_claims_billions_of_events_makes_one_row` |
 | unwritable-log-line | Fixed | [unwritable-log-line](bugs/unwritable-log-line.md) | `a_node_answers_and_stops_although_the_reader_of_its_log_has_gone`, `a_node_answers_and_stops_although_its_log_is_a_full_pipe`, `an_import_is_indexed_although_its_worker_panics` |
-| frozen-disk-freezes-node | Fixed | [frozen-disk-freezes-node](bugs/frozen-disk-freezes-node.md) | `a_disk_that_hangs_holds_up_no_caller_and_is_soon_given_no_more` |
+| frozen-disk-freezes-node | Fixed | [frozen-disk-freezes-node](bugs/frozen-disk-freezes-node.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | calls-use-up-open-files | Fixed | [calls-use-up-open-files](bugs/calls-use-up-open-files.md) | `calls_beyond_the_limit_wait_for_a_connection`, `a_lack_of_open_files_is_not_the_disks_fault` |
 | K36 | Open: its cause is unknown and it cannot be repeated. A node now logs why it ends, unless SIGKILL or a crash signal ends it | [unwritable-log-line](bugs/unwritable-log-line.md) | None |
 | K41 | Open, not attempted | [admission](admission.md) | None: needs 41,000 requests a second |
 | K47 | Open, not attempted | [consensus](consensus.md) | None: needs 400 nodes |
-| query-log-takes-the-reserve | Fixed | [query-log-takes-the-reserve](bugs/query-log-takes-the-reserve.md) | `long_lines_are_refused_first_and_only_a_backups_take_from_the_last_quarter_of_the_reserve` (limits only; the script covers the wiring) |
+| query-log-takes-the-reserve | Fixed | [query-log-takes-the-reserve](bugs/query-log-takes-the-reserve.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | cli-hangs-on-paused-node | Fixed | [cli-hangs-on-paused-node](bugs/cli-hangs-on-paused-node.md) | `an_export_whose_node_is_paused_halfway_ends_as_incomplete` |
 | commands-skip-healthy-nodes | Fixed | [commands-skip-healthy-nodes](bugs/commands-skip-healthy-nodes.md) | `a_slow_refusal_by_one_node_does_not_make_the_command_pass_over_a_healthy_one` |
 | tight-disk | Fixed for the ledger's reserve, and in the upgrade steps for the room that 0.2.0's data needs | [writes-at-once-take-the-reserve](bugs/writes-at-once-take-the-reserve.md) | `writes_at_once_are_not_given_the_same_room` |
@@ -364,7 +364,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K43 | No promise is broken, by an independent review: the wait protects acknowledged data, and status says who is waited for | [w-stands-in-silence](bugs/w-stands-in-silence.md) | `a_node_that_is_no_member_says_whom_the_members_wait_for` |
 | K44 | The same | [w-stands-in-silence](bugs/w-stands-in-silence.md) | None of its own: its message takes the same way as K43's |
 | refetch-waits-for-one-worker | Fixed | [refetch-waits-for-one-worker](bugs/refetch-waits-for-one-worker.md) | `lost_blocks_are_fetched_again_whichever_worker_cannot_reach_the_chain` |
-| Decoding and the log's collection | Fixed | [refetch-waits-for-one-worker](bugs/refetch-waits-for-one-worker.md) | `decoding_is_handed_on_only_while_its_owner_gets_no_further`, `another_node_collects_if_the_collector_is_up_and_does_not` |
+| Decoding and the log's collection | Fixed | [refetch-waits-for-one-worker](bugs/refetch-waits-for-one-worker.md) | `decoding_is_handed_on_only_while_its_owner_gets_no_further` |
 | gap-probed-by-one-worker | Fixed | [gap-probed-by-one-worker](bugs/gap-probed-by-one-worker.md) | `a_gap_clears_whichever_workers_can_fill_it` |
 | refetch-needs-own-checkpoint | Fixed | [refetch-needs-own-checkpoint](bugs/refetch-needs-own-checkpoint.md) | `lost_blocks_that_settled_under_a_later_checkpoint_are_fetched_again` |
 | slow-name-lookup-cuts-node-off | Fixed | [slow-name-lookup-cuts-node-off](bugs/slow-name-lookup-cuts-node-off.md) | `a_node_is_reached_although_its_name_takes_longer_to_look_up_than_a_call_may` |
@@ -378,18 +378,18 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | start-deletes-foreign-spill-folder | Fixed | [start-deletes-foreign-spill-folder](bugs/start-deletes-foreign-spill-folder.md) | `only_the_parts_that_nobody_uses_are_removed` |
 | unlistable-parent-stops-start | Fixed | [unlistable-parent-stops-start](bugs/unlistable-parent-stops-start.md) | `a_node_that_may_not_list_the_folder_above_its_own_starts` |
 | lost-folder-never-remade | Fixed | [lost-folder-never-remade](bugs/lost-folder-never-remade.md) | `a_store_that_loses_its_folders_makes_them_again` |
-| writes-go-on-after-failed-sync | Fixed for the ledger and the query log. A store's failed sync stops only the store: an independent review found the guarantee's wording at fault there | [writes-go-on-after-failed-sync](bugs/writes-go-on-after-failed-sync.md) | `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed`, `after_a_failed_sync_a_spool_takes_no_line_and_still_gives_those_that_it_has`, `a_failed_sync_counts_too_when_a_lost_folder_is_made_again` |
+| writes-go-on-after-failed-sync | Fixed for the ledger and the query log. A store's failed sync stops only the store: an independent review found the guarantee's wording at fault there | [writes-go-on-after-failed-sync](bugs/writes-go-on-after-failed-sync.md) | `a_node_is_not_writable_after_a_sync_of_its_ledger_has_failed` |
 | K45 | Fixed for the forced terms; the other two parts are Open | [nearly-full-member-forces-terms](bugs/nearly-full-member-forces-terms.md) | `a_member_with_no_room_for_an_entry_starts_again_only_once_it_would_fit` |
 | K59 | Open: three total restarts of five nodes, with no new ABI, gave no warning |  | None |
 | read-only-disk-stops-start | Fixed | [read-only-disk-stops-start](bugs/read-only-disk-stops-start.md) | `a_node_whose_disk_takes_no_writes_starts` (file modes; the read-only mount is shown only by the script) |
 | cut-from-leader-stops-w | Fixed | [cut-from-leader-stops-w](bugs/cut-from-leader-stops-w.md) | `a_mirror_that_is_cut_from_the_leader_alone_takes_part_through_any_other_member`, `a_member_that_is_cut_from_the_leader_alone_takes_part` |
-| half-cut-node-silences-healthy-ones, cut-node-ready-but-refuses | Fixed | [half-cut-node-silences-healthy-ones](bugs/half-cut-node-silences-healthy-ones.md) | `a_node_that_is_cut_from_the_leader_leaves_the_collection_to_others`, `a_collector_that_reaches_one_other_node_collects_all_through_it_and_silences_none` |
+| half-cut-node-silences-healthy-ones, cut-node-ready-but-refuses | Fixed | [half-cut-node-silences-healthy-ones](bugs/half-cut-node-silences-healthy-ones.md) | Its mechanism gave way to [the log in the archive](query-log-in-the-archive.md), which has its own tests |
 | stale-name-stops-ledger | Fixed | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | `members_whose_names_led_to_each_other_for_a_while_find_each_other` |
 | move-with-no-spare-voter | Fixed | [move-with-no-spare-voter](bugs/move-with-no-spare-voter.md) | `either_of_two_voters_may_move` |
-| moved-member-twin | Fixed. The model of the restart rule does not cover it | [moved-member-twin](bugs/moved-member-twin.md) | `a_member_stops_once_a_copy_of_it_has_started`, `a_member_stops_once_a_copy_from_before_its_start_has_started` |
-| twin-vouches | Fixed for three and five voters, and for four unless both disks are images. No fix is possible for the rest | [twin-vouches](bugs/twin-vouches.md) | `a_replaced_process_does_not_confirm_an_older_disk_of_three`, `known_issue_a_replaced_process_confirms_an_older_disk_of_two`, `known_issue_a_replaced_process_confirms_an_older_image_of_four_if_its_twin_is_an_image_too` |
-| earlier-start-wins | Open: an old process that is still in its start can stop its later copy. A restart of the copy cures it | [moved-member-twin](bugs/moved-member-twin.md) | `known_issue_a_process_that_was_frozen_in_its_start_stops_a_later_copy_of_its_member` |
-| two-logs-given-up | Fixed | [two-unreadable-logs-given-up](bugs/two-unreadable-logs-given-up.md) | `unreadable_logs_are_kept_while_the_others_could_not_bear_a_restart_without_them` |
+| moved-member-twin | Fixed. The model of the restart rule does not cover it | [moved-member-twin](bugs/moved-member-twin.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| twin-vouches | Fixed, while the old process reaches the archive | [twin-vouches](bugs/twin-vouches.md) | `a_replaced_process_does_not_confirm_an_older_disk_of_two` |
+| earlier-start-wins | Fixed: the later process stands aside, answers rightly, and returns by itself | [moved-member-twin](bugs/moved-member-twin.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
+| two-logs-given-up | Fixed | [two-unreadable-logs-given-up](bugs/two-unreadable-logs-given-up.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 | outdated-names-moved-node | The cost of naming callees: a node whose `ledger` list has wrong names may not join. It is an upgrade step | [stale-name-stops-ledger](bugs/stale-name-stops-ledger.md) | None |
 | unreadable-sector log | Fixed | [unreadable-ledger-log-never-heals](bugs/unreadable-ledger-log-never-heals.md) | `a_log_that_stays_unreadable_is_set_aside_and_one_that_fails_once_is_not` |
 | slow-name-server-source-and-cli | Fixed | [slow-name-lookup-fails-source-and-commands](bugs/slow-name-lookup-fails-source-and-commands.md) | `an_endpoint_is_reached_although_its_name_takes_longer_to_look_up_than_it_may_be_silent` |
@@ -400,7 +400,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | rotation-under-wrong-wrapping-key | Fixed | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | `another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one` |
 | moved-store-folder-stays-refused | Fixed | [moved-store-folder-stays-refused](bugs/moved-store-folder-stays-refused.md) | `another_clusters_folder_is_refused_and_left_alone` |
 | A worker lists a block that only another can fetch | Open, not attempted. The gap clears by itself |  | `known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while` |
-| copy-of-four-keeps-dead-floor | Fixed | [copy-keeps-dead-floor](bugs/copy-keeps-dead-floor.md) | `a_copy_of_one_of_four_voters_gives_up_the_uncommitted_tail_of_one_that_answers_and_dies` |
+| copy-of-four-keeps-dead-floor | Fixed | [copy-keeps-dead-floor](bugs/copy-keeps-dead-floor.md) | Its mechanism gave way to [the record](record.md), which has its own tests |
 
 ## The interfaces and upgrades
 
