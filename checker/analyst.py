@@ -171,7 +171,8 @@ class Analyst(Visitor):
                 del books[token]
         books["0x" + self.random.randbytes(20).hex()] = 1
         body = "fund,token,amount\n" + "".join(f"{fund},{token},{amount}\n" for token, amount in books.items())
-        self.ask("reconcile", {"fund": fund, "at": held.reply["block"], "body": body})
+        # A planted break can end in zeros, which would be refused as a spreadsheet's rounding.
+        self.ask("reconcile", {"fund": fund, "at": held.reply["block"], "exact_digits": True, "body": body})
 
     def certificate(self) -> None:
         at = self.block()
