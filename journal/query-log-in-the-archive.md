@@ -62,7 +62,12 @@ entry from its arrival until its answer may go, and checks that all are read bac
 | 10,000, which filled the four cores and ended 3 s late | 45 s | 65 ms | 412 ms | 10 |
 
 At 2,000 a second an entry took 0.85 ms of CPU on all nodes together, over half of it in the kernel, and 37 bytes in the archive. Those entries have no bound, so real ones are larger.
-Reading all 90,000 back took 1.4 and 2.6 s. Reading the 450,000 took 36 s, and why that is more than in proportion was not found out.
+Reading all 90,000 back took 1.4 and 2.6 s. Reading the 450,000 took 36 s, and in two later runs 72 and 53 s.
+
+The reading itself took 3.5 s of those, which is in proportion. The rest was the wait for the last rounds. A node learns of another's round only when that ends, and turns are 2 s apart.
+So once a round takes longer than that, the next node starts the same one, which slows both, until all do. A trace showed all twelve nodes read the same 150 to 190 MB for about 33 s, twice over,
+with eleven results thrown away each time. After 10 s the reader added a pass of its own. Nothing was lost, but some entries took about 70 s to reach the archive.
+This is not mended. A node whose spool has just been listed could put its turn off once, by 15 s, and still be within the minute.
 
 Whole answers, with `harness queries --events 200000 --timeline 8` at 300 a second on three nodes, old and new in turn:
 
@@ -71,7 +76,8 @@ Whole answers, with `harness queries --events 200000 --timeline 8` at 300 a seco
 | The old log | 41, 31, 34 | 204, 257, 191 |
 | This one | 34, 41, 33 | 109, 350, 139 |
 
-No difference shows through that noise. A question now sends two or three lines where it sent one or two, but still waits for one sync. Whole answers at 2,000 a second, and a bucket as the archive, were not measured.
+No difference shows through that noise. A question now sends two or three lines where it sent one or two, but still waits for one sync. Whole answers at 2,000 a second were not measured.
+With MinIO as the archive, three nodes gave 40,380 answers at up to 580 a second, while one was wiped, one was killed and MinIO was paused for 50 s. All were logged, and no loss was named.
 
 ## Wrong guesses
 
@@ -86,4 +92,4 @@ No difference shows through that noise. A question now sends two or three lines 
 
 - A loss goes unnoticed if an entry's holders go back to images taken after the last mark, or while the archive was out of reach. Only a write to the archive before each answer would close that.
 - If a node and one other holder lose their disks under load, a loss is named although the third holder usually has everything.
-- The entries of the last 20 s die with the whole cluster. Their marks name them.
+- The entries of the last 20 s die with the whole cluster. Their marks name them, and so does [the restore](bugs/cut-off-cluster-loses-entries-unnamed.md).

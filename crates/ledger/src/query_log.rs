@@ -88,6 +88,7 @@ pub struct Loss {
 
 const UNCOLLECTED: &str = "the log that was restored from a backup has not been collected from any node";
 const RESTORE_GAP: &str = "the cluster was restored from a backup, which has nothing of this period";
+const TAKE_OVER_GAP: &str = "the cluster was restored, and the old one may have had some that it could not archive";
 
 impl Loss {
     /// All of a restored log, until it is in pieces. A restored ledger is founded with it.
@@ -100,12 +101,22 @@ impl Loss {
         Self { since: since.min(Some(restored)), until: restored, node: None, error: RESTORE_GAP.into() }
     }
 
+    /// The period before a restore from the archive, in which the old cluster may have been cut off from that.
+    pub fn take_over_gap(since: Option<Timestamp>, restored: Timestamp) -> Self {
+        Self { error: TAKE_OVER_GAP.into(), ..Self::restore_gap(since, restored) }
+    }
+
     pub fn is_uncollected(&self) -> bool {
         self.error == UNCOLLECTED
     }
 
     pub fn is_restore_gap(&self) -> bool {
         self.error == RESTORE_GAP
+    }
+
+    /// Whether every restore of its kind leaves it, so that whoever restored the cluster has accepted it.
+    pub fn comes_with_restore(&self) -> bool {
+        self.is_restore_gap() || self.error == TAKE_OVER_GAP
     }
 }
 

@@ -56,6 +56,7 @@ async fn main() -> Result<()> {
 
     let (began, mut count) = (Instant::now(), 0);
     let mut reading = nodes[0].0.read(Filter::default(), None).await?;
+    println!("the last round took {:.1?}", began.elapsed());
     while let Some(page) = reading.next_page().await {
         count += page.iter().filter(|entry| entry.error.is_none()).count();
     }

@@ -29,6 +29,7 @@ pub use ledger::query_log::Loss;
 pub use legacy::restore;
 pub use read::Reading;
 pub use request::{Outcome, Request};
+pub use round::take_over;
 pub use scan::Filter;
 
 use anyhow::Result;

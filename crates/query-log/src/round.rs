@@ -46,6 +46,15 @@ pub(crate) struct Books {
     /// Those that no stream's account shows.
     pub losses: BTreeSet<Loss>,
     pub migration: Migration,
+    /// What a restore may have lost, until the new cluster's first round.
+    pub gap: Option<Loss>,
+}
+
+impl Books {
+    /// The old cluster may have gone on answering after `restore` had run, so the gap lasts until the new one has started.
+    pub fn close_gap(&mut self, now: Timestamp) {
+        self.losses.extend(self.gap.take().map(|gap| Loss { until: gap.until.max(now), ..gap }));
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -170,6 +179,22 @@ pub(crate) async fn add(
         if !is_new || head.append(archive, &head.successor(pieces.clone(), books.clone(), time)).await? {
             return Ok(books);
         }
+    }
+}
+
+/// Names the time since the last round as a possible loss, for a cluster that is restored on `archive`.
+///
+/// An old cluster that was cut off from the archive has left no marks there, and so looks just like an idle one.
+/// Rounds that cannot be decoded stop no restore: the new cluster names those as a loss by itself.
+pub async fn take_over(archive: &Archive) -> Result<()> {
+    let noted = async {
+        let now = Timestamp::now();
+        let gap = Loss::take_over_gap(Head::load(archive, now).await?.round.whole_until(), now);
+        add(archive, Vec::new(), || now, |books| _ = books.gap.get_or_insert_with(|| gap.clone())).await
+    };
+    match noted.await {
+        Err(error) if error.is::<Error>() => Err(error),
+        _ => Ok(()),
     }
 }
 

@@ -1,6 +1,6 @@
 //! A store in one process's memory, for testing the parts that use one.
 
-use crate::{Priority, Store, StoreError, file_hash};
+use crate::{Priority, Store, StoreError, Strays, file_hash};
 use async_trait::async_trait;
 use bytes::Bytes;
 use ledger::{COPIES, CopyName, File, FileCopy, FileId, Ledger};
@@ -12,13 +12,14 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 pub struct MemoryStore {
     ledger: Option<Arc<dyn Ledger>>,
     files: Mutex<BTreeMap<FileId, Bytes>>,
+    strays: Strays,
 }
 
 impl MemoryStore {
     /// Its receipts name up to three of the ledger's writable nodes, its own first. A commit needs at least two.
     /// The default store has no ledger and gives no receipts.
     pub fn new(ledger: Arc<dyn Ledger>) -> Arc<Self> {
-        Arc::new(Self { ledger: Some(ledger), files: Mutex::default() })
+        Arc::new(Self { ledger: Some(ledger), ..Self::default() })
     }
 
     /// Makes a file unreadable, as if every copy were gone.
@@ -53,6 +54,10 @@ impl Store for MemoryStore {
         crate::interface::check_range(file, &range)?;
         self.read_cached(file, range)
             .ok_or_else(|| StoreError::Unreadable { file: file.id, cause: "it is lost".into() })
+    }
+
+    fn strays(&self) -> Option<&Strays> {
+        Some(&self.strays)
     }
 
     fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {

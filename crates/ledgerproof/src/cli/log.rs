@@ -66,7 +66,7 @@ pub async fn back_up(client: &Client, call: &Call, out: &Path, known_until: Opti
     save(client, call, &mut file).await?;
     let Backup { losses, .. } = Backup::read(file.path()).context("the reply is incomplete or damaged")?;
     file.persist().with_context(cannot_write)?;
-    let is_new = |loss: &&Loss| !loss.is_restore_gap() && known_until.is_none_or(|known| loss.until > known);
+    let is_new = |loss: &&Loss| !loss.comes_with_restore() && known_until.is_none_or(|known| loss.until > known);
     let news = Vec::from_iter(losses.iter().filter(is_new).map(describe));
     ensure!(
         news.is_empty(),

@@ -72,7 +72,7 @@ async fn backup(State(node): App, Admin(Caller { user, view }): Admin, _: Params
     let mut backup = Backup::new(genesis);
     backup.has_shared_secret = matches!(view.access.signing_key, SigningSecret::Plain(_));
     backup.losses = losses;
-    let archive = NamedArchive::new(&node.archive, &node.keys, view.record.head.revision);
+    let archive = NamedArchive::new(&node.archive, &node.keys, &view);
     backup.archive = Some(archive.map_err(ApiError::unavailable)?);
     Ok(send(futures::stream::iter([block_in_place(|| backup.text().0)])))
 }

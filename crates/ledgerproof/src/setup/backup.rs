@@ -5,7 +5,7 @@ use super::{archiving, checksum};
 use anyhow::{Context, Result, bail};
 use archive::{Archive, Location};
 use corvid::B256;
-use ledger::{Genesis, Revision};
+use ledger::{Conflict, Genesis, Revision, State};
 use query_log::Loss;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -42,14 +42,18 @@ pub struct NamedArchive {
     pub wrapping_key: WrappingKey,
     /// How far its record went.
     pub recorded: Revision,
+    /// Whether the ledger had changes that still waited for the record. A dispute may be among them.
+    #[serde(default)]
+    pub was_behind: bool,
 }
 
 impl NamedArchive {
     /// `keys` is the folder of a query node's credentials.
-    pub fn new(archive: &Archive, keys: &Path, recorded: Revision) -> Result<Self> {
+    pub fn new(archive: &Archive, keys: &Path, view: &State) -> Result<Self> {
         let location = archive.location().parse::<Location>().map_err(anyhow::Error::msg)?;
         let key = archiving::read_key(&keys.join(archiving::KEY_FILE))?.0.into();
-        Ok(Self { location, key, wrapping_key: WrappingKey::load(keys)?, recorded })
+        let (recorded, was_behind) = (view.record.head.revision, view.record.waiting_changes() > 0);
+        Ok(Self { location, key, wrapping_key: WrappingKey::load(keys)?, recorded, was_behind })
     }
 }
 
@@ -68,6 +72,11 @@ impl Backup {
     pub fn read(path: &Path) -> Result<Self> {
         let backup = read_checked(path).with_context(|| format!("cannot use {} as a backup", path.display()))?;
         Ok(Self { format: FORMAT, file: Some(path.to_owned()), ..backup })
+    }
+
+    /// Its dispute, if the record may never have got that.
+    pub fn unrecorded_dispute(&self) -> Option<Conflict> {
+        self.genesis.conflict.filter(|_| self.archive.as_ref().is_some_and(|archive| archive.was_behind))
     }
 
     /// The text of its file, and its checksum.

@@ -19,6 +19,9 @@ const UNFOUNDED: &str = "the archive's cluster never ran, so there is nothing to
 const WAYS_ON: &str =
     "Stop every node first, or give --take-over, which stops them for good, or --rehearse, which leaves them alone";
 
+const NAMES_NO_ARCHIVE: &str = "this backup names no archive, so --take-over cannot stop its cluster. If that has been \
+    upgraded since, add its --archive and --wrapping-key. Otherwise stop every node, and leave the option out";
+
 #[derive(clap::Args)]
 pub struct Restore {
     /// A file that `backup` wrote. It names its archive, and has the keys to it
@@ -74,6 +77,7 @@ impl Restore {
     }
 
     async fn found_from(&self, mut backup: Backup) -> Result<ClusterFile> {
+        ensure!(!self.take_over, NAMES_NO_ARCHIVE);
         backup.genesis.awaits_settled_tip = !self.allow_lower_watermark;
         let cluster =
             found(&self.layout, &Choice { archive: self.archive.clone() }, self.revive(backup), ADMIN).await?;
@@ -107,6 +111,7 @@ impl Restore {
         founding.begin()?;
         let is_ours = record.take_over(&old.archive, founding.cluster(), backup.genesis.clone()).await?;
         ensure!(is_ours, "the old cluster is alive, or another restore runs: the record has just grown. {WAYS_ON}");
+        query_log::take_over(&old.archive).await.context("the old cluster is stopped, so run this command again")?;
         founding.write(backup, admin, &old.keys)
     }
 
@@ -135,6 +140,12 @@ impl Predecessor {
     fn backup_of(&self, record: &Record) -> Result<Backup> {
         let mut backup = Backup::new(record.state.genesis().context(UNFOUNDED)?);
         let genesis = &mut backup.genesis;
+        if let Some(dispute) = self.backup.as_ref().and_then(Backup::unrecorded_dispute)
+            && genesis.conflict.is_none_or(|recorded| dispute.lower.height < recorded.lower.height)
+        {
+            // The record's W may be among the disputed blocks. The backup's is not.
+            (genesis.conflict, genesis.issued) = (Some(dispute), None);
+        }
         // Only a running cluster can find the very last checkpoint below a dispute.
         if let Some(saved) = self.backup.as_ref().map(|it| &it.genesis).filter(|it| it.conflict == genesis.conflict) {
             genesis.issued = [genesis.issued, saved.issued].into_iter().flatten().max_by_key(|issued| issued.height);

@@ -111,6 +111,17 @@ async fn a_restore_replaces_a_signing_key_only_if_every_node_had_its_secret() ->
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_names_no_archive_cannot_take_over() -> Result<()> {
+    let turn = Turn::take().await?;
+    let backup = released_backup(&turn.site, "0.4.0")?;
+    let restored = restore_with(&turn.site, &[text(&backup), "--take-over"], "new", &NoSource::new()?.url, 3);
+    let refusal = restored.err().context("it would leave the old cluster running")?;
+    assert!(format!("{refusal:#}").contains("cannot stop its cluster"), "{refusal:#}");
+    assert!(!turn.site.dir.join("new").exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restore_that_is_killed_in_the_query_log_leaves_no_node_and_can_be_run_again() -> Result<()> {
     let turn = Turn::take().await?;
     let (site, dir) = (&turn.site, turn.site.dir.join("restored"));

@@ -122,7 +122,7 @@ impl<'a> Pass<'a> {
     async fn run(log: &'a QueryLog, head: &Head, survey: Survey, filter: Option<&'a Filter>) -> Result<Self> {
         let (mut books, now) = (head.round.books.clone(), log.links.clock.now());
         let (streams, packer) = (survey.streams(), Packer::new(Some(&log.links.archive).filter(|_| filter.is_none())));
-        books.losses.extend(books.migration.close_gap(now));
+        books.close_gap(now);
         books.accounts.open.retain(|stream, account| streams.contains_key(stream) || !account.is_whole());
         for (&stream, mark) in &streams {
             mark.iter().for_each(|mark| books.accounts.note(stream, mark.clone(), now));

@@ -36,7 +36,7 @@ pub async fn restore(archive: &Archive, backup: Option<&Path>) -> Result<()> {
         // An archive that has a log knows better what that lacks.
         if is_empty {
             books.losses.extend(import.losses.iter().cloned());
-            books.migration.gap = Some(Loss::restore_gap(since, now));
+            books.gap = Some(Loss::restore_gap(since, now));
         }
     };
     round::add(archive, pieces, || now, note_losses).await.map(drop)

@@ -46,15 +46,6 @@ pub(crate) struct Migration {
     spools: BTreeMap<NodeName, bool>,
     /// What is not moved yet. A cluster that is restored meanwhile has only this word of it.
     waiting: Vec<Loss>,
-    /// What a restored backup lacks, until the new cluster's first round.
-    gap: Option<Loss>,
-}
-
-impl Migration {
-    /// The old cluster may have gone on answering after `restore` had run, so the gap lasts until the new one has started.
-    pub fn close_gap(&mut self, now: Timestamp) -> Option<Loss> {
-        self.gap.take().map(|gap| Loss { until: gap.until.max(now), ..gap })
-    }
 }
 
 /// It never returns.

@@ -2,6 +2,7 @@
 
 use crate::rig::{BACK_TO_IMAGE, Cluster, KEEP, WIPE, covers, eventually, name, of};
 use anyhow::Result;
+use archive::{Fault, Key, Memory};
 use jiff::Timestamp;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -151,5 +152,38 @@ async fn a_new_cluster_on_the_archive_has_the_whole_log_and_names_what_had_not_r
 
     old.ask_and_mark(1, "too late").await?;
     assert_eq!(new.summary().await?, of(&["archived", "take a backup"], &["n1"]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_lost_while_the_archive_is_gone_leaves_a_named_loss_however_often_it_is_restored()
+-> Result<()> {
+    const KEY: Key = Key([7; 32]);
+    for has_round in [false, true] {
+        let old = Cluster::on(Memory::with_key(KEY), "   ").await?;
+        if has_round {
+            old.ask(0, "archived").await?;
+            old.reader().collect().await?;
+            eventually("no marks", async || old.marks().await.is_empty()).await;
+        }
+        let (archive, image, asked) = (old.archive.clone(), old.archive.image(), Timestamp::now());
+        archive.set(Fault::Gone);
+        old.ask(0, "unmarked").await?;
+        drop(old);
+        assert!(query_log::take_over(&archive.archive()).await.is_err());
+
+        // A copy, which the old nodes' last tasks cannot write to.
+        let archive = Memory::with_key(KEY);
+        archive.roll_back(&image);
+        for _ in 0..2 {
+            query_log::take_over(&archive.archive()).await?;
+        }
+        let (started, new) = (Timestamp::now(), Cluster::on(archive, "  ").await?);
+        let losses = new.losses().await?;
+        let [gap] = &losses[..] else { panic!("{losses:?}") };
+        assert!(covers(gap, asked) && covers(gap, started) && gap.since.is_some() == has_round, "{gap:?}");
+        new.ask(0, "later").await?;
+        assert_eq!(new.losses().await?, losses);
+    }
     Ok(())
 }

@@ -138,3 +138,33 @@ async fn a_backups_log_arrives_whole_or_not_at_all_and_once() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stray_piece_gives_its_sound_frames_and_is_held_until_the_archive_has_them() -> Result<()> {
+    let mut cluster = Cluster::of(2).await?;
+    let frame = |second, request: &str| {
+        let mut compressor = zstd::bulk::Compressor::new(1)?;
+        compressor.include_checksum(true)?;
+        compressor.compress(lines(&[entry(second, request.into())]).as_bytes())
+    };
+    let mut damaged = frame(2, "damaged")?;
+    *damaged.last_mut().unwrap() ^= 1;
+    let piece = [frame(1, "first")?, damaged, frame(3, "last")?, b"an index".into()].concat();
+    let grant = Grant::acquire(&(cluster.ledger.clone() as Arc<dyn Ledger>), Some(Task::Archive)).await?;
+    let store = cluster.store.clone();
+    let strays = store.strays().unwrap();
+    for (file, bytes) in [("piece", Some(&piece[..])), ("segment", Some(b"no piece")), ("absent", None)] {
+        let path = cluster.dir.path().join(file);
+        bytes.map(|bytes| fs::write(&path, bytes)).transpose()?;
+        strays.hold(grant.next_name(), path);
+    }
+
+    cluster.archive.set(archive::Fault::Gone);
+    cluster.maintain(0);
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(strays.held().values().any(|path| path.ends_with("piece")));
+    cluster.archive.set(archive::Fault::None);
+    eventually("the strays to be released", async || strays.held().is_empty()).await;
+    assert_eq!(cluster.summary().await?, of(&["first", "last"], &[]));
+    Ok(())
+}

@@ -6,6 +6,8 @@ use anyhow::{Context, Result};
 use harness::cluster::Manifest;
 use harness::minio::Link;
 use harness::wait::{require, until};
+use jiff::Timestamp;
+use serde_json::json;
 use std::fs;
 use std::time::Duration;
 
@@ -126,6 +128,42 @@ async fn a_restore_refuses_an_archive_that_is_gone_older_than_the_backup_or_dama
     let restored = it.restore("accepted", &[text(&backup), "--accept-loss"])?;
     let _running = it.start(&restored)?;
     acknowledged.assert_kept(&restored).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_lost_while_its_archive_is_gone_hands_on_its_dispute_and_names_the_gap_in_its_log()
+-> Result<()> {
+    let it = Archived::new(false).await?;
+    let [undisputed, disputed] = ["--at=1151", "--at=1152"].map(|at| ["sql", "select count(*) from events", at]);
+    it.set_gone(true)?;
+    it.world.chain.control("conflicting_checkpoint", &json!({"block": 1215})).await?;
+    for client in &it.world.cluster.clients {
+        let is_disputed = || async {
+            let watermark = client.get("/v1/watermark", &[]).await?.ok()?;
+            require(watermark["disputed_from"] == 1152, watermark.to_string())
+        };
+        until("the dispute", is_disputed).await?;
+    }
+    it.world.chain.control("release", &json!({})).await?;
+    let (asked, answer) = (Timestamp::now(), until("an answer", || cli(it.admin(), &undisputed)).await?);
+    let backup = it.dir().join("backup.json");
+    let back_up = ["backup", "--out", text(&backup)];
+    assert_refused(verdict(it.admin(), &back_up).await, "the backup is saved");
+    it.world.cluster.kill()?;
+    it.set_gone(false)?;
+
+    let heir = it.restore("heir", &[text(&backup)])?;
+    let running = it.start(&heir)?;
+    assert_eq!(until("an answer", || cli(&heir, &undisputed)).await?, answer);
+    assert_refused(verdict(&heir, &disputed).await, "past_watermark");
+    let log = verdict(&heir, &["log", &format!("--since={asked}")]).await?;
+    let mut losses = log["losses"].as_array().context("losses")?.iter();
+    assert!(losses.any(|loss| loss["node"].is_null() && loss["error"].to_string().contains("restored")), "{log}");
+    drop(running);
+
+    let resolved = it.restore("resolved", &[text(&backup), "--dispute-resolved"])?;
+    let _running = it.start(&resolved)?;
+    until("an answer", || cli(&resolved, &disputed)).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
