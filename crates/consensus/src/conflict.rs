@@ -17,13 +17,10 @@ use ledger::{Command, NodeInfo, NodeName, Revision, State, stored::Versioned};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{path::Path, sync::Arc};
-use tokio::{sync::SetOnce, time::sleep, time::timeout};
+use tokio::{sync::SetOnce, time::sleep};
 
 /// An operator's choice skips so many generations, to come after all that the other history may have had.
 const SKIPPED_GENERATIONS: u64 = 1 << 12;
-
-/// A mirror's reads wait for this check, and must not wait for a slow archive.
-const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
 const TELL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -87,31 +84,13 @@ async fn keep_telling(local: Arc<LocalNode>) {
     }
 }
 
-impl LocalNode {
-    /// Whether this node's view may give way to one of another generation: not if the record lacks what it has seen there.
-    pub async fn may_forget_view(&self) -> bool {
-        let (mark, generation) = (self.replica.view().record.head, self.replica.view().record.generation);
-        let Ok(Ok((_, reading))) = timeout(CHECK_PATIENCE, self.read_record(mark)).await else {
-            return self.alarm.check().is_ok();
-        };
-        let is_overruled = reading.head.as_ref().is_some_and(|head| generation.number < head.overrules);
-        let is_short = mark.number > reading.last;
-        let is_led =
-            |head: &crate::rule::Head| self.leader.current().is_some_and(|it| it.generation == head.generation);
-        let has_gone_on = reading.head.as_ref().is_some_and(|head| head.generation != generation && is_led(head));
-        if !is_overruled && (reading.contradicts || (is_short && has_gone_on)) {
-            self.alarm.raise(Halt::Conflict { node: self.node.name.clone(), entry: mark.number });
-        }
-        is_overruled || !(is_short || reading.contradicts)
-    }
-}
-
 /// The ledger of a member that is not running.
 pub struct StoppedMember {
     /// Its whole log. If the record agrees with that and is whole, it has what the record adds too.
     pub state: State,
     /// Whether that is so.
     pub agrees_with_record: bool,
+    is_empty: bool,
     info: MemberInfo,
     record: RecordLog,
     end: End,
@@ -136,6 +115,7 @@ impl StoppedMember {
         };
         let agrees_with_record = level.is_some();
         let (closing, state) = level.unwrap_or((None, own.state));
+        let is_empty = state.revision() == Revision(0);
         // A generation of its own shows the changes that wait to be recorded.
         let (entry, before) = (end.last.max(member.remembered().number) + 1, member.generation.number);
         let before = before.max(end.entry.as_ref().map_or(0, |last| last.header.generation.number));
@@ -144,7 +124,7 @@ impl StoppedMember {
         let begin = beginning(entry, before + SKIPPED_GENERATIONS, &[[node.name.clone()].into()].into(), above);
         let state = record::apply(state, closing.into_iter().chain([begin]).collect()).await?;
         let info = MemberInfo { name: node.name.clone(), address: node.address.clone() };
-        Ok(Self { state, agrees_with_record, info, record, end })
+        Ok(Self { state, agrees_with_record, is_empty, info, record, end })
     }
 
     /// Makes [`StoppedMember::state`] the end of the record, with this member as its only voter. The others give up their logs
@@ -154,6 +134,9 @@ impl StoppedMember {
     pub async fn keep(self, cluster: &str, allows_lower_watermark: bool) -> Result<(), StartError> {
         if self.end.entry.as_ref().is_some_and(|last| last.header.cluster != cluster) {
             return Err(StartError::TakenOver);
+        }
+        if self.is_empty {
+            return Err(StartError::NothingToKeep);
         }
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let (entry, before, voters) = {

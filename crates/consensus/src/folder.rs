@@ -36,6 +36,10 @@ pub enum StartError {
     Archive(#[from] archive::Error),
     #[error("another cluster has been restored from this one's archive, and has taken it over")]
     TakenOver,
+    #[error(
+        "this member's ledger is empty, and the archive's record is not whole: put that back, or keep another member's"
+    )]
+    NothingToKeep,
     #[error("no ledger node is configured")]
     NoFounders,
 }

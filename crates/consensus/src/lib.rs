@@ -2,8 +2,8 @@
 //!
 //! A node with the ledger role runs a Raft member (`member`), which reads its disk (`recovery`) and then joins or founds a
 //! generation (`rule`, `survey`, `founding`). Any other node applies a member's feed of committed requests (`feed`, `mirror`,
-//! `saved`). Either way the state lands in `replica`, and the node reaches the leader through `client` and `reads`. The
-//! leader's side is in `leader` and `membership`. It keeps the `record` in the archive, from which older disks catch up.
+//! `saved`, `witness`). Either way the state lands in `replica`, and the node reaches the leader through `client` and `reads`.
+//! The leader's side is in `leader` and `membership`. It keeps the `record` in the archive, from which older disks catch up.
 
 mod client;
 mod conflict;
@@ -36,6 +36,7 @@ mod survey;
 mod transport;
 mod types;
 mod unreadable;
+mod witness;
 
 pub use client::MAX_COMMAND_BYTES;
 pub use conflict::{Halt, StoppedMember};

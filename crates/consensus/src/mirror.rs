@@ -1,7 +1,7 @@
 //! Mirroring: keeping this node's view fresh from another's feed.
 
 use crate::feed::{Asks, Ending, Follow, Hurry};
-use crate::{Consensus, local::LocalNode, replica, saved};
+use crate::{Consensus, local::LocalNode, replica, saved, witness};
 use futures::StreamExt;
 use ledger::{State, stored::Versioned};
 use std::{convert::Infallible, error::Error, path::PathBuf, sync::Arc, time::Duration};
@@ -38,15 +38,13 @@ struct Mirror {
 pub async fn run(consensus: Arc<Consensus>, dir: PathBuf) {
     let local = consensus.local.clone();
     if !local.node.roles.ledger {
+        witness::start(&local, &dir).await;
         let saved = saved::resume(&consensus, &dir).await.unwrap_or_default();
         tokio::spawn(net::supervisor::vital("saving the mirror", saved::keep_saving(local.clone(), dir, saved)));
     }
     let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
     loop {
-        // Another generation's state would replace all that this node remembers of the record.
-        let own = local.replica.view().record.generation;
-        let is_elsewhere = own.number > 0 && local.leader.current().is_none_or(|lead| lead.generation != own);
-        if !is_elsewhere || local.node.roles.ledger || local.may_forget_view().await {
+        if local.node.roles.ledger || local.may_forget(local.viewed()).await {
             mirror.try_members().await;
         }
         let latest = Instant::now() + LEADERLESS_INTERVAL;

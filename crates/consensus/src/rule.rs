@@ -232,7 +232,8 @@ impl Survey<'_> {
         let is_voter = |member: &&Standing| voters_of(member).iter().any(|set| set.contains(&member.name));
         let candidates = self.all().filter(|member| member.can_found() && (is_trusted || is_voter(member)));
         let Some(best) = candidates.max_by_key(|member| (member.generation.number, member.last, member.id)) else {
-            return Decision::Wait(Obstacle::Others);
+            let is_lost = whole.is_none() && self.all().all(|member| member.last.is_none());
+            return Decision::Wait(if is_lost { Obstacle::Damage } else { Obstacle::Others });
         };
 
         let voters = voters_of(best);

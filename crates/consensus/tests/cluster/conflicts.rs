@@ -2,8 +2,9 @@
 
 use crate::older_disks::{put_all_back, take_images};
 use crate::rig::{Cluster, eventually, has};
+use archive::Fault;
 use consensus::Halt;
-use ledger::{Ledger, LedgerError};
+use ledger::{Generation, Ledger, LedgerError, Mark};
 
 fn await_all_stopped(cluster: &Cluster) {
     for node in cluster.up().into_iter().map(|n| cluster.node(n)) {
@@ -70,6 +71,44 @@ fn a_mirror_that_kept_running_notices_that_the_archive_and_every_member_went_bac
     cluster.archive.roll_back(&archive);
     cluster.start_all(0..3);
     await_all_stopped(&cluster);
+}
+
+#[test]
+fn a_mirror_that_has_restarted_notices_that_too_until_a_ledger_is_kept() {
+    for fault in [Fault::None, Fault::Gone] {
+        let mut cluster = Cluster::running(3);
+        let images = take_images::<3>(&mut cluster);
+        let (archive, mirror) = (cluster.archive.image(), cluster.add(false));
+        cluster.start(mirror);
+        let lost = cluster.write(mirror);
+        let (note, seen) = (cluster.dir(mirror).join("remembered"), cluster.read(mirror).record.head.number);
+        let noted = || postcard::from_bytes::<(String, Generation, Mark)>(&std::fs::read(&note).ok()?).ok();
+        eventually("the mirror's note", || noted().filter(|(.., mark)| mark.number >= seen));
+        cluster.kill_all();
+        put_all_back(&mut cluster, &images);
+        cluster.archive.roll_back(&archive);
+        cluster.start_all(0..3);
+        let later = cluster.write(0);
+        cluster.await_own_vote(0);
+
+        // Without the archive it goes on, and looks later.
+        cluster.archive_of(mirror).set(fault);
+        cluster.start(mirror);
+        if matches!(fault, Fault::Gone) {
+            cluster.assert_holds(mirror, &[later]);
+            cluster.archive_of(mirror).set(Fault::None);
+            await_all_stopped(&cluster);
+        } else {
+            await_all_stopped(&cluster);
+            assert_eq!(cluster.node(mirror).ledger.view().revision.0, 0, "its store could delete files");
+        }
+
+        cluster.kill_all();
+        cluster.stopped(0, async |member| member.keep("first", true).await).unwrap();
+        cluster.start_all(0..4);
+        cluster.assert_holds(mirror, &[later, cluster.write(mirror)]);
+        assert!(!has(&cluster.read(mirror), lost));
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::older_disks::{put_all_back, take_images};
 use crate::rig::{Cluster, eventually, has};
 use archive::{Appended, Fault};
-use consensus::{Halt, Record};
+use consensus::{Halt, Record, StartError};
 use ledger::{Command, Ledger, LedgerError, Revision, Urgency};
 use std::time::Duration;
 
@@ -188,6 +188,25 @@ fn an_idle_generation_ends_at_an_entry_of_its_own_that_it_does_not_know() {
     });
     (0..3).for_each(|n| cluster.await_problem(n, "its ledger member"));
     assert!(cluster.try_read(0).is_none());
+}
+
+#[test]
+fn empty_disks_name_a_damaged_end_of_the_record_and_none_of_them_can_be_kept() {
+    let mut cluster = settled(3);
+    let mark = cluster.write(0);
+    cluster.kill_all();
+    (0..3).for_each(|n| cluster.wipe(n));
+    let (whole, last) = (cluster.archive.image(), read(&cluster).unwrap().position.number);
+    cluster.archive.damage(&entry(&cluster, last));
+    cluster.start_all(0..3);
+    cluster.await_problem(0, "no member at hand has all of it");
+    cluster.kill_all();
+    let kept = cluster.stopped(0, async |member| member.keep("first", true).await);
+    assert!(matches!(kept, Err(StartError::NothingToKeep)), "{kept:?}");
+
+    cluster.archive.roll_back(&whole);
+    cluster.start_all(0..3);
+    cluster.assert_holds(0, &[mark]);
 }
 
 #[test]

@@ -292,7 +292,11 @@ fn a_standby_may_take_a_seat_before_that_is_recorded() {
 
 #[test]
 fn an_archive_that_goes_back_alone_loses_nothing() {
-    Cluster::of(3, 2, Budget { archive_rollbacks: 1, ..budget(3, 0, 0) }, &[NOTHING_LOST]).assert_holds();
+    // With three generations, it can go back to before the one that the disks are of.
+    for (voters, generations, restarts) in [(1, 3, 2), (2, 3, 4), (3, 2, 3)] {
+        let budget = Budget { archive_rollbacks: 1, ..budget(restarts, 0, 0) };
+        Cluster::of(voters, generations, budget, &[NOTHING_LOST]).assert_holds();
+    }
 }
 
 #[test]
