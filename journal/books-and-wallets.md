@@ -31,4 +31,6 @@ the reconciliation and the certificate. They differ only in the blocks and in wh
 | A table for each version, cached | Each of many small imports would build it again |
 | **One pass over the sorted lists, past all but the wallets in question** | Chosen. It keeps nothing. Over a million wallets it skips the set and merges everything |
 
-The pass has not been timed at five million wallets. A test compares it with a search of every block.
+The pass slowed small questions. With 500,000 wallets in 1,000 funds, in a development build on a busy machine, a small fund's certificate took 71 ms
+for 13, and its reconciliation 112 for 7. A fund that is much larger than the question is now searched for the wallets, and both take 14 ms. A list of very
+many small funds is still read whole, and none has been timed at five million wallets. A test compares the result with a search of every block.

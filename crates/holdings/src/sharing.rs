@@ -3,13 +3,16 @@
 use corvid::{Address, Height, Span};
 use foldhash::HashSet;
 use holdings_index::definition::{end_of, united};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use ledger::{Funds, FundsVersion, Ownership};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// The most wallets that are put in a set, to pass over all others quickly. With more, the whole list is merged.
 const MOST_SOUGHT: usize = 1 << 20;
+
+/// A search of a fund's holds for one wallet costs about as much as a pass over this many.
+const HOLDS_PER_SEARCH: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SharedWallet {
@@ -32,7 +35,7 @@ struct Fund<'a> {
     holds: Arc<[Ownership]>,
 }
 
-/// The wallets that a subject and another fund both own at one of `blocks`, in order. Pure CPU: one pass over the list.
+/// The wallets that a subject and another fund both own at one of `blocks`, in order. Pure CPU.
 pub fn shared_wallets(
     (registry, version): (&Funds, FundsVersion),
     blocks: Span,
@@ -44,11 +47,10 @@ pub fn shared_wallets(
     let of_subjects = || funds.iter().filter(|fund| fund.is_subject).flat_map(|fund| &*fund.holds);
     let sought: Option<HashSet<Address>> =
         of_subjects().nth(MOST_SOUGHT).is_none().then(|| of_subjects().map(|hold| hold.wallet).collect());
-    let is_sought = |holds: &&[Ownership]| sought.as_ref().is_none_or(|sought| sought.contains(&holds[0].wallet));
-    let claims = funds.iter().enumerate().map(|(nth, fund)| {
-        let by_wallet = fund.holds.chunk_by(|a, b| a.wallet == b.wallet).filter(is_sought);
-        by_wallet.map(move |holds| (holds[0].wallet, nth, holds))
-    });
+    let claims = funds
+        .iter()
+        .enumerate()
+        .map(|(nth, fund)| by_wallet(&fund.holds, sought.as_ref()).map(move |holds| (holds[0].wallet, nth, holds)));
     let (mut shared, mut rivals) = (Vec::new(), Vec::new());
     for (wallet, claims) in &claims.kmerge_by(|a, b| (a.0, a.1) < (b.0, b.1)).chunk_by(|claim| claim.0) {
         rivals.clear();
@@ -60,6 +62,23 @@ pub fn shared_wallets(
         }
     }
     shared
+}
+
+/// The holds on each sought wallet, in order. A few are searched for, so that a small question reads little of a large fund.
+fn by_wallet<'a>(
+    holds: &'a [Ownership],
+    sought: Option<&'a HashSet<Address>>,
+) -> impl Iterator<Item = &'a [Ownership]> {
+    let from = |start: usize| holds[start..].chunk_by(|a, b| a.wallet == b.wallet);
+    match sought {
+        Some(few) if few.len() * HOLDS_PER_SEARCH < holds.len() => {
+            let find = |&wallet: &Address| {
+                from(holds.partition_point(|hold| hold.wallet < wallet)).next().filter(|it| it[0].wallet == wallet)
+            };
+            Either::Left(few.iter().filter_map(find).sorted_unstable_by_key(|it| it[0].wallet))
+        }
+        _ => Either::Right(from(0).filter(move |it| sought.is_none_or(|sought| sought.contains(&it[0].wallet)))),
+    }
 }
 
 /// Of funds with their holds on one wallet, those that own it at one of `blocks` at which several do, a subject among them.
@@ -95,12 +114,17 @@ mod tests {
         fn shared_wallets_are_those_found_block_by_block(
             rows in vec((0..5u8, 0..3u8, 0..12u64, option::of(0..12u64)), 0..14),
             (start, length) in (0..12u64, 1..14u64),
-            (subjects, named) in (0..32u8, 0..32u8),
+            (subjects, named, large) in (0..32u8, 0..32u8, 0..32u8),
         ) {
             let mut lists = BTreeMap::<String, Vec<Ownership>>::new();
             for (fund, wallet, from_block, to_block) in rows {
                 let wallet = Address::repeat_byte(wallet);
                 lists.entry(fund.to_string()).or_default().push(Ownership { wallet, from_block, to_block });
+            }
+            // Wallets that no other fund has make it large enough to be searched.
+            for fund in (0..5u8).filter(|fund| (large & !subjects) >> fund & 1 == 1) {
+                let own = |nth| Ownership { wallet: Address::right_padding_from(&[nth, 9, fund]), from_block: 0, to_block: None };
+                lists.entry(fund.to_string()).or_default().extend((0..60).map(own));
             }
             let (mut registry, blocks) = (Funds::default(), Span::new(start, start + length));
             let version = registry.import(lists.clone());
