@@ -17,6 +17,10 @@ needs no new member, and works on certificates of every release.
 after the fork. They pass, and the last line says that nothing shows them to be of one history. A link shows the conflict, and `--replay` cannot accept both.
 `a_link_shows_a_conflict_that_two_files_alone_cannot` keeps that case. `certify --log-size` lets a batch pass `--one-log` with no links.
 
+An independent test, run by a model, paired eight certificates of each of two histories that part at block 300, in logs of 320 to 1,280 blocks.
+32 of the 64 pairs passed, among them block 310 of 320 with block 400 of 448. No pair of one block or of one size did. A reader cannot tell those 32
+from honest pairs, so a default that stopped them would stop honest certificates of different W too.
+
 ## The dispute
 
 It is one more kind of signed file, so `verify` takes it among the others. Two checkpoints of one height would need no signature of the cluster.

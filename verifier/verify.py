@@ -433,10 +433,8 @@ def claims(document: Json) -> str:
     attested = ["each log's size", "that all the log's blocks are the chain's, stored whole and undisputed"]
     if "bound" in document:
         proved.append(f"that block {document['bound']['block']} is settled and in the log, and any cut-off")
-    if "since" in document:
-        proved.append("that the log extends the earlier one")
-    if "event" in document:
-        proved.append("that the event is in its block")
+    facts = {"since": "that the log extends the earlier one", "event": "that the event is in its block"}
+    proved += [fact for part, fact in facts.items() if part in document]
     if dispute := document.get("dispute"):
         proved.append("that the chain signed both checkpoints")
         is_proved = dispute["lower"]["height"] == dispute["other"]["height"]
@@ -445,10 +443,13 @@ def claims(document: Json) -> str:
         attested.append("the whole report: its rows, wallets, tokens' rules, books, versions and counts")
     report = document.get("report", {})
     other_funds = report.get("answer", {}).get("reconciliation", {}).get("not_in_books", [])
+    has_unread = any(listed["rule"] == "unread" for listed in report.get("token_rules", []))
     counts = {
         "funds that it names and does not certify": len(other_funds),
         "wallets that several funds own at once": len(report.get("shared_wallets", [])),
         "tokens' events that are in no balance": report.get("unexplained", {}).get("wallet_events"),
+        "undecoded events that may be an unread token's transfers": has_unread and report["undecoded"]["wallet_events"],
+        "tokens that have emitted events which no rule counts": report.get("unexplained", {}).get("tokens"),
     }
     warnings = "".join(f"  WARNING: {what}: {count}.\n" for what, count in counts.items() if count)
     return f"{warnings}  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}."

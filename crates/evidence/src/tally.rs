@@ -3,7 +3,7 @@
 use crate::rejection::{Rejection, require};
 use crate::{Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Line, Report, Wallet};
 use corvid::{Address, B256, Height, body::Event, token::Form};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use ledger::TokenRule;
 use num_bigint::{BigInt, Sign};
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +51,8 @@ impl Asked {
 pub struct Rules {
     wallets: HashMap<Address, Vec<Holds>>,
     reports: Vec<Asked>,
+    /// The tokens whose ERC-20 transfers some report leaves out.
+    unread: HashSet<Address>,
 }
 
 /// Each fund's sums over some of the blocks. They add up in any order.
@@ -64,6 +66,8 @@ struct Sums {
     lines: HashMap<Address, Line>,
     /// Standard token events that name the fund's wallets, and that no rule counts.
     unexplained: u64,
+    /// Those of them that are an unread token's transfers, which a cluster counts as undecoded.
+    unread: u64,
 }
 
 impl Rules {
@@ -84,6 +88,7 @@ impl Rules {
             }
         }
         let tokens = report.rules().iter().map(|listed| (listed.token, listed.rule)).collect();
+        self.unread.extend(report.rules().iter().filter(|it| !it.rule.counts(Form::Transfer)).map(|it| it.token));
         self.reports.push(Asked { tokens, first, last });
     }
 
@@ -94,7 +99,11 @@ impl Rules {
 
     /// A token's other events are unexplained too, but a replay does not have the token list, which says what is a token.
     fn count_unexplained(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
-        let Some(form) = event.form().filter(|&form| form != Form::Transfer && event.is_of_token()) else { return };
+        let may_be_left_out = |&form: &Form| match form {
+            Form::Transfer => self.unread.contains::<Address>(event.contract.into()),
+            _ => event.is_of_token(),
+        };
+        let Some(form) = event.form().filter(may_be_left_out) else { return };
         let named = event.names().filter_map(|name| self.wallets.get(&Address::from(name))).flatten();
         let is_unexplained = |holds: &&Holds| {
             let asked = &self.reports[holds.fund.0];
@@ -103,7 +112,9 @@ impl Rules {
                 && !asked.rule(event.contract.into()).counts(form)
         };
         for fund in BTreeSet::from_iter(named.filter(is_unexplained).map(|holds| holds.fund)) {
-            tally.0.entry(fund).or_default().unexplained += 1;
+            let sums = tally.0.entry(fund).or_default();
+            sums.unexplained += 1;
+            sums.unread += u64::from(form == Form::Transfer);
         }
     }
 
@@ -158,6 +169,7 @@ type Balances<'a> = BTreeMap<Address, &'a Amount>;
 impl Sums {
     fn add(&mut self, other: Sums) {
         self.unexplained += other.unexplained;
+        self.unread += other.unread;
         other.balances.into_iter().for_each(|(token, more)| self.balances.entry(token).or_default().0 += more.0);
         for (token, more) in other.lines {
             let Line { opening, inflow, outflow, joined, left, closing, internal, .. } =
@@ -184,16 +196,17 @@ impl Tally {
     ///
     /// Gives the number of standard token events that name its wallets and are in no balance.
     pub fn check(&mut self, nth: usize, report: &Report) -> Result<u64, Rejection> {
-        let found = (0..report.funds.len()).filter_map(|fund| self.0.get(&(nth, fund))).map(|it| it.unexplained).sum();
+        let sums = (0..report.funds.len()).filter_map(|fund| self.0.get(&(nth, fund)));
+        let (all, unread) = sums.fold((0, 0), |(all, unread), it| (all + it.unexplained, unread + it.unread));
         self.check_rows(nth, report)?;
         if let Some(said) = report.unexplained.filter(|it| it.harmless_version >= COUNTS_STANDARD_EVENTS) {
-            let said = said.wallet_events;
+            let (said, found) = (said.wallet_events, all - unread);
             require!(
                 found <= said,
                 "the certificate counts {said} unexplained events, and the chain has at least {found}"
             );
         }
-        Ok(found)
+        Ok(all)
     }
 
     fn check_rows(&mut self, nth: usize, report: &Report) -> Result<(), Rejection> {

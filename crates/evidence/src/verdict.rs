@@ -110,7 +110,9 @@ impl Signed {
 }
 
 fn warnings(report: &Report, replayed: Option<&Replayed>) -> impl Iterator<Item = String> {
-    let attested = report.unexplained.map_or(0, |it| it.wallet_events);
+    let Unexplained { wallet_events: attested, tokens, .. } = report.unexplained.unwrap_or_default();
+    // A replay counts those transfers. The file has them only among all undecoded events.
+    let may_hide_transfers = replayed.is_none() && !unread_and_listed(report).0.is_empty();
     let counts = [
         (report.other_funds().len() as u64, "Funds that the file names and does not certify", "Its page lists them"),
         (
@@ -123,6 +125,12 @@ fn warnings(report: &Report, replayed: Option<&Replayed>) -> impl Iterator<Item 
             "Tokens' events that name these wallets and are in no balance",
             "They may have moved assets that the rows leave out",
         ),
+        (
+            if may_hide_transfers { report.undecoded.wallet_events } else { 0 },
+            "Undecoded events that name these wallets and may be transfers of an unread token",
+            "Such a token is in no balance",
+        ),
+        (tokens, "Tokens here that have emitted events which no rule counts", "Their real balances may differ"),
     ];
     counts.into_iter().filter(|&(count, ..)| count > 0).map(|(count, what, more)| format!("{what}: {count}. {more}."))
 }

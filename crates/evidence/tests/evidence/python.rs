@@ -3,10 +3,11 @@
 use crate::forgeries::{changed, reformatted, signed_again};
 use crate::histories::cases;
 use crate::log::{Log, headers};
-use crate::world::{BLOCKS, SECRET, WORLD, file};
+use crate::world::{BLOCKS, LEAD, SECRET, WORLD, file, holdings};
 use corvid::{B256, B512, Chain, Checkpoint, Header, body};
 use ed25519_dalek::SigningKey;
-use evidence::{Bound, Document, Draft, Event, Keys, check_one_log, verify};
+use evidence::{Bound, Document, Draft, Event, Keys, RuledToken, check_one_log, verify};
+use ledger::TokenRule;
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -81,6 +82,18 @@ fn both_verifiers_find_the_same_conflicts() {
         let output = python(&Vec::from_iter(files.iter().map(Vec::as_slice)), &keys, &[]);
         let says_accepted = String::from_utf8_lossy(&output.stdout).contains("ACCEPTED");
         assert_eq!((output.status.code(), says_accepted), (Some(conflicts.into()), !conflicts), "{what}");
+    }
+}
+
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn both_verifiers_give_as_many_warnings() {
+    let mut unread = WORLD.certificate(holdings());
+    unread.report.as_mut().unwrap().token_rules = Some(vec![RuledToken { token: LEAD, rule: TokenRule::Unread }]);
+    for file in WORLD.files().into_iter().chain([file(unread)]) {
+        let printed = String::from_utf8(python(&[&file], &WORLD.keys(), &[]).stdout).unwrap();
+        let ours = verify(&file, &WORLD.keys()).unwrap().verdict(None).warnings;
+        assert_eq!(printed.matches("WARNING").count(), ours.len(), "{printed}");
     }
 }
 

@@ -1,10 +1,11 @@
 //! Replay catches what a signature cannot: a cluster that signs a false report.
 
 use crate::world::{
-    BOUND, GOLD, UNEXPLAINED, WORLD, amount, file, holdings, reconciliation, reconciliation_by_digest, statement,
+    BOUND, GOLD, LEAD, UNEXPLAINED, WORLD, amount, file, holdings, reconciliation, reconciliation_by_digest, statement,
 };
 use corvid_sim::{Profile, Simulator};
-use evidence::{Answer, Claim, Draft, Holding, ReplayError, Replayed, Unexplained, verify};
+use evidence::{Answer, Claim, Draft, Holding, ReplayError, Replayed, RuledToken, Unexplained, verify};
+use ledger::TokenRule;
 use serde_json::json;
 
 async fn serve(chain: &Simulator) -> String {
@@ -110,6 +111,19 @@ async fn a_replay_warns_of_standard_events_in_no_balance_and_refutes_a_count_tha
             Err(error) => assert!(!is_sound && error.to_string().contains("at least 4"), "{error}"),
         }
     }
+}
+
+#[tokio::test]
+async fn the_transfers_of_an_unread_token_are_warned_of_and_counted_by_a_replay() {
+    let Answer::Holdings { rows } = holdings() else { unreachable!() };
+    let mut draft = WORLD.certificate(Answer::Holdings { rows: rows[..1].into() });
+    draft.report.as_mut().unwrap().token_rules = Some(vec![RuledToken { token: LEAD, rule: TokenRule::Unread }]);
+    let signed = verify(&file(draft), &WORLD.keys()).unwrap();
+    let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
+    let read = evidence::replay(&[(bound, report)], &serve(&WORLD.chain).await, 3, drop).await.unwrap();
+    assert_eq!(read[0].unexplained, UNEXPLAINED + 2);
+    let warnings = signed.verdict(None).warnings.concat();
+    assert!(warnings.contains("may be transfers of an unread token: 1."), "{warnings}");
 }
 
 #[tokio::test]
