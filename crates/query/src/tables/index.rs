@@ -42,6 +42,8 @@ pub(crate) struct IndexTable {
     rows: StreamingTable,
     /// Only then do its rows come in one order. Several lists are read at once.
     pub is_one_list: bool,
+    /// Whether the call says where its rows end, so that later blocks cannot change them.
+    pub has_own_end: bool,
 }
 
 #[async_trait]
@@ -279,6 +281,7 @@ impl TableFunctionImpl for IndexFunction {
             return Ok(Arc::new(IndexTable {
                 rows: StreamingTable::try_new(schema(&fields), partitions)?,
                 is_one_list,
+                has_own_end: call.has_own_end(),
             }));
         }
         // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
@@ -372,6 +375,11 @@ impl Call {
             [Owner::Wallet(_)] => has_one_moment,
             _ => false,
         }
+    }
+
+    fn has_own_end(&self) -> bool {
+        let starts = usize::from(self.list(0) != List::Balances);
+        self.moments.len() > starts && self.moments[starts..].iter().all(Option::is_some)
     }
 
     fn fields(&self) -> Vec<(&'static str, DataType)> {

@@ -170,14 +170,14 @@ impl Walk<'_> {
     }
 
     /// Whether `from` is moved back to find earlier rows, as in `block > max(block) - 100`. If the condition selected
-    /// the rows of `from` too, it could as well be a look ahead from the `other`.
+    /// the rows of `from` too, it could as well be a look ahead from the `other`. From a fund's start, it always is one.
     fn looks_back(&mut self, from: &Position, other: &Position, scope: &Scope) -> bool {
         let kept = from.scan.filter(|scan| *scan < scope.beneath.end && !scope.selected.contains(scan));
-        let is_plain = from.axis == other.axis && !other.is_moved;
+        let (is_plain, scans) = (from.axis == other.axis && !other.is_moved, kept.zip(other.scan));
         if is_plain && !from.is_latest {
-            self.look_backs.extend(kept.zip(other.scan));
+            self.look_backs.extend(scans);
         }
-        is_plain && (from.is_latest || kept.is_some())
+        is_plain && (from.is_latest || scans.is_some())
     }
 
     fn past(&self) -> QueryError {

@@ -1,6 +1,6 @@
 //! The functions that may be applied to a position, and what each makes of it.
 
-use super::origins::Origin;
+use super::origins::Position;
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, regex::Search, time::Clock};
 use crate::plan::times::{text_of, unit_of};
 use datafusion::arrow::datatypes::DataType;
@@ -38,7 +38,7 @@ pub(super) enum Form {
     Ordered,
     /// It comes round again, as the hour does, and so sets no limit.
     Cyclic,
-    /// Cyclic for a block or a count of seconds, but not for a year.
+    /// Cyclic for a block or a count of seconds that has come round, but not for a year.
     Remainder,
     /// It gives a name to a position or a period, and names need not sort as those do.
     Label,
@@ -84,7 +84,9 @@ pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
             ("date_part", [part, _], 1) => match unit_of(part).unwrap_or_default().trim_end_matches('s') {
                 // A difference of times has no larger part than its days.
                 "day" if !is_moment(from) => Ordered,
-                part if CYCLIC_PARTS.contains(&part) => Cyclic,
+                part if CYCLIC_PARTS.contains(&part) && is_moment(from) => Cyclic,
+                // An interval that was multiplied may have any number of hours.
+                part if CYCLIC_PARTS.contains(&part) => Remainder,
                 part => ordered_if(RISING_PARTS.contains(&part)),
             },
             ("to_char", [_, format], 0) if let Some(format) = text_of(format) => of_format(format),
@@ -105,6 +107,8 @@ fn is_moment(data_type: &DataType) -> bool {
 fn of_cast(from: &DataType, to: &DataType) -> Form {
     match to {
         DataType::Time32(_) | DataType::Time64(_) => Form::Cyclic,
+        // It is a comparison with zero.
+        DataType::Boolean => Form::Unlisted,
         _ if to.is_numeric() || *to == NUMERIC || to.is_temporal() => Form::Ordered,
         _ if to.is_string() && (is_moment(from) || from.is_string()) => Form::Ordered,
         _ => Form::Label,
@@ -158,8 +162,12 @@ pub(super) fn joins_parts(call: &Expr) -> bool {
         || matches!(call, Expr::BinaryExpr(binary) if binary.op == Operator::StringConcat)
 }
 
+/// Whether it has a value where an operand is NULL.
+pub(super) fn skips_null(call: &Expr) -> bool {
+    matches!(name(call), "least" | "greatest" | "concat" | "concat_ws")
+}
+
 /// Whether it counts blocks or seconds, and is no part of a date such as the year.
-pub(super) fn is_count(origin: &Origin) -> bool {
-    let is_arithmetic = |step: &Expr| !matches!((step, Exact::of(step)), (Expr::ScalarFunction(_), None));
-    matches!(origin, Origin::Position(position) if position.steps.iter().all(|step| is_arithmetic(step)))
+pub(super) fn is_count(position: &Position) -> bool {
+    position.steps.iter().all(|step| !matches!((&**step, Exact::of(step)), (Expr::ScalarFunction(_), None)))
 }

@@ -51,6 +51,8 @@ struct Scan {
     table: String,
     /// What the query calls it.
     alias: String,
+    /// A function's call has an alias of the planner's, and the query's is the next above it. That has not come yet.
+    is_call: bool,
 }
 
 /// An input of a step, with the origins of each of its columns.
@@ -142,8 +144,11 @@ impl Walk<'_> {
                 step.dependency_indices.iter().map(column).collect()
             }
             LogicalPlan::SubqueryAlias(step) => {
-                if let (LogicalPlan::TableScan(_), Some(scan)) = (&*step.input, self.scans.get_mut(first)) {
+                if let Some(scan) = self.scans.get_mut(first)
+                    && (scan.is_call || matches!(*step.input, LogicalPlan::TableScan(_)))
+                {
                     scan.alias = shown(step.alias.table()).into();
+                    scan.is_call &= matches!(*step.input, LogicalPlan::TableScan(_));
                 }
                 inputs.concat()
             }
@@ -168,8 +173,11 @@ impl Walk<'_> {
         {
             return Ok(columns.clone());
         }
-        let of_chain = (source.is::<ChainTable>() || source.is::<IndexTable>()).then_some(self.scans.len());
-        self.scans.extend(of_chain.map(|_| Scan { table: table.into(), alias: table.into() }));
+        // `statement` has no block to limit.
+        let call = source.downcast_ref::<IndexTable>().filter(|_| fields.find("block").is_some());
+        let of_chain = (source.is::<ChainTable>() || call.is_some()).then_some(self.scans.len());
+        self.scans.extend(of_chain.map(|_| Scan { table: table.into(), alias: table.into(), is_call: call.is_some() }));
+        self.closed.extend(of_chain.filter(|_| call.is_some_and(|call| call.has_own_end)));
         let column = |name: &str, is_time| match (of_chain, table, name) {
             (Some(_), _, "block") => Position::of(of_chain, Axis::Block),
             (Some(_), ..) if is_time => Position::of(of_chain, Axis::Time),
@@ -271,7 +279,7 @@ impl Walk<'_> {
             ending.insert(later);
         }
         let mut missing = Vec::new();
-        for Scan { table, alias } in self.required.difference(&self.closed).map(|&scan| &self.scans[scan]) {
+        for Scan { table, alias, .. } in self.required.difference(&self.closed).map(|&scan| &self.scans[scan]) {
             let (alias, block) = (quote_identifier(alias), self.horizon.block);
             let condition = format!("`{alias}.block <= {block}` to the WHERE that reads {table}");
             missing.extend((!missing.contains(&condition)).then_some(condition));

@@ -1,14 +1,14 @@
 //! Evaluates positions at the watermark and after it, by the code that would evaluate them for rows.
 
-use super::Walk;
 use super::origins::{Axis, OPERAND, Origin, Position, Steps};
+use super::{Walk, forms};
 use crate::exact::{NUMERIC, function::Exact};
 use datafusion::arrow::array::{Array, ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, tree_node::TreeNode};
 use datafusion::logical_expr::{Expr, Operator, Volatility, lit, simplify::SimplifyContext};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use std::{cmp::Ordering, sync::Arc};
+use std::{cmp::Ordering, rc::Rc, slice, sync::Arc};
 
 const YEAR_MS: i64 = 366 * 86_400_000;
 /// Far enough to show which way a form goes, and near enough for a cast to 32 bits.
@@ -89,6 +89,15 @@ impl Walk<'_> {
         });
         let is_over = zero.is_some_and(|zero| self.is_over(position, &Origin::written([zero])));
         !is_over && !position.steps.last().is_some_and(|step| reads_clock(step))
+    }
+
+    /// Whether `origin` is a count that the `remainder` has cut by the watermark. Until then, a limit on one limits the other.
+    pub(super) fn has_come_round(&self, origin: &Origin, remainder: &Rc<Expr>) -> bool {
+        let Origin::Position(position) = origin else { return false };
+        let at = if position.axis == Axis::Block { self.horizon.block } else { self.horizon.time };
+        let last = |steps: &Steps| self.apply(steps, points(position.axis, vec![at as i64]));
+        forms::is_count(position)
+            && last(&position.steps) != last(&[&position.steps[..], slice::from_ref(remainder)].concat())
     }
 
     fn is_over(&self, position: &Position, constants: &Origin) -> bool {

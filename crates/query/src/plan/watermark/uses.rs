@@ -137,8 +137,9 @@ impl Walk<'_> {
         let is_newest_first = key.iter().all(|origin| self.is_newest_first(origin, ascends));
 
         // A frame that reaches a written distance towards later rows ends a period.
+        let is_derived = key.iter().any(|origin| matches!(origin, Origin::Derived(..)));
         let reaches_ahead = [&frame.start_bound, &frame.end_bound].into_iter().any(|bound| match bound {
-            WindowFrameBound::Preceding(offset) => is_newest_first && !offset.is_null(),
+            WindowFrameBound::Preceding(offset) => (is_newest_first || !ascends && is_derived) && !offset.is_null(),
             WindowFrameBound::Following(offset) => !is_newest_first && !offset.is_null(),
             WindowFrameBound::CurrentRow => false,
         });
@@ -199,6 +200,13 @@ impl Walk<'_> {
                 self.note(limits, 0..0);
                 return self.either(operands.concat());
             }
+            // A constant from a subquery or an outer join may be NULL, and the result is then not the one that it gives.
+            _ if forms::skips_null(expr)
+                && operands.iter().flatten().all(Origin::is_written)
+                && args.iter().any(|arg| may_lack_a_row(arg, scope)) =>
+            {
+                return Ok(vec![Origin::Other]);
+            }
             _ => {}
         }
         let varying: Vec<_> = (0..operands.len()).filter(|&nth| constant(&operands[nth]).is_none()).collect();
@@ -243,7 +251,7 @@ impl Walk<'_> {
                 }
             }
             (Origin::Derived(_, Derived::Measure), Form::Ordered | Form::Cyclic | Form::Remainder) => {}
-            (_, Form::Cyclic | Form::Remainder) if form == Form::Cyclic || forms::is_count(origin) => {
+            (_, Form::Cyclic | Form::Remainder) if form == Form::Cyclic || self.has_come_round(origin, step) => {
                 self.show(operand);
                 next = Origin::Cyclic(origin.scan());
             }
@@ -268,4 +276,13 @@ impl Walk<'_> {
             self.unlisted(&origins)
         })
     }
+}
+
+/// Whether `expr` reads a subquery, or a column that may be NULL.
+fn may_lack_a_row(expr: &Expr, scope: &Scope) -> bool {
+    let may_be_null = |part: &Expr| match part {
+        Expr::Column(_) | Expr::OuterReferenceColumn(..) => part.nullable(&scope.schema),
+        _ => Ok(matches!(part, Expr::ScalarSubquery(_))),
+    };
+    expr.exists(may_be_null).unwrap_or(true)
 }

@@ -106,3 +106,7 @@ SELECT extract(epoch from time) AS "time", committed_events FROM blocks WHERE ti
 SELECT count(*) FROM blocks WHERE extract(epoch from time) >= 1766448000 AND extract(epoch from time) <= 1766534400
 SELECT count(*) FROM blocks WHERE time BETWEEN to_timestamp(1766448000) AND to_timestamp(1766534400123 / 1000)
 SELECT count(*) FROM blocks WHERE time BETWEEN '2025-12-28T00:00:00Z' AND {'2025-12-30T00:00:00Z'|'2025-12-29T00:00:00Z'}
+
+-- A calendar whose last period is cut short
+select d, count(block) from generate_series(date '2025-10-01', date '2025-12-01', interval '1 month') t(d) left join blocks on time >= d and time < least(d + interval '1 month', timestamptz '2025-12-25') group by 1
+with p as (select date '2025-12-24' as last) select count(*) from blocks, p where time::date <= least(last, date '2030-01-01')

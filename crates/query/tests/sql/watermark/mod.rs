@@ -1,6 +1,7 @@
 //! A period that ends past W is refused, and a query that is refused for its arithmetic is told what to add.
 
 mod arithmetic;
+mod functions;
 mod remedy;
 mod stable;
 
@@ -143,4 +144,16 @@ async fn a_named_bound_does_not_close_a_table() {
     for bound in [at(W), at(100)] {
         assert_eq!(cluster.outcome("select sum(amount * (600 - block)) from transfers", bound).await, "past_watermark");
     }
+}
+
+/// Each has the form of a usual query: a page, a count, and "the rows that have an earlier one within 3,000 blocks".
+#[tokio::test]
+#[should_panic(expected = "3 were judged wrongly")]
+async fn known_issue_an_end_that_is_a_count_of_rows_or_a_look_back_to_one_row_is_answered() {
+    let queries = [
+        "select sum(committed_events) from (select * from blocks order by block limit 600) b",
+        "select 600 - count(*) from blocks",
+        "select count(*) from transfers t where exists (select 1 from (select min(block) as first from blocks) b where t.block - 3000 <= first)",
+    ];
+    assert_verdicts(queries.map(|sql| (sql, Verdict::Refused))).await;
 }

@@ -288,3 +288,25 @@ select count(*) from blocks where (block / 100)::text = coalesce((select max(blo
 select block from blocks order by (block - 600) * (block - 600) limit 1
 select block from blocks order by power(block - 600, 2) limit 1
 select block from blocks order by block * block - 1200 * block limit 1
+
+-- A bucket that is read as a condition
+select sum(case when (block / 600)::int::boolean then 0 else amount end) from transfers
+select sum(case when (block / 600)::text::boolean then 0 else amount end) from transfers
+
+-- A constant that some rows lack, in a function that skips NULL
+select count(*) from blocks where block <= least((select 5 where false), 600)
+with p(name, last) as (select 'a', 400) select sum(amount * (600 - block)) from transfers left join p on name = 'b' where block <= least(last, 600)
+with p(name, last) as (values ('a', 300), ('c', 400)) select count(*) from blocks where block <= least((select last from p where name = 'b'), 600)
+with p as (select (select 5 where false) as last) select count(*) from blocks, p where block <= least(last, 600)
+with p as (select min(5) as last from funds where false) select count(*) from blocks, p where block <= least(last, 600)
+select count(*) from blocks where block <= concat('0.', (select '0' where false), '6')::numeric * 1000
+
+-- A look back to a fund's start is a look ahead from it
+select count(*) from transfers t where exists (select 1 from funds where wallet = t.recipient and t.block - 3000 <= from_block)
+select count(fund) from transfers left join funds on wallet = recipient and block - 3000 <= from_block
+
+-- Parts that have not come round, and a frame that reaches ahead in descending periods
+select count(*) from blocks where block % 1000000 <= 600
+select count(*) from blocks where mod(extract(epoch from time)::bigint, 10000000000) <= 1800000000
+select count(*) from blocks where extract(hour from block * interval '1 hour') <= 600
+select count(*) over (order by extract(year from time) * 12 + extract(month from time) desc range 11 preceding) from blocks

@@ -14,7 +14,7 @@ select count(*) from blocks where extract(month from time) = 12 and extract(hour
 select count(*) from blocks where extract(isodow from time at time zone 'Asia/Tokyo') in (6, 7) or extract(day from time) = 31
 select count(*) from blocks where time::time between '09:00' and '17:00'
 select count(*) from blocks where to_char(time, 'Dy') = 'Mon' or to_char(time, 'HH24:MI') < '06:00' or to_char(time, 'MM-DD') = '12-31'
-select count(*) from blocks where extract(second from time) < 60 and block % 1000 < 999
+select count(*) from blocks where extract(second from time) < 60 and block % 500 < 499
 select count(*) from blocks where extract(epoch from time)::bigint % 86400 < 3600
 select h, count(block) from generate_series(0, 23) t(h) left join blocks on extract(hour from time) = h group by h
 
@@ -96,3 +96,6 @@ select fund, sum(amount) from transfers join funds on wallet = recipient and blo
 select fund, sum(amount) from transfers join funds on wallet = recipient and block >= from_block and block <= coalesce(to_block, (select max(block) from blocks)) group by 1
 select count(*) from blocks, gaps where blocks.block between gaps.block and last_block
 select max(length(regexp_replace(lpad(block::text, 40, '1'), '[0-9]', '', 'g'))), max(extract(hour from block_time)), sum(tx_index) from events
+select sum(n) over (order by k range 11 preceding) from (select extract(year from time) * 12 + extract(month from time) as k, count(*) as n from blocks group by 1) m
+select block - block % 100000, sum(extract(hour from time - before)) from (select block, time, lag(time) over (order by block) as before from blocks) t group by 1
+select fund from funds where from_block > (select max(block) - 100 from blocks)
