@@ -1,8 +1,8 @@
 //! Pages of a fund's balances, wallet by wallet. Each wallet is looked up as any address is.
 
-use crate::sheet::Rows;
 use crate::{
-    AsOf, BalancesPage, Cursor, Holdings, HoldingsError, Marks, Subject, WalletHolding, WalletsPage, Warnings,
+    AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError, Marks, Subject, WalletHolding, WalletsPage,
+    Warnings,
 };
 use corvid::Address;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -69,11 +69,16 @@ impl Holdings {
         fund: &Subject,
         cursor: &Cursor,
     ) -> Result<(Warnings, BTreeMap<Address, Marks>), HoldingsError> {
-        let marked = |rows: Rows| rows.map(|row| (row.token, row.label.marks)).filter(|it| it.1.any()).collect_vec();
-        let mut parts = self.holdings_in_parts(as_of, fund, marked).await?;
+        let mut parts = match cursor.token {
+            None => self.holdings_in_parts(as_of, fund, |rows| marked(rows)).await?,
+            Some(token) => {
+                let Balances { holdings, warnings } = self.holding(as_of, fund, token).await?;
+                stream::iter([Ok((marked(holdings.into_iter()), warnings))]).boxed()
+            }
+        };
         let (mut warnings, mut tokens) = (Warnings::default(), BTreeMap::new());
         while let Some((marked, theirs)) = parts.try_next().await? {
-            tokens.extend(marked.into_iter().filter(|(token, _)| cursor.token.is_none_or(|only| only == *token)));
+            tokens.extend(marked);
             if cursor.is_first() {
                 warnings.add_wallets(&theirs);
             }
@@ -113,4 +118,8 @@ impl Holdings {
         let rows = holdings.into_iter().map(|holding| WalletHolding { wallet, holding });
         Ok((rows.collect(), next.map(|token| (wallet, token))))
     }
+}
+
+fn marked(rows: impl Iterator<Item = Holding>) -> Vec<(Address, Marks)> {
+    rows.map(|row| (row.token, row.label.marks)).filter(|it| it.1.any()).collect()
 }

@@ -63,9 +63,7 @@ impl Holdings {
         subject: &Subject,
         token: Address,
     ) -> Result<Balances, HoldingsError> {
-        let asked = self.asked(as_of, subject).await?;
-        let page = asked.balances(asked.shard_of(&token), Wanted::only(token));
-        let Page { rows: holdings, warnings, .. } = asked.with_undecoded(page.boxed()).await?;
+        let Page { rows: holdings, warnings, .. } = self.asked(as_of, subject).await?.balance(token).await?;
         Ok(Balances { holdings, warnings })
     }
 
@@ -168,6 +166,10 @@ impl Asked {
         Ok(section::combine_each(vec![pieces], shard, page).await?.remove(0))
     }
 
+    async fn balance(&self, token: Address) -> Result<Page<Holding>, HoldingsError> {
+        self.with_undecoded(self.balances(self.shard_of(&token), Wanted::only(token)).boxed()).await
+    }
+
     /// A shard's lines from the start of `from_block` through the bound.
     pub async fn statement<T: Send + 'static>(
         &self,
@@ -226,9 +228,15 @@ impl Asked {
         Ok(warnings)
     }
 
-    /// The same on the first page of a list, and none on the others.
+    /// The same on the first page of a list, and none on the others. A list of one token has only its unexplained events.
     pub async fn warnings_of_page(&self, cursor: &Cursor) -> Result<Warnings, HoldingsError> {
-        if cursor.is_first() { self.clone().wallets_warnings().await } else { Ok(Warnings::default()) }
+        let mut warnings = Warnings::default();
+        match cursor.token {
+            _ if !cursor.is_first() => {}
+            Some(token) => warnings.add_wallets(&self.balance(token).await?.warnings),
+            None => warnings = self.clone().wallets_warnings().await?,
+        }
+        Ok(warnings)
     }
 
     /// Each shard's result, in order. A few are made ahead, in tasks that end if the stream is dropped.

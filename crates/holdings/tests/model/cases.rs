@@ -451,7 +451,7 @@ async fn the_warnings_of_pages_of_movements_and_of_wallets_add_up() {
             let (holdings::Warnings { undecoded, unexplained }, tokens) = (sum, if token.is_some() { 1 } else { 2 });
             assert_eq!(
                 [undecoded.wallet_events, unexplained.wallet_events, undecoded.tokens, unexplained.tokens],
-                [2, 2, tokens, tokens],
+                [2, tokens, tokens, tokens],
                 "{token:?} from {start} in pages of {limit}, by wallet: {is_by_wallet}"
             );
         }
