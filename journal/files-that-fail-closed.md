@@ -42,7 +42,7 @@ Going through every pair of neighbouring columns found three more. An amount cou
 could spill into a note. And `1,500` and `2,500` in short rows read as the amounts 1 and 2 at block 500.
 
 Not caught: `17,25` with a decimal comma, unquoted, in a file whose every row lacks its `as_of` and has the same fraction. Every
-amount before a block has that form.
+amount before a block has that form. [The likely cases are refused now](bugs/fraction-is-read-as-a-bound.md).
 
 ## Digits saved as zeros
 

@@ -119,9 +119,7 @@ pub fn is_address(text: &str) -> bool {
 /// The same, or the start of one.
 pub fn starts_an_address(text: &str) -> bool {
     let is_hex = |digits: &str| digits.bytes().all(|byte| byte.is_ascii_hexdigit());
-    hex_digits(text)
-        .map(|digits| digits.trim_end_matches(['.', '…']))
-        .is_some_and(|it| (4..=40).contains(&it.len()) && is_hex(it))
+    hex_digits(text).is_some_and(|it| (4..=40).contains(&it.len()) && is_hex(it))
 }
 
 /// In one letter case, or in the mixed case that is its EIP-55 checksum.

@@ -68,6 +68,8 @@ pub struct Header<const N: usize> {
     pub width: usize,
     /// The rows above it that are not blank.
     pub titles: Vec<Row>,
+    /// What its sheet says outside the cells.
+    pub remarks: Vec<String>,
 }
 
 /// What a row of the table looks like.
@@ -97,7 +99,7 @@ impl<const N: usize> Header<N> {
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
             if columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
                 titles.retain(|title: &Row| !title.is_blank() && !names_the_delimiter(title));
-                let header = Self { row, places, unknown, width, titles };
+                let header = Self { row, places, unknown, width, titles, remarks: Vec::new() };
                 return header.check(columns).map(|()| Some(header));
             }
             titles.push(std::mem::take(&mut row));

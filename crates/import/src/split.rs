@@ -47,7 +47,9 @@ pub fn check<'a, const N: usize>(
             Some(Holds::Decimals) => is_thousands,
             Some(Holds::Blocks | Holds::Amounts) => is_thousands && (is_too_wide || is_padded),
         };
-        if (is_split || is_thousands) && rows.joins_by_comma(first, second) {
+        // Any amount and the block after it could be a fraction. These are likelier to be one than a bound is to be so.
+        let is_likely_fraction = is_fraction && neighbour == Some(Holds::Blocks) && (next.len() < 3 || start == "0");
+        if (is_split || is_thousands || is_likely_fraction) && rows.joins_by_comma(first, second) {
             if is_split {
                 return Err(refusal(column.name, first, second));
             }

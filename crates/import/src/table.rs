@@ -160,7 +160,8 @@ impl Seen {
     ) -> Result<Header<N>, ImportError> {
         if header.shape(columns).has_address {
             // Sorting a sheet can move its header down among the rows. No other title bears on a list of addresses.
-            let rows = header.titles.iter().filter(|title| title.values().any(cell::starts_an_address));
+            let has_address = |text: &str| text.split(|it: char| !it.is_alphanumeric()).any(cell::starts_an_address);
+            let rows = header.titles.iter().filter(|title| title.values().any(has_address));
             let doubt = "may be a row that stands above the header";
             Ignored::by(options).check(rows.map(|row| (row.line, row.joined())), doubt)?;
         }

@@ -146,6 +146,9 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let titles = header.titles.iter().map(|title| (title.line, title.joined())).filter(|it| says_something(&it.1));
     let doubt = "could change what the books mean, as \"in thousands\" or a row above the header would";
     Ignored::by(options).check(titles.chain(labels::unread(totals, lists)), doubt)?;
+    let remarks = header.remarks.iter().map(|it| (header.row.line, it.clone()));
+    let doubt = "could change what the books mean. It stands in a comment, a text box, or the page's header or footer";
+    Ignored::by(options).check(remarks, doubt)?;
     if funds.is_empty() {
         return Err(ImportError::of_file("there are no rows but totals"));
     }

@@ -1,8 +1,9 @@
 //! The rows of an .xlsx workbook, read one cell at a time.
 
+mod remarks;
 mod survey;
 
-use crate::cell::{NO_RESULT, quoted};
+use crate::cell::{NO_RESULT, argument, quoted};
 use crate::header::{Column, Header, Shape};
 use crate::table::{Row, Rows};
 use crate::{ImportError, Options};
@@ -37,7 +38,7 @@ impl<'a> Workbook<'a> {
         Ok(Self { xlsx: Xlsx::new(Cursor::new(bytes)).map_err(damaged)?, survey })
     }
 
-    /// The rows below the header, in the sheet that is named or else the only one with a header, unless that is hidden.
+    /// The rows below the header, in the sheet that is named or else the only one that holds anything, unless that is hidden.
     pub fn table<const N: usize>(
         &mut self,
         columns: &[Column; N],
@@ -45,8 +46,10 @@ impl<'a> Workbook<'a> {
     ) -> Result<(Sheet<'_, 'a>, Header<N>), ImportError> {
         let name = self.choose(columns, options)?;
         let merged = self.xlsx.merge_cells_by_sheet_name(&name).map_err(damaged)?;
+        let remarks = self.place_of(&name).map(|nth| self.survey.remarks(nth)).unwrap_or_default();
         let mut sheet = self.sheet(&name)?;
         let header = Header::find(&mut sheet, columns, options)?.ok_or_else(|| Header::missing(columns))?;
+        let header = Header { remarks, ..header };
         // Only the first of the merged cells has the value, so the others would read as empty.
         let hides_a_cell = |cells: &&calamine::Dimensions| {
             let is_merged = |place: &usize| (cells.start.1 as usize..=cells.end.1 as usize).contains(place);
@@ -75,10 +78,12 @@ impl<'a> Workbook<'a> {
         if names.iter().enumerate().any(|(nth, name)| names[..nth].contains(name)) {
             return Err(damaged("two sheets have one name"));
         }
-        let mut tables = Vec::new();
+        let (mut tables, mut others) = (Vec::new(), Vec::new());
         for name in names {
             if Header::find(&mut self.sheet(&name)?, columns, options)?.is_some() {
                 tables.push(name);
+            } else if self.holds_anything(&name)? {
+                others.push(name);
             }
         }
         if tables.len() > 1 {
@@ -93,12 +98,29 @@ impl<'a> Workbook<'a> {
                 "in the sheets that can be seen, {missing}. {name} is hidden: name it (--sheet) if it is the one to read"
             )));
         }
-        Ok(name)
+        match others.first() {
+            Some(other) => Err(ImportError::of_file(format!(
+                "the sheet {} is not read, and could have more rows or change what they mean, as \"in thousands\" would. \
+                 If it does not, name the sheet to read (--sheet {})",
+                quoted(other),
+                argument(&name)
+            ))),
+            None => Ok(name),
+        }
+    }
+
+    fn holds_anything(&mut self, name: &str) -> Result<bool, ImportError> {
+        let (mut sheet, mut row) = (self.sheet(name)?, Row::default());
+        while row.is_blank() && sheet.next(&mut row)? {}
+        Ok(!row.is_blank())
+    }
+
+    fn place_of(&self, name: &str) -> Option<usize> {
+        self.xlsx.sheets_metadata().iter().position(|sheet| sheet.name == name)
     }
 
     fn sheet(&mut self, name: &str) -> Result<Sheet<'_, 'a>, ImportError> {
-        let nth = self.xlsx.sheets_metadata().iter().position(|sheet| sheet.name == name);
-        let hidden = nth.map_or(&[][..], |nth| self.survey.hidden_lines(nth));
+        let hidden = self.place_of(name).map_or(&[][..], |nth| self.survey.hidden_lines(nth));
         let mut cells = self.xlsx.worksheet_cells_reader(name).map_err(damaged)?;
         let next = cells.next_cell_with_formula_metadata().map_err(damaged)?;
         Ok(Sheet { cells, next, bytes: 0, hidden, is_uncalculated: self.survey.asks_for_calculation })

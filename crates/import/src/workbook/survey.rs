@@ -1,11 +1,13 @@
 //! One pass over a workbook's XML, for what calamine would not notice or does not tell.
 
+use super::remarks::Remarks;
 use super::{MAX_UNPACKED_BYTES, damaged, too_large};
 use crate::ImportError;
 use crate::number::is_digits;
 use foldhash::{HashMap, HashSet};
 use quick_xml::events::{BytesStart, Event};
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, Cursor, Read};
 
 #[derive(Default)]
@@ -17,6 +19,10 @@ pub struct Survey {
     files: HashMap<String, String>,
     /// The lines of each file's hidden rows, in order.
     hidden: HashMap<String, Vec<u32>>,
+    /// What each file says outside any cell.
+    remarks: HashMap<String, Vec<String>>,
+    /// The files that each list of relationships names. That of `sheet1.xml` is `sheet1.xml.rels`.
+    targets: HashMap<String, HashSet<String>>,
     /// Whether its writer has left the formulas for a spreadsheet to work out. Their saved results are then anything, often 0.
     pub asks_for_calculation: bool,
 }
@@ -29,10 +35,11 @@ impl Survey {
         for nth in 0..archive.len() {
             let part = archive.by_index(nth).map_err(damaged)?;
             let (file, mut part) = (file_name(&String::from_utf8_lossy(part.name_raw())), part.take(left + 1));
-            let mut rows = Rows::default();
-            survey.add(&mut part, &mut rows)?;
+            let (mut rows, mut remarks) = Default::default();
+            survey.add(&mut part, &file, &mut rows, &mut remarks)?;
             io::copy(&mut part, &mut io::sink()).map_err(damaged)?;
             left = part.limit().checked_sub(1).ok_or_else(too_large)?;
+            survey.remarks.entry(file.clone()).or_default().extend(remarks.found);
             survey.hidden.entry(file).or_default().extend(rows.hidden);
         }
         survey.hidden.values_mut().for_each(|lines| lines.sort_unstable());
@@ -46,12 +53,23 @@ impl Survey {
 
     /// Of the workbook's `nth` sheet.
     pub fn hidden_lines(&self, nth: usize) -> &[u32] {
-        let file = self.sheets.get(nth).and_then(|id| self.files.get(id));
-        file.and_then(|file| self.hidden.get(file)).map_or(&[], Vec::as_slice)
+        self.file(nth).and_then(|file| self.hidden.get(file)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those in the sheet's own file, and in the files that it names.
+    pub fn remarks(&self, nth: usize) -> Vec<String> {
+        let Some(file) = self.file(nth) else { return Vec::new() };
+        let files: BTreeSet<_> =
+            self.targets.get(&format!("{file}.rels")).into_iter().flatten().chain([file]).collect();
+        files.into_iter().filter_map(|file| self.remarks.get(file)).flatten().cloned().collect()
+    }
+
+    fn file(&self, nth: usize) -> Option<&String> {
+        self.files.get(self.sheets.get(nth)?)
     }
 
     /// Reads a part for as long as it is XML. calamine gets no further.
-    fn add(&mut self, part: impl Read, rows: &mut Rows) -> Result<(), ImportError> {
+    fn add(&mut self, part: impl Read, file: &str, rows: &mut Rows, remarks: &mut Remarks) -> Result<(), ImportError> {
         let (mut xml, mut buffer) = (quick_xml::Reader::from_reader(BufReader::new(part)), Vec::new());
         (xml.config_mut().check_end_names, xml.config_mut().expand_empty_elements) = (false, true);
         loop {
@@ -62,6 +80,7 @@ impl Survey {
                 Ok(event) => event,
             };
             rows.add(&event)?;
+            remarks.add(&event);
             let Event::Start(element) = event else { continue };
             self.definitions.add(&element)?;
             match element.local_name().as_ref() {
@@ -76,6 +95,7 @@ impl Survey {
                 "Relationship" => {
                     let [id, kind, target] =
                         ["Id", "Type", "Target"].map(|it| attribute(&element, it).unwrap_or_default());
+                    self.targets.entry(file.into()).or_default().insert(file_name(&target));
                     if kind.ends_with("worksheet") && self.files.insert(id.into(), file_name(&target)).is_some() {
                         return Err(shared_part());
                     }
@@ -159,7 +179,8 @@ impl Definitions {
         if matches!(name.as_ref(), "name" | "numFmt" | "Relationship") {
             self.copied_bytes = self.copied_bytes.max(element.len() as u64);
         }
-        self.count += u64::from(matches!(name.as_ref(), "xf" | "font" | "fill" | "border" | "sheet" | "definedName"));
+        let kept = ["xf", "font", "fill", "border", "sheet", "definedName", "Relationship"];
+        self.count += u64::from(kept.contains(&name.as_ref()));
         if self.count * (Self::BYTES + 2 * self.copied_bytes) > MAX_UNPACKED_BYTES {
             return Err(ImportError::of_file("the workbook has too many styles, sheets or names: save it as CSV"));
         }

@@ -72,7 +72,8 @@ fn of_the_titles_of_a_list_only_one_with_an_address_must_be_named() {
     let file = |title: &str| format!("{title}\nfund,wallet\nOak,{WALLET}");
     let meant = funds_with(file(""), &Options::default());
     assert_eq!(funds_with(file("Wallets,March"), &Options::default()), meant);
-    for title in [format!("Oak,{CASH}"), format!(",{CASH}"), format!("{CASH},,old"), "Oak,0x5aaeb6\u{2026}".into()] {
+    let rows = ["Oak,@", ",@", "@,,old", "Oak,0x5aaeb6\u{2026}", "Oak @", "Oak;@;;"];
+    for title in rows.map(|row| row.replace('@', &CASH.to_string())) {
         let refusal = funds_with(file(&title), &Options::default()).unwrap_err();
         assert!(refusal.line == Some(1) && refusal.cause.contains("above the header"), "{refusal}");
         assert_eq!(funds_with(file(&title), &as_advised(&refusal)), meant);
@@ -134,6 +135,10 @@ fn an_amount_with_a_bare_comma_passes_for_no_other_column() {
     assert_refused(noted, 2, "as_of 1,100");
     let doubt = |rows: &str| books(format!("fund,token,amount,as_of\n{rows}")).unwrap().as_of_doubt.map(|it| it.line);
     assert_eq!(doubt("Yew,GOLD,1,500\nYew,CASH,2,500"), Some(Some(2)));
+    for rows in ["Yew,GOLD,17,25", "Yew,GOLD,0,5\nYew,CASH,1234,5", "Yew,GOLD,0,123456"] {
+        assert_eq!(doubt(rows), Some(Some(2)), "{rows}");
+    }
+    assert_eq!([doubt("Yew,GOLD,\"17\",25"), doubt("Yew,GOLD,0,9000\nYew,CASH,17,9000")], [None, None]);
     assert_eq!([doubt("Yew,GOLD,1,500\nYew,CASH,2000,500"), doubt("Yew,GOLD,\"1\",500")], [None, None]);
 }
 

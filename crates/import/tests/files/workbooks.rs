@@ -108,7 +108,7 @@ fn a_cell_that_only_looks_filled_is_refused() {
 #[test]
 fn of_several_tables_the_user_names_one() {
     let table = |amount| sheet(&format!("fund|token|amount\nYew|CASH|#{amount}"));
-    assert_eq!(amounts(books(workbook(&[sheet("Cover"), table(1), sheet("")]))), ["1"]);
+    assert_eq!(amounts(books(workbook(&[table(1), sheet("")]))), ["1"]);
     let both = workbook(&[table(1), table(2)]);
     assert_refused(books(&both), None, "\"S1\", \"S2\" each have a table");
     let named = |sheet: &str| books_with(&both, &Options { sheet: Some(sheet.into()), ..Options::default() }, None);
@@ -209,7 +209,7 @@ fn a_shared_string_needs_a_number() {
 fn a_hidden_row_of_the_table_is_refused() {
     let hiding = |sheets: &[String], line: u8| {
         let file = edited(sheets, &format!(r#"<row r="{line}">"#), &format!(r#"<row r="{line}" hidden="1">"#));
-        books_with(file, &naming("Title"), None)
+        books_with(file, &Options { sheet: Some("S2".into()), ..naming("Title") }, None)
     };
     let sheets = [sheet("a\nb\nc\nd\ne\nf"), sheet("Title\nfund|token|amount\nYew|CASH|#6\n\nYew|GOLD|#7")];
     assert_refused(hiding(&sheets, 5), 5, "hidden");
@@ -275,4 +275,49 @@ fn no_formula_is_read_from_a_workbook_that_is_yet_to_be_calculated() {
     let mut calculated = good;
     calculated[0][2] = "<c><f>5-5</f><v>0</v></c>";
     assert_eq!(amounts(file(calculated, r#"calcId="191029""#)), ["0", "7"]);
+}
+
+#[test]
+fn another_sheet_that_holds_anything_is_passed_over_only_if_the_tables_is_named() {
+    let named = Options { sheet: Some("S1".into()), ..Options::default() };
+    for other in ["All amounts in thousands", "Yew|GOLD|#5"] {
+        let file = workbook(&[sheet("fund|token|amount\nYew|CASH|#7"), sheet(other)]);
+        assert_refused(books(&file), None, r#"the sheet "S2" is not read"#);
+        assert_refused(books(&file), None, r#"(--sheet "S1")"#);
+        assert_eq!(amounts(books_with(&file, &named, None)), ["7"]);
+    }
+    let continued = workbook(&[sheet(&format!("fund|wallet\nOak|{WALLET}")), sheet(&format!("Elm|{WALLET}"))]);
+    assert_refused(funds(continued), None, r#"the sheet "S2" is not read"#);
+}
+
+#[test]
+fn a_comment_a_text_box_or_a_page_header_of_books_is_refused_until_it_is_named() {
+    let table = sheet("fund|token|amount\nYew|CASH|#7");
+    let linked = |nth: usize, xml: &str| {
+        let mut parts = parts(&[table.clone(), table.clone()]);
+        let links = r#"<Relationships><Relationship Id="r1" Type="note" Target="../note1.xml"/></Relationships>"#;
+        parts.push((format!("xl/worksheets/_rels/sheet{nth}.xml.rels"), links.into()));
+        parts.push(("xl/note1.xml".into(), xml.into()));
+        zipped(&parts)
+    };
+    let printed =
+        |text: &str| workbook(&[format!("{table}<headerFooter><oddHeader>{text}</oddHeader></headerFooter>")]);
+    let read = |file: &[u8], text| books_with(file, &Options { sheet: Some("S1".into()), ..naming(text) }, None);
+    let comment = r#"<comments><authors><author>Al</author></authors><commentList><comment ref="C1"><text><r><t>in thou</t></r><r><t>sands</t></r></text></comment></commentList></comments>"#;
+    let text_box =
+        "<xdr:wsDr><xdr:col>4</xdr:col><xdr:txBody><a:p><a:t>in thousands</a:t></a:p></xdr:txBody></xdr:wsDr>";
+    for file in [
+        linked(1, comment),
+        linked(1, text_box),
+        printed("&amp;L&amp;&quot;Arial,Bold&quot;&amp;12&amp;KFF0000in thousands"),
+    ] {
+        assert_refused(read(&file, "Draft"), 1, r#""in thousands" is not read"#);
+        assert_eq!(amounts(read(&file, "in thousands")), ["7"]);
+    }
+    for file in [
+        linked(2, comment),
+        printed("&amp;C&amp;&quot;Times New Roman,Regular&quot;&amp;12&amp;A&amp;RPage &amp;P of &amp;N"),
+    ] {
+        assert_eq!(amounts(read(&file, "Draft")), ["7"]);
+    }
 }
