@@ -3,7 +3,7 @@
 use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
 use crate::memory::{Pool, spilling::Disk, waits::DiskWaits};
 use crate::plan::functions::{ExactPlanner, deferred};
-use crate::plan::{ctes::StepsAsFirstRows, keys::ForgetKeys, rules, using::SharedColumns};
+use crate::plan::{ctes::StepsAsFirstRows, keys::ForgetKeys, rules, using::SharedColumns, values::TypedValues};
 use crate::scatter::{self, Cluster, RunTask};
 use crate::stop::CheckStopped;
 use crate::tables::{holders::Holders, series::SeriesFunction};
@@ -293,7 +293,7 @@ fn exact_state(plain: SessionState, config: &Config) -> SessionState {
         .with_aggregate_functions(aggregates)
         .with_expr_planners(planners)
         .with_type_planner(Arc::new(ExactPlanner))
-        .with_relation_planners(vec![Arc::new(ForgetKeys), Arc::new(StepsAsFirstRows)])
+        .with_relation_planners(vec![Arc::new(ForgetKeys), Arc::new(StepsAsFirstRows), Arc::new(TypedValues)])
         .with_optimizer_rules(rules::logical(config.optional_rules))
         .with_physical_optimizer_rules(
             rules::physical(config.optional_rules)

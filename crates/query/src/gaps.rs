@@ -4,7 +4,7 @@ use corvid::{B256, CHECKPOINT_INTERVAL, Height, Span};
 use futures::{FutureExt, future::BoxFuture};
 use ledger::{Gap, GapKind, GapReason, Loss, State};
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 
 /// Asks the source for every fault in some blocks of one checkpoint's window, given the hash if it is a single block's.
@@ -16,8 +16,13 @@ const EXAMINATIONS_PER_PAGE: usize = 16;
 /// After this, a page makes do with the ledger's summary.
 const EXAMINATION_TIME: Duration = Duration::from_secs(30);
 
-/// The place in its block of a row that says that there are more faults. It follows whatever an earlier page has listed.
-const LAST: u64 = u64::MAX;
+// The places of rows in their block. An event's is its position, so a cursor keeps its meaning when other faults come or go.
+const LOST: u128 = 0;
+const FIRST_EVENT: u128 = 1;
+/// A row that names no event stands for some that an earlier page may not have reached, so it follows them all.
+const FIRST_UNNAMED: u128 = FIRST_EVENT + (1 << 64);
+/// Of the row that says that there are more faults.
+const LAST: u128 = FIRST_UNNAMED + (1 << 64);
 
 /// One event that is not stored as it should be or, where no event can be named, a span of blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -36,13 +41,12 @@ pub struct GapRow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GapCursor {
     block: Height,
-    /// Of the row among those of its block.
-    nth: u64,
+    place: u128,
 }
 
 impl std::fmt::Display for GapCursor {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}.{}", self.block, self.nth)
+        write!(f, "{}.{}", self.block, self.place)
     }
 }
 
@@ -50,7 +54,8 @@ impl std::str::FromStr for GapCursor {
     type Err = crate::QueryError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(block, nth): (&str, &str)| Some(Self { block: block.parse().ok()?, nth: nth.parse().ok()? });
+        let parse =
+            |(block, place): (&str, &str)| Some(Self { block: block.parse().ok()?, place: place.parse().ok()? });
         text.split_once('.').and_then(parse).ok_or_else(|| Self::Err::Invalid(format!("'{text}' is no page of gaps")))
     }
 }
@@ -64,9 +69,9 @@ pub struct GapPage {
 
 impl GapCursor {
     fn next(self) -> Self {
-        match self.nth {
-            LAST => Self { block: self.block.saturating_add(1), nth: 0 },
-            nth => Self { nth: nth + 1, ..self },
+        match self.place {
+            LAST.. => Self { block: self.block.saturating_add(1), place: LOST },
+            place => Self { place: place + 1, ..self },
         }
     }
 }
@@ -78,29 +83,28 @@ pub fn reported_gaps(view: &State, after: Option<GapCursor>, limit: usize) -> Ga
 
 /// The same, but where the ledger only sums faults up, `examine` names them all. So a short page need not be the last.
 pub(crate) async fn gaps(view: &State, examine: Option<&Examine>, after: Option<GapCursor>, limit: usize) -> GapPage {
-    let first = after.map_or(GapCursor { block: 0, nth: 0 }, GapCursor::next);
-    let mut pager = Pager { first, limit, examine, examinations: 0, rows: Vec::new(), ends_at: None };
+    let first = after.map_or(GapCursor { block: 0, place: LOST }, GapCursor::next);
     let from = first.block;
-    let mut lost: BTreeMap<Height, _> =
-        view.losses_in(Span::new(from, Height::MAX)).map(|it| (it.0.start, it)).collect();
+    let lost = view.losses_in(Span::new(from, Height::MAX));
+    let lost = lost.map(|loss| (GapCursor { block: loss.0.start, place: LOST }, row_of_loss(loss)));
+    let lost = lost.filter(|(place, _)| *place >= first).take(limit.saturating_add(1)).collect();
+    let mut pager = Pager { first, limit, examine, examinations: 0, lost, rows: Vec::new(), ends_at: None };
     if let Some((_, [gap])) = view.log.gaps.range(..from).next_back().map(|(block, gaps)| (block, &gaps[..]))
         && gap.reason == Some(GapReason::Unexamined)
     {
         pager.add_unexamined(gap).await;
     }
-    let reported = view.log.gaps.range(from..).map(|(block, _)| block);
-    let blocks: BTreeSet<Height> = reported.chain(lost.keys()).copied().filter(|&block| block >= from).collect();
-    for block in blocks {
+    for (&block, gaps) in view.log.gaps.range(from..) {
         if pager.ends_at.is_some() {
             break;
         }
-        let gaps = view.log.gaps.get(&block).map_or(&[][..], Vec::as_slice);
         match gaps.last() {
             Some(gap) if gap.reason == Some(GapReason::Unexamined) => pager.add_unexamined(gap).await,
             Some(gap) if gap.reason == Some(GapReason::Abridged) => pager.add_abridged(gaps, gap).await,
-            _ => pager.add_block(block, lost.remove(&block), gaps),
+            _ => pager.add_block(block, gaps),
         }
     }
+    pager.add_lost_through(GapCursor { block: Height::MAX, place: LAST });
     GapPage { next: pager.ends_at.map(|it| it.to_string()), gaps: pager.rows.into_iter().map(|it| it.1).collect() }
 }
 
@@ -110,6 +114,8 @@ struct Pager<'a> {
     /// Taken once it has failed, so that a page waits for a silent source only once.
     examine: Option<&'a Examine>,
     examinations: usize,
+    /// The lost segments that are still to be listed.
+    lost: VecDeque<(GapCursor, GapRow)>,
     rows: Vec<(GapCursor, GapRow)>,
     /// The next page's `after`, once this one is known not to be the last.
     ends_at: Option<GapCursor>,
@@ -117,6 +123,17 @@ struct Pager<'a> {
 
 impl Pager<'_> {
     fn add(&mut self, place: GapCursor, row: GapRow) {
+        self.add_lost_through(place);
+        self.push(place, row);
+    }
+
+    fn add_lost_through(&mut self, last: GapCursor) {
+        while let Some((place, row)) = self.lost.pop_front_if(|(place, _)| *place <= last) {
+            self.push(place, row);
+        }
+    }
+
+    fn push(&mut self, place: GapCursor, row: GapRow) {
         if self.ends_at.is_none() && self.rows.len() == self.limit {
             self.ends_at = self.rows.last().map(|&(place, _)| place);
         } else if self.ends_at.is_none() {
@@ -124,21 +141,23 @@ impl Pager<'_> {
         }
     }
 
-    /// The rows before the page are counted, and not made: one report can stand for millions.
-    fn add_block(&mut self, block: Height, loss: Option<(Span, Loss)>, gaps: &[Gap]) {
-        let mut gaps = Vec::from_iter(gaps);
-        gaps.sort_by_key(|gap| (gap.events, gap.kind));
-        let loss = loss.map(|loss| (row_of_loss(loss), 1));
-        let (passed, mut end) = (if block == self.first.block { self.first.nth } else { 0 }, 0);
-        for (row, count) in loss.into_iter().chain(gaps.into_iter().map(|gap| (first_row_of(gap), gap.rows()))) {
-            let start = end;
-            end += count;
-            for nth in start.max(passed)..end {
+    /// The rows before the page are not made: one report can stand for millions.
+    fn add_block(&mut self, block: Height, gaps: &[Gap]) {
+        let first_place = |nth, gap: &Gap| match gap.events {
+            Some(run) => FIRST_EVENT + (u128::from(run.tx_index) << 32 | u128::from(run.event_index)),
+            None => FIRST_UNNAMED + nth,
+        };
+        let mut gaps = Vec::from_iter((0..).zip(gaps).map(|(nth, gap)| (first_place(nth, gap), gap)));
+        gaps.sort_by_key(|&(start, _)| start);
+        let passed = if block == self.first.block { self.first.place } else { 0 };
+        for (start, gap) in gaps {
+            let row = first_row_of(gap);
+            for place in start.max(passed)..start + u128::from(gap.rows()) {
                 if self.ends_at.is_some() {
                     return;
                 }
-                let event_index = row.event_index.map(|index| index.saturating_add((nth - start) as u32));
-                self.add(GapCursor { block, nth }, GapRow { event_index, ..row.clone() });
+                let event_index = row.event_index.map(|index| index.saturating_add((place - start) as u32));
+                self.add(GapCursor { block, place }, GapRow { event_index, ..row.clone() });
             }
         }
     }
@@ -146,13 +165,13 @@ impl Pager<'_> {
     /// Adds one row for faults that cannot be named now.
     fn add_summary(&mut self, summary: &Gap) {
         let note = Some("there are more faults here, and no endpoint gives enough now to name them".into());
-        self.add(GapCursor { block: summary.blocks.last(), nth: LAST }, GapRow { note, ..first_row_of(summary) });
+        self.add(GapCursor { block: summary.blocks.last(), place: LAST }, GapRow { note, ..first_row_of(summary) });
     }
 
     async fn add_abridged(&mut self, listed: &[Gap], last: &Gap) {
         if !self.add_examined(last.blocks, last.block_hash).await {
             let listed = Vec::from_iter(listed.iter().map(|gap| Gap { reason: None, ..gap.clone() }));
-            self.add_block(last.blocks.start, None, &listed);
+            self.add_block(last.blocks.start, &listed);
             self.add_summary(&Gap { events: None, ..last.clone() });
         }
     }
@@ -171,13 +190,15 @@ impl Pager<'_> {
     /// Adds the faults of `blocks`, or leaves them to the next page. Returns false if the source cannot name them.
     async fn add_examined(&mut self, blocks: Span, hash: Option<B256>) -> bool {
         if self.examinations == EXAMINATIONS_PER_PAGE {
-            self.ends_at = Some(GapCursor { block: blocks.start - 1, nth: LAST });
+            let end = GapCursor { block: blocks.start - 1, place: LAST };
+            self.add_lost_through(end);
+            self.ends_at.get_or_insert(end);
             return true;
         }
         let Some(examine) = self.examine.take() else { return false };
         let Ok(Some(gaps)) = tokio::time::timeout(EXAMINATION_TIME, examine(blocks, hash)).await else { return false };
         (self.examine, self.examinations) = (Some(examine), self.examinations + 1);
-        gaps.chunk_by(|a, b| a.blocks == b.blocks).for_each(|gaps| self.add_block(gaps[0].blocks.start, None, gaps));
+        gaps.chunk_by(|a, b| a.blocks == b.blocks).for_each(|gaps| self.add_block(gaps[0].blocks.start, gaps));
         true
     }
 }

@@ -3,7 +3,7 @@
 //! A server that reads our tables through `postgres_fdw` computes some conditions itself and sends others here, so
 //! both must mean the same. A value stays in its own type only where that is known to make no difference.
 
-use super::{names::rewrite_step, times::text_of};
+use super::{functions::BYTE_READERS, names::rewrite_step, times::text_of};
 use crate::error::invalid;
 use crate::exact::{function::Exact, is_hex};
 use datafusion::arrow::datatypes::DataType;
@@ -21,7 +21,7 @@ impl ExprPlanner for HexAsText {
     fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         let is_comparison = matches!(raw.op, Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship);
         if !(is_comparison && compare_as_text(&[&raw.left, &raw.right], schema)?) {
-            (raw.left, raw.right) = (as_text(raw.left, schema).data, as_text(raw.right, schema).data);
+            (raw.left, raw.right) = (as_text(raw.left, schema)?.data, as_text(raw.right, schema)?.data);
         }
         Ok(PlannerResult::Original(raw))
     }
@@ -29,7 +29,8 @@ impl ExprPlanner for HexAsText {
 
 /// `plan` must come straight from the SQL planner.
 pub(crate) fn with_hex_as_text(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let in_step = |step| {
+    let in_step = |step: LogicalPlan| {
+        step.expressions().into_iter().try_for_each(|result| refuse_bytea(&result.unalias()))?;
         rewrite_step(step, &mut |expr, schema| expr.transform_up(|part| with_text_operands(part, schema)))?
             .map_data(LogicalPlan::recompute_schema)
     };
@@ -39,6 +40,9 @@ pub(crate) fn with_hex_as_text(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn with_text_operands(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_the_same = match &expr {
         Expr::Alias(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::GroupingSet(_) => true,
+        Expr::ScalarFunction(call) if call.name() == "octet_length" || BYTE_READERS.contains(&call.name()) => {
+            call.args.first().is_some_and(is_bytea)
+        }
         Expr::AggregateFunction(call) => matches!(call.func.name(), "count" | "min" | "max"),
         Expr::BinaryExpr(test) if super::exactness::is_comparison(test.op) => {
             compare_as_text(&[&test.left, &test.right], schema)?
@@ -46,16 +50,37 @@ fn with_text_operands(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>
         Expr::InList(test) => compare_as_text(&Vec::from_iter([&*test.expr].into_iter().chain(&test.list)), schema)?,
         _ => false,
     };
-    if is_the_same { Ok(Transformed::no(expr)) } else { expr.map_children(|operand| Ok(as_text(operand, schema))) }
+    if is_the_same { Ok(Transformed::no(expr)) } else { expr.map_children(|operand| as_text(operand, schema)) }
 }
 
 /// The function around the cast keeps a literal beside it from being read in lower case.
-fn as_text(value: Expr, schema: &DFSchema) -> Transformed<Expr> {
-    match value.get_type(schema) {
+fn as_text(value: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    refuse_bytea(&value)?;
+    Ok(match value.get_type(schema) {
         Ok(data_type) if is_hex(&data_type) => {
             Transformed::yes(Exact::Nullable.call(vec![cast(value, DataType::Utf8)]))
         }
         _ => Transformed::no(value),
+    })
+}
+
+/// Whether the statement makes these bytes itself, so that PostgreSQL takes them for `bytea` and not for text.
+fn is_bytea(value: &Expr) -> bool {
+    match value {
+        Expr::ScalarFunction(call) => call.name() == "decode" || call.name().starts_with("sha"),
+        Expr::Cast(cast) => *cast.field.data_type() == DataType::Binary,
+        _ => false,
+    }
+}
+
+/// For a place where it would be read, or sent, as its hex.
+fn refuse_bytea(value: &Expr) -> Result<()> {
+    match is_bytea(value) {
+        true => invalid!(
+            Unsupported: "for a PostgreSQL server, a bytea can only be compared, hashed or given to octet_length here: \
+            put encode(..., 'hex') around it"
+        ),
+        false => Ok(()),
     }
 }
 

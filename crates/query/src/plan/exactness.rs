@@ -46,7 +46,7 @@ pub(super) fn exact_cast(value: Expr, to: &DataType, schema: &DFSchema) -> Resul
 /// `outer` has the final inputs of the enclosing queries.
 fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPlan>> {
     let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
-    let plan = super::lookups::below_aggregate(times::as_written(plan))?.map_children(|input| {
+    let plan = super::lookups::below_aggregate(plan)?.map_children(|input| {
         // A lateral subquery sees the left side of its join.
         let input = exact_plan(input, &[left.as_ref().as_slice(), outer].concat())?;
         left = (is_join && left.is_none()).then(|| input.data.clone());
@@ -87,7 +87,6 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
             }
             LogicalPlan::Distinct(Distinct::On(step))
         }
-        LogicalPlan::Values(list) => times::with_chosen_types(list)?,
         LogicalPlan::Window(step) => windows::by_order(step)?,
         LogicalPlan::Limit(limit) => repeats::keep_order(limit),
         LogicalPlan::RecursiveQuery(query) => super::ctes::with_first_types(query)?,

@@ -35,15 +35,12 @@ pub(crate) const NUMBERED: &str = "numbered";
 /// The function that `ARRAY[...]` is planned as.
 pub(super) const MAKE_ARRAY: &str = "make_array";
 
-/// The name of the field in a cast that the statement has, which tells it from one that DataFusion adds.
-pub(super) const WRITTEN_TYPE: &str = "written";
-
 /// These pick one of their arguments, or list them, so all must have one type.
 const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "greatest", "least", "make_array"];
 /// These count an array's items without reading them.
 const COUNTERS: [&str; 2] = ["cardinality", "array_length"];
 /// These read an address, a hash or bytes as bytes. All others get the hex text.
-const BYTE_READERS: [&str; 6] = ["encode", "md5", "sha224", "sha256", "sha384", "sha512"];
+pub(super) const BYTE_READERS: [&str; 6] = ["encode", "md5", "sha224", "sha256", "sha384", "sha512"];
 
 /// DataFusion's scalar functions that are supported, and ours, each deferred.
 pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
@@ -400,6 +397,6 @@ impl TypePlanner for ExactPlanner {
             }
             _ => None,
         };
-        Ok(data_type.map(|data_type| Arc::new(Field::new(WRITTEN_TYPE, data_type, true))))
+        Ok(data_type.map(|data_type| Arc::new(Field::new("", data_type, true))))
     }
 }

@@ -3,13 +3,16 @@
 use super::correlated::is_correlated;
 use super::names::{hidden, rewrite_step};
 use crate::{error::unsupported_subquery, exact::function::Exact};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
 use datafusion::functions_aggregate::expr_fn::{array_agg, first_value};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Subquery, ident, lit, when};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator as Op, SetExpr, TableAliasColumnDef, TableFactor};
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use std::sync::Arc;
+
+/// Of a subquery whose totals are taken out of it.
+const MAX_COPIES: usize = 4;
 
 /// DataFusion takes a correlated value only from a grand total. So the rows of any other subquery become one here, and
 /// the function that is given makes the value of that aggregate's result.
@@ -53,14 +56,19 @@ pub(super) fn total_taken_out(subquery: &Subquery, value: fn(Subquery) -> Result
     if !total.group_expr.is_empty() || !is_correlated(&results.input) || !has_subquery(result)? {
         return Ok(None);
     }
-    let mut totals = 0;
+    // Each use of a total is a copy of its rows, which the limits on a statement have not counted.
+    let mut is_nested = false;
+    results.input.apply_with_subqueries(|step| {
+        is_nested |= matches!(step, LogicalPlan::Subquery(_));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if result.column_refs_counts().values().sum::<usize>() > if is_nested { 1 } else { MAX_COPIES } {
+        return Ok(None);
+    }
     let outside = |part: Expr| match &part {
         Expr::ScalarSubquery(inner) if is_correlated(&inner.subquery) => unsupported_subquery(),
         Expr::OuterReferenceColumn(..) | Expr::Exists(_) | Expr::InSubquery(_) => unsupported_subquery(),
-        // Each would be a copy of the subquery, which the limits on a statement have not counted.
-        Expr::Column(_) if totals > 0 => unsupported_subquery(),
         Expr::Column(_) => {
-            totals += 1;
             let rows = LogicalPlanBuilder::from(results.input.clone()).project([part])?.build()?;
             value(Subquery { subquery: Arc::new(rows), ..subquery.clone() }).map(Transformed::yes)
         }

@@ -49,6 +49,7 @@ pub(crate) mod ties;
 pub(crate) mod times;
 mod twins;
 pub(crate) mod using;
+pub(crate) mod values;
 pub mod walk;
 pub(crate) mod watermark;
 pub(crate) mod widths;

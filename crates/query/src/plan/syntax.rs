@@ -1,11 +1,11 @@
 //! The rewrites that must come before DataFusion reads a statement.
 
 use super::walk::{Node, Step, Step::*, Tree};
-use super::{conditions, ctes, functions, keys, lists, lookups, names, refusals, twins};
+use super::{conditions, ctes, functions, keys, lists, lookups, names, refusals, twins, values};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator as Op, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Interval, LimitClause, Query,
-    SetExpr, Statement, TableFactor, TimezoneInfo, TypedString, UnaryOperator, Value,
+    CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Interval, LimitClause, Query, Statement, TableFactor,
+    UnaryOperator, Value,
 };
 use std::collections::HashMap;
 
@@ -41,7 +41,7 @@ impl Preparer<'_> {
             Enter(Node::Query(query)) => ctes::prepare(query)?,
             Leave(Node::Query(query)) => {
                 cast_counts(query)?;
-                widen_values(&mut query.body);
+                values::mark(&mut query.body);
             }
             Enter(Node::Select(select)) => {
                 refusals::check_filled_keys(select, self.params)?;
@@ -206,48 +206,5 @@ fn written_count(count: &Expr) -> Option<i16> {
             digits.parse().ok()
         }
         _ => None,
-    }
-}
-
-/// Makes a whole column of `VALUES` a float, NUMERIC or a time with a zone if one of its cells is.
-fn widen_values(body: &mut SetExpr) {
-    fn is_numeric(cell: &Expr) -> bool {
-        match cell {
-            Expr::Cast { data_type, .. } => exact_number_info(data_type).is_some(),
-            Expr::BinaryOp { left, op, right } => {
-                matches!(op, Op::Plus | Op::Minus | Op::Multiply | Op::Divide)
-                    && (is_numeric(left) || is_numeric(right))
-            }
-            Expr::Nested(inner) => is_numeric(inner),
-            Expr::Function(call) => match &*call.name.to_string() {
-                functions::NEGATE | "round" => names::arguments(call).next().flatten().is_some_and(is_numeric),
-                name => ["power", "fit"].contains(&name),
-            },
-            _ => false,
-        }
-    }
-    fn widest(cell: &Expr) -> Option<DataType> {
-        let (Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. })) = cell else {
-            return None;
-        };
-        use DataType::{DoublePrecision, Float, Float8, Timestamp};
-        let is_widest = matches!(data_type, DoublePrecision | Float8 | Float(ExactNumberInfo::None))
-            || matches!(data_type, Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone));
-        is_widest.then(|| data_type.clone())
-    }
-    let values = match body {
-        SetExpr::Values(values) => values,
-        SetExpr::SetOperation { left, right, .. } => {
-            return [left, right].into_iter().for_each(|side| widen_values(side));
-        }
-        _ => return,
-    };
-    for column in 0..values.rows.first().map_or(0, |row| row.len()) {
-        let cells = || values.rows.iter().filter_map(|row| row.get(column));
-        if let Some(to) = cells().find_map(widest).or_else(|| cells().any(is_numeric).then_some(NUMERIC)) {
-            for cell in values.rows.iter_mut().filter_map(|row| row.get_mut(column)) {
-                *cell = cast(cell.clone(), to.clone());
-            }
-        }
     }
 }

@@ -1,17 +1,15 @@
 //! Operations on dates and times that DataFusion would answer differently from PostgreSQL.
 
+use super::formats;
 use super::intervals::{self, is_span};
-use super::{coercion::choose_among, formats, functions::WRITTEN_TYPE};
 use crate::error::invalid;
 use crate::exact::time::{Clock, INTERVAL, WALL_TIME, instant_type};
 use crate::exact::{NUMERIC, WHOLE, arithmetic::Operation, function::Exact, written::Written, zone::Zone};
 use datafusion::arrow::datatypes::DataType::{self, Date32, Duration, Int64, Interval, Time64, Timestamp};
 use datafusion::arrow::datatypes::TimeUnit;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{
-    Expr, LogicalPlan, LogicalPlanBuilder, Operator, ScalarUDF, Values, binary_expr, cast, lit, when,
-};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, Operator, ScalarUDF, binary_expr, cast, lit, when};
 
 pub(crate) fn text_of(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
@@ -92,35 +90,6 @@ pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
 pub(super) fn needs_zone(types: &[DataType]) -> bool {
     types.iter().any(|it| matches!(it, Timestamp(_, Some(_))))
         && types.iter().any(|it| matches!(it, Date32 | Timestamp(_, None)))
-}
-
-/// Takes back the casts that DataFusion puts on a column of `VALUES` to make times with no zone of it. It does that
-/// where a date meets a time with a zone.
-pub(super) fn as_written(mut plan: LogicalPlan) -> LogicalPlan {
-    if let LogicalPlan::Values(list) = &mut plan {
-        for cell in list.values.iter_mut().flatten() {
-            if let Expr::Cast(cast) = cell
-                && matches!(cast.field.data_type(), Timestamp(_, None))
-                && cast.field.name() != WRITTEN_TYPE
-            {
-                *cell = std::mem::take(&mut cast.expr);
-            }
-        }
-    }
-    plan
-}
-
-/// Gives those columns their types.
-pub(super) fn with_chosen_types(Values { schema, mut values }: Values) -> Result<LogicalPlan> {
-    let is_wall_time = |nth: &usize| matches!(schema.field(*nth).data_type(), Timestamp(_, None));
-    let columns: Vec<_> = (0..schema.fields().len()).filter(is_wall_time).collect();
-    if columns.is_empty() {
-        return Ok(LogicalPlan::Values(Values { schema, values }));
-    }
-    for nth in columns {
-        choose_among(values.iter_mut().map(|row| &mut row[nth]).collect(), &DFSchema::empty())?;
-    }
-    LogicalPlanBuilder::values(values)?.build()
 }
 
 /// Readies values that are compared. DataFusion would turn a date into nanoseconds, which end in 2262.

@@ -104,6 +104,20 @@ async fn for_postgres_fdw_a_comparison_that_would_silently_match_nothing_is_refu
     }
 }
 
+/// To PostgreSQL these are `bytea`, and no text.
+#[tokio::test]
+async fn for_postgres_fdw_computed_bytes_are_read_as_bytes_or_refused() {
+    let (cluster, bytes) = (Cluster::new().await, "decode(substr(contract, 3), 'hex')");
+    let of_events = |results: &str| format!("select {results} from events where block = 30 order by 1");
+    let read = |it: &str| format!("md5({it}), octet_length({it}), encode(sha256({it}), 'hex'), {it} > '\\x80'::bytea");
+    let expected = cluster.rows(&of_events(&read("contract::bytea"))).await;
+    assert_eq!(as_text(&cluster, &of_events(&read(bytes))).await, Ok(expected));
+    for result in [format!("length({bytes})"), format!("{bytes} || {bytes} is null"), bytes.into()] {
+        let refusal = as_text(&cluster, &of_events(&result)).await.unwrap_err();
+        assert!(refusal.to_string().contains("encode("), "{result}: {refusal}");
+    }
+}
+
 #[tokio::test]
 async fn for_postgres_fdw_an_address_is_still_looked_up() {
     let cluster = Cluster::new().await;

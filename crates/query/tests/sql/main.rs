@@ -7,6 +7,7 @@ mod corners;
 mod differences;
 mod exports;
 mod fixture;
+mod gaps;
 mod generated;
 mod grammar;
 mod hex;

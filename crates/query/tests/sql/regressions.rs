@@ -172,3 +172,36 @@ async fn a_correlated_total_may_be_divided_by_a_subquery() {
     };
     expect(&[(share("sum(block)"), "-1,3,11"), (share("count(*)"), "0,2,2")]).await;
 }
+
+#[tokio::test]
+async fn a_column_of_values_has_the_type_in_which_its_cells_meet() {
+    let total = |rows: &str| format!("select sum(v / 2) from (values {rows}) t(v)");
+    expect(&[
+        (total("(1), (extract(epoch from timestamptz '2025-12-28'))"), "883440000.5"),
+        (total("(extract(year from date '2025-01-01')), (extract(epoch from interval '1.5 seconds'))"), "1013.25"),
+        (total("(1), (abs(-1.5)), (case when true then 2.5 end), (null), (10 ^ 1)"), "7.5"),
+        (total("(1), (3)"), "1"),
+        (
+            listed("with t(v) as (values (date '2025-01-01'), ('2025-01-02')) select v + 1 v from t"),
+            "2025-01-02,2025-01-03",
+        ),
+        (listed("select not v v from (values (true), ('f')) t(v)"), "false,true"),
+        ("select count(*) from blocks where block in (values (1), (greatest(2, 1.5)))".into(), "2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_correlated_total_may_stand_beside_a_subquery_and_have_a_condition() {
+    let total = "select count(*) + (select 10) from blocks where block / 4 = k and block < 99 having count(*) > 0";
+    let of_each = |total: &str| listed(&format!("select coalesce(({total}), -1) v from (values (0), (100)) t(k)"));
+    let spread = "select max(block) - min(block) + (select 10) from blocks where block / 4 = k and block < 99";
+    expect(&[(of_each(total), "-1,14"), (of_each(spread), "-1,13")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "division by zero")]
+async fn known_issue_a_guard_does_not_reach_into_a_subquery() {
+    let found = "exists (select 1 from (values (2)) q(n) where n = 4 / k)";
+    expect(&[(format!("select count(*) from (values (0), (2)) p(k) where k = 0 or {found}"), "2")]).await;
+}

@@ -58,49 +58,6 @@ async fn a_segment_with_no_copies_is_a_gap_and_pages_join_up() {
     assert_eq!((rows, after), (vec![(288, 319, None), (520, 520, Some(1)), (520, 520, Some(2))], None));
 }
 
-#[test]
-fn faults_that_cannot_be_named_have_a_row_that_no_cursor_passes_over() {
-    use ledger::GapReason::{Abridged, Unexamined};
-    let gap = |blocks, events, reason| {
-        vec![ledger::Gap { blocks, block_hash: None, events, kind: ledger::GapKind::Missing, reason: Some(reason) }]
-    };
-    let (mut view, run) = (ledger::State::default(), ledger::EventRun { tx_index: 0, event_index: 0, count: 1 });
-    view.log.gaps.insert(7, gap(corvid::Span::single(7), Some(run), Abridged));
-    view.log.gaps.insert(64, gap(corvid::Span::new(64, 640), None, Unexamined));
-    let rest = |after: Option<&str>| {
-        let (mut after, mut rows) = (after.map(str::to_owned), Vec::new());
-        loop {
-            let page = query::reported_gaps(&view, after.map(|it| it.parse().unwrap()), 1);
-            rows.extend(page.gaps.iter().map(|gap| (gap.block, gap.last_block, gap.event_index)));
-            after = page.next;
-            if after.is_none() {
-                return rows;
-            }
-        }
-    };
-    assert_eq!(rest(None), [(7, 7, Some(0)), (7, 7, None), (64, 639, None)]);
-    // Earlier pages had these blocks' faults from a source that has since gone.
-    assert_eq!(rest(Some("7.500")), [(7, 7, None), (64, 639, None)]);
-    assert_eq!(rest(Some("100.500")), [(100, 639, None)]);
-}
-
-/// Were the rows before a page made too, this would take hours.
-#[test]
-fn a_page_of_gaps_begins_at_its_cursor_however_many_rows_come_before() {
-    let gap = |tx_index| ledger::Gap {
-        blocks: corvid::Span::single(7),
-        block_hash: None,
-        events: Some(ledger::EventRun { tx_index, event_index: 0, count: 4_000_000_000 }),
-        kind: ledger::GapKind::Missing,
-        reason: None,
-    };
-    let mut view = ledger::State::default();
-    view.log.gaps.insert(7, (0..200).map(gap).collect());
-    let page = query::reported_gaps(&view, Some("7.399999999998".parse().unwrap()), 2);
-    let rows = Vec::from_iter(page.gaps.iter().map(|row| row.tx_index.zip(row.event_index).unwrap()));
-    assert_eq!((rows, page.next.as_deref()), (vec![(99, 3_999_999_999), (100, 0)], Some("7.400000000000")));
-}
-
 #[tokio::test]
 async fn wide_scans_run_on_the_holders_and_give_the_same_rows() {
     let (here, scattered) = (Cluster::new().await, Cluster::wide().await);

@@ -1,0 +1,57 @@
+//! Gives each column of `VALUES` the type in which its cells meet, as the results of a `CASE` do.
+//!
+//! DataFusion knows none of our types, and reads no quoted literal as a date. It lets only a relation be planned in its
+//! place, so each list becomes one.
+
+use super::coercion::choose_among;
+use super::names::{all_of, table_alias};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::LogicalPlanBuilder;
+use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
+use datafusion::sql::sqlparser::ast::{Ident, Query, SetExpr, TableFactor};
+
+/// The alias of such a relation.
+const MARK: &str = "\u{1f}values";
+
+pub(super) fn mark(body: &mut SetExpr) {
+    match body {
+        SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|side| mark(side)),
+        SetExpr::Values(list) if list.rows.len() > 1 => {
+            let list = std::mem::replace(body, *all_of(None).body);
+            let subquery = Box::new(Query { body: list.into(), ..*all_of(None) });
+            let alias = Some(table_alias(Ident::with_quote('"', MARK), []));
+            *body = *all_of(Some(TableFactor::Derived { lateral: false, subquery, alias, sample: None })).body;
+        }
+        _ => {}
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct TypedValues;
+
+impl RelationPlanner for TypedValues {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        let list = match &relation {
+            TableFactor::Derived { subquery, alias: Some(alias), .. }
+                if alias.name.value == MARK
+                    && let SetExpr::Values(list) = &*subquery.body =>
+            {
+                list
+            }
+            _ => return Ok(RelationPlanning::Original(Box::new(relation))),
+        };
+        let (none, mut rows) = (DFSchema::empty(), Vec::new());
+        for row in &list.rows {
+            rows.push(row.iter().map(|cell| context.sql_to_expr(cell.clone(), &none)).collect::<Result<Vec<_>>>()?);
+        }
+        for nth in 0..rows.first().map_or(0, Vec::len) {
+            choose_among(rows.iter_mut().filter_map(|row| row.get_mut(nth)).collect(), &none)?;
+        }
+        let rows = LogicalPlanBuilder::values(rows)?.build()?;
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(rows, None))))
+    }
+}
