@@ -67,7 +67,7 @@ Reading all 90,000 back took 1.4 and 2.6 s. Reading the 450,000 took 36 s, and i
 The reading itself took 3.5 s of those, which is in proportion. The rest was the wait for the last rounds. A node learns of another's round only when that ends, and turns are 2 s apart.
 So once a round takes longer than that, the next node starts the same one, which slows both, until all do. A trace showed all twelve nodes read the same 150 to 190 MB for about 33 s, twice over,
 with eleven results thrown away each time. After 10 s the reader added a pass of its own. Nothing was lost, but some entries took about 70 s to reach the archive.
-This is not mended. A node whose spool has just been listed could put its turn off once, by 15 s, and still be within the minute.
+Nodes now [take turns](bugs/slow-round-is-made-by-every-node.md).
 
 Whole answers, with `harness queries --events 200000 --timeline 8` at 300 a second on three nodes, old and new in turn:
 
@@ -90,6 +90,6 @@ With MinIO as the archive, three nodes gave 40,380 answers at up to 580 a second
 
 ## What it leaves
 
-- A loss goes unnoticed if an entry's holders go back to images taken after the last mark, or while the archive was out of reach. Only a write to the archive before each answer would close that.
+- A loss goes unnoticed if an entry's holders go back to images taken after the last mark, or if [every node does](bugs/older-disks-without-the-archive.md) while the archive was out of reach. Only a write to the archive before each answer would close that.
 - If a node and one other holder lose their disks under load, a loss is named although the third holder usually has everything.
 - The entries of the last 20 s die with the whole cluster. Their marks name them, and so does [the restore](bugs/cut-off-cluster-loses-entries-unnamed.md).

@@ -68,8 +68,7 @@ impl Accounts {
     pub fn note(&mut self, stream: StreamId, mark: Mark, now: Timestamp) {
         if let Some(account) = self.open.get_mut(&stream).filter(|known| known.mark.header == mark.header) {
             let counted = account.mark.counted();
-            account.mark.synced.iter_mut().zip(mark.synced).for_each(|(known, new)| *known = new.max(*known));
-            account.mark.is_final |= mark.is_final;
+            account.mark.merge(&mark);
             account.grown = if account.mark.counted() > counted { now } else { account.grown };
             return;
         }

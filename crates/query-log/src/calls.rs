@@ -1,8 +1,9 @@
 //! The calls between the nodes' query logs, and how a node answers each.
 
 use crate::QueryLog;
+use crate::collect::Place;
 use crate::spool::{Append, LastRound, Listing, Refusal, Spool};
-use crate::stream::StreamId;
+use crate::stream::{Mark, StreamId};
 use crate::write::Report;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -19,6 +20,33 @@ use std::sync::atomic::Ordering::Relaxed;
 impl Call for Append {
     const NAME: &'static str = "query-log/append";
     type Reply = Result<(), Refusal>;
+}
+
+/// Asks a node to keep a mark that the archive does not take.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Witness(pub StreamId, pub Mark);
+
+impl Call for Witness {
+    const NAME: &'static str = "query-log/witness";
+    type Reply = Result<(), String>;
+}
+
+/// Asks a node for the marks that it keeps as a [`Witness`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Witnessed;
+
+impl Call for Witnessed {
+    const NAME: &'static str = "query-log/witnessed";
+    type Reply = Result<Vec<(StreamId, Mark)>, String>;
+}
+
+/// Asks whether a node collects, or waits to.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskPlace;
+
+impl Call for AskPlace {
+    const NAME: &'static str = "query-log/place";
+    type Reply = Option<Place>;
 }
 
 /// Asks a node to end the streams that it writes, and to say how far they came.
@@ -98,8 +126,14 @@ impl QueryLog {
         routes.handle(move |Release { round, copies, marks }| {
             log.writers.iter().for_each(|writer| writer.marks.forget(&marks));
             log.was_collected.store(true, Relaxed);
-            log.on_disk(move |spool| round.map_or(Ok(()), |round| spool.release(&copies, round)))
+            log.on_disk(move |spool| round.map_or(Ok(()), |round| spool.release(&copies, &marks, round)))
         });
+        let log = self.clone();
+        routes.handle(move |AskPlace| ready(log.turns.place()));
+        let log = self.clone();
+        routes.handle(move |Witness(stream, mark)| log.on_disk(move |spool| spool.keep_mark(stream, &mark)));
+        let log = self.clone();
+        routes.handle(move |Witnessed| log.on_disk(Spool::marks));
         let log = self.clone();
         routes.handle(move |IsFull| ready(log.is_full.load(Relaxed)));
     }

@@ -44,7 +44,6 @@ use std::sync::{Arc, atomic::AtomicBool};
 use std::time::Duration;
 use store::Store;
 use tokio::runtime::Handle;
-use tokio::sync::Mutex;
 use write::Writer;
 
 /// How long an answer waits for the spools.
@@ -61,11 +60,14 @@ pub struct Config {
     pub gauge: room::Gauge,
     /// The compressed entries that one reader may hold while they cannot be archived.
     pub held_bytes: usize,
+    /// How long other nodes wait for a round of this one, before the next of them steps in.
+    pub turn: Duration,
 }
 
 impl Config {
     pub fn new(dir: PathBuf, archive: Archive) -> Self {
-        Self { dir, archive, clock: Timestamp::now, gauge: store::Space::of, held_bytes: 256 << 20 }
+        let (held_bytes, turn) = (256 << 20, Duration::from_secs(15));
+        Self { dir, archive, clock: Timestamp::now, gauge: store::Space::of, held_bytes, turn }
     }
 }
 
@@ -78,17 +80,17 @@ pub struct QueryLog {
     is_full: AtomicBool,
     /// Whether a round has listed its spool, since this was last cleared.
     was_collected: AtomicBool,
-    collecting: Mutex<()>,
+    turns: collect::Turns,
 }
 
 impl QueryLog {
     pub fn open(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> Result<Arc<Self>> {
-        let Config { dir, archive, clock, gauge, held_bytes } = config;
+        let Config { dir, archive, clock, gauge, held_bytes, turn } = config;
         let (spool, clock) = (Spool::open(dir, gauge)?, clock::Clock::new(clock, routes));
         let links = Arc::new(Links { ledger, archive, peers, home: Handle::current(), spool, clock });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
-        let (is_full, was_collected, collecting) = Default::default();
-        let log = Arc::new(Self { links, writers, held_bytes, is_full, was_collected, collecting });
+        let ((is_full, was_collected), turns) = (Default::default(), collect::Turns::new(turn));
+        let log = Arc::new(Self { links, writers, held_bytes, is_full, was_collected, turns });
         log.serve(routes);
         Ok(log)
     }

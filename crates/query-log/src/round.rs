@@ -112,8 +112,12 @@ impl Head {
         Self { round: Round::default(), position: Position::START }
     }
 
+    pub async fn last_number(archive: &Archive) -> Result<u64> {
+        Ok(archive.log(LOG).last_number().await?)
+    }
+
     pub async fn load(archive: &Archive, now: Timestamp) -> Result<Self> {
-        let (last, mut head) = (archive.log(LOG).last_number().await?, Self::empty());
+        let (last, mut head) = (Self::last_number(archive).await?, Self::empty());
         for number in (1..=last).rev() {
             if let Some((round, position)) = Round::read(archive, number).await? {
                 head = Self { round, position };
@@ -140,7 +144,7 @@ impl Head {
     }
 
     pub async fn is_newest(&self, archive: &Archive) -> Result<bool> {
-        Ok(archive.log(LOG).last_number().await? == self.number())
+        Ok(Self::last_number(archive).await? == self.number())
     }
 
     pub fn successor(&self, pieces: Vec<Piece>, books: Books, time: Timestamp) -> Round {

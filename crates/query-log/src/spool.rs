@@ -3,7 +3,7 @@
 //! Only the process that made a file adds to it, and only until a collector lists it. So a listed length is final.
 
 use crate::room::{self, Gauge};
-use crate::stream::{Header, StreamId};
+use crate::stream::{Header, Mark, StreamId};
 use crate::{WRITE_TIMEOUT, line};
 use bytes::Bytes;
 use jiff::Timestamp;
@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const STREAM_SUFFIX: &str = ".stream";
+const MARK_SUFFIX: &str = ".mark";
 const LAST_ROUND_FILE: &str = "last-round";
 
 /// A file that is given nothing for so long is sealed, so that dead writers' files do not stay open.
@@ -194,8 +195,25 @@ impl Spool {
     }
 
     pub fn streams(&self) -> io::Result<Vec<StreamId>> {
-        let stream = |name: &String| StreamId::parse(name.strip_suffix(STREAM_SUFFIX)?);
+        self.streams_with(STREAM_SUFFIX)
+    }
+
+    fn streams_with(&self, suffix: &str) -> io::Result<Vec<StreamId>> {
+        let stream = |name: &String| StreamId::parse(name.strip_suffix(suffix)?);
         Ok(file_names(&self.dir)?.iter().filter_map(stream).collect())
+    }
+
+    /// Keeps the mark of a stream that other nodes hold, until a round takes it over.
+    pub fn keep_mark(&self, stream: StreamId, mark: &Mark) -> io::Result<()> {
+        let text = line::encode(mark);
+        self.check_room(text.len(), false)?;
+        durable::write(&self.mark_path(stream), &text)
+    }
+
+    /// A damaged mark says nothing.
+    pub fn marks(&self) -> io::Result<Vec<(StreamId, Mark)>> {
+        let read = |stream| Some((stream, line::parse(fs::read(self.mark_path(stream)).ok()?.get(1..)?)?));
+        Ok(self.streams_with(MARK_SUFFIX)?.into_iter().filter_map(read).collect())
     }
 
     /// Seals and lists the copies of the streams that `is_wanted` picks.
@@ -218,8 +236,11 @@ impl Spool {
         File::open(self.path(stream))?.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
     }
 
-    /// Removes the copies that `round` has archived, each up to the length that it listed.
-    pub fn release(&self, archived: &[(StreamId, u64)], round: LastRound) -> io::Result<()> {
+    /// Removes the copies that `round` has archived, each up to the length that it listed, and the marks that it took over.
+    pub fn release(&self, archived: &[(StreamId, u64)], marks: &[StreamId], round: LastRound) -> io::Result<()> {
+        for &stream in marks {
+            unless_absent(fs::remove_file(self.mark_path(stream)))?;
+        }
         for &(stream, length) in archived {
             // A late first append may have made the file anew.
             let (open, path) = (self.open.lock(), self.path(stream));
@@ -232,6 +253,10 @@ impl Spool {
             return Ok(());
         }
         durable::write(&path, &text)
+    }
+
+    fn mark_path(&self, stream: StreamId) -> PathBuf {
+        self.dir.join(format!("{stream}{MARK_SUFFIX}"))
     }
 
     fn path(&self, stream: StreamId) -> PathBuf {

@@ -42,6 +42,12 @@ pub(crate) struct Header {
     pub holders: Vec<Holder>,
 }
 
+impl Header {
+    pub fn is_held_by(&self, node: &NodeName) -> bool {
+        self.holders.iter().any(|holder| holder.node == *node)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Holder {
     pub node: NodeName,
@@ -68,6 +74,12 @@ pub(crate) struct Mark {
 impl Mark {
     pub fn new(header: Header) -> Self {
         Self { synced: vec![0; header.holders.len()], header, is_final: false }
+    }
+
+    /// Adds what another mark of the same stream says.
+    pub fn merge(&mut self, other: &Self) {
+        self.synced.iter_mut().zip(&other.synced).for_each(|(known, &new)| *known = new.max(*known));
+        self.is_final |= other.is_final;
     }
 
     /// The length up to which lines count.

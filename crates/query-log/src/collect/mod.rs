@@ -2,6 +2,9 @@
 
 mod schedule;
 mod survey;
+mod turn;
+
+pub(crate) use turn::{Place, Turns};
 
 use crate::account::{Account, Finding};
 use crate::calls::{Read, Release};
@@ -67,7 +70,11 @@ impl QueryLog {
     }
 
     pub(crate) async fn archive_spools(&self) -> Result<Collected> {
-        let (_collecting, archive, mut attempts) = (self.collecting.lock().await, &self.links.archive, 0);
+        self.write_rounds(self.take_turn().await?).await
+    }
+
+    async fn write_rounds(&self, _turn: turn::Turn<'_>) -> Result<Collected> {
+        let (archive, mut attempts) = (&self.links.archive, 0);
         while attempts < ATTEMPTS {
             let head = Head::load(archive, self.links.clock.now()).await?;
             let survey = Survey::take(&self.links, &head.round.books.accounts, true).await?;

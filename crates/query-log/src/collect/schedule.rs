@@ -43,7 +43,7 @@ impl QueryLog {
             if due.is_none_or(|due| now < due.max(earliest)) {
                 continue;
             }
-            match self.collect().await {
+            match self.collect_unless_done().await {
                 Ok(()) => due = None,
                 Err(error) => {
                     tracing::warn!(error = format!("{error:#}"), "could not archive the query log yet");
@@ -53,6 +53,12 @@ impl QueryLog {
             }
             earliest = Instant::now() + TURN + stagger;
         }
+    }
+
+    /// The round that it waits for may take this node's entries as well.
+    async fn collect_unless_done(&self) -> anyhow::Result<()> {
+        let turn = self.take_turn().await?;
+        if self.was_collected.load(Relaxed) { Ok(()) } else { self.write_rounds(turn).await.map(drop) }
     }
 
     /// `None` if this node has no spool, or has not joined. One that the ledger lists as down comes last.

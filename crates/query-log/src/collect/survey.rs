@@ -1,10 +1,10 @@
-//! What the writers, the archive's marks and the spools say at the start of a round.
+//! What the writers, the archive's marks, the witnesses and the spools say at the start of a round.
 //!
 //! They are asked in that order. So whatever is known to have counted was on its holders before they were listed.
 
 use super::CALL_TIMEOUT;
 use crate::account::{Accounts, Finding};
-use crate::calls::{List, NextStreams, Seal};
+use crate::calls::{List, NextStreams, Seal, Witnessed};
 use crate::links::{Links, has_spool};
 use crate::spool::{LastRound, Listing};
 use crate::stream::{MARKS, Mark, StreamId};
@@ -45,11 +45,15 @@ impl Survey {
         let asked = Vec::from_iter(asked.map(|node| (node.info.name.clone(), node.health.up)));
         drop(view);
         let seals = asked.iter().map(|(node, is_up)| async move {
-            Some(node).zip(links.call(node, &Seal, if *is_up { CALL_TIMEOUT } else { DOWN_TIMEOUT }).await.ok())
+            let timeout = if *is_up { CALL_TIMEOUT } else { DOWN_TIMEOUT };
+            let (reports, kept) = tokio::join!(links.call(node, &Seal, timeout), links.call(node, &Witnessed, timeout));
+            Some((node, reports.ok()?, kept.flatten().unwrap_or_default()))
         });
+        let mut witnessed = Vec::new();
         let (mut answering, mut next, mut marks) = (Vec::new(), NextStreams::default(), BTreeMap::new());
-        for (node, reports) in join_all(Vec::from_iter(seals)).await.into_iter().flatten() {
+        for (node, reports, kept) in join_all(Vec::from_iter(seals)).await.into_iter().flatten() {
             answering.push(node.clone());
+            witnessed.extend(kept);
             for report in reports {
                 next.0.insert(report.next.writer, report.next.number);
                 marks.extend(report.marks);
@@ -61,6 +65,10 @@ impl Survey {
         let unreported = Vec::from_iter(marked.iter().copied().filter(|stream| !marks.contains_key(stream)));
         let found = stream::iter(unreported).map(|stream| read_mark(links, stream)).buffer_unordered(CONCURRENT_CALLS);
         marks.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
+
+        for (stream, mark) in witnessed.into_iter().filter(|(stream, _)| next.follow(stream)) {
+            marks.entry(stream).and_modify(|known| known.merge(&mark)).or_insert(mark);
+        }
 
         let list = &List(next);
         let lists = answering.iter().map(|node| async move {

@@ -1,5 +1,6 @@
 //! Tells the archive how far a writer's streams have come, so that their loss is noticed whatever becomes of the disks.
 
+use crate::calls::Witness;
 use crate::links::{Links, running};
 use crate::spool::Append;
 use crate::stream::{Header, Mark, StreamId};
@@ -18,6 +19,9 @@ const PATIENCE: Duration = Duration::from_millis(250);
 
 /// A stream is marked again after this time for each node, so a busy cluster of any size writes four marks a second.
 const INTERVAL_PER_NODE: Duration = Duration::from_millis(250);
+
+/// A witness that takes longer is told again with the next marks.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The marks of one writer's streams that no round has taken over.
 #[derive(Default)]
@@ -88,8 +92,33 @@ impl Marks {
                     break;
                 }
             }
-            let nodes = running(&links.ledger.view()).count().max(2);
-            timeout(INTERVAL_PER_NODE * nodes as u32, opened).await.ok();
+            timeout(interval(links), opened).await.ok();
+        }
+    }
+
+    /// While the archive is late, the nodes that do not hold a stream keep its marks. It never returns.
+    ///
+    /// It runs beside [`Self::send`], which an archive that hangs holds up.
+    pub(super) async fn tell_witnesses(&self, links: &Links) {
+        let mut told = BTreeMap::new();
+        loop {
+            sleep(interval(links)).await;
+            let marks = if self.is_late() { self.all() } else { Vec::new() };
+            let (others, mut calls) = (links.others(), Vec::new());
+            for (stream, mark) in marks.iter().filter(|(_, mark)| mark.counted() > 0) {
+                let news = (mark.synced.clone(), mark.is_final);
+                for node in others.iter().filter(|node| !mark.header.is_held_by(node)) {
+                    if told.get(&(*stream, node.clone())) != Some(&news) {
+                        let (witness, news) = (Witness(*stream, mark.clone()), news.clone());
+                        calls.push(async move {
+                            links.call(node, &witness, WITNESS_TIMEOUT).await.flatten().ok()?;
+                            Some(((witness.0, node.clone()), news))
+                        });
+                    }
+                }
+            }
+            told.extend(join_all(calls).await.into_iter().flatten());
+            told.retain(|(stream, _), _| self.kept.lock().contains_key(stream));
         }
     }
 
@@ -121,10 +150,14 @@ impl Marks {
     }
 }
 
+fn interval(links: &Links) -> Duration {
+    INTERVAL_PER_NODE * running(&links.ledger.view()).count().max(2) as u32
+}
+
 /// Gives a stream's header to the nodes that do not hold it. If all its holders are lost, they show that it existed.
 async fn tell_all_nodes(links: Arc<Links>, stream: StreamId, header: Header) {
     let append = Append { stream, offset: 0, bytes: line::encode(&header).into(), syncs: true, has_long_lines: false };
     let mut others = links.others();
-    others.retain(|node| header.holders.iter().all(|holder| holder.node != *node));
+    others.retain(|node| !header.is_held_by(node));
     join_all(others.iter().map(|node| links.call(node, &append, WRITE_TIMEOUT))).await;
 }

@@ -47,6 +47,7 @@ impl Writer {
             tokio::select! {
                 () = task.run(queued) => {}
                 () = sent.send(&links) => {}
+                () = sent.tell_witnesses(&links) => {}
             }
         }));
         Self { queue, marks }

@@ -14,4 +14,6 @@ mod reading;
 mod requests;
 mod rig;
 mod room;
+mod turns;
+mod witnesses;
 mod zones;

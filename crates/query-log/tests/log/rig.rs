@@ -27,18 +27,22 @@ pub struct Node {
     log: Arc<QueryLog>,
     server: Server,
     pub ledger: Arc<Lens>,
+    /// Its own way to the archive, which may have a fault of its own.
+    pub archive: Memory,
     background: JoinSet<()>,
 }
 
 pub struct Cluster {
     pub dir: tempfile::TempDir,
-    credentials: Credentials,
+    pub credentials: Credentials,
     pub ledger: Arc<LocalLedger>,
     pub store: Arc<MemoryStore>,
     pub archive: Memory,
     /// A letter for each node, or a space if it has none.
     zones: Vec<char>,
     pub nodes: BTreeMap<usize, Node>,
+    /// For the nodes that start from now on, in place of the usual length.
+    pub turn: Option<std::time::Duration>,
 }
 
 pub fn name(nth: usize) -> NodeName {
@@ -72,7 +76,7 @@ impl Cluster {
         let (store, dir, zones) =
             (MemoryStore::new(ledger.clone()), tempfile::tempdir()?, Vec::from_iter(zones.chars()));
         let (credentials, nodes) = (net::testing::credentials(), BTreeMap::new());
-        let mut cluster = Self { dir, credentials, ledger, store, archive, zones, nodes };
+        let mut cluster = Self { dir, credentials, ledger, store, archive, zones, nodes, turn: None };
         for nth in 0..cluster.zones.len() {
             cluster.start(nth).await?;
         }
@@ -95,11 +99,12 @@ impl Cluster {
     pub async fn start_with_clock(&mut self, nth: usize, clock: fn() -> Timestamp) -> Result<()> {
         let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&format!("n{nth}")));
         let ledger = Lens::new(self.ledger.join(self.info(nth, address)));
-        let config =
-            Config { clock, gauge, held_bytes: HELD_BYTES, ..Config::new(self.spool(nth), self.archive.archive()) };
+        let archive = self.archive.view();
+        let usual = Config::new(self.spool(nth), archive.archive());
+        let config = Config { clock, gauge, held_bytes: HELD_BYTES, turn: self.turn.unwrap_or(usual.turn), ..usual };
         let log = QueryLog::open(config, ledger.clone(), Peers::new(&self.credentials)?, &mut routes)?;
         let server = routes.serve(listener, &self.credentials)?;
-        self.nodes.insert(nth, Node { log, server, ledger, background: JoinSet::new() });
+        self.nodes.insert(nth, Node { log, server, ledger, archive, background: JoinSet::new() });
         Ok(())
     }
 

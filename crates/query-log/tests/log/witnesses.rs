@@ -1,0 +1,114 @@
+//! Disks that are lost or go back before the archive has a mark, and what is left to show it.
+
+use crate::rig::{BACK_TO_IMAGE, Cluster, KEEP, WIPE, covers, eventually, of};
+use anyhow::Result;
+use archive::Fault;
+use jiff::Timestamp;
+use std::fs;
+use std::time::Duration;
+
+fn witnessed(cluster: &Cluster, nth: usize) -> Vec<String> {
+    let paths = fs::read_dir(cluster.spool(nth)).into_iter().flatten().flatten().map(|file| file.path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "mark")).flat_map(fs::read_to_string).collect()
+}
+
+/// Asks `n0`, and waits until another node has a mark that says how much the holders have.
+async fn ask_and_witness(cluster: &Cluster, question: &str) -> Result<()> {
+    cluster.ask(0, question).await?;
+    let is_witnessed = async || {
+        let Some(holder) = cluster.holders(question).pop() else { return false };
+        let copy = cluster.copies(holder).into_iter().find(|(_, text)| text.contains(question));
+        let synced = copy.map(|(_, text)| format!("[{0},{0},{0}]", text.len()));
+        synced.is_some_and(|synced| (0..5).any(|nth| witnessed(cluster, nth).concat().contains(&synced)))
+    };
+    eventually("a witness", is_witnessed).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_nodes_show_that_all_holders_went_back_while_the_archive_was_out_of_reach() -> Result<()> {
+    let hangs = Fault::Slow(Duration::from_secs(3600));
+    for (fault, has_stream_begun) in [(Fault::Gone, false), (Fault::Gone, true), (hangs, false), (hangs, true)] {
+        let mut cluster = Cluster::new().await?;
+        cluster.ask_and_mark(0, "earlier").await?;
+        if !has_stream_begun {
+            cluster.reader().collect().await?;
+        }
+        // The stopped writer stays cut off.
+        cluster.nodes[&0].archive.set(fault);
+        cluster.take_images(0..5)?;
+        let asked = Timestamp::now();
+        ask_and_witness(&cluster, "gone").await?;
+        let holders = cluster.holders("gone");
+        cluster.restart(holders, BACK_TO_IMAGE).await?;
+        cluster.restart(0..5, KEEP).await?;
+        assert_eq!(cluster.summary().await?, of(&["earlier"], &["n0"]));
+        assert!(covers(&cluster.losses().await?[0], asked));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn witnesses_name_no_loss_after_a_restart_or_with_one_older_disk_and_then_forget() -> Result<()> {
+    for fault in [KEEP, BACK_TO_IMAGE] {
+        let mut cluster = Cluster::new().await?;
+        cluster.nodes[&0].archive.set(Fault::Gone);
+        cluster.take_images([0])?;
+        ask_and_witness(&cluster, "kept").await?;
+        cluster.restart([0], fault).await?;
+        cluster.restart(0..5, KEEP).await?;
+        assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+        let is_forgotten =
+            async || cluster.reader().collect().await.is_ok() && (0..5).all(|nth| witnessed(&cluster, nth).is_empty());
+        eventually("no witnessed marks", is_forgotten).await;
+        assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+    }
+    Ok(())
+}
+
+async fn assert_kept_or_named(cluster: &Cluster) {
+    let (requests, losses) = cluster.summary().await.unwrap();
+    assert!(requests.contains(&"gone".into()) || !losses.is_empty(), "lost and not named");
+}
+
+/// Three nodes answer a question of which the archive learns nothing, and then `fault` befalls every disk.
+async fn lose_all_while_cut_off(fault: crate::rig::Fault) -> Result<Cluster> {
+    let mut cluster = Cluster::of(3).await?;
+    cluster.ask(0, "archived").await?;
+    cluster.reader().collect().await?;
+    cluster.take_images(0..3)?;
+    cluster.nodes.values().for_each(|node| node.archive.set(Fault::Gone));
+    cluster.ask(0, "gone").await?;
+    cluster.restart(0..3, fault).await?;
+    Ok(cluster)
+}
+
+/// All that is left is what a loss of power at the time of the images would have left.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "lost and not named")]
+async fn known_issue_every_disk_goes_back_while_the_archive_is_out_of_reach() {
+    assert_kept_or_named(&lose_all_while_cut_off(BACK_TO_IMAGE).await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "lost and not named")]
+async fn known_issue_every_disk_is_emptied_while_the_archive_is_out_of_reach() {
+    assert_kept_or_named(&lose_all_while_cut_off(WIPE).await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "lost and not named")]
+async fn known_issue_holders_go_back_to_images_from_after_the_last_mark() {
+    let stopped_before_the_next_mark = async {
+        let mut cluster = Cluster::new().await?;
+        cluster.ask_and_mark(0, "marked").await?;
+        cluster.take_images(0..5)?;
+        // However soon the next mark is sent, it does not arrive, and no witness hears of it.
+        cluster.nodes[&0].archive.set(Fault::Gone);
+        cluster.cut(0, &[3, 4]);
+        cluster.ask(0, "gone").await?;
+        cluster.restart(0..3, BACK_TO_IMAGE).await?;
+        anyhow::Ok(cluster)
+    };
+    assert_kept_or_named(&stopped_before_the_next_mark.await.unwrap()).await;
+}
