@@ -11,6 +11,8 @@ The marks go out in a loop of their own, since an archive that hangs holds up th
 
 The ledger was no better a witness. It is on the same disks, and needs a leader. The marks before and after do not help either: a restarted writer starts new streams, so no number is skipped.
 
-**What it leaves.** [Three cases](../../docs/query-log.md#losses-that-go-unnoticed) in which nothing that learnt of the entry survives. Each has a `known_issue_` test in `witnesses.rs`.
+If every disk is empty, no spool remembers a round although the archive has some. That is never so after a restart, so the time since the last round is named, even if the cluster was idle.
+
+**What it leaves.** [Two cases](../../docs/query-log.md#losses-that-go-unnoticed) in which nothing that learnt of the entry survives. Each has a `known_issue_` test in `witnesses.rs`.
 
 **Tests.** `other_nodes_show_that_all_holders_went_back_while_the_archive_was_out_of_reach` and `witnesses_name_no_loss_after_a_restart_or_with_one_older_disk_and_then_forget`.

@@ -30,7 +30,9 @@ async fn the_log_outlasts_the_disks_and_the_chain_comes_back_with_them_though_no
     }
     cluster.start()?;
     let log = until("the log", || cli(admin, &["log"])).await?;
-    assert!(log["losses"][0].is_null() && has_question(&log), "{log}");
+    let losses = &log["losses"];
+    assert!(losses[0]["error"].to_string().contains("every disk is new") && losses[1].is_null(), "{log}");
+    assert!(has_question(&log), "{log}");
     assert!(events().await.is_err());
 
     cluster.kill()?;

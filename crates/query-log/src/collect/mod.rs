@@ -33,6 +33,7 @@ const ROUND_BYTES: u64 = 256 << 20;
 const ATTEMPTS: usize = 10;
 
 const GONE_BACK: &str = "the archive has gone back, and lacks rounds of the query log that it once had";
+const ALL_NEW: &str = "every disk is new, and the old ones may have had some that they could not archive";
 const NOT_SHOWN: &str =
     "too many entries wait for the archive to be shown at once: ask for a shorter period or one user";
 
@@ -129,6 +130,15 @@ impl<'a> Pass<'a> {
     async fn run(log: &'a QueryLog, head: &Head, survey: Survey, filter: Option<&'a Filter>) -> Result<Self> {
         let (mut books, now) = (head.round.books.clone(), log.links.clock.now());
         let (streams, packer) = (survey.streams(), Packer::new(Some(&log.links.archive).filter(|_| filter.is_none())));
+        // Nodes that were cut off from the archive have left no marks. A restore has named that period already.
+        if books.gap.is_none() && survey.finds_only_new_disks(&books.accounts) {
+            books.losses.insert(Loss {
+                since: head.round.whole_until(),
+                until: now,
+                node: None,
+                error: ALL_NEW.into(),
+            });
+        }
         books.close_gap(now);
         books.accounts.open.retain(|stream, account| streams.contains_key(stream) || !account.is_whole());
         for (&stream, mark) in &streams {

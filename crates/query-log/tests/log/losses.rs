@@ -25,7 +25,7 @@ async fn any_one_disk_may_be_lost_or_go_back_while_every_node_restarts() -> Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_back() -> Result<()> {
-    for (fault, has_stream_begun) in [(WIPE, false), (BACK_TO_IMAGE, false), (BACK_TO_IMAGE, true)] {
+    for (fault, nodes, has_stream_begun) in [(WIPE, 4, false), (BACK_TO_IMAGE, 5, false), (BACK_TO_IMAGE, 5, true)] {
         let mut cluster = Cluster::new().await?;
         cluster.ask_and_mark(0, "earlier").await?;
         if !has_stream_begun {
@@ -34,7 +34,7 @@ async fn an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_b
         cluster.take_images(0..5)?;
         let asked = Timestamp::now();
         cluster.ask_and_mark(0, "gone").await?;
-        cluster.restart(0..5, fault).await?;
+        cluster.restart(0..nodes, fault).await?;
         assert_eq!(cluster.summary().await?, of(&["earlier"], &["n0"]));
         let losses = cluster.losses().await?;
         assert!(covers(&losses[0], asked) && losses[0].error.contains("lost their disks"), "{losses:?}");
@@ -71,15 +71,15 @@ async fn two_lost_disks_are_no_loss_if_the_writer_or_its_last_mark_shows_that_th
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn disks_that_held_nothing_new_may_all_be_lost_or_go_back() -> Result<()> {
-    for fault in [WIPE, BACK_TO_IMAGE] {
+async fn disks_that_held_nothing_new_may_all_go_back_and_all_but_one_be_lost() -> Result<()> {
+    for (fault, nodes) in [(WIPE, 4), (BACK_TO_IMAGE, 5)] {
         let mut cluster = Cluster::new().await?;
         cluster.ask(0, "first").await?;
         cluster.take_images(0..5)?;
         cluster.ask(0, "second").await?;
         cluster.reader().collect().await?;
         cluster.reader().collect().await?;
-        cluster.restart(0..5, fault).await?;
+        cluster.restart(0..nodes, fault).await?;
         assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
         assert!(cluster.holders("first").is_empty());
     }
@@ -148,10 +148,10 @@ async fn a_new_cluster_on_the_archive_has_the_whole_log_and_names_what_had_not_r
     assert_eq!(old.reader().back_up("admin").await?, []);
     query_log::restore(&old.archive.archive(), None).await?;
     let new = Cluster::on(old.archive.clone(), "  ").await?;
-    assert_eq!(new.summary().await?, of(&["archived", "take a backup"], &[]));
+    assert_eq!(new.summary().await?, of(&["archived", "take a backup"], &["any"]));
 
     old.ask_and_mark(1, "too late").await?;
-    assert_eq!(new.summary().await?, of(&["archived", "take a backup"], &["n1"]));
+    assert_eq!(new.summary().await?, of(&["archived", "take a backup"], &["any", "n1"]));
     Ok(())
 }
 

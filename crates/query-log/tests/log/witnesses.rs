@@ -91,9 +91,15 @@ async fn known_issue_every_disk_goes_back_while_the_archive_is_out_of_reach() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "lost and not named")]
-async fn known_issue_every_disk_is_emptied_while_the_archive_is_out_of_reach() {
-    assert_kept_or_named(&lose_all_while_cut_off(WIPE).await.unwrap()).await;
+async fn the_time_since_the_last_round_is_named_once_if_every_disk_is_emptied() -> Result<()> {
+    let asked = Timestamp::now();
+    let mut cluster = lose_all_while_cut_off(WIPE).await?;
+    let losses = cluster.losses().await?;
+    assert!(matches!(&losses[..], [loss] if covers(loss, asked)), "{losses:?}");
+    cluster.ask(0, "later").await?;
+    cluster.restart(0..3, KEEP).await?;
+    assert_eq!(cluster.losses().await?, losses);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
