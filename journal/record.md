@@ -88,8 +88,10 @@ There is one change unless the row says otherwise. A member leaves a generation 
 | 3 | 3 | Two old processes, and images | Nothing is lost | 1,536 |
 | 3 | 2 | A standby takes a seat, with an image or an old process | Safe | 20,896; 20,399 |
 | 3 | 2 | The archive goes back, and 3 restarts | Nothing is lost | 2,822 |
+| 1, 2, 3 | 3, 3, 2 | The last entry is damaged, and 3 restarts on images | Nothing is lost, and no conflict is raised | 737; 2,117; 10,031 |
+| 3 | 2 | The archive goes back, and a restart on an image, with two changes | No member gives up a change that it has shown | 74,056 |
 
-The default tests take 110 CPU-seconds. Four more cases must fail, and do:
+The default tests take 47 CPU-seconds. They took 211 while the checker's threads shared the nodes' names, and so the counts of their clones. Five more cases must fail, and do:
 
 | Case | What the checker finds |
 |---|---|
@@ -97,8 +99,32 @@ The default tests take 110 CPU-seconds. Four more cases must fail, and do:
 | Two old processes | A stale read |
 | One old process, and a member on an image | A stale read |
 | An image | A commit that was not recorded is lost |
+| The archive and a disk go back | A conflict |
 
 The second and third cannot be closed while questions are answered without the archive: to those members it is an ordinary outage with a restart in it. Members that do reach the archive stop vouching within a second.
+
+### Wrong rules
+
+An independent test tried twelve wrong rules, and the model [missed half](bugs/empty-ledger-is-kept.md). It had no damage, and never expected a conflict. It now has both. The rules below were then
+written anew for the kinds that it had missed, so they are not the same twelve. Each ran against the model's tests with damage, a rollback or a standby.
+
+| Wrong rule | Caught by |
+|---|---|
+| A member joins another generation with no proof that it has what the member remembers. This was [a real bug](bugs/member-without-the-archive-gives-up-its-log.md). | The model, and a cluster test |
+| Any member of the generation before may join without the record, whatever it remembers | The model |
+| An entry that contradicts a member raises no conflict | The model, and two cluster tests |
+| Any log may mend a damaged record | The model |
+| A log that is one entry short may mend it | The model, and a cluster test |
+| A record that ends before what a member remembers raises no conflict | Only a cluster test. In the model the member waits, which loses nothing. |
+| A majority may mend a short record | Only a cluster test. The wait for every voter makes a loss rarer and does not rule it out, so the model has no property for it. |
+| A founder needs no majority of the record's voters, only of its log's | Nothing: neither those tests of the model nor any cluster test. It guards reads while a change of the voters is not recorded yet. |
+| A log's own voters count even if the record is further | Only cluster tests, four of them |
+
+### A damaged entry that no log knows of
+
+If the cluster dies between an entry's append and its `Recorded`, and that entry is then damaged, an operator must put it back or keep a ledger, though every voter has its own disk.
+Mending it unasked looked safe, since the logs have the entry's cut. It is not. The same logs may be images, and the entry may be the first of a later generation, which showed changes that came after the cut.
+Only the damaged bytes tell the two apart. `a_damaged_entry_after_an_open_cut_waits_for_an_operator_since_it_may_hold_more` builds that case. So the wait stays. On the voters' own disks, keeping the one with the best log loses nothing.
 
 ## What it costs
 

@@ -13,4 +13,4 @@
 
 **The model.** The same test tried twelve wrong rules on the model, which caught five. One that it missed trusts a record that is shorter than a member remembers: with two generations,
 the record cannot go back to before the disks' own. It now has runs with three, and catches that. The other six concern a damaged record, conflicts, the wait for every voter and voters that have just changed.
-The model has no damage, and never expects a conflict, so the first three rest on the cluster tests.
+The model had no damage then, and never expected a conflict. [What it catches now](../record.md#wrong-rules).

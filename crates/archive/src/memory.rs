@@ -36,6 +36,7 @@ pub struct Memory {
     objects: Arc<Mutex<Objects>>,
     /// Those of what this is a view of, and last its own.
     faults: Vec<Arc<Mutex<Fault>>>,
+    bytes_read: Arc<Mutex<usize>>,
 }
 
 impl Default for Memory {
@@ -52,7 +53,7 @@ impl Memory {
 
     pub fn with_key(key: Key) -> Self {
         let objects = Objects::from([(marker::NAME.into(), marker::text(&key).into())]);
-        Self { key, objects: Arc::new(objects.into()), faults: vec![Arc::default()] }
+        Self { key, objects: Arc::new(objects.into()), faults: vec![Arc::default()], bytes_read: Arc::default() }
     }
 
     pub fn archive(&self) -> Archive {
@@ -73,6 +74,11 @@ impl Memory {
 
     pub fn set(&self, fault: Fault) {
         *self.faults.last().expect("each has its own").lock() = fault;
+    }
+
+    /// Through any view.
+    pub fn bytes_read(&self) -> usize {
+        *self.bytes_read.lock()
     }
 
     pub fn image(&self) -> Image {
@@ -139,7 +145,8 @@ impl Storage for Memory {
 
     async fn get(&self, name: &str, most: Option<u64>) -> Result<Option<Download>> {
         let start = |bytes: &Bytes| bytes.slice(..bytes.len().min(most.map_or(usize::MAX, |most| most as usize)));
-        self.read(|objects| objects.get(name).map(start).map(Download::from)).await
+        let found = self.read(|objects| objects.get(name).map(start)).await?;
+        Ok(found.inspect(|bytes| *self.bytes_read.lock() += bytes.len()).map(Download::from))
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

@@ -80,7 +80,7 @@ impl LocalNode {
             surveyor.record = None;
             surveyor.ask_members(self).await;
             if surveyor.decide(&self.standing(member), false) == Decision::Join(member.generation) {
-                return Start::Join(member.generation);
+                return self.join(member.generation, &surveyor);
             }
             surveyor.read_record(self, member).await;
             *member.fitness.lock() = self.fitness(folder, &surveyor);
@@ -88,7 +88,7 @@ impl LocalNode {
             let has_waited = ready_since.is_some_and(|since| since.elapsed() >= LATECOMERS);
             let own = self.standing(member);
             let problem = match surveyor.decide(&own, has_waited) {
-                Decision::Join(generation) => return Start::Join(generation),
+                Decision::Join(generation) => return self.join(generation, &surveyor),
                 Decision::Found(founding) => match self.found(founding, &surveyor, member, machine).await {
                     Ok(Some(founded)) => return Start::Founded(founded.into()),
                     Ok(None) => None,
@@ -110,6 +110,12 @@ impl LocalNode {
                 self.vitals.set_problem(PROBLEM_KEY, Some(told.insert(problem).clone()));
             }
         }
+    }
+
+    fn join(&self, generation: Generation, surveyor: &Surveyor) -> Start {
+        let running = surveyor.others.iter().find(|(other, _)| other.is_running() && other.generation == generation);
+        *self.follows.lock() = running.map(|(other, _)| other.follows).unwrap_or_default();
+        Start::Join(generation)
     }
 
     /// A process is unfit if a later generation than its own has its node elsewhere. Two that are cut off from each other
@@ -178,6 +184,10 @@ impl LocalNode {
                 Some((last, _)) => last.header.snapshot,
                 None => self.record.save(number, state.clone()).await?,
             },
+        };
+        *self.follows.lock() = match last.filter(|_| mends_after.is_none()) {
+            Some(last) => (last.header.generation, end.last),
+            None => (member.generation, member.remembered().number),
         };
         let appended = match last.filter(|_| mends_after.is_none()) {
             Some(last) => self.record.append(last.position, &header, unrecorded.unwrap_or_default()).await?,

@@ -33,6 +33,8 @@ pub struct Standing {
     pub seats: Seats,
     /// The last entry that it knows to have been in the record.
     pub remembered: u64,
+    /// If it runs: the generation that its own went on from, and the last entry that it took over from that one.
+    pub follows: (Generation, u64),
     /// It knows that the generations up to this number are over.
     pub ended: u64,
     pub activity: Activity,
@@ -161,13 +163,22 @@ impl Survey<'_> {
             let is_succeeded = latest.is_some_and(|other| other.generation.number > own.generation.number);
             return if is_succeeded || self.is_over(own.generation) { Decision::Leave } else { Decision::Stay };
         }
-        // It gives up its log by joining another generation, so that one must know of more.
         match latest {
-            Some(other) if other.generation == own.generation || other.remembered > self.remembered(own) => {
+            Some(other) if other.generation == own.generation || self.may_give_up_log_for(other) => {
                 Decision::Join(other.generation)
             }
             _ => self.record.map_or(Decision::Wait(Obstacle::Archive), |record| self.found(record)),
         }
+    }
+
+    /// Another generation must know of more. A longer history may be a different one, so it must also have what this member
+    /// remembers. The record shows that, or the entry that it went on from, or a seat: a founder seats only those who have
+    /// read the record.
+    fn may_give_up_log_for(&self, other: &Standing) -> bool {
+        let remembered = self.remembered(self.own);
+        let is_recorded = remembered <= self.record.map_or(0, |record| record.last);
+        let is_inherited = other.follows.0 == self.own.generation && remembered <= other.follows.1;
+        other.remembered > remembered && (is_recorded || is_inherited || other.seats(self.own.id))
     }
 
     fn all(&self) -> impl Iterator<Item = &Standing> {

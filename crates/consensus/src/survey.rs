@@ -66,6 +66,7 @@ impl LocalNode {
             last: member.log.last().map(|id| (id.leader_id.term, id.leader_id.node_id, id.index)),
             seats: seats(&member.membership()),
             remembered: member.remembered().number,
+            follows: *self.follows.lock(),
             ended: self.ended.load(Ordering::Relaxed),
             activity,
         }

@@ -8,7 +8,7 @@ use crate::conflict::Halt;
 use crate::leader::encode;
 use crate::local::{LocalMember, LocalNode};
 use crate::rule;
-use crate::types::{Raft, seats};
+use crate::types::{Encoded, Raft, seats};
 use archive::{Error, Position};
 use futures::future::try_join_all;
 use ledger::{Command, RecordStep, State, Urgency, Voters};
@@ -36,6 +36,7 @@ const BYTES_PER_SNAPSHOT: usize = 128 << 20;
 /// What a replay needs is read again at this pace.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 const ENTRIES_PER_SCRUB: usize = 8;
+const SCRUBBED_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
 
 /// The snapshot is read again after this many times as long as the last reading took.
 const SNAPSHOT_SCRUB_SHARE: u32 = 1000;
@@ -188,7 +189,7 @@ impl Writer<'_> {
                 let record = record.clone();
                 tokio::spawn(async move { record.prune(earlier.snapshot).await });
             }
-            bytes += requests.iter().map(|request| request.0.len()).sum::<usize>();
+            bytes += size(&requests);
             let is_far = end.number - snapshot.at.number >= ENTRIES_PER_SNAPSHOT
                 || end.revision.0 - snapshot.at.revision.0 >= REQUESTS_PER_SNAPSHOT;
             if saving.is_empty() && (is_far || bytes >= BYTES_PER_SNAPSHOT) {
@@ -247,16 +248,21 @@ impl Writer<'_> {
 
     /// Reads the last entry, the others that a replay needs and their snapshot, over and over, until one is not whole.
     async fn scrub(&self) -> archive::Result<Infallible> {
-        let (record, mut next, mut snapshot_due) = (&self.local.record, 0, Instant::now());
+        let (record, mut next) = (&self.local.record, 0);
+        let (mut entries_due, mut snapshot_due) = (Instant::now(), Instant::now());
         loop {
             sleep(SCRUB_INTERVAL).await;
             let Some((position, Header { snapshot, .. })) = self.last.lock().clone() else { continue };
             next = snapshot.at.number.max(if next < position.number { next } else { 0 });
-            let numbers = Vec::from_iter((next..position.number).take(ENTRIES_PER_SCRUB));
+            let count = if Instant::now() >= entries_due { ENTRIES_PER_SCRUB } else { 0 };
+            let numbers = Vec::from_iter((next..position.number).take(count));
             next += numbers.len() as u64;
-            let read = async |number| record.get(number).await?.map(drop).ok_or(Error::Lacks { number });
+            let read = async |number| Ok(size(&record.get(number).await?.ok_or(Error::Lacks { number })?.requests));
             let scrubbed = async {
-                tokio::try_join!(record.0.confirm(position), try_join_all(numbers.into_iter().map(read)))?;
+                let ((), sizes) =
+                    tokio::try_join!(record.0.confirm(position), try_join_all(numbers.into_iter().map(read)))?;
+                let pause = Duration::from_secs_f64(sizes.iter().sum::<usize>() as f64 / SCRUBBED_BYTES_PER_SECOND);
+                entries_due = entries_due.max(Instant::now() + pause);
                 if let began = Instant::now()
                     && began >= snapshot_due
                 {
@@ -271,4 +277,8 @@ impl Writer<'_> {
             }
         }
     }
+}
+
+fn size(requests: &[Encoded]) -> usize {
+    requests.iter().map(|request| request.0.len()).sum()
 }

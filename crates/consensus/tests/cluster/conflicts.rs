@@ -61,6 +61,40 @@ fn a_member_that_remembers_more_than_the_record_stops_every_node_until_either_le
 }
 
 #[test]
+fn a_member_that_remembers_entries_past_the_end_of_the_record_stops_every_node_too() {
+    let mut cluster = Cluster::running(3);
+    let (images, archive) = (take_images::<3>(&mut cluster), cluster.archive.image());
+    (0..100).for_each(|_| _ = cluster.write(2));
+    cluster.await_own_vote(2);
+    cluster.kill_all();
+    put_all_back(&mut cluster, &images[..2]);
+    cluster.archive.roll_back(&archive);
+    cluster.start_all(0..2);
+    cluster.write(0);
+    cluster.start(2);
+    await_all_stopped(&cluster);
+}
+
+#[test]
+fn a_member_that_remembers_more_keeps_its_log_until_it_reaches_the_archive() {
+    let (mut cluster, [lost, _]) = two_histories();
+    cluster.start_all(0..2);
+    // This makes the other history the longer one.
+    (0..20).for_each(|_| _ = cluster.write(0));
+    cluster.archive_of(2).set(Fault::Gone);
+    cluster.start(2);
+    eventually("it to say why it waits", || {
+        let member = &cluster.node(2).ledger;
+        assert!(!member.has_joined(), "it has given up its log");
+        member.vitals().problem("ledger").filter(|it| it.contains("cannot start: the archive"))
+    });
+    cluster.archive_of(2).set(Fault::None);
+    await_all_stopped(&cluster);
+    cluster.kill_all();
+    assert!(cluster.stopped(2, async |member| has(&member.state, lost)));
+}
+
+#[test]
 fn a_mirror_that_kept_running_notices_that_the_archive_and_every_member_went_back() {
     let mut cluster = Cluster::running(3);
     let images = take_images::<3>(&mut cluster);

@@ -5,7 +5,7 @@ use crate::rig::{Cluster, eventually, has};
 use archive::{Appended, Fault};
 use consensus::{Halt, Record, StartError};
 use ledger::{Command, Ledger, LedgerError, Revision, Urgency};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
@@ -101,6 +101,24 @@ fn a_cold_start_waits_for_the_archive_and_says_so() {
 }
 
 #[test]
+fn a_voter_that_missed_a_cold_start_joins_without_the_archive_though_the_founder_has_restarted() {
+    let mut cluster = settled(5);
+    cluster.kill_all();
+    cluster.start_all(0..4);
+    for n in 0..4 {
+        (0..4).for_each(|n| eventually("it to join", || cluster.node(n).ledger.has_joined().then_some(())));
+        cluster.kill(n);
+        cluster.start(n);
+    }
+    eventually("it to join", || cluster.node(3).ledger.has_joined().then_some(()));
+    let mark = cluster.write(0);
+    cluster.archive.set(Fault::Gone);
+    cluster.start(4);
+    cluster.await_voters(4, &[0, 1, 2, 3, 4]);
+    cluster.assert_holds(4, &[mark]);
+}
+
+#[test]
 fn a_running_leader_mends_a_record_that_is_rolled_back_or_damaged() {
     let cluster = settled(3);
     let image = cluster.archive.image();
@@ -171,6 +189,57 @@ fn older_disks_never_go_on_from_a_damaged_record() {
     cluster.archive.roll_back(&whole);
     cluster.start_all(0..3);
     cluster.assert_holds(0, &marks);
+}
+
+/// A log that ends between a cut and its `Recorded` may be an image, and the entry may hold more than the cut.
+#[test]
+fn a_damaged_entry_after_an_open_cut_waits_for_an_operator_since_it_may_hold_more() {
+    let mut cluster = settled(1);
+    let first = cluster.write(0);
+    cluster.archive.set(Fault::Gone);
+    let commit = |cluster: &Cluster, mark: u64| {
+        let (node, waiting) = (cluster.node(0), || cluster.node(0).ledger.view().record.waiting_changes());
+        let (ledger, before) = (node.ledger.clone(), waiting());
+        let import = Command::ImportFunds([(mark.to_string(), Vec::new())].into());
+        node.block_on(async { drop(tokio::spawn(async move { ledger.submit(import).await })) });
+        let is_cut = || node.ledger.view().record.cuts().next().is_some();
+        eventually("a commit and a cut", || (waiting() > before && is_cut()).then_some(()));
+    };
+    commit(&cluster, 7);
+    let (image, next) = (cluster.back_up_paused(0), cluster.node(0).ledger.view().record.head.number + 1);
+    commit(&cluster, 8);
+    cluster.kill_all();
+    cluster.archive.set(Fault::None);
+    cluster.start(0);
+    cluster.assert_holds(0, &[7, 8]);
+    cluster.kill_all();
+    (next + 1..=read(&cluster).unwrap().position.number).for_each(|it| cluster.archive.remove(&entry(&cluster, it)));
+    assert!(has(&read(&cluster).unwrap().state, 8));
+
+    cluster.put_back(0, &image);
+    cluster.archive.damage(&entry(&cluster, next));
+    cluster.start(0);
+    cluster.await_problem(0, "no member at hand has all of it");
+    cluster.kill_all();
+    cluster.stopped(0, async |member| member.keep("first", true).await).unwrap();
+    cluster.start(0);
+    cluster.assert_holds(0, &[first, 7]);
+    assert!(!has(&cluster.read(0), 8));
+}
+
+#[test]
+fn the_leader_does_not_read_a_large_entry_again_each_second() {
+    let cluster = settled(1);
+    let funds = (0..40_000).map(|nth| (format!("{nth:060}"), Vec::new())).collect();
+    let (node, import) = (cluster.node(0), Command::ImportFunds(funds));
+    eventually("the import", || node.block_on(node.ledger.submit(import.clone())).ok());
+    cluster.write(0);
+    let (before, began) = (cluster.archive.bytes_read(), Instant::now());
+    let scrubbed = || (cluster.archive.bytes_read() - before) as f64 / f64::from(1 << 20);
+    eventually("the entry to be read", || (scrubbed() > 2.0).then_some(()));
+    std::thread::sleep(Duration::from_secs(5));
+    // The import has under 3 MiB, and one reading of it may have been under way.
+    assert!(scrubbed() < 6.0 + began.elapsed().as_secs_f64() / 3.0, "{} MiB", scrubbed());
 }
 
 /// Machines that are resumed from images of their memory find the entries that they wrote after those were taken.

@@ -11,6 +11,7 @@ const NOTHING_LOST: &str = "each generation begins with every acknowledged chang
 const NO_COMMIT_LOST: &str = "the last generation has every commit";
 const NO_STALE_READ: &str = "no read is confirmed without every acknowledged change";
 const NO_CONFLICT: &str = "no conflict is raised";
+const NOTHING_FORGOTTEN: &str = "no member gives up a change that it has shown";
 const RESTARTS: &str = "any majority of the voters comes to a quorum";
 
 /// What may happen, and how often.
@@ -25,6 +26,8 @@ struct Budget {
     /// A standby takes a voter's seat.
     replacements: u8,
     archive_rollbacks: u8,
+    /// The record's last entry is damaged.
+    damages: u8,
     /// A member that runs leaves its generation.
     leavings: u8,
     /// The voters that no fault has come to yet.
@@ -117,6 +120,9 @@ impl Cluster {
                 next.push((world, Budget { archive_rollbacks, ..*left }));
             }
         }
+        if let Some((damages, (_, sound))) = left.damages.checked_sub(1).zip(world.record.split_last()) {
+            next.push((World { record: [sound, &[None]].concat(), ..world.clone() }, Budget { damages, ..*left }));
+        }
     }
 
     fn surveys(&self, (world, left): &State, next: &mut Vec<State>) {
@@ -174,6 +180,9 @@ impl Model for Cluster {
     }
 
     fn actions(&self, state: &State, next: &mut Vec<State>) {
+        if state.0.has_conflict {
+            return;
+        }
         (1..=state.0.generations).for_each(|generation| self.steps(state, generation, next));
         self.faults(state, next);
         self.surveys(state, next);
@@ -196,6 +205,7 @@ impl Model for Cluster {
                 !(1..=world.generations).any(|generation| model.confirms_stale_read(world, generation))
             }),
             Property::always(NO_CONFLICT, |_, (world, _): &State| !world.has_conflict),
+            Property::always(NOTHING_FORGOTTEN, |_, (world, _): &State| !world.has_forgotten),
             Property::always(RESTARTS, |model: &Self, (world, _): &State| {
                 let is_bare_majority = |up: &Set| up.count_ones() as usize == model.voters / 2 + 1;
                 subsets(world.everyone()).filter(is_bare_majority).all(|up| comes_to_quorum(world.clone(), up))
@@ -297,6 +307,21 @@ fn an_archive_that_goes_back_alone_loses_nothing() {
         let budget = Budget { archive_rollbacks: 1, ..budget(restarts, 0, 0) };
         Cluster::of(voters, generations, budget, &[NOTHING_LOST]).assert_holds();
     }
+}
+
+#[test]
+fn a_damaged_end_of_the_record_loses_nothing_on_any_disks() {
+    for (voters, generations, restarts) in [(1, 3, 3), (2, 3, 3), (3, 2, 3)] {
+        let budget = Budget { damages: 1, ..budget(restarts, 0, 0) };
+        Cluster::of(voters, generations, budget, &[NOTHING_LOST, NO_CONFLICT]).with_images().assert_holds();
+    }
+}
+
+#[test]
+fn a_member_raises_a_conflict_and_keeps_its_log_if_the_archive_and_the_others_go_back() {
+    let budget = Budget { changes: 2, archive_rollbacks: 1, ..budget(1, 0, 2) };
+    Cluster::of(3, 2, budget, &[NOTHING_FORGOTTEN]).with_images().assert_holds();
+    Cluster::of(3, 2, Budget { changes: 1, ..budget }, &[NO_CONFLICT]).with_images().assert_fails();
 }
 
 #[test]

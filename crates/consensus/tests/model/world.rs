@@ -7,7 +7,6 @@
 use consensus::rule::{Activity, Decision, Head, Reading, Standing, Survey};
 use ledger::{Generation, NodeName, Voters};
 use std::collections::BTreeSet;
-use std::sync::LazyLock;
 
 /// A set of nodes, of processes or of changes.
 pub type Set = u16;
@@ -17,7 +16,14 @@ pub const MOST_NODES: usize = 6;
 /// The ID in the seat of a voter that was absent.
 const NOBODY: u8 = u8::MAX;
 
-static NAMES: LazyLock<[NodeName; MOST_NODES]> = LazyLock::new(|| ["a", "b", "c", "d", "e", "f"].map(NodeName::from));
+thread_local! {
+    /// A name counts its clones, and threads that shared one would wait for each other.
+    static NAMES: [NodeName; MOST_NODES] = ["a", "b", "c", "d", "e", "f"].map(NodeName::from);
+}
+
+fn name_of(node: usize) -> NodeName {
+    NAMES.with(|names| names[node].clone())
+}
 
 pub fn members(set: Set) -> impl Iterator<Item = usize> {
     (0..Set::BITS as usize).filter(move |nth| set >> nth & 1 == 1)
@@ -28,11 +34,11 @@ pub fn subsets(set: Set) -> impl Iterator<Item = Set> {
 }
 
 pub fn voters(sets: &[Set]) -> Voters {
-    sets.iter().map(|&set| members(set).map(|node| NAMES[node].clone()).collect()).collect()
+    sets.iter().map(|&set| members(set).map(name_of).collect()).collect()
 }
 
 pub fn has_name(set: Set, name: &NodeName) -> bool {
-    members(set).any(|node| NAMES[node] == *name)
+    members(set).any(|node| name_of(node) == *name)
 }
 
 /// A log, as what it leads to.
@@ -45,6 +51,8 @@ pub struct Log {
     /// Those that it knows to be recorded, and so shows.
     pub shown: Set,
     pub remembered: u8,
+    /// The generation that its own went on from, and that one's last entry.
+    pub follows: (u8, u8),
     /// By node.
     pub seats: [Option<u8>; MOST_NODES],
     pub recorded_voters: Set,
@@ -75,7 +83,7 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct World {
     pub processes: Vec<Process>,
-    /// From entry 1. A mended record has holes.
+    /// From entry 1. `None` is damaged, or a hole in a mended record.
     pub record: Vec<Option<Entry>>,
     /// Every log that there has been, if disks may go back.
     pub images: BTreeSet<Log>,
@@ -85,6 +93,8 @@ pub struct World {
     pub has_conflict: bool,
     /// Whether a generation has begun without an acknowledged change.
     pub has_lost: bool,
+    /// Whether a member has given up a change that it had shown, for a generation that lacks it.
+    pub has_forgotten: bool,
 }
 
 impl World {
@@ -108,6 +118,7 @@ impl World {
             acknowledged: 0,
             has_conflict: false,
             has_lost: false,
+            has_forgotten: false,
         }
     }
 
@@ -156,18 +167,21 @@ impl World {
 
     pub fn standings(&self, is_led: impl Fn(u8) -> bool) -> Vec<Standing> {
         let standing = |&Process { node, id, log, is_running }: &Process| {
-            let seat = |node: usize| Some((u64::from(log.seats[node]?) << 8 | node as u64, NAMES[node].clone()));
+            let seat = |node: usize| Some((u64::from(log.seats[node]?) << 8 | node as u64, name_of(node)));
             Standing {
-                name: NAMES[node].clone(),
+                name: name_of(node),
                 id: u64::from(id) << 8 | node as u64,
                 generation: generation(log.generation),
                 last: (log.length > 0).then_some((1, 0, log.length.into())),
                 seats: Vec::from_iter((log.length > 0).then(|| (0..MOST_NODES).filter_map(seat).collect())),
                 remembered: log.remembered.into(),
+                follows: (generation(log.follows.0), log.follows.1.into()),
                 ended: 0,
                 activity: match is_running {
                     true if is_led(log.generation) => Activity::Led,
                     true => Activity::Leaderless,
+                    // It reads the record before it offers itself to a founder.
+                    false if self.contradicts(log) => Activity::Unfit,
                     false => Activity::Waiting,
                 },
             }
@@ -175,12 +189,15 @@ impl World {
         self.processes.iter().map(standing).collect()
     }
 
+    fn contradicts(&self, log: Log) -> bool {
+        let remembered = self.record.get(usize::from(log.remembered).wrapping_sub(1)).copied().flatten();
+        remembered.is_some_and(|it| (it.generation, it.changes) != (log.generation, log.shown))
+    }
+
     pub fn reading(&self, own: usize) -> Reading {
         let head =
             |it: Entry| Head { generation: generation(it.generation), voters: voters(&[it.voters]), overrules: 0 };
-        let log = self.processes[own].log;
-        let remembered = self.record.get(usize::from(log.remembered).wrapping_sub(1)).copied().flatten();
-        let contradicts = remembered.is_some_and(|it| (it.generation, it.changes) != (log.generation, log.shown));
+        let contradicts = self.contradicts(self.processes[own].log);
         Reading { last: self.record.len() as u64, head: self.head().map(head), contradicts }
     }
 
@@ -208,11 +225,15 @@ impl World {
             Decision::Join(joined) => {
                 let emptied = Log { generation: joined.number as u8, ..Log::default() };
                 let log = if process.log.generation == emptied.generation { process.log } else { emptied };
+                let logs = members(self.running(emptied.generation)).map(|nth| self.processes[nth].log);
+                next.has_forgotten |= process.log.shown & !logs.fold(log.changes, |all, it| all | it.changes) != 0;
                 next.processes[own] = Process { log, is_running: true, ..process };
             }
             Decision::Found(founding) => {
-                let is_voter = |node: usize| founding.voters.iter().flatten().any(|name| *name == NAMES[node]);
-                let waiting = || members(heard | 1 << own).map(|nth| self.processes[nth]).filter(|it| !it.is_running);
+                let is_voter = |node: usize| founding.voters.iter().flatten().any(|name| *name == name_of(node));
+                let waiting = || {
+                    members(heard | 1 << own).filter(|&nth| standings[nth].can_found()).map(|nth| self.processes[nth])
+                };
                 let seat =
                     |node| is_voter(node).then(|| waiting().find(|it| it.node == node).map_or(NOBODY, |it| it.id));
                 next.found(own, std::array::from_fn(seat), founding.mends_after);
@@ -230,11 +251,15 @@ impl World {
             }
             _ => own_log.changes,
         };
+        let head = self.head().filter(|_| mends_after.is_none());
+        let follows =
+            head.map_or((own_log.generation, own_log.remembered), |it| (it.generation, self.record.len() as u8));
         self.record.resize(mends_after.map_or(self.record.len(), |last| last as usize), None);
         self.generations += 1;
         self.has_lost |= self.acknowledged & !changes != 0;
         let (generation, remembered) = (self.generations, self.record.len() as u8 + 1);
-        let mut log = Log { generation, length: 1, changes, shown: changes, remembered, seats, recorded_voters: 0 };
+        let mut log =
+            Log { generation, length: 1, changes, shown: changes, remembered, follows, seats, recorded_voters: 0 };
         log.recorded_voters = log.voters();
         self.record.push(Some(Entry { generation, changes, voters: log.voters() }));
         (self.processes[own].log, self.processes[own].is_running) = (log, true);
