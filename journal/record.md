@@ -91,7 +91,7 @@ There is one change unless the row says otherwise. A member leaves a generation 
 | 1, 2, 3 | 3, 3, 2 | The last entry is damaged, and 3 restarts on images | Nothing is lost, and no conflict is raised | 737; 2,117; 10,031 |
 | 3 | 2 | The archive goes back, and a restart on an image, with two changes | No member gives up a change that it has shown | 74,056 |
 
-The default tests take 47 CPU-seconds. They took 211 while the checker's threads shared the nodes' names, and so the counts of their clones. Five more cases must fail, and do:
+The default tests take about 50 CPU-seconds. They took 211 while the checker's threads shared the nodes' names, and so the counts of their clones. Five more cases must fail, and do:
 
 | Case | What the checker finds |
 |---|---|
@@ -117,7 +117,7 @@ written anew for the kinds that it had missed, so they are not the same twelve. 
 | A log that is one entry short may mend it | The model, and a cluster test |
 | A record that ends before what a member remembers raises no conflict | Only a cluster test. In the model the member waits, which loses nothing. |
 | A majority may mend a short record | Only a cluster test. The wait for every voter makes a loss rarer and does not rule it out, so the model has no property for it. |
-| A founder needs no majority of the record's voters, only of its log's | Nothing: neither those tests of the model nor any cluster test. It guards reads while a change of the voters is not recorded yet. |
+| A founder needs no majority of the record's voters, only of its log's | Only the model, with a standby and an old process. That run was not among the default ones, so nothing caught it until it was moved there. |
 | A log's own voters count even if the record is further | Only cluster tests, four of them |
 
 ### A damaged entry that no log knows of

@@ -298,6 +298,7 @@ fn any_old_processes_and_older_disks_lose_nothing() {
 #[test]
 fn a_standby_may_take_a_seat_before_that_is_recorded() {
     Cluster::of(3, 2, Budget { replacements: 1, ..budget(1, 0, 1) }, SAFE).with_images().assert_holds();
+    Cluster::of(3, 2, Budget { replacements: 1, ..with_a_move(0, 0, 1) }, SAFE).assert_holds();
 }
 
 #[test]
@@ -346,7 +347,6 @@ fn an_older_disk_may_lose_a_commit_that_is_not_recorded() {
 fn larger_bounds() {
     Cluster::of(3, 3, budget(3, 1, 1), SAFE_AND_LIVE).with_images().assert_holds();
     Cluster::of(3, 2, Budget { changes: 2, ..budget(3, 1, 1) }, SAFE).with_images().assert_holds();
-    Cluster::of(3, 2, Budget { replacements: 1, ..with_a_move(0, 0, 1) }, SAFE).assert_holds();
     Cluster::of(5, 2, budget(2, 0, 1), SAFE_AND_LIVE).with_images().assert_holds();
     Cluster::of(5, 2, with_a_move(0, 0, 2), SAFE).assert_holds();
 }
