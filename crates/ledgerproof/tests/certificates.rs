@@ -283,9 +283,12 @@ async fn only_certified_blocks_and_permitted_funds_are_signed_and_every_request_
     for other in ["fund-0001", "fund-9001"] {
         world.site.write("mixed.csv", &books.replace("fund-0001", other))?;
         let line = format!("certify fund-0002 --books mixed.csv --out {other}.json --token {token}");
+        world.says(2, &line, &format!("\"{other}\" is not read, and may be meant for the fund"))?;
+        let line = format!("{line} --ignore-text {other}");
         world.says(0, &line, &format!("not compared (1). The most like this one: [\"{other}\"]"))?;
     }
-    let of_own_fund = async |books: String| ann.upload("/v1/certificate?fund=fund-0002", &[], books.into()).await;
+    let path = "/v1/certificate?fund=fund-0002&ignore_text=fund-0001";
+    let of_own_fund = async |books: String| ann.upload(path, &[], books.into()).await;
     assert_eq!(of_own_fund(books.replace("fund-0001", "fund-002")).await?.error_code(), "invalid");
     let own = of_own_fund(books).await?.ok()?.to_string();
     assert!(own.contains("fund-0002") && !own.contains("fund-0001") && !own.contains("fund-0003"));

@@ -43,8 +43,9 @@ async fn a_node_that_stays_down_is_replaced_in_its_zone_and_its_return_leaves_no
     let dead = nodes_of(&file)[1];
     cluster.kill(dead).await;
     cluster.list_as_down(dead);
-    until("the file is repaired", || cluster.is_safe(file.id, &bytes)).await;
-    assert_eq!(nodes_of(&cluster.file(file.id))[3][..1], dead[..1]);
+    // So may a repair, which then moves the copy.
+    let is_replaced = |file: ledger::File| nodes_of(&file).get(3).is_some_and(|store| store[..1] == dead[..1]);
+    until("the file is repaired in its zone", || cluster.is_safe(id, &bytes) && is_replaced(cluster.file(id))).await;
 
     cluster.start(dead).await;
     until("the surplus is dropped", || cluster.file(file.id).copies.len() == 3).await;
