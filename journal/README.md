@@ -107,6 +107,7 @@ found it, its cause, the fix and the wrong guesses.
 - [judging-from-outside](judging-from-outside.md): the oracle and the fault harness
 - [simulation](simulation.md): running the real ingest code by seed
 - [independent-check](independent-check.md): a second checker, written without reading the source
+- [earlier-faults-again](earlier-faults-again.md): every earlier fault tried on the cluster with an archive, and the scripts that passed for a wrong reason
 - [mutations](mutations.md): removing each safeguard to see a test fail
 - [damaged-input](damaged-input.md): what changed and oversized input did to each new reader, and what rests on a checksum alone
 - [build-size](build-size.md): making the binary smaller and its build shorter, without slowing a benchmark

@@ -3,6 +3,86 @@
 Every bug that has been reported against 0.3.0 or since. A name is that of the script or report that showed it. K1 to K82 are those that were compiled from
 this journal and the manual. A test whose name begins with `known_issue_` shows an open bug, and fails once that is fixed.
 
+## Against 0.4.0, and since
+
+### The record, restores and zones
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| Disks that go back undo acknowledged changes | Fixed | [record](record.md) | `nothing_is_lost_if_every_machine_goes_back`, `two_disk_images_lose_nothing_without_the_only_voter_that_has_the_entries` |
+| Two zones of three cannot restart | Fixed | [record](record.md) | `a_majority_restarts_one_by_one_and_all_at_once_and_the_others_keep_their_seats` |
+| A moved member's old process confirms an older disk | Fixed, while it reaches the archive | [record](record.md) | `a_replaced_process_does_not_confirm_an_older_disk_of_two` |
+| A restore on a slow clock gives a version's number again | Fixed, with the archive | [record](record.md) | `a_restore_from_the_record_keeps_every_version_and_skips_none_whatever_its_clock_says` |
+| restore-lowers-w | Fixed, if there is an archive to restore from | [restore-lowers-w](bugs/restore-lowers-w.md) | `a_restore_loses_nothing_that_came_after_the_backup`, `a_restored_cluster_shows_no_lower_w_than_the_old_one_whatever_its_source_says` |
+| command-acknowledges-an-unrecorded-change | Fixed before any release had it | [command-acknowledges-an-unrecorded-change](bugs/command-acknowledges-an-unrecorded-change.md) | `w_and_changes_wait_for_an_archive_that_is_gone_and_status_says_so` |
+| voters-ignore-zones | Fixed. A cluster of 0.4.0 whose ledger nodes are in two zones needs one edit, which status names | [voters-ignore-zones](bugs/voters-ignore-zones.md) | `the_ledger_role_goes_round_the_zones`, `a_zone_that_was_given_three_votes_hands_enough_over_to_be_lost` |
+| restart-in-zone-outage-stops-all | Fixed | [voters-ignore-zones](bugs/voters-ignore-zones.md) | `a_standby_fills_in_for_a_lost_zone_and_the_next_zone_may_go_once_that_is_back` |
+| zone-repair-fills-the-disks | Fixed | [zone-repair-fills-the-disks](bugs/zone-repair-fills-the-disks.md) | `repair_after_a_zones_loss_leaves_room_for_the_tip_and_goes_on_when_there_is_more` |
+| copies-in-one-zone | Fixed | [copies-in-one-zone](bugs/copies-in-one-zone.md) | `a_commit_needs_copies_in_two_zones_even_while_two_copies_do` |
+| A restarted store raises no conflict when the archive and the voters go back | Fixed | [the entry](bugs/restarted-mirror-forgets-the-record.md) | `a_mirror_that_has_restarted_notices_that_too_until_a_ledger_is_kept` |
+| An empty ledger can be kept in place of a damaged record | Fixed | [the entry](bugs/empty-ledger-is-kept.md) | `empty_disks_name_a_damaged_end_of_the_record_and_none_of_them_can_be_kept` |
+| restore-drops-the-backups-dispute | Fixed | [restore-drops-the-backups-dispute](bugs/restore-drops-the-backups-dispute.md) | `a_cluster_that_is_lost_while_its_archive_is_gone_hands_on_its_dispute_and_names_the_gap_in_its_log` |
+| cut-off-cluster-loses-entries-unnamed | Named as a loss by `restore`. Disks that go back meanwhile stay unnoticed | [cut-off-cluster-loses-entries-unnamed](bugs/cut-off-cluster-loses-entries-unnamed.md) | `a_cluster_that_is_lost_while_the_archive_is_gone_leaves_a_named_loss_however_often_it_is_restored` |
+| old-backup-ignores-take-over | Fixed | [old-backup-ignores-take-over](bugs/old-backup-ignores-take-over.md) | `a_backup_that_names_no_archive_cannot_take_over` |
+| A member that cannot reach the archive gives up the only log with a change | Fixed | [the entry](bugs/member-without-the-archive-gives-up-its-log.md) | `a_member_that_remembers_more_keeps_its_log_until_it_reaches_the_archive` |
+| The leader reads a large import again each second | Fixed | [the entry](bugs/scrub-rereads-a-large-import.md) | `the_leader_does_not_read_a_large_entry_again_each_second` |
+| A test of repair failed on a busy machine | Fixed in the test | [the entry](bugs/repair-test-expects-the-first-choice.md) | `a_node_that_stays_down_is_replaced_in_its_zone_and_its_return_leaves_no_surplus` |
+
+### The query log
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| lost-zone-loses-logged-questions | Fixed | [lost-zone-loses-logged-questions](bugs/lost-zone-loses-logged-questions.md) | `the_loss_of_any_zone_with_its_disks_loses_no_entry_and_names_none`, `every_answer_is_logged_and_no_loss_named_while_zones_are_frozen_wiped_and_rolled_back` |
+| killed-question-has-no-entry, K62 | Fixed | [killed-question-has-no-entry](bugs/killed-question-has-no-entry.md) | `a_question_whose_node_is_killed_has_an_entry` |
+| K6 | Named as a loss, unless the images are newer than the last mark | [query-log-in-the-archive](query-log-in-the-archive.md) | `an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_back`, `entries_that_every_disk_has_lost_are_named_and_fail_a_backup` |
+| K63 | Fixed | The same | `any_one_disk_may_be_lost_or_go_back_while_every_node_restarts` |
+| `backup` and `log` beside full disks | Fixed | The same | `a_backup_is_taken_and_logged_when_no_disk_has_any_room`, `a_backlog_beyond_a_readers_memory_shows_its_newest_part_and_any_short_period` |
+| slow-round-is-made-by-every-node | Fixed for rounds of up to 15 s | [slow-round-is-made-by-every-node](bugs/slow-round-is-made-by-every-node.md) | `a_slow_round_is_made_once_however_many_nodes_are_due_or_asked` |
+| older-disks-without-the-archive | Named as a loss if another node keeps its disk | [older-disks-without-the-archive](bugs/older-disks-without-the-archive.md) | `other_nodes_show_that_all_holders_went_back_while_the_archive_was_out_of_reach` |
+| An archive that went back and grew again hid a loss in the query log | Fixed before any release had it | [regrown-archive-hides-lost-rounds](bugs/regrown-archive-hides-lost-rounds.md) | `an_archive_that_goes_back_is_noticed_after_it_has_used_the_lost_numbers_again` |
+
+### SQL and gaps
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| page-sorted-again-loses-rows | Fixed | [page-sorted-again-loses-rows](bugs/page-sorted-again-loses-rows.md) | `a_page_that_is_sorted_again_keeps_its_rows` |
+| sort-above-limit-takes-other-rows | Fixed | [sort-above-limit-takes-other-rows](bugs/sort-above-limit-takes-other-rows.md) | `a_sort_above_a_limit_keeps_the_rows_that_the_limit_takes` |
+| recursive-union-loses-rows | Fixed | [recursive-union-loses-rows](bugs/recursive-union-loses-rows.md) | `a_recursive_union_keeps_the_rows_after_two_that_mirror_each_other` |
+| lateral-with-a-total-adds-rows | Fixed | [lateral-with-a-total-adds-rows](bugs/lateral-with-a-total-adds-rows.md) | `a_total_beside_the_correlated_rows_of_a_subquery_changes_no_row` |
+| range-frame-cuts-null-peers | Fixed | [range-frame-cuts-null-peers](bugs/range-frame-cuts-null-peers.md) | `a_range_frame_has_all_null_peers_whatever_batches_they_are_in` |
+| case-of-addresses-panics | Fixed | [case-of-addresses-panics](bugs/case-of-addresses-panics.md) | `case_labels_addresses_and_hashes`, `a_panic_is_an_internal_error_and_the_node_goes_on` |
+| guard-in-join-condition-is-skipped | Fixed | [guard-in-join-condition-is-skipped](bugs/guard-in-join-condition-is-skipped.md) | `a_guard_holds_in_the_condition_of_a_join_with_no_equality` |
+| fdw-condition-has-two-meanings | Fixed; two comparisons are refused | [fdw-condition-has-two-meanings](bugs/fdw-condition-has-two-meanings.md) | `for_postgres_fdw_an_expression_means_what_it_does_on_the_text` |
+| Five usual forms were refused | Four are answered, and one has advice | [usual-sql-gets-planner-errors](bugs/usual-sql-gets-planner-errors.md) | `a_lateral_subquery_may_have_only_results` and others |
+| average-balance-passes-watermark | Fixed | [average-balance-passes-watermark](bugs/average-balance-passes-watermark.md) | `an_average_balance_is_refused_until_its_period_is_over`, `a_query_that_is_certified_before_its_end_gives_the_same_rows_after_it` |
+| The manual's first query disagrees with `statement` | Fixed | [manual-example-disagrees-with-statement](bugs/manual-example-disagrees-with-statement.md) | `the_manuals_queries_agree_with_statements_and_holdings` |
+| gap-pages-skip-faults | Fixed | [gap-pages-skip-faults](bugs/gap-pages-skip-faults.md) | `a_fault_that_lasts_is_listed_once_whatever_the_source_does_between_pages` |
+| fdw-measures-bytes-as-text | Fixed; other uses are refused | [fdw-measures-bytes-as-text](bugs/fdw-measures-bytes-as-text.md) | `for_postgres_fdw_computed_bytes_are_read_as_bytes_or_refused` |
+| values-of-two-types-are-refused | Fixed | [values-of-two-types-are-refused](bugs/values-of-two-types-are-refused.md) | `a_column_of_values_has_the_type_in_which_its_cells_meet` |
+| A guard does not reach into a subquery | Open; the query fails | [values-of-two-types-are-refused](bugs/values-of-two-types-are-refused.md) | `known_issue_a_guard_does_not_reach_into_a_subquery` |
+
+### Files, books and evidence
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| multi-token-assets-are-omitted | Fixed: they are flagged | [multi-token-assets-are-omitted](bugs/multi-token-assets-are-omitted.md) | `a_standard_event_that_is_in_no_balance_is_flagged_in_every_answer_with_or_without_an_abi` |
+| books-claim-foreign-wallets | Fixed | [books-claim-foreign-wallets](bugs/books-claim-foreign-wallets.md) | `a_shared_wallet_is_shown_and_one_that_is_not_owned_is_a_break` |
+| certificate-names-other-clients | Fixed | [certificate-names-other-clients](bugs/certificate-names-other-clients.md) | `no_certificate_names_another_fund_a_user_or_a_file` |
+| verify-accepts-two-histories | Fixed for files that have a hash of the same blocks. Others are called unlinked | [verify-accepts-two-histories](bugs/verify-accepts-two-histories.md) | `files_of_two_histories_conflict_and_those_of_one_never_do` |
+| deposit-that-indexes-its-amount (found by an independent test) | Fixed | [deposit-that-indexes-its-amount](bugs/deposit-that-indexes-its-amount.md) | `a_standard_event_that_is_in_no_balance_is_flagged_in_every_answer_with_or_without_an_abi` |
+| digest-reveals-hidden-change (found by an independent test) | Fixed | [digest-reveals-hidden-change](bugs/digest-reveals-hidden-change.md) | `nothing_that_a_limited_user_gets_depends_on_the_wallets_of_other_funds` |
+| file-slips-are-certified, K16 | Fixed; no fix is possible for digits that were lost from books which then agree | [file-slips-are-certified](bugs/file-slips-are-certified.md) | `text_on_any_line_of_books_is_refused_until_it_is_named`, `a_block_with_a_bare_comma_is_refused_in_any_row_and_layout`, `digits_that_a_spreadsheet_saved_as_zeros_make_no_break`, `no_formula_is_read_from_a_workbook_that_is_yet_to_be_calculated` |
+| Twelve faults of the console of 0.4.0, and a workbook's date beside `--at` | Fixed | [console-hides-its-scope](bugs/console-hides-its-scope.md) | `console/test/scope.test.js` |
+| unread-token-has-no-warning (found by an independent test) | Fixed | [unread-token-has-no-warning](bugs/unread-token-has-no-warning.md) | `the_transfers_of_an_unread_token_are_warned_of_and_counted_by_a_replay` |
+| Five spellings of an end past W pass the new rule | Fixed; counts of rows and a look back to one row cannot be | [limit-rule-has-gaps](bugs/limit-rule-has-gaps.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered`, `known_issue_an_end_that_is_a_count_of_rows_or_a_look_back_to_one_row_is_answered` |
+| A refusal names `rows.block` for a table function | Fixed | [refusal-names-a-hidden-alias](bugs/refusal-names-a-hidden-alias.md) | `a_call_is_closed_by_its_own_end_or_by_the_condition_that_its_refusal_names` |
+| Books agree although a comment or a cover sheet scales them | Fixed | [text-beside-the-cells-is-unread](bugs/text-beside-the-cells-is-unread.md) | `another_sheet_that_holds_anything_is_passed_over_only_if_the_tables_is_named`, `a_comment_a_text_box_or_a_page_header_of_books_is_refused_until_it_is_named` |
+| `0,5` is read as 0 at block 5 | Fixed, but for a long fraction after a whole part | [fraction-is-read-as-a-bound](bugs/fraction-is-read-as-a-bound.md) | `an_amount_with_a_bare_comma_passes_for_no_other_column` |
+| Movements of one token count all unexplained events | Fixed | [one-tokens-list-counts-all-events](bugs/one-tokens-list-counts-all-events.md) | `the_warnings_of_pages_of_movements_and_of_wallets_add_up` |
+
+Leads with no test, all of them errors: `k in ((select 1), 5)` and `k = any (values (1), (2))` are syntax errors. `array_agg` fails through `postgres_fdw`.
+A lateral count plus a subquery is refused in DataFusion's words. A disputed block's 409 says "ask later".
+
 ## Admins' changes, tokens, backups and the tip
 
 | Bug | Outcome | Journal | Test |

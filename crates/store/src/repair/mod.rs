@@ -126,7 +126,7 @@ async fn add_copies(
                 ((copy.file, target.clone()), FileCopy { node: target.clone(), incarnation, name: copy.name })
             })),
             Err(error) => {
-                tracing::warn!(%target, error, "cannot add copies");
+                tracing::warn!(store = %target, error, "cannot add copies");
                 failed.lock().insert(target);
             }
         }

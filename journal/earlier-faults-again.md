@@ -1,0 +1,46 @@
+# Trying every earlier fault on the cluster with an archive
+
+A redesign can undo a fix. So an independent test, run by a model, ran all 147 outside scripts that had shown a fault of 0.3.0 or 0.4.0, and a load with a
+checker that shares no code with ours. Reading why each script passed mattered as much as its verdict: three passed for a wrong reason.
+
+## The scripts
+
+At 67ab4725, 141 of the 147 scripts kept their promise as they were, none showed its fault, and six could not be set up. Those six were adapted, and so were three that had come to pass for a wrong reason.
+
+| Script | Why the original is of no use | What the copy does |
+|---|---|---|
+| conflict-listing-hides-differences | It waits for a conflict, and four older disks now catch up from the archive | It demands right answers from those four, and then from all five. Then the archive goes back with them, which still makes a conflict. The listings must name both differences, and the kept ledger must be whole. |
+| older-ledger-deletes-kept-log | The same | It demands that the four catch up, and that the query log has every entry and names no loss |
+| second-address-is-never-tried, slow-name-lookup-cuts-node-off, wrong-host-keeps-both-log-copies | `init` needs an archive for nodes that are not on loopback | Their set-up passes `--archive`. Nothing else differs. |
+| http2-refuses-urls-over-16-kib | Its change names no revision, and gets 428 | It names one |
+| killed-restore-passes-for-whole | It deletes the archive with the old cluster, so `restore` refuses, and it passes on a cluster that does not exist | It keeps the archive, and demands all 60 entries after the second `restore` |
+| cursor-joins-other-version-after-restore | A restore no longer loses the version, so no number is given twice | It demands that the pages join after such a restore. Then it restores with `--accept-loss`, and makes the original check. |
+| average-balance-passes-watermark | Its queries are now refused at any W, so it would pass if they could never be answered | It also asks each with the period's end as a limit. That must be refused before the end, and give the right figure after it. |
+
+These pass by a refusal or a warning, as their authors allowed:
+
+| Script | What happens |
+|---|---|
+| file-slips-are-certified | All three files are refused |
+| multi-token-assets-are-omitted | The books agree and `reconcile` exits 0, with a warning of one event that is in no balance |
+| books-claim-foreign-wallets | The stranger's wallet is a break. Two funds that each book all of one wallet agree, exit 0, with a remark that names it. |
+| fdw-condition-has-two-meanings | The address in capitals is refused. The other two conditions give the same rows either way. |
+| delayed-import-undoes-correction | The late import gets 503 from the command line and 428 from plain HTTP |
+| acknowledged-abi-is-dropped, damaged-backup-restores-wrong, last-member-can-be-removed, stale-founder-undoes-restore, appended-config-key-becomes-a-voter | The bad input is refused, with a message that names the real reason |
+
+The other scripts of `open` got right answers. Two stress scripts say little on a loaded machine, and 0.4.0 gave like figures on it: both statements of
+movements-exhaust-memory timed out, and slow-stores-are-asked-for-whole-pages had 3 of 150 new funds answered (0.4.0: 4).
+
+## The recorded load
+
+Nine runs on the release build of 67ab4725 had 3, 4, 5, 7 and 11 nodes, 151,243 requests and 282 faults of 28 kinds in 31 minutes. Three kinds are new: every free node's disk goes back, a zone is
+wiped, and the archive is away. The archive's disk also loses power when all nodes do. Eight runs ended with a restore from a backup taken in their first seconds, and one with disputed checkpoints.
+No answer differed from the chain, W never went back, no acknowledged change was lost, and no answered question was missing from the log outside a named loss. The checker caught all 21 ways of spoiling a record.
+
+| What the checker first flagged | Why it is right | What was changed |
+|---|---|---|
+| One funds version with two digests | A limited analyst's digest is of the funds that they may see | Digests are compared among users with the same limit |
+| Too many unexplained events | ERC-1155 events now make a contract a token | The checker's own rule follows docs/holdings.md |
+| An answer whose entry has no bound | Every disk went back between its two lines, inside a named loss | Excused only there. A loss now excuses only the entries of the node that it names. |
+| A loss after a restore | It covers the seconds between the last backup and the end of every node | Excused only there. Any other lasting loss is a failure, unless two or more disks went back at once. |
+| Books of 2441875504485920 against …919, and a row that ends `1,416`, were refused | Both are the documented stricter reading of files | The load gives `exact_digits`, and quotes such blocks |
