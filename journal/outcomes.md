@@ -15,7 +15,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | A restore on a slow clock gives a version's number again | Fixed, with the archive | [record](record.md) | `a_restore_from_the_record_keeps_every_version_and_skips_none_whatever_its_clock_says` |
 | restore-lowers-w | Fixed, if there is an archive to restore from | [restore-lowers-w](bugs/restore-lowers-w.md) | `a_restore_loses_nothing_that_came_after_the_backup`, `a_restored_cluster_shows_no_lower_w_than_the_old_one_whatever_its_source_says` |
 | command-acknowledges-an-unrecorded-change | Fixed before any release had it | [command-acknowledges-an-unrecorded-change](bugs/command-acknowledges-an-unrecorded-change.md) | `w_and_changes_wait_for_an_archive_that_is_gone_and_status_says_so` |
-| voters-ignore-zones | Fixed. A cluster of 0.4.0 whose ledger nodes are in two zones needs one edit, which status names | [voters-ignore-zones](bugs/voters-ignore-zones.md) | `the_ledger_role_goes_round_the_zones`, `a_zone_that_was_given_three_votes_hands_enough_over_to_be_lost` |
+| voters-ignore-zones | Fixed. A cluster of 0.4.0 whose ledger nodes are in two zones needs one edit, which status names | [voters-ignore-zones](bugs/voters-ignore-zones.md) | `the_ledger_role_goes_round_the_zones_in_whatever_order_the_nodes_are_listed`, `a_zone_that_was_given_three_votes_hands_enough_over_to_be_lost` |
 | restart-in-zone-outage-stops-all | Fixed | [voters-ignore-zones](bugs/voters-ignore-zones.md) | `a_standby_fills_in_for_a_lost_zone_and_the_next_zone_may_go_once_that_is_back` |
 | zone-repair-fills-the-disks | Fixed | [zone-repair-fills-the-disks](bugs/zone-repair-fills-the-disks.md) | `repair_after_a_zones_loss_leaves_room_for_the_tip_and_goes_on_when_there_is_more` |
 | copies-in-one-zone | Fixed | [copies-in-one-zone](bugs/copies-in-one-zone.md) | `a_commit_needs_copies_in_two_zones_even_while_two_copies_do` |
