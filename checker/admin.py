@@ -79,7 +79,9 @@ class Admin(Visitor):
         for wallet in self.random.choices(wallets, k=self.random.randint(1, 8)):
             start = self.random.choice([0, self.block(), self.shared.watermark + self.random.randrange(200)])
             end = self.random.choice(["", start + 1, start + 1 + self.block()])
-            rows.append(f"{wallet},{start},{end}")
+            # Unquoted, `1,688` could be one number, and is refused.
+            could_be_one = 0 < start < 1000 and len(str(end)) == 3
+            rows.append(f'{wallet},"{start}",{end}' if could_be_one else f"{wallet},{start},{end}")
         return rows
 
     def add_abi(self) -> None:

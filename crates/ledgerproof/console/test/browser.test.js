@@ -129,7 +129,13 @@ test("a gap whose report was replaced is still shown as open", async () => {
 
 test("a fork is listed with the blocks that it orphaned", async () => {
   await user.sees("No stored block has been orphaned.");
-  const { block } = await demo.control("fork", { depth: 30 });
+  // A doomed branch lasts four seconds. On a busy machine the cluster may store none of it, and so orphan nothing.
+  let block = 0;
+  await until("a doomed branch has been stored", async () => {
+    ({ block } = await demo.control("fork", { depth: 30 }));
+    await until("the fork is settled", async () => (await demo.api("watermark")).block > block + 30);
+    return (await demo.api("console/chain")).forks.length > 0;
+  });
   await user.sees(`${block.toLocaleString("en-GB")} – `);
   const [depth] = await user.column(2);
   assert.ok(Number(depth) >= 1 && Number(depth) <= 30, depth);
