@@ -7,6 +7,7 @@ use crate::Loss;
 use crate::account::Accounts;
 use crate::legacy::Migration;
 use crate::piece::{Content, Extent, Piece};
+use crate::spool::LastRound;
 use anyhow::{Result, bail};
 use archive::{Appended, Archive, Error, Position};
 use jiff::{SignedDuration, Timestamp};
@@ -145,6 +146,29 @@ impl Head {
 
     pub async fn is_newest(&self, archive: &Archive) -> Result<bool> {
         Ok(Self::last_number(archive).await? == self.number())
+    }
+
+    /// Whether `remembered` is no round of this log. An archive that went back gives its number to another round.
+    pub async fn lacks(&self, archive: &Archive, remembered: LastRound) -> Result<bool> {
+        if remembered.number >= self.round.number {
+            let is_another = remembered.number == self.round.number && remembered.time != self.round.time;
+            return Ok(is_another || remembered.number > self.number());
+        }
+        // A damaged round is named as a loss by whoever reads it.
+        Ok(Round::read(archive, remembered.number).await?.is_some_and(|(round, _)| round.time != remembered.time))
+    }
+
+    /// The time from which entries may have gone with `lost`. This log's rounds from before it are its ancestors.
+    pub async fn whole_before(&self, archive: &Archive, lost: LastRound) -> Result<Option<Timestamp>> {
+        let (mut ancestor, mut end) = (Round::default(), lost.number.min(self.round.number + 1));
+        while ancestor.number + 1 < end {
+            let middle = ancestor.number.midpoint(end);
+            match Round::read(archive, middle).await? {
+                Some((round, _)) if round.time <= lost.time => ancestor = round,
+                _ => end = middle,
+            }
+        }
+        Ok(ancestor.whole_until())
     }
 
     pub fn successor(&self, pieces: Vec<Piece>, books: Books, time: Timestamp) -> Round {

@@ -51,7 +51,7 @@ impl From<io::Error> for Refusal {
 }
 
 /// The newest round that has listed a spool.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LastRound {
     pub number: u64,
     pub time: Timestamp,

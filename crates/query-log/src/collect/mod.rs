@@ -116,7 +116,7 @@ impl QueryLog {
         let now = self.links.clock.now();
         if let Err(error) = &head {
             // Without marks, the streams of two silent nodes may be unknown.
-            let last = pass.survey.last_round().filter(|_| pass.survey.silent < 2);
+            let last = pass.survey.last_rounds().pop_last().filter(|_| pass.survey.silent < 2);
             pass.books.losses.retain(|loss| loss.error != GONE_BACK);
             let until = last.map_or(now, |round| round.time);
             pass.books.losses.insert(Loss { since: None, until, node: None, error: error.clone() });
@@ -144,11 +144,14 @@ impl<'a> Pass<'a> {
         for (&stream, mark) in &streams {
             mark.iter().for_each(|mark| books.accounts.note(stream, mark.clone(), now));
         }
-        if let Some(last) = survey.last_round().filter(|last| last.number > head.number())
-            && !books.losses.iter().any(|loss| loss.error == GONE_BACK && loss.until >= last.time)
-        {
-            let since = head.round.whole_until();
-            books.losses.insert(Loss { since, until: last.time, node: None, error: GONE_BACK.into() });
+        for last in survey.last_rounds().into_iter().rev() {
+            if head.lacks(&log.links.archive, last).await? {
+                let since = head.whole_before(&log.links.archive, last).await?;
+                let is_named = |loss: &Loss| loss.error == GONE_BACK && loss.since <= since && loss.until >= last.time;
+                if !books.losses.iter().any(is_named) {
+                    books.losses.insert(Loss { since, until: last.time, node: None, error: GONE_BACK.into() });
+                }
+            }
         }
         let all = BTreeSet::from_iter(streams.into_keys().chain(books.accounts.open.keys().copied()));
         let (spent, failed) = Default::default();

@@ -105,9 +105,9 @@ impl Survey {
         }
     }
 
-    /// The newest that any spool remembers.
-    pub fn last_round(&self) -> Option<LastRound> {
-        self.listings.values().filter_map(|listing| listing.last_round).max_by_key(|round| round.number)
+    /// Those that the spools remember.
+    pub fn last_rounds(&self) -> BTreeSet<LastRound> {
+        self.listings.values().filter_map(|listing| listing.last_round).collect()
     }
 
     /// Whether earlier rounds have read spools, and most nodes answer, and none has one of those spools.

@@ -1,6 +1,6 @@
 //! An archive that is slow, gone, damaged or rolled back, and what it is asked to keep.
 
-use crate::rig::{Cluster, HELD_BYTES, KEEP, ROUNDS, WIPE, covers, eventually, noise, of};
+use crate::rig::{BACK_TO_IMAGE, Cluster, HELD_BYTES, KEEP, ROUNDS, WIPE, covers, eventually, noise, of};
 use anyhow::Result;
 use archive::Fault;
 use jiff::Timestamp;
@@ -118,6 +118,40 @@ async fn an_archive_that_goes_back_is_noticed_for_good() -> Result<()> {
     for _ in 0..2 {
         assert_eq!(cluster.summary().await?, of(&["kept", "later"], &["any"]));
         assert!(covers(&cluster.losses().await?[0], asked));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_goes_back_is_noticed_after_it_has_used_the_lost_numbers_again() -> Result<()> {
+    for later in 0..5 {
+        let mut cluster = Cluster::new().await?;
+        let ask_and_archive = async |cluster: &Cluster, question| {
+            cluster.ask(0, question).await?;
+            cluster.reader().collect().await?;
+            eventually("no marks", async || cluster.marks().await.is_empty()).await;
+            anyhow::Ok(())
+        };
+        ask_and_archive(&cluster, "kept").await?;
+        cluster.take_images(0..4)?;
+        let (image, asked) = (cluster.archive.image(), Timestamp::now());
+        for _ in 0..2 {
+            ask_and_archive(&cluster, "gone").await?;
+        }
+        // Only the node that is away remembers.
+        cluster.stop(4).await;
+        cluster.mark_down(4)?;
+        cluster.restart(0..4, BACK_TO_IMAGE).await?;
+        cluster.archive.roll_back(&image);
+        for _ in 0..later {
+            ask_and_archive(&cluster, "later").await?;
+        }
+        cluster.start(4).await?;
+        for _ in 0..2 {
+            assert_eq!(cluster.summary().await?, of(&[vec!["kept"], vec!["later"; later]].concat(), &["any"]));
+            let loss = &cluster.losses().await?[0];
+            assert!(covers(loss, asked) && loss.since.is_some(), "{loss:?}");
+        }
     }
     Ok(())
 }
