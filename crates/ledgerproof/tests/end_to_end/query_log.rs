@@ -94,16 +94,19 @@ async fn a_refusal_by_any_check_leaves_one_entry_with_its_reason() -> Result<()>
         (ana, "/v1/holdings?fund=fund-0001&block=5", "", "ana"),
         (ana, "/v1/holdings?fund=fund-0001&after=5", "", "ana"),
         (ana, "POST /v1/sql", r#"{"sql": "SELECT 1", "at": "yesterday"}"#, "ana"),
+        (ana, "POST /v1/sql", r#"{"sql": "SELECT 2", "at": "#, "ana"),
         (ana, "/v1/backup", "", "ana"),
         (ana, "PUT /v1/users/ana", r#"{"role": "admin"}"#, "ana"),
         (admin, "POST /v1/funds", "fund,wallet\nclient,0x12\n", "admin"),
         (admin, "DELETE /v1/nodes/n9", "", "admin"),
     ] {
-        let mut reply = String::new();
+        // A statement that could be read names its entry.
+        let fields = serde_json::from_str::<Value>(body).unwrap_or_default();
+        let (name, mut reply) = (fields["sql"].as_str().unwrap_or(request), String::new());
         send(&world, token, request, body).await?.read_to_string(&mut reply).await?;
         let (head, body) = reply.split_once("\r\n\r\n").context("a reply")?;
         assert!(head.starts_with("HTTP/1.1 4"), "{reply}");
-        let (entry, refusal) = (only_entry(&world, request).await?, serde_json::from_str::<Value>(body)?);
+        let (entry, refusal) = (only_entry(&world, name).await?, serde_json::from_str::<Value>(body)?);
         assert_eq!((&entry["user"], &entry["error"]), (&json!(user), &refusal["error"]["message"]));
     }
     Ok(())

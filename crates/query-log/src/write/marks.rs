@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-/// How long the first answer after a quiet spell waits for its mark. An archive that takes longer is late.
+/// How long a stream's first answers wait for its mark. An archive that takes longer is late.
 const PATIENCE: Duration = Duration::from_millis(250);
 
 /// A stream is marked again after this time for each node, so a busy cluster of any size writes four marks a second.

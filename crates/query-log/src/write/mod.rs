@@ -28,8 +28,8 @@ enum Message {
     Seal(oneshot::Sender<Report>),
 }
 
-/// Told that a line counts, and of the stream whose first mark it should wait for, if any.
-type Waiter = oneshot::Sender<Result<Option<StreamId>>>;
+/// Told that a line counts, and in which stream.
+type Waiter = oneshot::Sender<Result<StreamId>>;
 
 /// What a writer says when it has sealed its streams.
 #[derive(Serialize, Deserialize)]
@@ -58,13 +58,12 @@ impl Writer {
         self.queue.send(Message::Line(line, None)).ok();
     }
 
-    /// Returns once `line` counts.
+    /// Returns once `line` counts, and its stream is known beyond its holders or the archive is late.
     pub async fn write(&self, line: Bytes) -> Result<()> {
         let (waiter, counted) = oneshot::channel();
         self.queue.send(Message::Line(line, Some(waiter))).ok();
-        if let Some(stream) = counted.await.context("the node is stopping")?? {
-            self.marks.await_announcement(stream).await;
-        }
+        let stream = counted.await.context("the node is stopping")??;
+        self.marks.await_announcement(stream).await;
         Ok(())
     }
 

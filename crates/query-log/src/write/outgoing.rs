@@ -15,8 +15,6 @@ pub(super) struct Outgoing {
     pub id: StreamId,
     pub opened: Instant,
     pub mark: Mark,
-    /// Whether it follows a quiet spell, so that its first answers wait for its mark.
-    pub awaits_mark: bool,
     pub links: Vec<Link>,
     pub length: u64,
     /// The lines that some holder lacks, each with its offset.
@@ -44,14 +42,13 @@ pub(super) struct Sent {
 }
 
 impl Outgoing {
-    pub fn new(id: StreamId, header: Header, awaits_mark: bool) -> Self {
+    pub fn new(id: StreamId, header: Header) -> Self {
         let (first, links) = (Bytes::from(line::encode(&header)), vec![Link::default(); header.holders.len()]);
         let (length, mark) = (first.len() as u64, Mark::new(header));
         Self {
             id,
             opened: Instant::now(),
             mark,
-            awaits_mark,
             links,
             length,
             unsent: [(0, first)].into(),

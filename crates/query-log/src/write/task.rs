@@ -143,7 +143,7 @@ impl Task {
     /// Starts a stream with the pending lines.
     fn open(&mut self, holders: Vec<Holder>) {
         let header = Header { node: self.links.name().clone(), opened: self.links.clock.now(), holders };
-        let mut stream = Outgoing::new(self.next_stream, header, self.is_quiet());
+        let mut stream = Outgoing::new(self.next_stream, header);
         self.next_stream.number += 1;
         self.pending.iter().for_each(|line| stream.push(line.serial, line.bytes.clone()));
         stream.sync();
@@ -189,7 +189,7 @@ impl Task {
         let last = stream.note_reply(nth, failure.map(|why| format!("{node}: {why}")));
         self.marks.update(id, &stream.mark, !has_failed);
         while let Some(line) = self.pending.pop_front_if(|line| Some(line.serial) <= last) {
-            line.waiter.map(|waiter| waiter.send(Ok(stream.awaits_mark.then_some(id))));
+            line.waiter.map(|waiter| waiter.send(Ok(id)));
         }
         if is_current && is_sealed {
             self.replace_current(self.choose());

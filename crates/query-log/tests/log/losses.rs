@@ -57,6 +57,24 @@ async fn the_first_answer_after_a_quiet_spell_waits_for_its_mark() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stream_that_replaces_another_waits_for_its_mark_too() -> Result<()> {
+    for follows_round in [false, true] {
+        // From the start, since a busy machine may make an earlier mark late, and then nothing waits again.
+        let (cluster, began) = (Cluster::new().await?, std::time::Instant::now());
+        if follows_round {
+            cluster.ask(0, "earlier").await?;
+            cluster.reader().collect().await?;
+        } else {
+            cluster.cut(0, &[1, 2]);
+        }
+        cluster.archive.set(archive::Fault::Slow(std::time::Duration::from_secs(3600)));
+        cluster.ask(0, "in another stream").await?;
+        assert!(began.elapsed().as_millis() >= 250);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_lost_disks_are_no_loss_if_the_writer_or_its_last_mark_shows_that_the_third_has_all() -> Result<()> {
     let mut cluster = Cluster::new().await?;
     cluster.ask_and_mark(0, "its writer runs").await?;
