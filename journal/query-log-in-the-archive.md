@@ -1,6 +1,6 @@
 # The query log in the archive
 
-This replaces the design in [query-log.md](query-log.md).
+This replaces the design in [query-log.md](query-log.md). One choice is reversed: [every stream now waits for its first mark](bugs/replacing-stream-does-not-wait-for-its-mark.md), under load too.
 
 **Problem.** Two independent scripts broke the log of 0.4.0. With nine nodes named after their zones, the loss of one zone
 [lost 100 of 900 answered questions](bugs/lost-zone-loses-logged-questions.md). A question whose node was killed
