@@ -26,6 +26,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | old-backup-ignores-take-over | Fixed | [old-backup-ignores-take-over](bugs/old-backup-ignores-take-over.md) | `a_backup_that_names_no_archive_cannot_take_over` |
 | A member that cannot reach the archive gives up the only log with a change | Fixed | [the entry](bugs/member-without-the-archive-gives-up-its-log.md) | `a_member_that_remembers_more_keeps_its_log_until_it_reaches_the_archive` |
 | The leader reads a large import again each second | Fixed | [the entry](bugs/scrub-rereads-a-large-import.md) | `the_leader_does_not_read_a_large_entry_again_each_second` |
+| A damaged last entry that no log knows of needs an operator | Stays, since mending it unasked can lose a change that was shown | [record](record.md#a-damaged-entry-that-no-log-knows-of) | `a_damaged_entry_after_an_open_cut_waits_for_an_operator_since_it_may_hold_more` |
 | A test of repair failed on a busy machine | Fixed in the test | [the entry](bugs/repair-test-expects-the-first-choice.md) | `a_node_that_stays_down_is_replaced_in_its_zone_and_its_return_leaves_no_surplus` |
 
 ### The query log
@@ -40,6 +41,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | slow-round-is-made-by-every-node | Fixed for rounds of up to 15 s | [slow-round-is-made-by-every-node](bugs/slow-round-is-made-by-every-node.md) | `a_slow_round_is_made_once_however_many_nodes_are_due_or_asked` |
 | older-disks-without-the-archive | Named as a loss if another node keeps its disk | [older-disks-without-the-archive](bugs/older-disks-without-the-archive.md) | `other_nodes_show_that_all_holders_went_back_while_the_archive_was_out_of_reach` |
 | An archive that went back and grew again hid a loss in the query log | Fixed before any release had it | [regrown-archive-hides-lost-rounds](bugs/regrown-archive-hides-lost-rounds.md) | `an_archive_that_goes_back_is_noticed_after_it_has_used_the_lost_numbers_again` |
+| replacing-stream-does-not-wait-for-its-mark | Fixed, while the archive takes a mark within 0.25 s | [replacing-stream-does-not-wait-for-its-mark](bugs/replacing-stream-does-not-wait-for-its-mark.md) | `a_stream_that_replaces_another_waits_for_its_mark_too`, `two_silent_holders_are_named_until_one_returns` |
+| test-seeks-a-refusal-under-its-path | The test was wrong, and is corrected | [test-seeks-a-refusal-under-its-path](bugs/test-seeks-a-refusal-under-its-path.md) | `a_refusal_by_any_check_leaves_one_entry_with_its_reason` |
 
 ### SQL and gaps
 
