@@ -31,6 +31,9 @@ These pass by a refusal or a warning, as their authors allowed:
 The other scripts of `open` got right answers. Two stress scripts say little on a loaded machine, and 0.4.0 gave like figures on it: both statements of
 movements-exhaust-memory timed out, and slow-stores-are-asked-for-whole-pages had 3 of 150 new funds answered (0.4.0: 4).
 
+The adapted conflict-listing-hides-differences could not be set up in 2 of 12 runs: a node answered rightly, but was not ready until the fifth store returned.
+The likely cause is that `Refill::end_if_repaired` waits for a file that only that store has. It is open, and has no test.
+
 ## The recorded load
 
 Nine runs on the release build of 67ab4725 had 3, 4, 5, 7 and 11 nodes, 151,243 requests and 282 faults of 28 kinds in 31 minutes. Three kinds are new: every free node's disk goes back, a zone is

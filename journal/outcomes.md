@@ -43,6 +43,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | An archive that went back and grew again hid a loss in the query log | Fixed before any release had it | [regrown-archive-hides-lost-rounds](bugs/regrown-archive-hides-lost-rounds.md) | `an_archive_that_goes_back_is_noticed_after_it_has_used_the_lost_numbers_again` |
 | replacing-stream-does-not-wait-for-its-mark | Fixed, while the archive takes a mark within 0.25 s | [replacing-stream-does-not-wait-for-its-mark](bugs/replacing-stream-does-not-wait-for-its-mark.md) | `a_stream_that_replaces_another_waits_for_its_mark_too`, `two_silent_holders_are_named_until_one_returns` |
 | test-seeks-a-refusal-under-its-path | The test was wrong, and is corrected | [test-seeks-a-refusal-under-its-path](bugs/test-seeks-a-refusal-under-its-path.md) | `a_refusal_by_any_check_leaves_one_entry_with_its_reason` |
+| staggered-new-disks-name-no-loss | Fixed | [the entry](bugs/staggered-new-disks-name-no-loss.md) | `emptied_disks_name_that_time_even_if_a_minority_of_them_starts_first` |
 
 ### SQL and gaps
 

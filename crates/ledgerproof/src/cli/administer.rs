@@ -49,7 +49,7 @@ pub enum Administer {
     },
     /// Reads every copy and recomputes every record from it, and exits 1 if anything is wrong
     Check,
-    /// Saves what the chain cannot give again: registries, users, keys, the query log and W
+    /// Saves the registries, users, keys and W, and the archive's place and keys. The query log stays in the archive
     Backup {
         /// The file holds the signing key, so keep it secret
         #[arg(long)]

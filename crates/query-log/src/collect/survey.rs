@@ -110,12 +110,14 @@ impl Survey {
         self.listings.values().filter_map(|listing| listing.last_round).collect()
     }
 
-    /// Whether earlier rounds have read spools, and most nodes answer, and none has one of those spools.
+    /// Whether earlier rounds have read spools, and no node that answers has one of those.
+    ///
+    /// Silent nodes cannot be waited for, since no disk looks new after this round.
     pub fn finds_only_new_disks(&self, accounts: &Accounts) -> bool {
         // A spool that has not been told of its first round still has that round's copies.
         let is_new =
             |it: &Listing| it.last_round.is_none() && !it.copies.keys().any(|id| accounts.open.contains_key(id));
-        accounts.has_had_any() && self.listings.len() > self.silent && self.listings.values().all(is_new)
+        accounts.has_had_any() && !self.listings.is_empty() && self.listings.values().all(is_new)
     }
 
     pub fn migrating(&self) -> Vec<NodeName> {

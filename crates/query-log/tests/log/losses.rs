@@ -25,7 +25,13 @@ async fn any_one_disk_may_be_lost_or_go_back_while_every_node_restarts() -> Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_back() -> Result<()> {
-    for (fault, nodes, has_stream_begun) in [(WIPE, 4, false), (BACK_TO_IMAGE, 5, false), (BACK_TO_IMAGE, 5, true)] {
+    let cases: [(_, _, _, &[_]); _] = [
+        (WIPE, 4, false, &["n0"]),
+        (WIPE, 5, false, &["any", "n0"]),
+        (BACK_TO_IMAGE, 5, false, &["n0"]),
+        (BACK_TO_IMAGE, 5, true, &["n0"]),
+    ];
+    for (fault, nodes, has_stream_begun, named) in cases {
         let mut cluster = Cluster::new().await?;
         cluster.ask_and_mark(0, "earlier").await?;
         if !has_stream_begun {
@@ -35,9 +41,10 @@ async fn an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_b
         let asked = Timestamp::now();
         cluster.ask_and_mark(0, "gone").await?;
         cluster.restart(0..nodes, fault).await?;
-        assert_eq!(cluster.summary().await?, of(&["earlier"], &["n0"]));
+        assert_eq!(cluster.summary().await?, of(&["earlier"], named));
         let losses = cluster.losses().await?;
-        assert!(covers(&losses[0], asked) && losses[0].error.contains("lost their disks"), "{losses:?}");
+        let own = losses.iter().find(|loss| loss.node.is_some()).expect("the summary has it");
+        assert!(covers(own, asked) && own.error.contains("lost their disks"), "{losses:?}");
 
         cluster.ask(0, "later").await?;
         cluster.restart(0..5, KEEP).await?;

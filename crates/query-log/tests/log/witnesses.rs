@@ -91,6 +91,28 @@ async fn known_issue_every_disk_goes_back_while_the_archive_is_out_of_reach() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn emptied_disks_name_that_time_even_if_a_minority_of_them_starts_first() -> Result<()> {
+    let (asked, mut cluster) = (Timestamp::now(), Cluster::new().await?);
+    cluster.ask(0, "archived").await?;
+    cluster.reader().collect().await?;
+    cluster.nodes.values().for_each(|node| node.archive.set(Fault::Gone));
+    cluster.ask(0, "gone").await?;
+    for nth in 0..5 {
+        cluster.stop(nth).await;
+        WIPE(cluster.spool(nth))?;
+    }
+    for stage in [0..2, 2..5] {
+        for nth in stage {
+            cluster.start(nth).await?;
+        }
+        cluster.reader().collect().await?;
+    }
+    let losses = cluster.losses().await?;
+    assert!(losses.iter().any(|loss| covers(loss, asked)), "{losses:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_time_since_the_last_round_is_named_once_if_every_disk_is_emptied() -> Result<()> {
     let asked = Timestamp::now();
     let mut cluster = lose_all_while_cut_off(WIPE).await?;
