@@ -24,3 +24,17 @@ The look before each write could be dropped, or made beside the write. It is kep
 By the code's intervals, each voter looks for a new entry four times a second, and looks at the marker and the roll call once. A look that finds nothing also reads the marker. That is
 about 11 reads a second for each voter, or 140 million a month for five: $57 at S3's list price of $0.40 a million. Half of those are of the marker. A bucket cannot be unmounted, so
 they could be made far less often there. That was not done.
+
+## Backfill, with release builds
+
+`harness backfill --events 50000000`, 0.4.0 and this version in turn, with a new seed for each pair. One long fault scenario ran on the same 32 cores, so the pairs are noisy.
+
+| Version | Thousand events per CPU-second | Million events a second |
+|---|---|---|
+| 0.4.0 | 1,054, 837, 833, 851, 819 | 7.7, 5.7, 6.0, 5.9, 5.0 |
+| With the record, in a folder | 857, 768, 893, 809, 779 | 6.8, 5.9, 6.9, 5.7, 5.5 |
+
+The medians differ by 3% in CPU, which is within the noise, though four pairs of five favour 0.4.0. The new version also has DataFusion 56 and more token events.
+
+**Two earlier runs of this version ended with no result, and I had filtered their error away.** The same seeds then passed, and so did every further run, some beside a busy disk.
+The cause is unknown.

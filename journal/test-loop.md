@@ -1,0 +1,32 @@
+# A quicker loop of edits and tests
+
+**The problem.** After a full build, `cargo test -p query` built 130 libraries again, since Cargo chooses features by the packages that are asked for. Six test
+programs took 281 s in turn and 62 s together. `.ci/run` took 27 minutes, with every stage in turn.
+
+## One build of the libraries
+
+| Option | Result |
+|---|---|
+| Always build the whole workspace, and filter by name | No new parts, but one edit then builds every test program |
+| `cargo hakari` as it comes, with its crate as a dependency of all | It put tokio's `test-util` in the release, whose clock then has a test's checks. I saw it in the generated file, and did not measure it |
+| The same crate as a dev-dependency only | Chosen. No library is built twice for `cargo test -p` or `cargo clippy -p --all-targets`, and a release is untouched |
+
+The price is that a plain `cargo build` has other features than the tests. `cargo programs` asks for an empty example beside the binaries, which makes Cargo count dev-dependencies.
+
+Our own crates are still the wait. An edit in `ledger` cost 2 to 4 minutes until the end-to-end tests could run, on a machine that eight other builds shared.
+Incremental files took 4 GB for one full build.
+
+## Side by side
+
+| Option | Result |
+|---|---|
+| nextest | Not tried. It runs each test in a process, so the SQL, segment and evidence suites would make their shared chains again for each, and the end-to-end tests' semaphore would be lost. A fresh machine would have to install it |
+| `./run-tests`: `cargo test` for each program, one for every six cores | Chosen. 292 s for everything on 32 cores, beside other stages. On two cores it is one at a time, as before |
+
+Programs side by side made an old race likely: each harness drew a random port and counted up, so it could take the port of another's stopped node. A harness now
+claims a hundred ports by listening on the first.
+
+`.ci/run` installs, builds and lints at once, and then overlaps its tests. With the libraries already built it took 643 s, while 20 long fault scenarios ran beside it.
+
+Running so much at once is a test of its own. At a load of 250, the first such run had six failures. One was a real loss in the query log, three were tests that
+had not met a new rule, and two rested on timing.
