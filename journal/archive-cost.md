@@ -36,5 +36,5 @@ they could be made far less often there. That was not done.
 
 The medians differ by 3% in CPU, which is within the noise, though four pairs of five favour 0.4.0. The new version also has DataFusion 56 and more token events.
 
-**Two earlier runs of this version ended with no result, and I had filtered their error away.** The same seeds then passed, and so did every further run, some beside a busy disk.
-The cause is unknown.
+Two earlier runs of this version gave no result, and my filter had hidden why. I suspected a slow sync in the archive, and tried 45 more runs, some beside a busy disk.
+None failed. The files' times then showed that the build had not finished, so there was no program to run.
