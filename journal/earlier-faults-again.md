@@ -34,6 +34,9 @@ movements-exhaust-memory timed out, and slow-stores-are-asked-for-whole-pages ha
 The adapted conflict-listing-hides-differences could not be set up in 2 of 12 runs: a node answered rightly, but was not ready until the fifth store returned.
 The likely cause is that `Refill::end_if_repaired` waits for a file that only that store has. It is open, and has no test.
 
+At c91e2c2b, breaks-exhaust-memory could not be set up once, since all six of its reconciliations got 503. In six more runs each, that happened three times
+on 0.4.0 and twice on the new version. So it is an old weakness: they take memory together, and all give up. It is open.
+
 ## The recorded load
 
 Nine runs on the release build of 67ab4725 had 3, 4, 5, 7 and 11 nodes, 151,243 requests and 282 faults of 28 kinds in 31 minutes. Three kinds are new: every free node's disk goes back, a zone is

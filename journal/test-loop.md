@@ -26,7 +26,7 @@ Incremental files took 4 GB for one full build.
 Programs side by side made an old race likely: each harness drew a random port and counted up, so it could take the port of another's stopped node. A harness now
 claims a hundred ports by listening on the first.
 
-`.ci/run` installs, builds and lints at once, and then overlaps its tests. With the libraries already built it took 643 s, while 20 long fault scenarios ran beside it.
+`.ci/run` installs, builds and lints at once, and then overlaps its tests. From an empty build folder it took 720 s, of which 322 were the build, while other tests ran beside it.
 
 Running so much at once is a test of its own. At a load of 250, the first such run had six failures. One was a real loss in the query log, three were tests that
 had not met a new rule, and two rested on timing.
