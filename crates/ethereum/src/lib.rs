@@ -1,0 +1,1 @@
+//! Ethereum's formats, and their verification against a header.
