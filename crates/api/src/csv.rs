@@ -1,7 +1,7 @@
 //! CSV that names its bound and is safe to open in a spreadsheet.
 
-use crate::Stamp;
 use bytes::Bytes;
+use ledger::Stamp;
 use std::borrow::Cow;
 
 /// Where a spreadsheet may start a new cell or row, whatever the file's own delimiter is.

@@ -18,8 +18,8 @@ pub struct Narrowed {
 
 impl Narrowed {
     /// `None` for the whole list.
-    pub fn by(cursor: &holdings::Cursor) -> Option<Self> {
-        Some(Self { token: cursor.token, from_block: cursor.period_start }).filter(|it| *it != Self::default())
+    pub fn to(token: Option<Address>, from_block: Height) -> Option<Self> {
+        Some(Self { token, from_block }).filter(|it| *it != Self::default())
     }
 
     /// What it adds to the heading of a CSV file.
@@ -49,14 +49,14 @@ impl Rows {
     }
 
     /// The start of a CSV file with these columns, and the bound if `reply` names one.
-    pub fn csv_heading(&self, reply: &Value) -> Result<query::Csv> {
-        let bound = names_bound(reply).then(|| query::Stamp::deserialize(reply)).transpose()?;
+    pub fn csv_heading(&self, reply: &Value) -> Result<crate::Csv> {
+        let bound = names_bound(reply).then(|| ledger::Stamp::deserialize(reply)).transpose()?;
         let narrowed = Option::<Narrowed>::deserialize(&reply["narrowed"])?.unwrap_or_default();
-        Ok(query::Csv::narrowed(&self.columns, bound, &narrowed.in_heading()))
+        Ok(crate::Csv::narrowed(&self.columns, bound, &narrowed.in_heading()))
     }
 
     /// Returns what the file has gained since it was last added to.
-    pub fn add_to(&self, csv: &mut query::Csv) -> bytes::Bytes {
+    pub fn add_to(&self, csv: &mut crate::Csv) -> bytes::Bytes {
         self.rows.iter().for_each(|row| csv.row(row.iter().map(text)));
         csv.take()
     }

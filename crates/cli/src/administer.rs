@@ -4,8 +4,8 @@ use super::Options;
 use super::client::{Call, read_upload};
 use super::files::upload;
 use super::log;
-use crate::rows::Rows;
 use anyhow::Result;
+use api::rows::Rows;
 use reqwest::Method;
 use serde_json::{Value, json};
 use std::io::Write;
@@ -219,7 +219,7 @@ impl Administer {
             }
             A::Users(Users::List) => (Call::get("users"), List("users", "name role funds")),
             A::Users(Users::Add { name, role, funds }) => {
-                let token = crate::setup::new_token();
+                let token = setup::new_token();
                 let mut user = json!({"role": role, "token": token});
                 // A null would lift an analyst's limit.
                 funds.iter().for_each(|funds| user["funds"] = json!(funds));

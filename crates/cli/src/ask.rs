@@ -3,10 +3,10 @@
 use super::client::{Call, Client};
 use super::download::download;
 use super::files::BooksOptions;
-use super::print::{Format, PROVISIONAL, READS_PRESENT, bound_note};
+use super::print::{Format, PROVISIONAL, READS_PRESENT, bound_note, table};
 use super::{Options, pages};
-use crate::rows::Rows;
 use anyhow::Result;
+use api::rows::Rows;
 use serde_json::{Value, json, value::RawValue};
 use std::io::Write;
 use std::path::PathBuf;
@@ -235,7 +235,7 @@ fn print_table(answer: &[u8], uncertified: &str) -> Result<()> {
     let Written { columns, rows } = serde_json::from_slice(answer)?;
     let rows = rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect::<Result<_, _>>()?;
     let note = bound_note(&serde_json::from_slice(answer)?, uncertified);
-    Ok(writeln!(std::io::stdout(), "{}{note}", Rows { columns, rows }.table())?)
+    Ok(writeln!(std::io::stdout(), "{}{note}", table(&Rows { columns, rows }))?)
 }
 
 fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {

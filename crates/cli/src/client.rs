@@ -1,7 +1,7 @@
 //! Calls whichever of several nodes can answer.
 
-use crate::http::{LEDGER_REVISION, MAX_BODY_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
 use anyhow::{Result, anyhow, bail, ensure};
+use api::{LEDGER_REVISION, MAX_BODY_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
 use bytes::Bytes;
 use reqwest::header::{HeaderValue, LOCATION, RETRY_AFTER};
 use reqwest::{Certificate, Method, Response, StatusCode, Url, redirect};
@@ -80,7 +80,7 @@ pub fn read_upload(path: &Path) -> Result<Vec<u8>> {
 }
 
 pub fn read_up_to(path: &Path, most: usize) -> Result<Vec<u8>> {
-    let (file, mib) = (crate::setup::read_start(path, most + 1)?, most >> 20);
+    let (file, mib) = (setup::read_start(path, most + 1)?, most >> 20);
     ensure!(file.len() <= most, "{} is too large: a request may have up to {mib} MiB [limit]", path.display());
     Ok(file)
 }
@@ -144,7 +144,7 @@ impl Client {
         });
         let mut http = reqwest::Client::builder().no_proxy().redirect(redirects).connect_timeout(PROBE_TIMEOUT);
         http = http.dns_resolver(Arc::new(ingest::Resolver));
-        for certificate in Certificate::from_pem_bundle(&ca.map(crate::setup::read).transpose()?.unwrap_or_default())? {
+        for certificate in Certificate::from_pem_bundle(&ca.map(setup::read).transpose()?.unwrap_or_default())? {
             http = http.add_root_certificate(certificate);
         }
         Ok(Self { http: http.build()?, urls, token, advice: None })
@@ -317,10 +317,7 @@ impl Client {
         })?;
         let status = response.status();
         if status.is_success() {
-            crate::setup::note_titles(
-                "the file",
-                response.headers().get(SKIPPED_LINES).and_then(|it| it.to_str().ok()),
-            );
+            setup::note_titles("the file", response.headers().get(SKIPPED_LINES).and_then(|it| it.to_str().ok()));
             response.headers().get(SKIPPED_FUNDS).inspect(|funds| note_skipped_funds(funds));
             return Ok(Reply { client: self, url, response, body });
         }
@@ -386,7 +383,7 @@ fn note_skipped_funds(header: &HeaderValue) {
 }
 
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
-#[path = "../../../net/tests/name_server/mod.rs"]
+#[path = "../../net/tests/name_server/mod.rs"]
 mod name_server;
 
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]

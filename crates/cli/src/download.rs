@@ -1,8 +1,8 @@
 //! Writes out a file as it arrives. One that is cut gives an error, and says so itself in its last line.
 
 use super::client::Reply;
-use crate::http::export::{failure_in, failure_line};
 use anyhow::{Error, Result, anyhow};
+use api::export::{failure_in, failure_line};
 use std::io::Write;
 
 /// Room for the longest error that a node sends.

@@ -4,7 +4,6 @@ use super::Options;
 use super::client::Call;
 use super::files::BooksOptions;
 use super::print::Format;
-use crate::setup::read_start;
 use anyhow::{Context, Result, bail, ensure};
 use corvid::{B256, Height};
 use evidence::{
@@ -12,6 +11,7 @@ use evidence::{
 };
 use reqwest::{Method, Url};
 use serde_json::json;
+use setup::read_start;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -274,7 +274,8 @@ impl Verify {
         let (places, certificates): (Vec<_>, Vec<_>) = certificates.unzip();
         let blocks = certificates.iter().map(|(bound, _)| bound.block + 1).max().unwrap_or(0);
         let bar = indicatif::ProgressBar::new(blocks).with_finish(indicatif::ProgressFinish::AndClear);
-        match evidence::replay(&certificates, url.as_str(), crate::cores(), |done| bar.set_position(done.blocks)).await
+        match evidence::replay(&certificates, url.as_str(), runtime::cores(), |done| bar.set_position(done.blocks))
+            .await
         {
             Ok(replayed) => Ok(places.into_iter().zip(replayed).collect()),
             Err(ReplayError::Rejected(nth, reason)) => Err(Failure::of(&self.files[places[nth]], reason)),

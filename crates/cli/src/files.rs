@@ -1,8 +1,8 @@
 //! Sends a funds, tokens or books file, with what the user says of it.
 
 use super::client::{Call, read_up_to, read_upload};
-use crate::http::{MAX_BODY_BYTES, MAX_BOOKS_BYTES};
 use anyhow::Result;
+use api::{MAX_BODY_BYTES, MAX_BOOKS_BYTES};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use import::{Options, Unit};
 use serde_json::{Value, json};

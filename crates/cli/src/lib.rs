@@ -17,9 +17,9 @@ pub use client::{Call, Client};
 pub use evidence::Evidence;
 pub use status::follow;
 
-use crate::setup::last_demo;
 use anyhow::{Context, Result};
 use print::Format;
+use setup::last_demo;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]

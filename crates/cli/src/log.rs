@@ -2,13 +2,13 @@
 
 use super::client::{Call, Client};
 use super::print::Format;
-use crate::rows::Rows;
-use crate::setup::Backup;
 use anyhow::{Context, Result, ensure};
+use api::rows::Rows;
 use jiff::Timestamp;
 use net::durable::Partial;
 use query_log::{Loss, json};
 use serde_json::{Value, json};
+use setup::Backup;
 use std::fs::File;
 use std::io::{Seek, Write, stdout};
 use std::path::Path;

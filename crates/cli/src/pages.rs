@@ -3,8 +3,8 @@
 use super::client::{Call, Client};
 use super::download::mark_cut;
 use super::print::Format;
-use crate::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use anyhow::{Context, Result};
+use api::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdings::Warnings;
 use reqwest::Method;

@@ -1,7 +1,7 @@
 //! Shows a reply as a table, as JSON or as CSV.
 
-use crate::rows::{Rows, names_bound, text};
 use anyhow::{Result, ensure};
+use api::rows::{Rows, names_bound, text};
 use comfy_table::{CellAlignment, Table, presets};
 use holdings::{Undecoded, Unexplained, Warnings};
 use serde::Deserialize;
@@ -21,25 +21,23 @@ pub enum Format {
     Parquet,
 }
 
-impl Rows {
-    pub fn table(&self) -> Table {
-        let mut table = Table::new();
-        table.load_preset(presets::ASCII_MARKDOWN).set_header(self.columns.iter().map(|column| printable(column)));
-        table.add_rows(self.rows.iter().map(|row| row.iter().map(|value| printable(&text(value)))));
-        for (nth, column) in table.column_iter_mut().enumerate() {
-            if self.rows.iter().all(|row| row[nth].is_null() || is_number(&text(&row[nth]))) {
-                column.set_cell_alignment(CellAlignment::Right);
-            }
+pub fn table(rows: &Rows) -> Table {
+    let mut table = Table::new();
+    table.load_preset(presets::ASCII_MARKDOWN).set_header(rows.columns.iter().map(|column| printable(column)));
+    table.add_rows(rows.rows.iter().map(|row| row.iter().map(|value| printable(&text(value)))));
+    for (nth, column) in table.column_iter_mut().enumerate() {
+        if rows.rows.iter().all(|row| row[nth].is_null() || is_number(&text(&row[nth]))) {
+            column.set_cell_alignment(CellAlignment::Right);
         }
-        table
     }
+    table
 }
 
 impl Format {
     /// Prints `rows`, with the bound if `reply` names one; or, as JSON, all of `reply`.
     pub fn print(self, reply: &Value, rows: &Rows) -> Result<()> {
         match self {
-            Format::Table => Ok(writeln!(stdout(), "{}{}", rows.table(), bound_note(reply, PROVISIONAL))?),
+            Format::Table => Ok(writeln!(stdout(), "{}{}", table(rows), bound_note(reply, PROVISIONAL))?),
             Format::Json => Ok(writeln!(stdout(), "{reply}")?),
             Format::Csv => Ok(stdout().write_all(&rows.add_to(&mut rows.csv_heading(reply)?))?),
             Format::Parquet => self.check_printable(),
@@ -78,7 +76,7 @@ impl Format {
             shared @ Value::Array(all) if !all.is_empty() && self != Format::Json => self.remark(&format!(
                 "Wallets that several funds own at once, and that count in full in each: {}.\n{}",
                 all.len(),
-                Rows::pick(shared, "wallet funds other_funds").table()
+                table(&Rows::pick(shared, "wallet funds other_funds"))
             )),
             _ => Ok(()),
         }
@@ -101,7 +99,7 @@ pub fn bound_note(reply: &Value, uncertified: &str) -> String {
     let [block, hash, time, funds, decoder] =
         ["block", "block_hash", "time", "funds_version", "decoder_version"].map(|field| text(&reply[field]));
     let standing = if reply["certified"] == true { "Certified" } else { uncertified };
-    let pins = query::Stamp::deserialize(reply).map(|stamp| stamp.pins()).unwrap_or_default();
+    let pins = ledger::Stamp::deserialize(reply).map(|stamp| stamp.pins()).unwrap_or_default();
     format!(
         "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}"
     )

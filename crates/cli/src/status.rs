@@ -2,9 +2,9 @@
 
 use super::client::{Call, Client};
 use super::print::Format;
-use crate::http::status::{Status, Watermark};
-use crate::rows::Rows;
 use anyhow::Result;
+use api::rows::Rows;
+use api::status::{Status, Watermark};
 use indicatif::{HumanBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::Value;
 use std::collections::VecDeque;

@@ -57,11 +57,11 @@ impl Corvid {
                 Ok(())
             }
             Corvid::Serve { chain, listen, endpoint, start_time_ms } => {
-                crate::become_server()?;
+                runtime::become_server()?;
                 let simulator = open(&chain.profile, &chain.dir)?.as_endpoint(endpoint);
                 start_time_ms.map_or(Ok(()), |time| simulator.start_at(time))?;
-                crate::block_on(crate::cores(), async {
-                    let listener = crate::node::listen(listen)?;
+                runtime::block_on(runtime::cores(), async {
+                    let listener = runtime::listen(listen)?;
                     let chain = simulator.chain();
                     tracing::info!(address = %listener.local_addr()?, chain_id = chain.id, chain_key = %chain.key, "serving");
                     Ok(simulator.serve(listener).await?)

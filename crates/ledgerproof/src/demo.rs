@@ -1,11 +1,11 @@
 //! `ledgerproof demo`: a simulated chain and a real cluster, as child processes on loopback.
 
-use crate::cli::{Call, Client, follow};
-use crate::setup::archiving::{self, Choice};
-use crate::setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
 use anyhow::{Context, Result, bail, ensure};
+use cli::{Call, Client, follow};
 use corvid::Chain;
 use serde::{Deserialize, Serialize};
+use setup::archiving::{self, Choice};
+use setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -142,7 +142,7 @@ impl Demo {
             port: port + 3 * i - 2,
             zone: None,
             roles: None,
-            workers: Some(crate::cores().div_ceil(nodes.into())),
+            workers: Some(runtime::cores().div_ceil(nodes.into())),
         };
         let sources = vec![format!("http://127.0.0.1:{port}")];
         let nodes = (1..=nodes).map(node).collect();

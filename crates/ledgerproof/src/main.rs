@@ -1,22 +1,10 @@
-//! The node, its HTTP interface and the command line.
+//! The one program: it parses the arguments, and hands over to the server, the command line, the set-up or the demo.
 
-mod abi_repair;
-mod archive_watch;
 mod chain;
-mod cli;
 mod demo;
-mod gauge;
-mod http;
-mod logs;
-mod node;
-mod postgres;
-mod rotation;
-mod rows;
-mod setup;
-mod sql_holdings;
-mod zones;
 
 use clap::{Parser, Subcommand};
+use runtime::{block_on, cores, exit, logs};
 use std::io::Write;
 use std::process::ExitCode;
 
@@ -48,7 +36,7 @@ enum Command {
     #[command(flatten)]
     Administer(cli::Administer),
     /// Runs one node
-    Node(node::Run),
+    Node(server::Run),
     #[command(flatten)]
     Setup(setup::Setup),
     /// Runs or describes the simulated chain
@@ -83,51 +71,4 @@ fn main() {
     };
     std::io::stdout().flush().ok();
     exit(status)
-}
-
-/// Runs no destructor of a C library. Other threads still run, and AWS-LC aborts if they use what its destructors have freed.
-#[allow(unsafe_code)]
-fn exit(status: i32) -> ! {
-    // SAFETY: it has no preconditions.
-    unsafe { nix::libc::_exit(status) }
-}
-
-/// Runs `work` on a new runtime, and abandons whatever it leaves running.
-fn block_on<T>(threads: usize, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let result = runtime.block_on(work);
-    runtime.shutdown_background();
-    result
-}
-
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// A container's first process ignores every signal that it does not ask for. Later threads inherit the mask.
-fn exit_on_signals() -> anyhow::Result<()> {
-    use nix::sys::signal::{SigSet, Signal};
-    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
-    signals.thread_block()?;
-    let wait = move || {
-        if let Ok(signal) = signals.wait() {
-            tracing::info!(%signal, "stopping");
-            logs::flush();
-            exit(128 + signal as i32);
-        }
-    };
-    Ok(net::supervisor::vital_thread("signals", wait)?)
-}
-
-/// Readies a process that serves: signals, its log, and room for many sockets.
-fn become_server() -> anyhow::Result<()> {
-    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
-    const OPEN_FILES: u64 = 65_536;
-    // Freed memory is kept for the next segment, which would otherwise fault it in again. See journal/copy-cost.md.
-    const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    exit_on_signals()?;
-    logs::start()?;
-    let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;
-    Ok(setrlimit(RLIMIT_NOFILE, hard.min(OPEN_FILES).max(soft), hard)?)
 }

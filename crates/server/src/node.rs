@@ -1,35 +1,28 @@
 //! Starts the parts of one node and wires them together.
 
 use crate::http::{Admission, export::Spool};
-use crate::setup::{Backup, Config, claim_data, wrapping};
 use crate::sql_holdings::SqlHoldings;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use archive::Archive;
 use consensus::Consensus;
 use holdings::Holdings;
 use ledger::Ledger;
 use net::{Credentials, Peers, Routes, supervisor};
 use query_log::QueryLog;
+use runtime::listen;
+use setup::{Backup, Config, claim_data, lock, wrapping};
 use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use store::Store;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
-
-/// How long a process that was just killed may still hold the data folder.
-const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long a founder leaves it to the leader to found the ledger, so that the registries are usually sent once.
 const FOUNDING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Registries of any size are sent to a new ledger in parts of this one.
 const GENESIS_PART_BYTES: usize = consensus::MAX_COMMAND_BYTES / 16;
-
-/// Connections waiting to be accepted. Hundreds of nodes may call at once, and one that is dropped loses a second.
-const BACKLOG: u32 = 4096;
 
 /// However high the limit on open files is. An idle connection takes about 20 KiB.
 const MAX_CLIENT_DESCRIPTORS: u64 = 16_384;
@@ -79,11 +72,11 @@ impl Node {
 impl Run {
     pub fn run(self) -> Result<()> {
         let config = Config::load_for_node(&self.config)?;
-        crate::become_server()?;
+        runtime::become_server()?;
         let _lock = lock(&config)?;
         claim_data(&config)?;
         let roles = config.info().roles;
-        let share = crate::cores().div_ceil(config.nodes_on_host());
+        let share = runtime::cores().div_ceil(config.nodes_on_host());
         // A source on this machine and the copies need as much CPU as sealing. More workers would only take more memory.
         let sealing = if config.source_urls()?.iter().all(ingest::is_loopback) { share.div_ceil(2) } else { share };
         let workers = if roles.worker { config.workers.unwrap_or(sealing) } else { 0 };
@@ -94,22 +87,11 @@ impl Run {
         let mut clients = tokio::runtime::Builder::new_multi_thread();
         clients.thread_name("http").on_thread_start(|| store::lower_priority(HTTP_NICENESS));
         let clients = clients.worker_threads(if roles.query { share } else { 1 }).enable_all().build()?;
-        let result = crate::block_on(threads.max(2), serve(config, workers, control.handle(), clients.handle()));
+        let result = runtime::block_on(threads.max(2), serve(config, workers, control.handle(), clients.handle()));
         control.shutdown_background();
         clients.shutdown_background();
         result
     }
-}
-
-/// Holds the data folder against other processes.
-pub fn lock(config: &Config) -> Result<std::fs::File> {
-    net::durable::create_dir(&config.data).with_context(|| format!("cannot create {}", config.data.display()))?;
-    let (folder, started) = (std::fs::File::open(&config.data)?, Instant::now());
-    while folder.try_lock().is_err() {
-        ensure!(started.elapsed() < LOCK_PATIENCE, "another process is using {}", config.data.display());
-        std::thread::sleep(POLL_INTERVAL);
-    }
-    Ok(folder)
 }
 
 /// The sockets that HTTP's clients may have, and likewise PostgreSQL's. Half of all are left for files and peers.
@@ -124,12 +106,6 @@ fn peer_connections() -> Result<u32> {
 
 fn open_files() -> Result<u64> {
     Ok(nix::sys::resource::getrlimit(nix::sys::resource::Resource::RLIMIT_NOFILE)?.0)
-}
-
-pub fn listen(address: SocketAddr) -> Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address).and_then(|()| socket.listen(BACKLOG)).with_context(|| format!("cannot listen on {address}"))
 }
 
 async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handle) -> Result<()> {
@@ -260,7 +236,7 @@ fn start(
         engine,
         query_log,
         export_spool: Spool::new(spill_dir),
-        admission: Admission::new(crate::cores(), client_descriptors()?),
+        admission: Admission::new(runtime::cores(), client_descriptors()?),
         keys: config.keys.clone(),
     })
 }

@@ -1,8 +1,9 @@
 //! The PostgreSQL interface of a query node.
 
-use crate::node::{Node, listen};
-use crate::setup::Config;
+use crate::node::Node;
 use anyhow::Result;
+use runtime::listen;
+use setup::Config;
 
 /// Listens at once, so that a port which is taken stops the node before it starts anything.
 pub fn bind(config: &Config) -> Result<Option<tokio::net::TcpListener>> {

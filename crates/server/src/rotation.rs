@@ -1,11 +1,11 @@
 //! Keeping a node with a wrong wrapping key from making a signing secret that the others cannot unwrap.
 
 use crate::node::Node;
-use crate::setup::wrapping;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use ledger::{NodeInfo, NodeName, SigningSecret, State};
 use serde::{Deserialize, Serialize};
+use setup::wrapping;
 use std::{path::PathBuf, time::Duration};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);

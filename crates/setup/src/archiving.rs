@@ -60,7 +60,7 @@ impl Config {
         let turn = std::fs::File::open(dir.join("ca.pem"))?;
         turn.lock()?;
         if Self::load(path)?.archive.is_none() {
-            crate::block_on(1, set(&dir, &Choice::default())).context("cannot give this cluster an archive")?;
+            runtime::block_on(1, set(&dir, &Choice::default())).context("cannot give this cluster an archive")?;
         }
         Self::load(path)
     }

@@ -22,7 +22,7 @@ impl ResolveConflict {
     pub async fn run(self) -> Result<()> {
         let config = Config::load(&self.config)?;
         act_as_owner(&config)?;
-        let _lock = crate::node::lock(&config).context("cannot act on a running node")?;
+        let _lock = crate::lock(&config).context("cannot act on a running node")?;
         let member = StoppedMember::open(&config.ledger_dir(), &config.info(), &config.open_archive()?).await?;
         if self.keep {
             member.keep(&config.cluster, self.allow_lower_watermark).await?;

@@ -11,10 +11,12 @@ mod directory;
 mod founding;
 mod init;
 mod layout;
+mod lock;
 mod owner;
 mod pointer;
 mod restore;
 pub mod wrapping;
+pub mod zones;
 
 pub use backup::{Backup, NamedArchive};
 pub use claim::claim_data;
@@ -22,6 +24,7 @@ pub use config::{Config, NodeSpec};
 pub use directory::{ClusterFile, Directory};
 pub use founding::found;
 pub use init::{Layout, Registries};
+pub use lock::lock;
 pub use pointer::{announce_demo, last_demo};
 
 use anyhow::{Context, Result};
@@ -98,9 +101,9 @@ impl Setup {
         match self {
             Setup::Init { layout, archive, chain_id, chain_key, registries } => {
                 let backup = registries.into_backup(Chain { id: chain_id, key: chain_key })?;
-                finish(&layout.dir, &crate::block_on(1, found(&layout, &archive, backup, "admin"))?)
+                finish(&layout.dir, &runtime::block_on(1, found(&layout, &archive, backup, "admin"))?)
             }
-            Setup::Restore(restore) => crate::block_on(1, restore.run()),
+            Setup::Restore(restore) => runtime::block_on(1, restore.run()),
             Setup::AddNode { dir, node } => {
                 let name = node.name.clone();
                 init::add_node(&Directory::new(&dir)?, node)?;
@@ -108,7 +111,7 @@ impl Setup {
                 Ok(())
             }
             Setup::SetArchive { dir, archive } => {
-                let (location, names) = crate::block_on(1, archiving::set(&Directory::new(&dir)?, &archive))?;
+                let (location, names) = runtime::block_on(1, archiving::set(&Directory::new(&dir)?, &archive))?;
                 println!("The archive of {} is {location}.", names.join(", "));
                 println!("Stop every node, give each its NAME.toml and NAME.keys, and start them.");
                 Ok(())
@@ -126,7 +129,7 @@ impl Setup {
                 println!("If the member is waiting, it now goes on. If not, this holds for its next start.");
                 Ok(())
             }
-            Setup::ResolveConflict(resolve) => crate::block_on(1, resolve.run()),
+            Setup::ResolveConflict(resolve) => runtime::block_on(1, resolve.run()),
         }
     }
 }

@@ -1,10 +1,9 @@
 //! An answer, and the formats that it is sent in.
 
-mod csv;
 mod export;
 mod json;
 
-pub use csv::{Csv, csv_cell};
+pub use api::{Csv, csv_cell};
 
 use crate::exact::{convert::convert, is_ours, time::texts, zone::Zone};
 use crate::{QueryError, Stamp};

@@ -12,8 +12,8 @@ use super::parts::{self, JSON};
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Upload, parse_json};
 use crate::node::Node;
-use crate::rows::Narrowed;
 use crate::sql_holdings::as_of;
+use api::rows::Narrowed;
 use axum::extract::State;
 use axum::http::{Uri, Version, header::CONTENT_TYPE};
 use axum::response::Response;
@@ -178,7 +178,7 @@ fn stamped_page(bound: &Bound, cursor: &Cursor, page: impl Serialize) -> Result<
         #[serde(flatten)]
         page: T,
     }
-    stamped(bound, Page { narrowed: Narrowed::by(cursor), page })
+    stamped(bound, Page { narrowed: Narrowed::to(cursor.token, cursor.period_start), page })
 }
 
 fn books_table(books: Books) -> Result<Extra> {

@@ -9,6 +9,7 @@ mod spool;
 pub use spool::{Spool, Spooled};
 
 use super::error::{ApiError, Result};
+use api::export::failure_line;
 use axum::Extension;
 use axum::body::Body;
 use axum::http::Version;
@@ -28,24 +29,10 @@ const HELD_BYTES: usize = 1 << 20;
 /// long for the last line.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// Its quote is never closed, which makes a CSV file malformed. No whole file has this after its last quote.
-const FAILURE_MARK: &str = "\"INCOMPLETE_EXPORT: ";
-
 type Parts = BoxStream<'static, Result<Bytes>>;
 
 /// Among the extensions of a file's reply. It is set as the last part is given, or to why there is none.
 pub type Ending = Arc<OnceLock<std::result::Result<(), String>>>;
-
-/// What a file that was cut ends with.
-pub fn failure_line(reason: &str) -> String {
-    format!("{FAILURE_MARK}{}\n", reason.replace('"', "'").replace(char::is_control, " "))
-}
-
-/// The reason, if a file that ends with `tail` has a [`failure_line`].
-pub fn failure_in(tail: &[u8]) -> Option<&str> {
-    let line = std::str::from_utf8(&tail[tail.iter().rposition(|&byte| byte == b'"')?..]).ok()?;
-    line.strip_prefix(FAILURE_MARK)?.strip_suffix('\n')
-}
 
 /// A file that is ready to be sent.
 pub struct Export {
@@ -125,20 +112,4 @@ fn break_off(error: ApiError) -> Parts {
         Err(error)
     };
     stream::iter([Ok(Bytes::from_owner(line))]).chain(stream::once(failure)).boxed()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_cell_cannot_pass_for_a_failure_and_any_reason_is_found() {
-        let line = failure_line("no \"x\"\nhere");
-        assert_eq!(failure_in(format!("a,\"b\"\n{line}").as_bytes()), Some("no 'x' here"));
-        for cell in [&line, &line[1..]] {
-            let mut csv = query::Csv::new(["a"], None);
-            csv.row([cell]);
-            assert_eq!(failure_in(&csv.take()), None);
-        }
-    }
 }

@@ -55,7 +55,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Shared<S> {
 mod tests {
     use super::*;
     use crate::http::error::ApiError;
-    use crate::http::export::{Export, Spool, failure_line};
+    use crate::http::export::{Export, Spool};
+    use api::export::failure_line;
     use hyper_util::rt::TokioIo;
     use std::time::Duration;
     use tokio::io::{AsyncReadExt, BufWriter};

@@ -3,8 +3,9 @@
 use super::App;
 use super::error::{ApiError, Result};
 use super::request::Caller;
-use super::status::{Status, observer};
+use super::status::{self, observer};
 use crate::node::Node;
+use api::status::Status;
 use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
@@ -66,7 +67,7 @@ async fn metrics(
     headers: HeaderMap,
 ) -> Result<Response> {
     let status = match observer(&node, &headers).await {
-        Ok(caller) => Some(Status::read(&node, caller).await),
+        Ok(caller) => Some(status::read(&node, caller).await),
         Err(error) if error.code == "unavailable" && Caller::identify(node.ledger.view(), &headers).is_ok() => None,
         Err(error) => return Err(error),
     };

@@ -22,13 +22,14 @@ mod question;
 mod registries;
 mod request;
 mod stall;
-pub mod status;
+mod status;
 mod taken;
 
 pub use admitting::Admission;
 pub use connections::serve;
 
 use crate::node::Node;
+use api::{LEDGER_REVISION, MAX_BODY_BYTES, MAX_BOOKS_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
@@ -43,18 +44,6 @@ use tokio::task::{JoinError, JoinSet};
 use tower_http::catch_panic::CatchPanicLayer;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-
-/// The largest request body: room for books or funds of a million rows.
-pub const MAX_BODY_BYTES: usize = 128 << 20;
-/// The header of a reply that lists the title rows of the file that was sent.
-pub const SKIPPED_LINES: &str = "skipped-lines";
-/// The header of a reply that has the `count` of other funds in a limited analyst's books, and some as `fund`, like a query string.
-pub const SKIPPED_FUNDS: &str = "skipped-funds";
-/// The header in which `/v1/me` gives the ledger's revision. A change that repeats it cannot undo one made after that.
-pub const LEDGER_REVISION: &str = "ledger-revision";
-
-/// The same for the books of a reconciliation, which are not held in memory.
-pub const MAX_BOOKS_BYTES: usize = 1 << 30;
 
 type App = State<Arc<Node>>;
 

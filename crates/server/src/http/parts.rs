@@ -197,6 +197,6 @@ mod tests {
         assert_eq!(sent(vec![Some(vec![1]), Some(vec![2]), None]).await, (Vec::new(), false));
         let (text, is_whole) = sent(vec![Some(vec![1; 1 << 20]), Some(vec![2]), None]).await;
         assert!(!is_whole && serde_json::from_slice::<Value>(&text).is_err());
-        assert_eq!(super::super::export::failure_in(&text), Some("a node died [unavailable]"));
+        assert_eq!(api::export::failure_in(&text), Some("a node died [unavailable]"));
     }
 }

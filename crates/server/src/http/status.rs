@@ -6,16 +6,17 @@ use super::request::{self, Caller, NoParams, Params};
 use super::stall::{stall, watchers};
 use crate::archive_watch::complaint;
 use crate::node::Node;
+use api::status::{ArchiveStatus, LeaseStatus, NextDecoder, NodeStatus, Status, Watermark};
 use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use corvid::{B256, Height, Span};
+use corvid::{Height, Span};
 use ledger::{Ledger, Loss, SourceState, Task};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// How long status waits for a quorum before it reports that there is none.
@@ -31,119 +32,6 @@ const MAX_GAP_ROWS: usize = 100_000;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new().routes(routes!(watermark)).routes(routes!(status)).routes(routes!(gaps))
-}
-
-/// Everything through `block` is here.
-#[derive(Default, Serialize, Deserialize, ToSchema)]
-pub struct Watermark {
-    /// Null before the first checkpoint is certified.
-    pub block: Option<Height>,
-    #[schema(value_type = Option<String>)]
-    pub block_hash: Option<B256>,
-    pub time: Option<String>,
-    pub events: u64,
-    /// The RFC 6962 root of the ingest log through `block`.
-    #[schema(value_type = Option<String>)]
-    pub root: Option<B256>,
-    /// The newest checkpoint that the cluster has seen.
-    pub settled_tip: Option<Height>,
-    /// Present if two signed checkpoints conflict: answers from this block on are not certified.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub disputed_from: Option<Height>,
-}
-
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct Status {
-    /// The node that replied.
-    pub node: String,
-    /// Another number after each start of that node, and 0 until it has registered.
-    pub incarnation: u64,
-    pub leader: Option<String>,
-    pub tip_owner: Option<String>,
-    /// Why W cannot advance, or why blocks below it cannot be read. Once the node has seen W stand for 10 s behind
-    /// `settled_tip`, it always has `W waits for block B: ` and what that block waits on.
-    pub stalled: Option<String>,
-    pub archive: ArchiveStatus,
-    /// Null while the cluster is being restored.
-    pub watermark: Option<Watermark>,
-    /// Present while `watermark` is null: what the restore waits for.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub restoring: Option<String>,
-    /// Blocks from W to the settled tip. Null if no endpoint confirms that tip, since the chain may be far past it.
-    pub lag_blocks: Option<u64>,
-    /// The last block that a provisional answer can use.
-    pub provisional_tip: Option<Height>,
-    /// Files with fewer than three copies on nodes that are up.
-    pub under_replicated: usize,
-    /// The rows of `/v1/gaps`.
-    pub gaps: u64,
-    /// Blocks through W that no node which is up can give. Questions that need them are refused.
-    pub lost_blocks: u64,
-    pub first_lost_block: Option<Height>,
-    pub segments: usize,
-    pub stored_events: u64,
-    /// The size of one copy of everything.
-    pub stored_bytes: u64,
-    /// Ranges that are pending or leased.
-    pub ranges_left: usize,
-    /// Pieces of background work that the holdings index and the locator still owe.
-    pub index_backlog: u64,
-    /// Commits that were refused because their lease had ended.
-    pub fenced_commits: u64,
-    pub funds_version: u64,
-    pub decoder_version: u64,
-    /// Present while a newer decoder version is being built.
-    pub next_decoder: Option<NextDecoder>,
-    /// Two validly signed checkpoints that cannot both be true.
-    #[schema(value_type = Option<Object>)]
-    pub conflict: Option<ledger::Conflict>,
-    /// What nodes complain of, without repeats, and each zone whose loss could stop the cluster.
-    pub problems: Vec<String>,
-    pub nodes: Vec<NodeStatus>,
-    pub leases: Vec<LeaseStatus>,
-}
-
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct ArchiveStatus {
-    /// As the node that replied names it.
-    pub location: String,
-    /// Why the leader cannot write to it, or only slowly. Changes and W wait meanwhile.
-    pub wait: Option<String>,
-    /// Admins' changes that the archive does not have yet. Those of users and nodes show already, but could be lost.
-    pub waiting_changes: usize,
-}
-
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct NextDecoder {
-    pub version: u64,
-    /// It has decoded every block below this.
-    pub decoded_to: Height,
-}
-
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct NodeStatus {
-    pub name: String,
-    pub address: String,
-    pub zone: Option<String>,
-    pub roles: Vec<String>,
-    pub up: bool,
-    pub writable: bool,
-    pub draining: bool,
-    /// Whether it has a vote in the ledger. Only a member knows that of a node with the ledger role: others give null.
-    pub voter: Option<bool>,
-    pub files: u64,
-    pub bytes: u64,
-    pub problems: Vec<String>,
-}
-
-#[derive(Serialize, Deserialize, ToSchema)]
-pub struct LeaseStatus {
-    pub epoch: u64,
-    pub holder: String,
-    pub task: String,
-    pub from: Option<Height>,
-    /// Exclusive.
-    pub to: Option<Height>,
 }
 
 /// A restored cluster must not show a lower W than its predecessor did.
@@ -162,25 +50,23 @@ pub fn check_restored(view: &ledger::State) -> Result<()> {
     Err(ApiError::unavailable(format!("the cluster is being restored to {goal}")))
 }
 
-impl Watermark {
-    fn of(view: &ledger::State) -> Result<Self> {
-        check_restored(view)?;
-        let settled_tip = view.log.settled_tip().map(|checkpoint| checkpoint.height);
-        let disputed_from = view.log.conflict.map(|_| view.log.certified_end());
-        let Some(watermark) = &view.log.watermark else {
-            return Ok(Self { settled_tip, disputed_from, ..Self::default() });
-        };
-        let time = i64::try_from(watermark.time).ok().and_then(|time| jiff::Timestamp::from_millisecond(time).ok());
-        Ok(Self {
-            block: Some(watermark.checkpoint.height),
-            block_hash: Some(watermark.checkpoint.hash),
-            time: time.map(|time| time.to_string()),
-            events: watermark.events,
-            root: Some(watermark.tree.root()),
-            settled_tip,
-            disputed_from,
-        })
-    }
+fn watermark_of(view: &ledger::State) -> Result<Watermark> {
+    check_restored(view)?;
+    let settled_tip = view.log.settled_tip().map(|checkpoint| checkpoint.height);
+    let disputed_from = view.log.conflict.map(|_| view.log.certified_end());
+    let Some(watermark) = &view.log.watermark else {
+        return Ok(Watermark { settled_tip, disputed_from, ..Watermark::default() });
+    };
+    let time = i64::try_from(watermark.time).ok().and_then(|time| jiff::Timestamp::from_millisecond(time).ok());
+    Ok(Watermark {
+        block: Some(watermark.checkpoint.height),
+        block_hash: Some(watermark.checkpoint.hash),
+        time: time.map(|time| time.to_string()),
+        events: watermark.events,
+        root: Some(watermark.tree.root()),
+        settled_tip,
+        disputed_from,
+    })
 }
 
 /// Whoever asks how the node is. A node that cannot confirm the token says why, sooner than to a question.
@@ -206,55 +92,53 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
     }))
 }
 
-impl Status {
-    pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Self {
-        let standstill = node.ledger.vitals().standstills.note(&view, Instant::now());
-        let index_backlog = node.holdings.backlog().await + locator::backlog(&view);
-        let Survey { nodes, under_replicated, losses } = tokio::task::block_in_place(|| survey(node, &view));
-        let (log, decoders) = (&view.log, &view.decoders);
-        let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
-        let reported_gaps = log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count)));
-        let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
-        let mut problems = BTreeSet::from_iter(nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems));
-        problems.extend(crate::zones::warnings(view.nodes.iter().map(|node| &node.info)));
-        let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
-        let leader = node.ledger.leader().map(|name| name.to_string());
-        let leading = nodes.iter().find(|node| Some(&node.name) == leader.as_ref());
-        let wait = leading.and_then(|leader| complaint(&leader.problems)).cloned();
-        Self {
-            node: node.ledger.vitals().node().to_string(),
-            incarnation: node.ledger.vitals().incarnation().0,
-            leader,
-            tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
-            stalled: stall(&view, certified_losses, wait.as_deref(), standstill),
-            archive: ArchiveStatus {
-                location: node.archive.location().into(),
-                wait,
-                waiting_changes: view.record.waiting_changes(),
-            },
-            watermark: Watermark::of(&view).ok(),
-            restoring: check_restored(&view).err().map(|refusal| refusal.message),
-            lag_blocks: lag(&view),
-            provisional_tip: log.linked_end().checked_sub(1),
-            under_replicated,
-            gaps: reported_gaps.sum::<u64>() + losses.len() as u64,
-            lost_blocks: certified_losses.iter().map(|(blocks, _)| blocks.len()).sum(),
-            first_lost_block: certified_losses.first().map(|(blocks, _)| blocks.start),
-            segments: log.segments.len(),
-            stored_events: log.stored_events,
-            stored_bytes: view.files.bytes,
-            ranges_left: log.pending.len() + leased_ranges,
-            index_backlog,
-            fenced_commits: view.leases.fenced_commits,
-            funds_version: view.funds.version.0,
-            decoder_version: decoders.active.0,
-            next_decoder: (decoders.active != decoders.newest())
-                .then(|| NextDecoder { version: decoders.newest().0, decoded_to: decoders.newest_decoded_to }),
-            conflict: log.conflict,
-            problems: problems.into_iter().collect(),
-            nodes,
-            leases: view.leases.iter().map(LeaseStatus::of).collect(),
-        }
+pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
+    let standstill = node.ledger.vitals().standstills.note(&view, Instant::now());
+    let index_backlog = node.holdings.backlog().await + locator::backlog(&view);
+    let Survey { nodes, under_replicated, losses } = tokio::task::block_in_place(|| survey(node, &view));
+    let (log, decoders) = (&view.log, &view.decoders);
+    let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
+    let reported_gaps = log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count)));
+    let own_problems = node.ledger.vitals().heartbeat(view.revision).problems;
+    let mut problems = BTreeSet::from_iter(nodes.iter().flat_map(|node| node.problems.clone()).chain(own_problems));
+    problems.extend(setup::zones::warnings(view.nodes.iter().map(|node| &node.info)));
+    let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
+    let leader = node.ledger.leader().map(|name| name.to_string());
+    let leading = nodes.iter().find(|node| Some(&node.name) == leader.as_ref());
+    let wait = leading.and_then(|leader| complaint(&leader.problems)).cloned();
+    Status {
+        node: node.ledger.vitals().node().to_string(),
+        incarnation: node.ledger.vitals().incarnation().0,
+        leader,
+        tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
+        stalled: stall(&view, certified_losses, wait.as_deref(), standstill),
+        archive: ArchiveStatus {
+            location: node.archive.location().into(),
+            wait,
+            waiting_changes: view.record.waiting_changes(),
+        },
+        watermark: watermark_of(&view).ok(),
+        restoring: check_restored(&view).err().map(|refusal| refusal.message),
+        lag_blocks: lag(&view),
+        provisional_tip: log.linked_end().checked_sub(1),
+        under_replicated,
+        gaps: reported_gaps.sum::<u64>() + losses.len() as u64,
+        lost_blocks: certified_losses.iter().map(|(blocks, _)| blocks.len()).sum(),
+        first_lost_block: certified_losses.first().map(|(blocks, _)| blocks.start),
+        segments: log.segments.len(),
+        stored_events: log.stored_events,
+        stored_bytes: view.files.bytes,
+        ranges_left: log.pending.len() + leased_ranges,
+        index_backlog,
+        fenced_commits: view.leases.fenced_commits,
+        funds_version: view.funds.version.0,
+        decoder_version: decoders.active.0,
+        next_decoder: (decoders.active != decoders.newest())
+            .then(|| NextDecoder { version: decoders.newest().0, decoded_to: decoders.newest_decoded_to }),
+        conflict: log.conflict,
+        problems: problems.into_iter().collect(),
+        nodes,
+        leases: view.leases.iter().map(describe_lease).collect(),
     }
 }
 
@@ -299,33 +183,31 @@ fn lag(view: &ledger::State) -> Option<u64> {
     Some(view.log.settled_tip().filter(|_| is_tip_confirmed)?.end() - view.log.watermark_end())
 }
 
-impl LeaseStatus {
-    fn of(lease: &ledger::Lease) -> Self {
-        let (task, span) = match lease.task {
-            Task::Range(span) => ("range", Some(span)),
-            Task::Tip => ("tip", None),
-            Task::Rewrite(span) => ("rewrite", Some(span)),
-            Task::Decode(_, span) => ("decode", Some(span)),
-            Task::Index(_) => ("index", None),
-            Task::Locate(_) => ("locate", None),
-            Task::Copy => ("copy", None),
-            Task::Archive => ("archive", None),
-        };
-        let (from, to) = span.map(|span| (span.start, span.end)).unzip();
-        Self { epoch: lease.epoch.0, holder: lease.holder.to_string(), task: task.into(), from, to }
-    }
+fn describe_lease(lease: &ledger::Lease) -> LeaseStatus {
+    let (task, span) = match lease.task {
+        Task::Range(span) => ("range", Some(span)),
+        Task::Tip => ("tip", None),
+        Task::Rewrite(span) => ("rewrite", Some(span)),
+        Task::Decode(_, span) => ("decode", Some(span)),
+        Task::Index(_) => ("index", None),
+        Task::Locate(_) => ("locate", None),
+        Task::Copy => ("copy", None),
+        Task::Archive => ("archive", None),
+    };
+    let (from, to) = span.map(|span| (span.start, span.end)).unzip();
+    LeaseStatus { epoch: lease.epoch.0, holder: lease.holder.to_string(), task: task.into(), from, to }
 }
 
 /// W. It never goes back, whichever nodes are asked.
 #[utoipa::path(get, path = "/v1/watermark", responses((status = OK, body = Watermark), ApiError))]
 async fn watermark(caller: Caller, _: Params<NoParams>) -> Result<Json<Watermark>> {
-    Watermark::of(&caller.view).map(Json)
+    watermark_of(&caller.view).map(Json)
 }
 
 /// Progress, nodes and leases, and why W is stalled if it is.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status), ApiError))]
 async fn status(State(node): App, headers: HeaderMap, _: Params<NoParams>) -> Result<Json<Status>> {
-    Ok(Json(Status::read(&node, observer(&node, &headers).await?).await))
+    Ok(Json(read(&node, observer(&node, &headers).await?).await))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -361,8 +243,8 @@ mod tests {
     fn a_kept_ledger_shows_no_w_though_it_never_had_a_backups() {
         let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
         let ledger = LocalLedger::new(node);
-        assert!(Watermark::of(&ledger.view()).is_ok());
+        assert!(watermark_of(&ledger.view()).is_ok());
         ledger.apply(Command::AwaitSettledTip(true)).unwrap();
-        assert!(Watermark::of(&ledger.view()).is_err());
+        assert!(watermark_of(&ledger.view()).is_err());
     }
 }

@@ -8,8 +8,8 @@ use crate::http::logging::bounded;
 use crate::http::question::Question;
 use crate::http::request::{Caller, Params};
 use crate::node::Node;
-use crate::rows::{MOVEMENT_COLUMNS, Narrowed, Rows, WALLET_COLUMNS};
 use crate::sql_holdings::as_of;
+use api::rows::{MOVEMENT_COLUMNS, Narrowed, Rows, WALLET_COLUMNS};
 use axum::Extension;
 use axum::extract::State;
 use axum::http::Version;
@@ -85,7 +85,7 @@ async fn file<F: Future<Output = Result<(Value, Option<String>)>> + Send + 'stat
     page: impl Fn(Cursor) -> F + Send + 'static,
 ) -> Result<Response> {
     pass.memory().try_take(MAX_PAGE_ROWS * ROW_BYTES)?;
-    let part = Narrowed::by(&first).unwrap_or_default().in_heading();
+    let part = Narrowed::to(first.token, first.period_start).unwrap_or_default().in_heading();
     let csv = Csv::narrowed(columns.split(' '), Some(bound.stamp()), &part);
     let parts = stream::try_unfold((csv, Some(first)), move |(mut csv, cursor)| {
         let page = cursor.map(&page);

@@ -1,0 +1,20 @@
+//! What the server and its clients agree on: replies, headers, limits and CSV.
+
+mod csv;
+pub mod export;
+pub mod rows;
+pub mod status;
+
+pub use csv::{Csv, csv_cell};
+
+/// The largest request body: room for books or funds of a million rows.
+pub const MAX_BODY_BYTES: usize = 128 << 20;
+/// The header of a reply that lists the title rows of the file that was sent.
+pub const SKIPPED_LINES: &str = "skipped-lines";
+/// The header of a reply that has the `count` of other funds in a limited analyst's books, and some as `fund`, like a query string.
+pub const SKIPPED_FUNDS: &str = "skipped-funds";
+/// The header in which `/v1/me` gives the ledger's revision. A change that repeats it cannot undo one made after that.
+pub const LEDGER_REVISION: &str = "ledger-revision";
+
+/// The same for the books of a reconciliation, which are not held in memory.
+pub const MAX_BOOKS_BYTES: usize = 1 << 30;

@@ -1,0 +1,63 @@
+//! What every command needs of its process: threads, signals, sockets and a log.
+
+pub mod logs;
+
+use anyhow::{Context, Result};
+use std::net::SocketAddr;
+use tokio::net::{TcpListener, TcpSocket};
+
+/// Connections waiting to be accepted. Hundreds of nodes may call at once, and one that is dropped loses a second.
+const BACKLOG: u32 = 4096;
+
+/// Runs no destructor of a C library. Other threads still run, and AWS-LC aborts if they use what its destructors have freed.
+#[allow(unsafe_code)]
+pub fn exit(status: i32) -> ! {
+    // SAFETY: it has no preconditions.
+    unsafe { nix::libc::_exit(status) }
+}
+
+/// Runs `work` on a new runtime, and abandons whatever it leaves running.
+pub fn block_on<T>(threads: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A container's first process ignores every signal that it does not ask for. Later threads inherit the mask.
+fn exit_on_signals() -> Result<()> {
+    use nix::sys::signal::{SigSet, Signal};
+    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+    signals.thread_block()?;
+    let wait = move || {
+        if let Ok(signal) = signals.wait() {
+            tracing::info!(%signal, "stopping");
+            logs::flush();
+            exit(128 + signal as i32);
+        }
+    };
+    Ok(net::supervisor::vital_thread("signals", wait)?)
+}
+
+/// Readies a process that serves: signals, its log, and room for many sockets.
+pub fn become_server() -> Result<()> {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    const OPEN_FILES: u64 = 65_536;
+    // Freed memory is kept for the next segment, which would otherwise fault it in again. See journal/copy-cost.md.
+    const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    exit_on_signals()?;
+    logs::start()?;
+    let (soft, hard) = getrlimit(RLIMIT_NOFILE)?;
+    Ok(setrlimit(RLIMIT_NOFILE, hard.min(OPEN_FILES).max(soft), hard)?)
+}
+
+pub fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).and_then(|()| socket.listen(BACKLOG)).with_context(|| format!("cannot listen on {address}"))
+}

@@ -1,0 +1,12 @@
+//! One node: its wiring, its HTTP interface and the console.
+
+mod abi_repair;
+mod archive_watch;
+mod gauge;
+mod http;
+mod node;
+mod postgres;
+mod rotation;
+mod sql_holdings;
+
+pub use node::Run;
