@@ -13,12 +13,10 @@
 //! more than a bare majority that they know of no later generation, or else a look at the record: see [`is_vouched_for`].
 
 use crate::types::MemberId;
+pub use crate::types::Seats;
 use ledger::{Generation, NodeName, Voters};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
-
-/// The voting members by ID: one set, or two while they change.
-pub type Seats = Vec<BTreeMap<MemberId, NodeName>>;
+use std::collections::BTreeSet;
 
 /// What a member says of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]

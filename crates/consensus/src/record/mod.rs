@@ -5,8 +5,6 @@
 //! and `restore` reads it with no cluster running (`offline`).
 
 mod offline;
-pub mod watch;
-mod writer;
 
 pub use offline::Record;
 
@@ -69,7 +67,7 @@ pub struct End {
 }
 
 #[derive(Clone)]
-pub struct RecordLog(archive::Log);
+pub struct RecordLog(pub archive::Log);
 
 impl RecordLog {
     pub fn new(archive: &Archive) -> Self {
@@ -191,7 +189,7 @@ impl RecordLog {
 /// The request that brings into force what the entry at `end` holds, unless `state` has had it.
 pub fn closing(state: &State, end: Mark) -> Option<Encoded> {
     let cut = state.record.cuts().find(|cut| cut.lineage == end.lineage)?;
-    Some(crate::leader::encode(Command::Record(RecordStep::Recorded(cut))))
+    Some(crate::types::encode(Command::Record(RecordStep::Recorded(cut))))
 }
 
 /// Applies requests off the async threads. The last must be of this version, unless `state` is.

@@ -1,0 +1,262 @@
+//! This node as a client of the leader: requests, confirmed reads, registration and heartbeats.
+
+use crate::client::Consensus;
+use crate::client::detour::ForwardedBeats;
+use crate::client::reads::Confirmed;
+use crate::messages::{Answer, Ask, READ_PATIENCE, SUBMIT_PATIENCE, timeout_for};
+use crate::types::Encoded;
+use async_trait::async_trait;
+use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Request, Revision, View, Vitals};
+use std::sync::atomic::Ordering;
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+/// The largest encoded command: a fund list of about a million wallets.
+pub const MAX_COMMAND_BYTES: usize = 64 << 20;
+
+/// The pause before the same leader is asked again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The wait for the answer to a heartbeat, or to asking who leads. Giving up closes the connection, and hundreds of
+/// nodes that keep opening new ones leave a slow member no time for anything but handshakes.
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Heartbeats that may await their answers at once, so that one stuck connection does not silence the node.
+const HEARTBEATS_IN_FLIGHT: usize = 2;
+
+/// How often a node looks whether the ledger still lists it.
+const REGISTER_INTERVAL: Duration = Duration::from_millis(250);
+
+const DISPLACED_KEY: &str = "process";
+const DISPLACED: &str = "it has started elsewhere, and this process stands aside; stop it";
+
+const UNRECORDED: &str =
+    "the change is committed, and waits to be recorded in the archive. It is made once that is done";
+
+#[async_trait]
+impl Ledger for Consensus {
+    async fn submit(&self, command: Command) -> Result<Outcome, LedgerError> {
+        let (id, awaits_record) = (rand::random(), command.awaits_record());
+        let request = Encoded(Request { id, command }.encode().into());
+        let bytes = request.0.len();
+        if bytes > MAX_COMMAND_BYTES {
+            return Err(Refusal::TooLarge { bytes, most: MAX_COMMAND_BYTES }.into());
+        }
+        let mut is_committed = false;
+        let applied = async {
+            loop {
+                let answer = self.ask_leader(Ask::Submit(request.clone()), timeout_for(bytes)).await;
+                let Answer::Applied((result, revision)) = answer else {
+                    unreachable!("a request is answered with a result")
+                };
+                let view = self.local.replica.demand(revision).await;
+                is_committed = true;
+                // A generation that began meanwhile may lack the request, which is then sent again.
+                if let Some(result) = if awaits_record { self.until_recorded(id, view).await } else { Some(result) } {
+                    return result;
+                }
+            }
+        };
+        match timeout(SUBMIT_PATIENCE + timeout_for(bytes), applied).await {
+            Ok(result) => Ok(result?),
+            Err(_) if is_committed && self.leader().is_some() => Err(LedgerError::Unavailable(UNRECORDED.into())),
+            Err(_) => Err(self.unavailable()),
+        }
+    }
+
+    fn view(&self) -> View {
+        self.local.replica.view()
+    }
+
+    async fn confirmed_view(&self) -> Result<View, LedgerError> {
+        let confirmed = async {
+            loop {
+                let Confirmed { generation, revision, recorded } = self.confirm_read().await?;
+                let view = self.local.replica.demand(revision).await;
+                // A view of another generation is either later, or of a history that was lost.
+                if view.record.generation == generation {
+                    if view.record.head.number >= recorded.number {
+                        return Some(view);
+                    }
+                    // It has parted from the others' log, which takes a machine that was resumed from the past.
+                    self.local.ended.fetch_max(generation.number, Ordering::Relaxed);
+                }
+                drop(view);
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let confirmed = tokio::select! {
+            biased;
+            _ = self.local.alarm.raised() => None,
+            confirmed = timeout(READ_PATIENCE, confirmed) => confirmed.ok().flatten(),
+        };
+        confirmed.ok_or_else(|| self.unavailable())
+    }
+
+    async fn view_after(&self, seen: Revision) -> View {
+        self.local.replica.reach(seen.next()).await
+    }
+
+    fn vitals(&self) -> &Vitals {
+        &self.local.vitals
+    }
+}
+
+impl Consensus {
+    /// Waits for a revision that includes everything committed before the call.
+    async fn confirm_read(&self) -> Option<Confirmed> {
+        let (reader, revision) = oneshot::channel();
+        self.readers.send(reader).ok();
+        revision.await.ok()
+    }
+
+    /// The result of the request `id` once it is recorded, or `None` if the ledger turns out not to have it.
+    async fn until_recorded(&self, id: u128, mut view: View) -> Option<Result<Outcome, Refusal>> {
+        while view.record.awaits(id) {
+            let next = view.revision.next();
+            drop(view);
+            view = self.local.replica.demand(next).await;
+        }
+        view.recorded_result(id)
+    }
+
+    fn unavailable(&self) -> LedgerError {
+        LedgerError::Unavailable(match (self.halt(), self.leader()) {
+            (Some(halt), _) => halt.to_string(),
+            (None, Some(_)) if let Some(problem) = self.local.record.problem() => {
+                format!("too few of its voters answer to do without the archive, and {problem}")
+            }
+            (None, Some(leader)) => format!("its leader, {leader}, did not confirm in time"),
+            (None, None) => "this node reaches no leader; too few of the ledger's members may be up".into(),
+        })
+    }
+
+    /// Asks until a leader answers. The attempts are dropped the moment that another leader is heard of.
+    pub(crate) async fn ask_leader(&self, ask: Ask, patience: Duration) -> Answer {
+        let (leader, mut patiences) = (&self.local.leader, [patience; 2]);
+        loop {
+            let Some(lead) = leader.newest() else {
+                leader.changed_from(&None).await;
+                continue;
+            };
+            let (forward, known) = (Ask::Forward(lead.ballot, ask.clone().into()), Some(lead.clone()));
+            let [direct, by_detour] = &mut patiences;
+            tokio::select! {
+                answer = self.keep_asking(|| ready(lead.info.callee()), &ask, direct) => return answer,
+                answer = self.keep_asking(|| leader.next_detour(), &forward, by_detour) => return answer,
+                () = leader.changed_from(&known) => {}
+            }
+        }
+    }
+
+    async fn keep_asking<F>(&self, address: impl Fn() -> F, ask: &Ask, patience: &mut Duration) -> Answer
+    where
+        F: Future<Output = String>,
+    {
+        loop {
+            let address = address().await;
+            match timeout(*patience, self.ask(&address, ask)).await {
+                Ok(Some(answer)) => return answer,
+                Ok(None) => {}
+                // The leader may be only slow, and every repeat adds to its load.
+                Err(_) => *patience *= 2,
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Asks one node, and returns its answer if it leads or need not.
+    pub(crate) async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
+        let local = &self.local;
+        local.alarm.check().ok()?;
+        let reply = if address == local.node.callee() {
+            local.answer(ask.clone()).await
+        } else {
+            local.peers.call(address, ask, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
+        };
+        let answer = reply.map_err(|halt| local.alarm.raise(halt)).ok()?;
+        match answer {
+            Answer::Elsewhere(lead) => {
+                local.leader.note(lead?);
+                return None;
+            }
+            Answer::Position(_) | Answer::Problem(_) => {}
+            _ => local.leader.note_answer(matches!(ask, Ask::Forward(..)).then_some(address)),
+        }
+        Some(answer)
+    }
+
+    /// While the leader is in doubt, asks the members in turn who leads, each one question at a time.
+    pub(crate) async fn find_leader(self: Arc<Self>) {
+        let mut inquiries = BTreeMap::new();
+        for turn in usize::from(rand::random::<u16>()).. {
+            if !self.local.leader.is_answering() {
+                inquiries.retain(|_, inquiry: &mut JoinHandle<()>| !inquiry.is_finished());
+                let members = self.local.member_addresses();
+                if let Some(address) = members.get(turn % members.len().max(1)) {
+                    inquiries.entry(address.clone()).or_insert_with(|| self.ask_in_background(address, Ask::WhoLeads));
+                }
+            }
+            sleep(2 * RETRY_INTERVAL).await;
+        }
+    }
+
+    pub(crate) async fn send_heartbeats(self: Arc<Self>) {
+        let (mut in_flight, mut forwarded) = (Vec::<JoinHandle<()>>::new(), ForwardedBeats::new());
+        loop {
+            let lead = self.local.leader.newest();
+            let told = lead.as_ref().filter(|_| !self.local.is_displaced.load(Ordering::Relaxed));
+            self.local.vitals.standstills.note(&self.view(), std::time::Instant::now());
+            self.local.vitals.set_cut_from_leader(self.local.leader.detour().is_some());
+            let heartbeat = self.local.vitals.heartbeat(self.local.replica.oldest_view());
+            if let Some(lead) = told.filter(|_| self.local.leader.needs_detour()) {
+                forwarded.send(&self, lead, heartbeat.clone());
+            }
+            let running = self.local.member().filter(|member| member.raft.get().is_some());
+            let beat = Ask::Beat(heartbeat, running.map(|member| member.id));
+            in_flight.retain(|sent| !sent.is_finished());
+            if let Some(lead) = told.filter(|_| in_flight.len() < HEARTBEATS_IN_FLIGHT) {
+                in_flight.push(self.ask_in_background(&lead.info.callee(), beat));
+            }
+            if timeout(HEARTBEAT_INTERVAL, self.local.leader.changed_from(&lead)).await.is_ok() {
+                in_flight.clear();
+            }
+        }
+    }
+
+    pub(crate) fn ask_in_background(self: &Arc<Self>, address: &str, ask: Ask) -> JoinHandle<()> {
+        let (this, address) = (self.clone(), address.to_owned());
+        tokio::spawn(async move { _ = timeout(BACKGROUND_TIMEOUT, this.ask(&address, &ask)).await })
+    }
+
+    /// Registers this process, and again if a new generation lacks that or another process of its node has come and gone.
+    pub(crate) async fn stay_registered(self: Arc<Self>) {
+        let (node, vitals) = (&self.local.node, &self.local.vitals);
+        let listed = || self.view().nodes.get(&node.name).map(|listed| (listed.incarnation, listed.health.up));
+        loop {
+            match self.submit(Command::Register(node.clone())).await {
+                Ok(Outcome::Registered(incarnation)) => vitals.set_incarnation(incarnation),
+                Err(LedgerError::Refused(refusal)) => return tracing::error!(%refusal, "this node takes no part"),
+                _ => continue,
+            }
+            if self.local.is_displaced.swap(false, Ordering::Relaxed) {
+                vitals.set_problem(DISPLACED_KEY, None);
+            }
+            while listed().is_some_and(|(incarnation, _)| incarnation == vitals.incarnation()) {
+                sleep(REGISTER_INTERVAL).await;
+            }
+            // It sends no heartbeats meanwhile, so the other is soon listed as down if that was a dead one's late request.
+            while listed().is_some_and(|(incarnation, is_up)| incarnation > vitals.incarnation() && is_up) {
+                if !self.local.is_displaced.swap(true, Ordering::Relaxed) {
+                    tracing::error!("another process has registered under this node's name: {DISPLACED}");
+                    vitals.set_problem(DISPLACED_KEY, Some(DISPLACED.into()));
+                }
+                // Nothing else keeps its view fresh.
+                self.confirmed_view().await.ok();
+                sleep(REGISTER_INTERVAL).await;
+            }
+        }
+    }
+}

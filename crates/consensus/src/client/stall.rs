@@ -1,0 +1,11 @@
+//! Whether this node's ledger waits for its disk.
+
+use crate::client::Consensus;
+use std::time::Duration;
+
+impl Consensus {
+    /// How long the write to its log that is in progress has taken so far.
+    pub fn disk_stall(&self) -> Duration {
+        self.local.member().map_or(Duration::ZERO, |member| member.log.disk().stall())
+    }
+}

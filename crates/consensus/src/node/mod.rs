@@ -1,0 +1,181 @@
+//! What the parts of this crate share: one [`LocalNode`] for the node, and a [`LocalMember`] for each start of its member.
+
+pub mod finder;
+pub mod incoming;
+pub mod relays;
+pub mod watch;
+
+use crate::halt::Alarm;
+use crate::node::finder::Finder;
+use crate::node::incoming::Incoming;
+use crate::node::watch::Looks;
+use crate::record::RecordLog;
+use crate::replica::Replica;
+use crate::rule::Activity;
+use crate::storage::log::Log;
+use crate::storage::machine::{Machine, SnapshotFile};
+use crate::types::{AppliedState, MemberId, MemberInfo, Membership, Types};
+use ledger::{Generation, Incarnation, Mark, NodeInfo, NodeName, Overseer, Vitals};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Silence of the leader after which a member may be behind, and stops feeding mirrors.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(600);
+
+pub type Raft = openraft::Raft<Types, Machine>;
+
+pub struct LocalNode {
+    pub node: NodeInfo,
+    pub cluster: String,
+    pub founders: Vec<(NodeName, String)>,
+    pub peers: net::Peers,
+    pub record: RecordLog,
+    pub vitals: Vitals,
+    pub replica: Arc<Replica>,
+    pub leader: Finder,
+    pub phase: Mutex<Phase>,
+    pub alarm: Alarm,
+    pub has_joined: AtomicBool,
+    /// Whether a later process has registered under its name, and is up.
+    pub is_displaced: AtomicBool,
+    pub incoming: Incoming,
+    /// The members that have asked for its standing, and where they said that they are.
+    pub callers: Mutex<BTreeMap<NodeName, MemberInfo>>,
+    /// It knows that the generations up to this number are over.
+    pub ended: AtomicU64,
+    /// See [`crate::rule::Standing::follows`]. A founder knows it, and a member that joins learns it from one that runs.
+    pub follows: Mutex<(Generation, u64)>,
+    /// The number of the last generation in which this process has run a member.
+    pub last_run: AtomicU64,
+}
+
+pub enum Phase {
+    /// The disk is being read, or the node lacks the ledger role.
+    Closed,
+    Open(Arc<LocalMember>),
+    Stopped,
+}
+
+/// One start of this node's member.
+pub struct LocalMember {
+    pub id: MemberId,
+    /// That of its log.
+    pub generation: Generation,
+    pub log: Log,
+    pub snapshot: Arc<SnapshotFile>,
+    pub applied: Arc<Mutex<AppliedState>>,
+    /// How it stands until it runs Raft.
+    pub fitness: Mutex<Activity>,
+    pub raft: OnceLock<Raft>,
+    pub leader_state: Mutex<Option<LeaderState>>,
+    pub looks: Mutex<Looks>,
+    /// When it last heard from a leader, or else was opened or began to run, and whether it was the first.
+    contact: Mutex<(Instant, bool)>,
+}
+
+/// What a leader has heard since it took over from another.
+pub struct LeaderState {
+    pub began: Instant,
+    pub overseer: Overseer,
+    /// When each node was last heard.
+    pub heard: BTreeMap<NodeName, Instant>,
+    pub claims: Claims,
+}
+
+/// The member that each node's heartbeats say it runs.
+pub type Claims = BTreeMap<NodeName, (Incarnation, MemberId)>;
+
+impl LocalMember {
+    pub fn new(log: Log, machine: &Machine, generation: Generation) -> Self {
+        Self {
+            id: log.header().id,
+            generation,
+            log,
+            snapshot: machine.snapshot.clone(),
+            applied: machine.shown.clone(),
+            fitness: Activity::Unfit.into(),
+            raft: OnceLock::new(),
+            leader_state: Mutex::default(),
+            looks: Mutex::default(),
+            contact: Mutex::new((Instant::now(), false)),
+        }
+    }
+
+    pub fn start(&self, raft: Raft) -> &Raft {
+        *self.contact.lock() = (Instant::now(), false);
+        self.raft.get_or_init(|| raft)
+    }
+
+    /// The latest in its log, committed or not.
+    pub fn membership(&self) -> Membership {
+        // The log before the snapshot: a purge in between then only moves entries from the one to the other.
+        let (in_log, snapshot) = (self.log.last_membership(), self.snapshot.meta());
+        match in_log {
+            Some((at, membership)) if Some(at) > snapshot.last_log_id => membership,
+            _ => snapshot.last_membership.membership().clone(),
+        }
+    }
+
+    pub fn listed(&self) -> Vec<MemberInfo> {
+        self.membership().nodes().map(|(_, info)| info.clone()).collect()
+    }
+
+    /// The last entry that its files show to have been in the record.
+    pub fn remembered(&self) -> Mark {
+        let (in_log, applied) = (self.log.last_recorded(), self.applied.lock().recorded);
+        in_log.filter(|mark| mark.number > applied.number).unwrap_or(applied)
+    }
+
+    pub fn note_contact(&self) {
+        *self.contact.lock() = (Instant::now(), true);
+    }
+
+    pub fn is_in_touch(&self) -> bool {
+        let (at, has_heard) = *self.contact.lock();
+        has_heard && at.elapsed() < CONTACT_TIMEOUT
+    }
+
+    /// Whether it should have heard from a leader by now, and has not.
+    pub fn is_left_out(&self) -> bool {
+        self.contact.lock().0.elapsed() >= CONTACT_TIMEOUT
+    }
+}
+
+impl LocalNode {
+    pub fn member(&self) -> Option<Arc<LocalMember>> {
+        if let Phase::Open(member) = &*self.phase.lock() { Some(member.clone()) } else { None }
+    }
+
+    /// Whether Raft is keeping this node's view fresh.
+    pub fn is_in_touch(&self) -> bool {
+        self.member().is_some_and(|member| member.is_in_touch())
+    }
+
+    /// Whether Raft should be keeping this node's view fresh by now, and is not.
+    pub fn is_left_out(&self) -> bool {
+        match &*self.phase.lock() {
+            Phase::Closed => false,
+            Phase::Open(member) => member.is_left_out(),
+            Phase::Stopped => true,
+        }
+    }
+
+    /// Where the other members may be found, each as `name@address`.
+    pub fn member_addresses(&self) -> Vec<String> {
+        let view = self.replica.view();
+        let listed = view.nodes.iter().map(|node| &node.info).filter(|info| info.roles.ledger);
+        let listed = listed.map(|info| (info.name.clone(), info.address.clone()));
+        // After a start, its configuration and its own log may know of moves that the view does not show yet.
+        let is_in_doubt = !self.leader.is_answering();
+        let is_unknown = |name| (is_in_doubt || view.nodes.get(name).is_none()) && !view.nodes.is_removed(name);
+        let founders = self.founders.iter().filter(|(name, _)| is_unknown(name)).cloned();
+        let logged = self.member().filter(|_| is_in_doubt).map_or(Vec::new(), |member| member.listed());
+        let others = logged.into_iter().chain(self.leader.newest().map(|lead| lead.info));
+        let all = BTreeSet::from_iter(listed.chain(founders).chain(others.map(|info| (info.name, info.address))));
+        all.iter().filter(|(name, _)| *name != self.node.name).map(|(name, address)| name.at(address)).collect()
+    }
+}

@@ -1,0 +1,242 @@
+//! What a member does while it leads: take requests, confirm reads, hear heartbeats and act on them.
+
+use crate::halt::Halt;
+use crate::messages::{Answer, Ask, Lead, Position, SUBMIT_PATIENCE, timeout_for};
+use crate::node::{Claims, LeaderState, LocalMember, LocalNode, Raft};
+use crate::raft::membership;
+use crate::rule;
+use crate::types::{Ballot, LogId, MemberId, MemberInfo, Metrics, NOBODY, Types, Vote, encode, seats};
+use ledger::{Generation, HEARTBEAT_INTERVAL, NodeName, Overseer, Voters};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, Instant as _, ReadPolicy, errors::Fatal, raft::VoteRequest};
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, MissedTickBehavior, timeout};
+
+/// A leader that has heard no heartbeat from most voters for this long hands over. Raft alone would keep one that can
+/// call the others but cannot be called.
+const DEAF_AFTER: Duration = Duration::from_millis(1200);
+
+/// A leader that no quorum has answered for this long resigns. If only the answers are lost, its calls would otherwise
+/// go on holding off an election. It is longer than an election timeout, so that a stall which the followers
+/// would sit out does not cost an election.
+const UNANSWERED_AFTER: Duration = Duration::from_secs(2);
+
+/// Under which the member reports its problem.
+pub const PROBLEM_KEY: &str = "ledger";
+
+/// The longest that the leader waits for its own proposals before it looks again.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(400);
+
+impl LocalNode {
+    pub async fn answer(&self, ask: Ask) -> Result<Answer, Halt> {
+        self.alarm.check()?;
+        let answer = match (ask, self.member()) {
+            (Ask::Problem, _) => Some(Answer::Problem(self.vitals.problem(PROBLEM_KEY))),
+            (Ask::Forward(ballot, ask), _) => return self.forward(ballot, *ask).await,
+            (Ask::Position, Some(member)) => self.position(&member).map(|position| Answer::Position(position.into())),
+            (ask, Some(member)) => self.answer_as_leader(&member, ask).await,
+            (_, None) => None,
+        };
+        Ok(answer.unwrap_or_else(|| Answer::Elsewhere(self.leader.newest())))
+    }
+
+    fn position(&self, member: &LocalMember) -> Option<Position> {
+        member.raft.get()?;
+        // The log first: a snapshot in between then only moves entries from the one to the other.
+        let last = member.log.last().map(|id| id.index);
+        let (applied, vouches) = (member.applied.lock().clone(), self.vouches(member));
+        Some(Position {
+            id: member.id,
+            name: self.node.name.clone(),
+            generation: member.generation,
+            last,
+            applied,
+            vouches,
+        })
+    }
+
+    /// Only a member that has the leader's own answers forwards. So there is one hop, and no more load on a leader
+    /// that is slow for all.
+    async fn forward(&self, ballot: Ballot, question: Ask) -> Result<Answer, Halt> {
+        let (lead, is_direct) = (self.leader.newest(), self.leader.is_answering() && self.leader.detour().is_none());
+        let bytes = if let Ask::Submit(request) = &question { request.0.len() } else { 0 };
+        if let Some(lead) = lead.as_ref().filter(|lead| is_direct && lead.ballot == ballot)
+            && let Ok(reply) =
+                self.peers.call(&lead.info.callee(), &question, SUBMIT_PATIENCE + timeout_for(bytes)).await
+        {
+            return reply;
+        }
+        Ok(Answer::Elsewhere(lead))
+    }
+
+    async fn answer_as_leader(&self, member: &LocalMember, ask: Ask) -> Option<Answer> {
+        let raft = member.raft.get()?;
+        match ask {
+            Ask::Submit(request) => raft.client_write(request).await.ok()?.data.map(Answer::Applied),
+            Ask::Read => {
+                raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                Some(Answer::Read(member.applied.lock().clone().into()))
+            }
+            Ask::Beat(heartbeat, id) => {
+                let mut leading = member.leader_state.lock();
+                let leading = leading.as_mut()?;
+                leading.heard.insert(heartbeat.node.clone(), Instant::now());
+                leading.claims.extend(id.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
+                leading.overseer.hear(heartbeat, leading.began.elapsed());
+                member.is_in_touch().then_some(Answer::Heard)
+            }
+            Ask::ForwardedBeat(heartbeat) => {
+                let mut leading = member.leader_state.lock();
+                let leading = leading.as_mut()?;
+                leading.overseer.hear(heartbeat, leading.began.elapsed());
+                member.is_in_touch().then_some(Answer::Heard)
+            }
+            Ask::WhoLeads | Ask::Position | Ask::Problem | Ask::Forward(..) => None,
+        }
+    }
+
+    /// Follows Raft's changes of leader, and does the leader's work when it falls to this member, until Raft stops.
+    pub async fn follow_leadership(&self, member: &Arc<LocalMember>, raft: &Raft) -> Fatal<Types> {
+        loop {
+            let lead = lead_in(&raft.metrics().borrow_watched(), member.generation);
+            let is_mine = lead.as_ref().is_some_and(|lead| lead.ballot.node_id == member.id);
+            if let Some(lead) = &lead {
+                // Kept on re-election, or a member in a crash loop would keep resetting every timeout.
+                let mut leading = member.leader_state.lock();
+                *leading = is_mine.then(|| leading.take().unwrap_or_else(|| self.new_leader_state()));
+                self.leader.note(lead.clone());
+            }
+            if is_mine {
+                member.note_contact();
+            }
+            let ballot = lead.as_ref().map(|lead| lead.ballot);
+            tokio::select! {
+                changed = until_changed(raft, &lead, member.generation) => if let Err(fatal) = changed { return fatal },
+                () = self.lead(member, raft, ballot), if is_mine => {}
+                never = self.keep_recording(member, raft), if is_mine => match never {},
+            }
+        }
+    }
+
+    fn new_leader_state(&self) -> LeaderState {
+        let mut overseer = Overseer::new(Duration::ZERO);
+        if let Some(predecessor) = self.leader.newest() {
+            overseer.suspect(predecessor.info.name);
+        }
+        LeaderState { began: Instant::now(), overseer, heard: BTreeMap::new(), claims: Claims::new() }
+    }
+
+    async fn lead(&self, member: &LocalMember, raft: &Raft, ballot: Option<Ballot>) {
+        tracing::info!(term = ballot.map(|ballot| ballot.term), "this node leads the ledger");
+        let mut ticks = tokio::time::interval(HEARTBEAT_INTERVAL / 2);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut awake_since, mut last_tick) = (Instant::now(), Instant::now());
+        let mut changes = tokio::task::JoinSet::new();
+        loop {
+            ticks.tick().await;
+            if std::mem::replace(&mut last_tick, Instant::now()).elapsed() > DEAF_AFTER / 2 {
+                awake_since = last_tick;
+            }
+            // Nothing is decided from a state that earlier leaders' entries have yet to reach, or without a quorum.
+            let is_current =
+                matches!(timeout(PROPOSAL_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await, Ok(Ok(_)));
+            let metrics = raft.metrics().borrow_watched().clone();
+            let unanswered = metrics.last_quorum_acked.map_or(Duration::MAX, |at| at.into_inner().elapsed());
+            if is_current || unanswered < HEARTBEAT_INTERVAL {
+                member.note_contact();
+            } else if unanswered.min(awake_since.elapsed()) > UNANSWERED_AFTER {
+                tracing::warn!("most of the ledger's members do not answer this leader, so it resigns");
+                resign(raft, member.id).await;
+            }
+            let (commands, change) = {
+                let mut leading = member.leader_state.lock();
+                let Some(leading) = leading.as_mut() else { return };
+                if awake_since.elapsed() > DEAF_AFTER && !leading.hears_a_quorum(&metrics) {
+                    awake_since = Instant::now();
+                    changes.spawn(hand_over(raft.clone(), metrics));
+                    continue;
+                }
+                if !is_current {
+                    continue;
+                }
+                let state = self.replica.view();
+                let (is_heard, listening) = (|name: &_| leading.hears(name), awake_since.elapsed());
+                let change = membership::next_change(&metrics, &state.nodes, &leading.claims, is_heard, listening);
+                let change = change.filter(|change| may_follow_record(change, &metrics, &state.record.voters));
+                (leading.overseer.decide(&state, leading.began.elapsed()), change)
+            };
+            while changes.try_join_next().is_some() {}
+            if let Some(change) = change.filter(|_| changes.is_empty()) {
+                tracing::info!(?change, "changing the ledger's members");
+                let raft = raft.clone();
+                changes.spawn(async move { drop(raft.change_membership(change, true).await) });
+            }
+            let proposals = commands.into_iter().map(|command| raft.client_write(encode(command)));
+            timeout(PROPOSAL_TIMEOUT, futures::future::join_all(proposals)).await.ok();
+        }
+    }
+}
+
+impl LeaderState {
+    fn hears(&self, name: &NodeName) -> bool {
+        self.heard.get(name).is_some_and(|at| at.elapsed() < DEAF_AFTER)
+    }
+
+    fn hears_a_quorum(&self, metrics: &Metrics) -> bool {
+        let membership = metrics.membership_config.membership();
+        let is_heard =
+            |id: &MemberId| *id == metrics.id || membership.get_node(id).is_some_and(|info| self.hears(&info.name));
+        membership.get_joint_config().iter().all(|voters| membership::is_majority(voters, is_heard))
+    }
+}
+
+/// The voters' names stay within one change of the record's. So a reader knows whom the next generation's founders count.
+fn may_follow_record(change: &ChangeMembers<MemberId, MemberInfo>, metrics: &Metrics, recorded: &Voters) -> bool {
+    let ChangeMembers::ReplaceAllVoters(wanted) = change else { return true };
+    let membership = metrics.membership_config.membership();
+    let present = rule::names(&seats(membership));
+    let wanted = wanted.iter().filter_map(|id| Some(membership.get_node(id)?.name.clone())).collect();
+    present == *recorded || present.contains(&wanted)
+}
+
+/// Gives up the ballot of the member `id`, if it has one, by voting for nobody. Raft has no call for that.
+async fn resign(raft: &Raft, id: MemberId) {
+    if let Ok(vote) = raft.with_raft_state(|state| *state.vote_ref()).await
+        && vote.leader_id.node_id == id
+    {
+        let nobody = Vote::new(vote.leader_id.term, NOBODY);
+        let last_log_id = Some(LogId::new(nobody.leader_id, 0));
+        raft.vote(VoteRequest { vote: nobody, last_log_id, leadership_transfer_from: Some(vote) }).await.ok();
+    }
+}
+
+/// Passes the leadership to the voter that answered last, if any still does.
+async fn hand_over(raft: Raft, metrics: Metrics) {
+    let acks = metrics.heartbeat.unwrap_or_default();
+    let others = metrics.membership_config.voter_ids().filter(|&id| id != metrics.id);
+    let latest = others.filter_map(|id| Some(((*acks.get(&id)?)?.into_inner(), id))).max();
+    if let Some((_, successor)) = latest.filter(|(at, _)| at.elapsed() < DEAF_AFTER / 2) {
+        tracing::warn!("most of the ledger's members cannot reach this leader, so it hands over");
+        raft.trigger().transfer_leader(successor).await.ok();
+    }
+}
+
+fn lead_in(metrics: &Metrics, generation: Generation) -> Option<Lead> {
+    let info = metrics.membership_config.get_node(&metrics.current_leader?)?.clone();
+    Some(Lead { generation, ballot: metrics.vote.leader_id, info })
+}
+
+async fn until_changed(raft: &Raft, known: &Option<Lead>, generation: Generation) -> Result<(), Fatal<Types>> {
+    let mut metrics = raft.metrics();
+    loop {
+        {
+            let now = metrics.borrow_watched();
+            now.running_state.clone()?;
+            if lead_in(&now, generation) != *known {
+                return Ok(());
+            }
+        }
+        metrics.changed().await.or(Err(Fatal::Stopped))?;
+    }
+}

@@ -1,0 +1,283 @@
+//! The leader appends the ledger's requests to the record, and mends the record if it has lost some.
+//!
+//! Each entry takes three steps: commit a cut, append through it, and commit that it is recorded. A leader that fails
+//! between them leaves an entry that the next one knows by its cut. Any other entry ends the generation.
+
+use crate::halt::Halt;
+use crate::node::{LocalMember, LocalNode, Raft};
+use crate::record::{End, Entry, Header, Snapshot};
+use crate::rule;
+use crate::types::{Encoded, encode, seats};
+use archive::{Error, Position};
+use futures::future::try_join_all;
+use ledger::{Command, RecordStep, State, Urgency, Voters};
+use openraft::{ReadPolicy, async_runtime::WatchReceiver};
+use parking_lot::Mutex;
+use std::{convert::Infallible, time::Duration};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// Under which the leader reports what is wrong with the record.
+const PROBLEM_KEY: &str = "record";
+
+/// The least time between two entries, by how urgent the second is. Each is an object, which a bucket charges for.
+const URGENT_SPACING: Duration = Duration::from_millis(20);
+const COLLECTION_SPACING: Duration = Duration::from_secs(1);
+const IDLE_SPACING: Duration = Duration::from_secs(5);
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A snapshot is made once a replay would take so many entries, requests or bytes.
+const ENTRIES_PER_SNAPSHOT: u64 = 500;
+const REQUESTS_PER_SNAPSHOT: u64 = 50_000;
+const BYTES_PER_SNAPSHOT: usize = 128 << 20;
+
+/// What a replay needs is read again at this pace.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+const ENTRIES_PER_SCRUB: usize = 8;
+const SCRUBBED_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+
+/// The snapshot is read again after this many times as long as the last reading took.
+const SNAPSHOT_SCRUB_SHARE: u32 = 1000;
+
+/// Why a leader has to look at the record's end again.
+enum Setback {
+    Archive(Error),
+    /// It no longer leads, or another leader's entry came first.
+    Overtaken,
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        Self::Archive(error)
+    }
+}
+
+/// The record's last entry, which is also the last that the ledger knows of.
+type Last = Option<(Position, Header)>;
+
+struct Writer<'a> {
+    local: &'a LocalNode,
+    member: &'a LocalMember,
+    raft: &'a Raft,
+    /// `None` while the record lacks something that a replay needs.
+    last: Mutex<Last>,
+    overrules: Mutex<u64>,
+}
+
+impl LocalNode {
+    pub async fn keep_recording(&self, member: &LocalMember, raft: &Raft) -> Infallible {
+        let writer = Writer { local: self, member, raft, last: Mutex::default(), overrules: Mutex::default() };
+        let (mut is_flawed, mut told) = (false, None);
+        loop {
+            let setback = match writer.find_end(is_flawed).await {
+                Err(setback) => setback,
+                Ok(()) => tokio::select! {
+                    Err(setback) = writer.write() => setback,
+                    Err(error) = writer.scrub() => error.into(),
+                },
+            };
+            // A flaw stays until an entry has been written past it.
+            is_flawed &= writer.last.lock().is_none();
+            if let Setback::Archive(error) = setback {
+                if told.replace(error.clone()).as_ref() != Some(&error) {
+                    tracing::warn!(%error, "cannot write or read the record");
+                }
+                is_flawed |= matches!(error, Error::Damaged { .. } | Error::Lacks { .. });
+                // The archive's handle reports it if calls fail.
+                let problem = (!matches!(error, Error::Unreachable(_))).then(|| error.to_string());
+                self.vitals.set_problem(PROBLEM_KEY, problem);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+impl Drop for Writer<'_> {
+    fn drop(&mut self) {
+        self.local.vitals.set_problem(PROBLEM_KEY, None);
+    }
+}
+
+impl Writer<'_> {
+    /// Brings the ledger level with the record's last entry.
+    async fn find_end(&self, is_flawed: bool) -> Result<(), Setback> {
+        let (local, generation) = (self.local, self.member.generation);
+        let earlier = self.current().await?.record.head;
+        let End { last, entry } = local.record.end().await?;
+        // If it still leads, it knows of every entry that an earlier leader had written by then.
+        let state = self.current().await?;
+        let known = state.record.head;
+        if known != earlier {
+            return Err(Setback::Overtaken);
+        }
+        let is_rival = |it: &Header| it.generation != generation && it.generation.number >= generation.number;
+        entry.as_ref().inspect(|entry| *self.overrules.lock() = entry.header.overrules);
+        *self.last.lock() = match entry {
+            Some(Entry { position, header, .. }) if state.record.extends(header.end) => {
+                if header.end != known {
+                    self.commit(RecordStep::Recorded(header.end)).await?;
+                }
+                Some((position, header)).filter(|_| !is_flawed)
+            }
+            Some(Entry { header, .. }) if last > known.number => {
+                local.note_successor(&header, generation);
+                return Err(Setback::Overtaken);
+            }
+            Some(Entry { header, .. }) if last == known.number || is_rival(&header) => {
+                local.alarm.raise(Halt::Conflict { node: local.node.name.clone(), entry: last });
+                return Err(Setback::Overtaken);
+            }
+            // What is damaged there may be anyone's.
+            None if last > known.number + state.record.cuts().take(1).count() as u64 => {
+                local.ended.fetch_max(generation.number, std::sync::atomic::Ordering::Relaxed);
+                return Err(Error::Lacks { number: last }.into());
+            }
+            _ => None,
+        };
+        Ok(())
+    }
+
+    async fn write(&self) -> Result<Infallible, Setback> {
+        let (record, mut saving) = (&self.local.record, JoinSet::new());
+        let (mut written_at, mut bytes) = (Instant::now() - IDLE_SPACING, 0);
+        loop {
+            let last = self.last.lock().clone();
+            if last.is_some() {
+                self.local.vitals.set_problem(PROBLEM_KEY, None);
+                self.until_due(written_at).await;
+            }
+            written_at = Instant::now();
+            let state = self.cut().await?;
+            let (after, end) = (state.record.head.revision, state.record.cuts().next_back().expect("it is at a cut"));
+            if last.as_ref().is_some_and(|(_, header)| header.end != state.record.head) {
+                return Err(Setback::Overtaken);
+            }
+            let requests = last.as_ref().and_then(|_| self.local.replica.requests_between(after, end.revision));
+            let snapshot = match (&last, &requests) {
+                (Some((_, header)), Some(_)) => {
+                    let saved = saving.try_join_next().and_then(|saved| saved.ok()).and_then(Result::ok);
+                    saved.filter(|it: &Snapshot| it.at.number > header.snapshot.at.number).unwrap_or(header.snapshot)
+                }
+                _ => record.save(end.number, state.clone()).await?,
+            };
+            let members = self.raft.metrics().borrow_watched().membership_config.clone();
+            let header = Header {
+                cluster: self.local.cluster.clone(),
+                generation: self.member.generation,
+                overrules: *self.overrules.lock(),
+                voters: state.record.voters_at_cut().clone(),
+                members: members.nodes().map(|(_, info)| info.clone()).collect(),
+                after,
+                end,
+                snapshot,
+            };
+            let requests = requests.unwrap_or_default();
+            let position = match &last {
+                Some((after, _)) => record.append(*after, &header, &requests).await?.ok_or(Setback::Overtaken)?,
+                None => {
+                    tracing::warn!(entry = end.number, "the record is damaged or has gone back, so it starts anew");
+                    record.start_anew(&header).await?
+                }
+            };
+            *self.last.lock() = Some((position, header));
+            self.commit(RecordStep::Recorded(end)).await?;
+
+            if let Some((_, earlier)) = last.filter(|(_, earlier)| earlier.snapshot != snapshot) {
+                // The one before stays, for whoever has just read the entry before.
+                let record = record.clone();
+                tokio::spawn(async move { record.prune(earlier.snapshot).await });
+            }
+            bytes += size(&requests);
+            let is_far = end.number - snapshot.at.number >= ENTRIES_PER_SNAPSHOT
+                || end.revision.0 - snapshot.at.revision.0 >= REQUESTS_PER_SNAPSHOT;
+            if saving.is_empty() && (is_far || bytes >= BYTES_PER_SNAPSHOT) {
+                let record = record.clone();
+                saving.spawn(async move { record.save(end.number, state).await });
+                bytes = 0;
+            }
+        }
+    }
+
+    async fn until_due(&self, written_at: Instant) {
+        sleep_until(written_at + URGENT_SPACING).await;
+        loop {
+            let view = self.local.replica.view();
+            let spacing = match view.urgency() {
+                _ if self.voters() != view.record.voters => return,
+                // Its next entry then finds its place taken, and that ends the generation.
+                _ if self.member.looks.lock().are_ahead_of(&view) => return,
+                Urgency::High => return,
+                Urgency::Medium => COLLECTION_SPACING,
+                Urgency::Low => IDLE_SPACING,
+                Urgency::None => Duration::MAX,
+            };
+            if written_at.elapsed() >= spacing {
+                return;
+            }
+            let next = view.revision.next();
+            drop(view);
+            timeout(RETRY_INTERVAL, self.local.replica.reach(next)).await.ok();
+        }
+    }
+
+    /// The state at a new cut, or at one that an earlier attempt left open.
+    async fn cut(&self) -> Result<State, Setback> {
+        let open = || self.local.replica.at_cut().filter(|it| it.record.head == self.local.replica.view().record.head);
+        if open().is_none() {
+            self.commit(RecordStep::Cut(self.voters())).await?;
+        }
+        open().ok_or(Setback::Overtaken)
+    }
+
+    fn voters(&self) -> Voters {
+        rule::names(&seats(self.raft.metrics().borrow_watched().committed_membership_config.membership()))
+    }
+
+    async fn commit(&self, step: RecordStep) -> Result<(), Setback> {
+        let reply = self.raft.client_write(encode(Command::Record(step))).await;
+        matches!(reply.map(|reply| reply.data), Ok(Some((Ok(_), _)))).then_some(()).ok_or(Setback::Overtaken)
+    }
+
+    /// A clone, since a view would keep files from being collected while the archive is slow.
+    async fn current(&self) -> Result<State, Setback> {
+        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.or(Err(Setback::Overtaken))?;
+        Ok(State::clone(&self.local.replica.view()))
+    }
+
+    /// Reads the last entry, the others that a replay needs and their snapshot, over and over, until one is not whole.
+    async fn scrub(&self) -> archive::Result<Infallible> {
+        let (record, mut next) = (&self.local.record, 0);
+        let (mut entries_due, mut snapshot_due) = (Instant::now(), Instant::now());
+        loop {
+            sleep(SCRUB_INTERVAL).await;
+            let Some((position, Header { snapshot, .. })) = self.last.lock().clone() else { continue };
+            next = snapshot.at.number.max(if next < position.number { next } else { 0 });
+            let count = if Instant::now() >= entries_due { ENTRIES_PER_SCRUB } else { 0 };
+            let numbers = Vec::from_iter((next..position.number).take(count));
+            next += numbers.len() as u64;
+            let read = async |number| Ok(size(&record.get(number).await?.ok_or(Error::Lacks { number })?.requests));
+            let scrubbed = async {
+                let ((), sizes) =
+                    tokio::try_join!(record.0.confirm(position), try_join_all(numbers.into_iter().map(read)))?;
+                let pause = Duration::from_secs_f64(sizes.iter().sum::<usize>() as f64 / SCRUBBED_BYTES_PER_SECOND);
+                entries_due = entries_due.max(Instant::now() + pause);
+                if let began = Instant::now()
+                    && began >= snapshot_due
+                {
+                    record.fetch(snapshot).await?;
+                    snapshot_due = began + began.elapsed() * SNAPSHOT_SCRUB_SHARE;
+                }
+                Ok(())
+            };
+            match scrubbed.await {
+                Ok(()) | Err(Error::Unreachable(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+fn size(requests: &[Encoded]) -> usize {
+    requests.iter().map(|request| request.0.len()).sum()
+}

@@ -1,0 +1,260 @@
+//! Raft's messages between members. Each names one member of one generation, and any other refuses it.
+
+use crate::messages::{BASE_TIMEOUT, timeout_for};
+use crate::node::{LocalMember, LocalNode, Raft};
+use crate::storage::machine::{Contents, Snapshot, check_snapshot};
+use crate::types::{LogId, MemberId, MemberInfo, Types, Vote};
+use bytes::Bytes;
+use ledger::Generation;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::task::spawn_blocking;
+
+/// The wait for a vote, which comes only after a sync. Nothing else waits on it.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A follower whose sync has taken longer than this is falling behind.
+const MAX_STALL: Duration = Duration::from_millis(200);
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<M> {
+    to: MemberId,
+    generation: Generation,
+    message: M,
+}
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("that member is not running there")]
+pub struct Absent;
+
+trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const NAME: &'static str;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    fn deliver(
+        self,
+        to: &LocalMember,
+        raft: &Raft,
+        body: net::Upload,
+    ) -> impl Future<Output = Result<Self::Reply, Absent>> + Send;
+}
+
+impl<M: Message> net::Call for Envelope<M> {
+    const NAME: &'static str = M::NAME;
+    type Reply = Result<M::Reply, Absent>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Rejection(#[serde(with = "AppendErrorFields")] AppendError<Types>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AppendError<Types>")]
+enum AppendErrorFields {
+    Conflict {
+        log_id: LogId,
+        #[serde(skip)]
+        hint: Option<ConflictHint<Types>>,
+    },
+    HigherVote(Vote),
+}
+
+impl Message for AppendEntriesRequest<Types> {
+    const NAME: &'static str = "raft.append";
+    type Reply = Result<Option<LogId>, Rejection>;
+
+    async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
+        let result = raft.append_entries(self).await.or(Err(Absent))?;
+        // Heartbeats go on while a disk hangs, but entries do not.
+        if to.log.disk().stall() < MAX_STALL {
+            to.note_contact();
+        }
+        Ok(result.map_err(Rejection))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Poll {
+    request: VoteRequest<Types>,
+    is_pre_vote: bool,
+}
+
+impl Message for Poll {
+    const NAME: &'static str = "raft.vote";
+    type Reply = VoteResponse<Types>;
+
+    async fn deliver(self, _: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
+        let reply = if self.is_pre_vote { raft.pre_vote(self.request).await } else { raft.vote(self.request).await };
+        reply.or(Err(Absent))
+    }
+}
+
+impl Message for TransferLeaderRequest<Types> {
+    const NAME: &'static str = "raft.transfer";
+    type Reply = TransferLeaderResponse<Types>;
+
+    async fn deliver(self, _: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
+        raft.handle_transfer_leader(self).await.or(Err(Absent))
+    }
+}
+
+/// Asks whether a member runs, before a snapshot is read for it.
+#[derive(Serialize, Deserialize)]
+struct Probe;
+
+impl Message for Probe {
+    const NAME: &'static str = "raft.probe";
+    type Reply = ();
+
+    async fn deliver(self, _: &LocalMember, _: &Raft, _: net::Upload) -> Result<(), Absent> {
+        Ok(())
+    }
+}
+
+/// The snapshot follows as an upload.
+#[derive(Serialize, Deserialize)]
+struct Install {
+    vote: Vote,
+}
+
+impl Message for Install {
+    const NAME: &'static str = "raft.snapshot";
+    type Reply = SnapshotResponse<Types>;
+
+    async fn deliver(self, _: &LocalMember, raft: &Raft, mut body: net::Upload) -> Result<Self::Reply, Absent> {
+        let bytes = body.fill(Vec::new(), body.bytes_left() as usize).await.or(Err(Absent))?;
+        let checked = spawn_blocking(move || check_snapshot(bytes.into())).await;
+        let Ok(Ok(snapshot)) = checked else { return Err(Absent) };
+        raft.install_full_snapshot(self.vote, snapshot).await.or(Err(Absent))
+    }
+}
+
+pub fn serve(local: &Arc<LocalNode>, routes: &mut net::Routes) {
+    route::<AppendEntriesRequest<Types>>(local.clone(), routes);
+    route::<Poll>(local.clone(), routes);
+    route::<TransferLeaderRequest<Types>>(local.clone(), routes);
+    route::<Probe>(local.clone(), routes);
+    route::<Install>(local.clone(), routes);
+}
+
+fn route<M: Message>(local: Arc<LocalNode>, routes: &mut net::Routes) {
+    routes.handle_upload(move |envelope: Envelope<M>, body| {
+        let to = local.member().filter(|to| (to.id, to.generation) == (envelope.to, envelope.generation));
+        async move {
+            let to = to.ok_or(Absent)?;
+            envelope.message.deliver(&to, to.raft.get().ok_or(Absent)?, body).await
+        }
+    });
+}
+
+/// Makes a [`Link`] for each member that Raft talks to.
+#[derive(Clone)]
+pub struct Network {
+    pub from: Weak<LocalMember>,
+    pub peers: net::Peers,
+}
+
+pub struct Link {
+    network: Network,
+    to: MemberId,
+    listed: MemberInfo,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, to: MemberId, info: &MemberInfo) -> Link {
+        Link { network: self.clone(), to, listed: info.clone() }
+    }
+}
+
+impl Link {
+    fn from(&self) -> Result<Arc<LocalMember>, Unreachable<Types>> {
+        self.network.from.upgrade().ok_or_else(|| Unreachable::new(&Absent))
+    }
+
+    /// Sends the newest snapshot, which may be newer than Raft asked for.
+    async fn send_snapshot(&self, vote: Vote) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        let from = self.from()?;
+        self.send(Probe, &[], BASE_TIMEOUT).await?;
+        let file = from.snapshot.clone();
+        let read =
+            spawn_blocking(move || file.read().and_then(|sealed| check_snapshot(sealed.clone()).map(|_| sealed)));
+        match read.await.unwrap_or_else(|cancelled| Err(cancelled.into())) {
+            Ok(sealed) => self.send(Install { vote }, std::slice::from_ref(&sealed), timeout_for(sealed.len())).await,
+            Err(error) => {
+                tracing::warn!(%error, "the ledger's snapshot cannot be read, so a new one is made");
+                if let Some(raft) = from.raft.get() {
+                    raft.trigger().snapshot().await.ok();
+                }
+                Err(Unreachable::new(&error))
+            }
+        }
+    }
+
+    async fn send<M: Message>(
+        &self,
+        message: M,
+        body: &[Bytes],
+        timeout: Duration,
+    ) -> Result<M::Reply, Unreachable<Types>> {
+        let envelope = Envelope { to: self.to, generation: self.from()?.generation, message };
+        let (address, pulse) = (self.listed.callee(), net::Pulse::default());
+        let reply = self.network.peers.upload(&address, &envelope, body, &pulse, timeout).await;
+        reply.map_err(|error| Unreachable::new(&error))?.map_err(|absent| Unreachable::new(&absent))
+    }
+}
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Contents;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        let bytes = request.entries.iter().map(crate::storage::log::size).sum();
+        Ok(self.send(request, &[], timeout_for(bytes)).await?.map_err(|Rejection(error)| error))
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
+        Ok(self.send(Poll { request, is_pre_vote: false }, &[], VOTE_TIMEOUT).await?)
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
+        // Raft's election timeout is fixed. On slow disks each campaign would otherwise cut the last one short.
+        if self.from()?.log.awaits_election() {
+            return Err(Unreachable::new(&std::io::Error::other("an election is under way")).into());
+        }
+        Ok(self.send(Poll { request, is_pre_vote: true }, &[], BASE_TIMEOUT).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        Ok(self.send(request, &[], BASE_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        _: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            reply = self.send_snapshot(vote) => Ok(reply?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}

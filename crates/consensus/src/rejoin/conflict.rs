@@ -1,0 +1,118 @@
+//! How a conflict stops a cluster, and how an operator starts it again.
+//!
+//! A conflict takes an archive and most disks that went back together, and a node that remembers more and came too late.
+//! Clients may have been told of both histories, so neither is overwritten. A node that finds one tells the members, and
+//! they give it as their reply to every other node. It finds it again at each start.
+
+use crate::halt::Halt;
+use crate::node::{LocalMember, LocalNode};
+use crate::record::{self, End, Header, RecordLog};
+use crate::rejoin::founding::{OwnLog, beginning};
+use crate::replica::Replica;
+use crate::storage::folder::{Folder, StartError};
+use crate::storage::recovery;
+use crate::types::{MemberInfo, encode};
+use archive::{Archive, Error};
+use futures::future::join_all;
+use ledger::{Command, NodeInfo, Revision, State, stored::Versioned};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{path::Path, sync::Arc};
+use tokio::time::sleep;
+
+/// An operator's choice skips so many generations, to come after all that the other history may have had.
+const SKIPPED_GENERATIONS: u64 = 1 << 12;
+
+const TELL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub fn start(local: Arc<LocalNode>, routes: &mut net::Routes) {
+    tokio::spawn(net::supervisor::vital("telling of a halt", keep_telling(local.clone())));
+    routes.handle(move |halt: Halt| {
+        local.alarm.raise(halt);
+        std::future::ready(())
+    });
+}
+
+async fn keep_telling(local: Arc<LocalNode>) {
+    let halt = local.alarm.raised().await;
+    loop {
+        let members = local.member_addresses();
+        join_all(members.iter().map(|member| local.peers.call(member, halt, 4 * TELL_INTERVAL))).await;
+        sleep(TELL_INTERVAL).await;
+    }
+}
+
+/// The ledger of a member that is not running.
+pub struct StoppedMember {
+    /// Its whole log. If the record agrees with that and is whole, it has what the record adds too.
+    pub state: State,
+    /// Whether that is so.
+    pub agrees_with_record: bool,
+    is_empty: bool,
+    info: MemberInfo,
+    record: RecordLog,
+    end: End,
+}
+
+impl StoppedMember {
+    pub async fn open(dir: &Path, node: &NodeInfo, archive: &Archive) -> Result<Self, StartError> {
+        let (folder, record) = (Folder::open_used(dir)?, RecordLog::new(archive));
+        let opened = recovery::open(&folder, &node.name, &[], &Arc::new(Replica::new(false))).await;
+        let (log, machine) = opened.map_err(|cause| StartError::Io { dir: dir.into(), cause })?;
+        let member = LocalMember::new(log, &machine, machine.generation());
+        let (own, end) = (OwnLog::replay(&member, &machine).await?, record.end().await?);
+        let reading = record.reading(&end, member.remembered()).await?;
+        let agreed = end.entry.as_ref().filter(|_| !reading.contradicts && member.remembered().number <= end.last);
+        let level = match agreed {
+            Some(last) => match own.level_with(&record, &last.header).await {
+                Ok((state, _)) => Some((record::closing(&state, last.header.end), Versioned::from(state))),
+                Err(Error::Damaged { .. } | Error::Lacks { .. }) => None,
+                Err(error) => return Err(error.into()),
+            },
+            None => None,
+        };
+        let agrees_with_record = level.is_some();
+        let (closing, state) = level.unwrap_or((None, own.state));
+        let is_empty = state.revision() == Revision(0);
+        // A generation of its own shows the changes that wait to be recorded.
+        let (entry, before) = (end.last.max(member.remembered().number) + 1, member.generation.number);
+        let before = before.max(end.entry.as_ref().map_or(0, |last| last.header.generation.number));
+        let above = end.entry.as_ref().map_or(Revision(0), |last| last.header.end.revision).max(state.revision());
+        let above = Revision(above.0 + SKIPPED_GENERATIONS * ledger::COUNTS_PER_GENERATION);
+        let begin = beginning(entry, before + SKIPPED_GENERATIONS, &[[node.name.clone()].into()].into(), above);
+        let state = record::apply(state, closing.into_iter().chain([begin]).collect()).await?;
+        let info = MemberInfo { name: node.name.clone(), address: node.address.clone() };
+        Ok(Self { state, agrees_with_record, is_empty, info, record, end })
+    }
+
+    /// Makes [`StoppedMember::state`] the end of the record, with this member as its only voter. The others give up their logs
+    /// and join it.
+    ///
+    /// Another history may have shown a higher W. So answers wait for the chain's newest checkpoint, unless `allows_lower_watermark`.
+    pub async fn keep(self, cluster: &str, allows_lower_watermark: bool) -> Result<(), StartError> {
+        if self.end.entry.as_ref().is_some_and(|last| last.header.cluster != cluster) {
+            return Err(StartError::TakenOver);
+        }
+        if self.is_empty {
+            return Err(StartError::NothingToKeep);
+        }
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let (entry, before, voters) = {
+            let record = &self.state.record;
+            (record.head.number, record.generation.number, record.voters.clone())
+        };
+        let giving_up = [Command::AcceptLoss(now), Command::AwaitSettledTip(!allows_lower_watermark)].map(encode);
+        let requests = giving_up.into_iter().chain([beginning(entry, before, &voters, Revision(0))]).collect();
+        let state = record::apply(self.state.into(), requests).await?;
+        let header = Header {
+            cluster: cluster.into(),
+            generation: state.record.generation,
+            overrules: state.record.generation.number,
+            voters,
+            members: vec![self.info],
+            after: state.revision,
+            end: state.record.head,
+            snapshot: self.record.save(entry, state).await?,
+        };
+        Ok(self.record.start_anew(&header).await.map(drop)?)
+    }
+}

@@ -1,0 +1,7 @@
+//! How a member comes to a generation after each start. [`crate::rule`] makes the decisions.
+
+pub mod conflict;
+mod founding;
+mod member;
+mod survey;
+mod unreadable;

@@ -1,0 +1,159 @@
+//! Gathering what `rule` decides by: every member's standing, and the record's end.
+
+use crate::halt::Halt;
+use crate::node::{LocalMember, LocalNode};
+use crate::record::{End, refused};
+use crate::rule::{Activity, Decision, Obstacle, Reading, Standing, Survey};
+use crate::types::{MemberInfo, seats};
+use futures::future::join_all;
+use ledger::Mark;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
+use tokio::{task::JoinHandle, time::timeout};
+
+/// How long a survey waits for a member. A call that takes longer runs on, so that its connection is there for the next.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks for a member's standing. It says where the caller is, and which generations it knows to be over. It may be alone in
+/// knowing either.
+#[derive(Serialize, Deserialize)]
+struct Inquire(MemberInfo, u64);
+
+impl net::Call for Inquire {
+    const NAME: &'static str = "ledger.standing";
+    type Reply = Result<Option<(Standing, Vec<MemberInfo>)>, Halt>;
+}
+
+pub fn serve(local: Arc<LocalNode>, routes: &mut net::Routes) {
+    routes.handle(move |Inquire(caller, ended)| {
+        local.ended.fetch_max(ended, Ordering::Relaxed);
+        local.callers.lock().insert(caller.name.clone(), caller);
+        let answer = |member: Arc<LocalMember>| (local.standing(&member), member.listed());
+        std::future::ready(local.alarm.check().map(|()| local.member().map(answer)))
+    });
+}
+
+/// What one member has found so far.
+#[derive(Default)]
+pub struct Surveyor {
+    /// Members that others, or the record, have told of.
+    heard_of: BTreeSet<String>,
+    calls: BTreeMap<String, JoinHandle<()>>,
+    /// Each with where it answered.
+    pub others: Vec<(Standing, String)>,
+    pub record: Option<archive::Result<(End, Reading)>>,
+}
+
+impl LocalNode {
+    fn inquiry(&self) -> Inquire {
+        let own = MemberInfo { name: self.node.name.clone(), address: self.node.address.clone() };
+        Inquire(own, self.ended.load(Ordering::Relaxed))
+    }
+
+    pub fn standing(&self, member: &LocalMember) -> Standing {
+        let activity = match member.raft.get() {
+            Some(_) if member.is_in_touch() => Activity::Led,
+            Some(_) => Activity::Leaderless,
+            None => *member.fitness.lock(),
+        };
+        Standing {
+            name: self.node.name.clone(),
+            id: member.id,
+            generation: member.generation,
+            last: member.log.last().map(|id| (id.leader_id.term, id.leader_id.node_id, id.index)),
+            seats: seats(&member.membership()),
+            remembered: member.remembered().number,
+            follows: *self.follows.lock(),
+            ended: self.ended.load(Ordering::Relaxed),
+            activity,
+        }
+    }
+
+    /// What the record says to a node that remembers `mark`. One that another cluster has taken over stops the node.
+    pub async fn read_record(&self, mark: Mark) -> archive::Result<(End, Reading)> {
+        let end = self.record.end().await?;
+        if end.entry.as_ref().is_some_and(|entry| entry.header.cluster != self.cluster && end.last > mark.number) {
+            self.alarm.raise(Halt::TakenOver);
+            return Err(refused("has been taken over"));
+        }
+        self.record.reading(&end, mark).await.map(|reading| (end, reading))
+    }
+}
+
+impl Surveyor {
+    /// Asks every member that anyone has told of.
+    pub async fn ask_members(&mut self, local: &Arc<LocalNode>) {
+        let (answered, mut answers) = tokio::sync::mpsc::unbounded_channel();
+        self.heard_of.extend(local.callers.lock().values().map(MemberInfo::callee));
+        self.heard_of.extend(local.member_addresses());
+        self.heard_of.remove(&local.node.callee());
+        self.calls.retain(|_, call| !call.is_finished());
+        for address in &self.heard_of {
+            self.calls.entry(address.clone()).or_insert_with_key(|address| {
+                let (local, address, answered, call) =
+                    (local.clone(), address.clone(), answered.clone(), local.inquiry());
+                tokio::spawn(async move {
+                    match local.peers.call(&address, &call, CALL_TIMEOUT).await {
+                        Ok(Ok(Some(answer))) => drop(answered.send((answer, address))),
+                        Ok(Err(halt)) => drop(local.alarm.raise(halt)),
+                        _ => {}
+                    }
+                })
+            });
+        }
+        drop(answered);
+        self.others.clear();
+        let gather = async {
+            while let Some(((standing, listed), address)) = answers.recv().await {
+                self.heard_of.extend(listed.iter().map(MemberInfo::callee));
+                if standing.name != local.node.name && self.others.iter().all(|(other, _)| other.id != standing.id) {
+                    self.others.push((standing, address));
+                }
+            }
+        };
+        timeout(ANSWER_PATIENCE, gather).await.ok();
+    }
+
+    pub async fn read_record(&mut self, local: &LocalNode, member: &LocalMember) {
+        let read = local.read_record(member.remembered()).await;
+        let listed = read.iter().flat_map(|(end, _)| &end.entry).flat_map(|entry| &entry.header.members);
+        self.heard_of.extend(listed.map(MemberInfo::callee));
+        self.record = Some(read);
+    }
+
+    pub fn decide(&self, own: &Standing, has_waited: bool) -> Decision {
+        let others = Vec::from_iter(self.others.iter().map(|(standing, _)| standing.clone()));
+        let record = self.record.iter().flatten().next().map(|(_, reading)| reading);
+        Survey { own, others: &others, record, has_waited }.decide()
+    }
+
+    /// What to tell an operator.
+    pub fn describe(&self, obstacle: &Obstacle) -> Option<String> {
+        let list = |names: &BTreeSet<_>| Vec::from_iter(names.iter().map(ToString::to_string)).join(", ");
+        Some(match obstacle {
+            Obstacle::Others => "its ledger member is waiting for the others to start the ledger".into(),
+            Obstacle::Archive => format!("its ledger member cannot start: {}", self.record.as_ref()?.as_ref().err()?),
+            Obstacle::Voters(absent) => format!("its ledger member is waiting for {}", list(absent)),
+            Obstacle::EveryVoter(absent) => format!(
+                "its ledger member is waiting for {}: the archive's record lacks part of the ledger, so every voter is needed",
+                list(absent)
+            ),
+            Obstacle::Damage => {
+                "its ledger member cannot start: the archive's record is empty, damaged or cut short, and no \
+                member at hand has all of it"
+                    .into()
+            }
+        })
+    }
+}
+
+/// Whether the others have a leader, and so do without this node's member.
+pub async fn is_led_without(local: &Arc<LocalNode>) -> bool {
+    let own = local.inquiry();
+    let addresses = local.member_addresses();
+    let replies = join_all(addresses.iter().map(|at| local.peers.call(at, &own, CALL_TIMEOUT))).await;
+    replies.into_iter().flatten().flatten().flatten().any(|(standing, _)| standing.activity == Activity::Led)
+}

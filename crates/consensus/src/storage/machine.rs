@@ -1,0 +1,209 @@
+//! Raft's state machine: the ledger's state, and its snapshot on disk.
+
+use crate::replica::{self, Replica};
+use crate::storage::folder::{checked, seal, unseal};
+use crate::storage::read_errors::failed_read;
+use crate::types::{AppliedState, Encoded, LogId, Membership, SnapshotMeta, Types, Vote};
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use ledger::{Generation, State, stored::Versioned};
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
+use openraft::{EntryPayload, StoredMembership};
+use parking_lot::Mutex;
+use std::path::{Path, PathBuf};
+use std::{fs, io, sync::Arc, time::Instant};
+use tokio::task::spawn_blocking;
+
+const FILE: &str = "snapshot";
+
+pub type Snapshot = SnapshotOf<Types, Contents>;
+
+/// A sealed `(SnapshotMeta, Versioned)`, the same on disk and on the wire.
+pub enum Contents {
+    /// In the file, which is read only when it can be sent. Raft asks for it again and again while a member is dead.
+    Saved,
+    Received(Bytes),
+}
+
+/// The newest snapshot.
+pub struct SnapshotFile {
+    path: PathBuf,
+    meta: Mutex<SnapshotMeta>,
+    /// One that could not be saved. Locked while the file is written.
+    unsaved: Mutex<Option<(SnapshotMeta, Bytes)>>,
+}
+
+impl SnapshotFile {
+    pub fn meta(&self) -> SnapshotMeta {
+        self.meta.lock().clone()
+    }
+
+    /// A snapshot that took long to build must not replace a newer one from the leader.
+    fn save(&self, meta: &SnapshotMeta, sealed: &Bytes) -> io::Result<()> {
+        let mut unsaved = self.unsaved.lock();
+        if meta.last_log_id > self.meta().last_log_id {
+            net::durable::write(&self.path, sealed).inspect_err(|_| *unsaved = Some((meta.clone(), sealed.clone())))?;
+            *self.meta.lock() = meta.clone();
+        }
+        Ok(())
+    }
+
+    /// Tries again to save the snapshot that could not be saved, if there is one.
+    pub async fn retry_save(self: Arc<Self>) -> io::Result<()> {
+        let retry = move || {
+            let unsaved = self.unsaved.lock().take();
+            unsaved.map_or(Ok(()), |(meta, sealed)| self.save(&meta, &sealed))
+        };
+        spawn_blocking(retry).await?
+    }
+
+    pub fn read(&self) -> io::Result<Bytes> {
+        fs::read(&self.path).map(Bytes::from).map_err(failed_read)
+    }
+}
+
+/// A clone is pinned, and so serves to build a snapshot while the original moves on.
+#[derive(Clone)]
+pub struct Machine {
+    applied: SnapshotMeta,
+    state: Versioned,
+    pub snapshot: Arc<SnapshotFile>,
+    /// How far it has got, for those who confirm reads.
+    pub shown: Arc<Mutex<AppliedState>>,
+    replica: Arc<Replica>,
+}
+
+impl Machine {
+    /// Loads the snapshot in `dir`, if there is one.
+    pub fn open(dir: &Path, replica: Arc<Replica>) -> io::Result<Self> {
+        let snapshot = SnapshotFile { path: dir.join(FILE), meta: Mutex::default(), unsaved: Mutex::default() };
+        let (applied, state) =
+            if snapshot.path.try_exists()? { decode(&snapshot.read()?)? } else { Default::default() };
+        *snapshot.meta.lock() = applied.clone();
+        state.current().inspect(|state| replica.publish(state, &[]));
+        let machine = Self { applied, state, snapshot: Arc::new(snapshot), shown: Arc::default(), replica };
+        machine.show();
+        Ok(machine)
+    }
+
+    /// Writes the snapshot from which a generation starts. Its log begins after that, so every other member is sent it.
+    pub fn write_first(dir: &Path, state: State, membership: Membership) -> io::Result<()> {
+        let last_log_id = Some(LogId::new(Vote::new(0, 0).leader_id, 1));
+        let meta = SnapshotMeta { last_log_id, last_membership: StoredMembership::new(last_log_id, membership) };
+        net::durable::write(&dir.join(FILE), &seal(&(meta, Versioned::from(state))))
+    }
+
+    /// Number 0 for an empty folder, or one of 0.4.0 or earlier.
+    pub fn generation(&self) -> Generation {
+        self.state.current().map(|state| state.record.generation).unwrap_or_default()
+    }
+
+    pub fn last_applied(&self) -> Option<LogId> {
+        self.applied.last_log_id
+    }
+
+    /// The state that `requests` would lead to. Nothing sees it.
+    pub async fn after(&self, requests: Vec<Encoded>) -> io::Result<Versioned> {
+        let mut state = self.state.clone();
+        replica::advance(&Arc::new(Replica::new(false)), &mut state, requests).await.map(|_| state)
+    }
+
+    fn show(&self) {
+        let record = self.state.current().map(|state| &state.record);
+        *self.shown.lock() = AppliedState {
+            generation: self.generation(),
+            entry: self.applied.last_log_id,
+            membership: self.applied.last_membership.membership().clone(),
+            revision: self.state.revision(),
+            recorded: record.map(|record| record.head).unwrap_or_default(),
+            recorded_voters: record.map(|record| record.voters.clone()).unwrap_or_default(),
+        };
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Contents;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let (mut requests, mut responders) = (Vec::new(), Vec::new());
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.applied.last_log_id = Some(entry.log_id);
+            responders.push((responder, matches!(entry.payload, EntryPayload::Normal(_))));
+            match entry.payload {
+                EntryPayload::Normal(request) => requests.push(request),
+                EntryPayload::Membership(membership) => {
+                    self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                }
+                EntryPayload::Blank => {}
+            }
+        }
+        let mut results = replica::advance(&self.replica, &mut self.state, requests).await?.into_iter();
+        self.show();
+        for (responder, is_request) in responders {
+            let result = if is_request { results.next() } else { None };
+            if let Some(responder) = responder {
+                responder.send(result.map(|result| (result, self.state.revision())));
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, contents: Contents) -> io::Result<()> {
+        let Contents::Received(sealed) = contents else { unreachable!("only a leader's snapshot is installed") };
+        let mut next = self.clone();
+        let install = move || {
+            (next.applied, next.state) = decode(&sealed)?;
+            next.snapshot.save(&next.applied, &sealed)?;
+            next.state.current().inspect(|state| next.replica.publish(state, &[]));
+            io::Result::Ok(next)
+        };
+        let replaced = std::mem::replace(self, spawn_blocking(install).await??);
+        self.show();
+        spawn_blocking(|| drop(replaced));
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let meta = self.snapshot.meta();
+        Ok(meta.last_log_id.map(|_| Snapshot { meta, snapshot: Contents::Saved }))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Contents;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let Self { applied, state, snapshot, .. } = self.clone();
+        let build = move || {
+            let started = Instant::now();
+            let sealed = Bytes::from(seal(&(&applied, &state)));
+            snapshot.save(&applied, &sealed)?;
+            tracing::debug!(bytes = sealed.len(), took = ?started.elapsed(), "saved a snapshot of the ledger");
+            Ok(Snapshot { meta: applied, snapshot: Contents::Saved })
+        };
+        spawn_blocking(build).await?
+    }
+}
+
+fn decode(sealed: &[u8]) -> io::Result<(SnapshotMeta, Versioned)> {
+    let (meta, state) = postcard::take_from_bytes(checked(sealed)?).map_err(io::Error::other)?;
+    Ok((meta, Versioned::decode(state).map_err(io::Error::other)?))
+}
+
+/// Verifies a snapshot's bytes without decoding its state.
+pub fn check_snapshot(sealed: Bytes) -> io::Result<Snapshot> {
+    Ok(Snapshot { meta: unseal(&sealed)?, snapshot: Contents::Received(sealed) })
+}
