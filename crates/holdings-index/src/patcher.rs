@@ -2,10 +2,10 @@
 
 use crate::crowding::Crowds;
 use crate::definition::Definition;
-use crate::fold_worker::{FoldWorker, JobError};
 use crate::gather::Order;
 use crate::plan::Detail;
 use crate::posting::Share;
+use crate::rollup_worker::{FoldWorker, JobError};
 use crate::roster::Roster;
 use crate::shard::Shard;
 use crate::tiles::{Tiler, Written};

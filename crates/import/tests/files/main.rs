@@ -3,8 +3,8 @@
 mod books;
 mod large;
 mod readings;
-mod slips;
 mod tables;
+mod typos;
 mod workbooks;
 
 use corvid::Address;
