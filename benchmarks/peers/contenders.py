@@ -66,7 +66,7 @@ def ledgerproof(rig: Rig, store: Path) -> Run:
             if not any(line.startswith(b"W covered history") for line in harness.stdout):
                 raise BenchmarkError("the harness never said that the backfill had finished")
             seconds = stopwatch.seconds()
-            wait_until("the folding still owed", lambda: status("index_backlog") == 0)
+            wait_until("the rollups still owed", lambda: status("index_backlog") == 0)
             cost = replace(stopwatch.read(bystander_pid=harness.pid), seconds=seconds)
             harness.communicate()
         if harness.returncode != 0:

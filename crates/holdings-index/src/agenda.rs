@@ -22,7 +22,7 @@ struct Look {
     /// A copy shares its memory with the ledger's. A [`View`] would keep replaced files from being collected.
     state: State,
     oldest_to_patch: FundsVersion,
-    /// No segment or fold was owed for the blocks below this.
+    /// No segment or rollup was owed for the blocks below this.
     done_below: Height,
 }
 
@@ -60,7 +60,7 @@ impl Agenda {
     }
 }
 
-/// The lowest block whose segment or folds differ. A file does not say where it belongs, so a loss counts as block 0.
+/// The lowest block whose segment or rollups differ. A file does not say where it belongs, so a loss counts as block 0.
 fn first_change(old: &State, new: &State) -> Height {
     let is_lost = |file: &File| file.loss(&new.nodes) == Some(Loss::Destroyed);
     let changes_losses = |change: DiffItem<_, File>| match change {
@@ -71,8 +71,8 @@ fn first_change(old: &State, new: &State) -> Height {
     if old.files.all().diff(new.files.all()).any(changes_losses) {
         return 0;
     }
-    let folds = old.index.levels.iter().zip(&new.index.levels).map(|(old, new)| first_difference(old, new));
-    folds.fold(first_difference(&old.log.segments, &new.log.segments), Height::min)
+    let rollups = old.index.levels.iter().zip(&new.index.levels).map(|(old, new)| first_difference(old, new));
+    rollups.fold(first_difference(&old.log.segments, &new.log.segments), Height::min)
 }
 
 fn first_difference<T: PartialEq>(old: &OrdMap<Height, T>, new: &OrdMap<Height, T>) -> Height {

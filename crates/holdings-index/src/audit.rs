@@ -1,21 +1,21 @@
-//! Checks folds and patches against what they stand for, from the stored bytes and with no cache.
+//! Checks rollups and patches against what they stand for, from the stored bytes and with no cache.
 //!
 //! A patch's legs are held against the events, and every sum against the files below it, or against the events where those
 //! lack a definition or a count. The files are checked in turn, so a wrong one is found even if it has been replaced since it
 //! was summed.
 
-use crate::auditor::{Auditor, Depth, Unchecked, piece, verdict};
+use crate::auditor::{Auditor, Depth, Unchecked, excerpt, verdict};
 use crate::definition::{Definition, Key, Name};
 use crate::first_blocks::Emitter;
 use crate::plan::Detail;
 use crate::posting::{Kind, Posting, Share};
 use crate::roster::{Roster, Touches};
-use crate::section::{self, Malformed, Piece};
+use crate::section::{self, Excerpt, Malformed};
 use crate::{Amount, HoldingsError, IndexMismatch, audit_segment};
 use corvid::{Height, Span};
 use foldhash::{HashSet, quality::FixedState};
 use itertools::Itertools;
-use ledger::index::{Cohort, Fold};
+use ledger::index::{Cohort, Rollup};
 use ledger::patch::{Patch, Tile};
 use ledger::{DecoderVersion, FileId, Segment, View};
 use segment::Transfers;
@@ -46,8 +46,8 @@ pub async fn audit_above(
     if !verdict(own_counts_agree.await)? {
         return Ok(Err(IndexMismatch(span)));
     }
-    for (level, folds) in view.index.levels.iter().enumerate() {
-        sums.extend(folds.range(span.heights()).map(|(_, fold)| Sum::of_fold(level, fold)));
+    for (level, rollups) in view.index.levels.iter().enumerate() {
+        sums.extend(rollups.range(span.heights()).map(|(_, rollup)| Sum::of_rollup(level, rollup)));
     }
     for patch in view.index.patches.iter().filter(|patch| patch.span().overlaps(span)) {
         if !verdict(auditor.legs_agree(patch, segment, (decoder, &transfers)).await)? {
@@ -64,7 +64,7 @@ pub async fn audit_above(
     Ok(Ok(()))
 }
 
-/// A fold, or a sum of a patch's tiles.
+/// A rollup, or a sum of a patch's tiles.
 struct Sum<'a> {
     span: Span,
     cohort: Cohort,
@@ -80,7 +80,7 @@ enum Inputs<'a> {
 }
 
 impl<'a> Sum<'a> {
-    fn of_fold(level: usize, Fold { span, part }: &Fold) -> Self {
+    fn of_rollup(level: usize, Rollup { span, part }: &Rollup) -> Self {
         let (cohort, files) = (part.cohort.clone(), part.files.clone());
         Self { span: *span, cohort, decoder: part.decoder, files, inputs: Inputs::BelowLevel(level) }
     }
@@ -117,8 +117,8 @@ impl Auditor<'_> {
         let (definitions, has_balances) = (self.define(patch.cohort()).await, patch.series.recount.is_none());
         blocking(move || {
             let joined = |definition: &Arc<Definition>| {
-                let pieces = heads.iter().map(|(head, sources)| piece(head, definition.key, *sources));
-                Ok(Piece { section: section::join(&pieces.collect::<Result<Vec<_>, _>>()?, span)?, sources: span })
+                let excerpts = heads.iter().map(|(head, sources)| excerpt(head, definition.key, *sources));
+                Ok(Excerpt { section: section::join(&excerpts.collect::<Result<Vec<_>, _>>()?, span)?, sources: span })
             };
             let (lists, funds): (Vec<_>, Vec<_>) = definitions.into_iter().partition(|it| it.name.lists_emitters());
             let lists = lists.iter().filter(|list| list.name.share() == Share::Counts);
@@ -145,16 +145,18 @@ impl Auditor<'_> {
             definitions.into_group_map_by(|it| (file_of(it.key), it.name.lists_emitters()))
         {
             let of_tiles = async |tiles: &[Tile]| {
-                let mut pieces = vec![Vec::new(); definitions.len()];
+                let mut excerpts = vec![Vec::new(); definitions.len()];
                 for tile in tiles {
                     let wanted = (0..definitions.len()).map(|nth| (nth, share, tile.span)).collect();
-                    self.add_from_file(tile.file, &definitions, wanted, &mut pieces).await?;
+                    self.add_from_file(tile.file, &definitions, wanted, &mut excerpts).await?;
                 }
-                Ok::<_, Unchecked>(pieces)
+                Ok::<_, Unchecked>(excerpts)
             };
             let stored = of_tiles(&[Tile { span, file }]).await?;
             let inputs = match sum.inputs {
-                Inputs::BelowLevel(level) => self.pieces(&definitions, decoder, span, Detail::SumsBelow(level)).await?,
+                Inputs::BelowLevel(level) => {
+                    self.excerpts(&definitions, decoder, span, Detail::SumsBelow(level)).await?
+                }
                 Inputs::Tiles(tiles) => of_tiles(tiles).await?,
             };
             let agrees = match are_lists {
@@ -174,17 +176,17 @@ impl Auditor<'_> {
         lists: &[Arc<Definition>],
         decoder: Option<DecoderVersion>,
         span: Span,
-        [stored, inputs]: [Vec<Vec<Piece>>; 2],
+        [stored, inputs]: [Vec<Vec<Excerpt>>; 2],
     ) -> Result<bool, Unchecked> {
         for (list, sides) in lists.iter().zip(stored.into_iter().zip(inputs).map(<[_; 2]>::from)) {
-            let agree = |earlier: Vec<Piece>| {
+            let agree = |earlier: Vec<Excerpt>| {
                 let [a, b] = sides.clone().map(|side| [side, earlier.clone()].concat());
                 blocking(move || Ok::<_, Malformed>(firsts(&a, span.start)? == firsts(&b, span.start)?))
             };
             if agree(Vec::new()).await? {
                 continue;
             }
-            let earlier = self.pieces(std::slice::from_ref(list), decoder, Span::new(0, span.start), Detail::SUMS);
+            let earlier = self.excerpts(std::slice::from_ref(list), decoder, Span::new(0, span.start), Detail::SUMS);
             if !agree(earlier.await?.remove(0)).await? {
                 return Ok(false);
             }
@@ -194,7 +196,7 @@ impl Auditor<'_> {
 }
 
 /// Whether each contract in some lists has an undecoded event in the block that it is listed with.
-fn are_undecoded(lists: &[Piece], transfers: &Transfers) -> Result<bool, Malformed> {
+fn are_undecoded(lists: &[Excerpt], transfers: &Transfers) -> Result<bool, Malformed> {
     let events = transfers.undecoded.iter().filter(|_| !lists.is_empty());
     let emitted: HashSet<_> = events.map(|it| (Emitter::new(&it.contract).token(), it.position.block)).collect();
     let mut are_true = true;
@@ -206,11 +208,11 @@ fn are_undecoded(lists: &[Piece], transfers: &Transfers) -> Result<bool, Malform
 
 /// For each definition, a hash of the amount, count and first block of all its sums. Summing the postings of `span`
 /// leaves it as it is.
-fn totals(definitions: &[Vec<Piece>], span: Span) -> Result<Vec<u64>, Malformed> {
+fn totals(definitions: &[Vec<Excerpt>], span: Span) -> Result<Vec<u64>, Malformed> {
     let (hasher, group) = (FixedState::default(), |it: &Posting| (it.kind, it.form, it.effective.max(span.last())));
-    let total = |pieces: &Vec<Piece>| {
+    let total = |excerpts: &Vec<Excerpt>| {
         let mut total = 0u64;
-        section::merge(pieces, |token, postings| {
+        section::merge(excerpts, |token, postings| {
             postings.sort_unstable_by_key(group);
             for same in postings.chunk_by(|a, b| group(a) == group(b)) {
                 let amount = same.iter().fold(Amount::ZERO, |sum, it| sum.wrapping_add(it.amount));
@@ -225,9 +227,9 @@ fn totals(definitions: &[Vec<Piece>], span: Span) -> Result<Vec<u64>, Malformed>
 }
 
 /// Adds up a hash of every fact whose first block is `start` or later.
-fn firsts(pieces: &[Piece], start: Height) -> Result<u64, Malformed> {
+fn firsts(excerpts: &[Excerpt], start: Height) -> Result<u64, Malformed> {
     let (hasher, mut total) = (FixedState::default(), 0u64);
-    section::merge(pieces, |contract, postings| {
+    section::merge(excerpts, |contract, postings| {
         postings.sort_unstable();
         postings.dedup_by_key(|posting| (posting.kind, posting.form));
         for it in postings.iter().filter(|it| it.source >= start) {

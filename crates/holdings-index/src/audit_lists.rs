@@ -80,11 +80,11 @@ impl Listed {
         let name = if list.is_some() { Name::UndecodedEmitters } else { Name::Emitters };
         let define = |shard| Definition::new(name(shard), &auditor.view.funds).expect("every registry has the lists");
         let shards: Vec<_> = (0..EMITTER_SHARDS).map(define).map(Arc::new).collect();
-        for piece in auditor.pieces(&shards, list, span, Detail::SUMS).await?.into_iter().flatten() {
-            let (bytes, known, decoder) = (piece.section.len(), self.facts.clone(), list.unwrap_or_default());
+        for excerpt in auditor.excerpts(&shards, list, span, Detail::SUMS).await?.into_iter().flatten() {
+            let (bytes, known, decoder) = (excerpt.section.len(), self.facts.clone(), list.unwrap_or_default());
             let add = move || {
                 let mut facts = Vec::new();
-                section::merge(&[piece], |contract, postings| {
+                section::merge(&[excerpt], |contract, postings| {
                     facts.extend(postings.iter().map(|it| Fact::listed(decoder, &contract, it)));
                 })?;
                 Ok::<_, Malformed>(known.note(&facts))

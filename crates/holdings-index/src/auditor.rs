@@ -6,7 +6,7 @@ use crate::file::Head;
 use crate::plan::{Detail, Source, Step, plan};
 use crate::posting::Share;
 use crate::roster::Roster;
-use crate::section::{self, Malformed, Piece};
+use crate::section::{self, Excerpt, Malformed};
 use crate::{HoldingsError, scan};
 use bytes::Bytes;
 use corvid::Span;
@@ -85,13 +85,13 @@ impl Auditor<'_> {
 
     /// Each definition's balances over `span`, and its counts if `decoder` is given. They come from where a question would
     /// take them, which is the stored events wherever no file has them.
-    pub async fn pieces(
+    pub async fn excerpts(
         &self,
         definitions: &[Arc<Definition>],
         decoder: Option<DecoderVersion>,
         span: Span,
         detail: Detail,
-    ) -> Result<Vec<Vec<Piece>>, Unchecked> {
+    ) -> Result<Vec<Vec<Excerpt>>, Unchecked> {
         let shares = [Some(Share::Balances), decoder.map(|_| Share::Counts)];
         let decoder = decoder.unwrap_or(self.view.decoders.active);
         let (mut files, mut events) = (BTreeMap::<FileId, Vec<Wanted>>::new(), BTreeMap::<Span, (_, Vec<_>)>::new());
@@ -108,9 +108,9 @@ impl Auditor<'_> {
                 }
             }
         }
-        let mut pieces = vec![Vec::new(); definitions.len()];
+        let mut excerpts = vec![Vec::new(); definitions.len()];
         for (file, wanted) in files {
-            self.add_from_file(file, definitions, wanted, &mut pieces).await?;
+            self.add_from_file(file, definitions, wanted, &mut excerpts).await?;
         }
         for (span, (segment, wanted)) in events {
             let numbers = wanted.iter().map(|it| it.0).dedup().collect_vec();
@@ -122,31 +122,31 @@ impl Auditor<'_> {
             });
             let sections: BTreeMap<usize, Bytes> = numbers.into_iter().zip(sections.await).collect();
             for (nth, share) in wanted {
-                pieces[nth].push(Piece { section: section::select(sections[&nth].clone(), share)?, sources: span });
+                excerpts[nth].push(Excerpt { section: section::select(sections[&nth].clone(), share)?, sources: span });
             }
         }
-        Ok(pieces)
+        Ok(excerpts)
     }
 
-    /// Adds what is `wanted` to each definition's pieces. It keeps nothing else of the file in memory.
+    /// Adds what is `wanted` to each definition's excerpts. It keeps nothing else of the file in memory.
     pub async fn add_from_file(
         &self,
         id: FileId,
         definitions: &[Arc<Definition>],
         wanted: Vec<Wanted>,
-        pieces: &mut [Vec<Piece>],
+        excerpts: &mut [Vec<Excerpt>],
     ) -> Result<(), Unchecked> {
         let (file, are_lists) = (self.file(id)?, wanted.iter().all(|it| definitions[it.0].name.lists_emitters()));
         let head = if are_lists { self.read_lists(file).await? } else { self.read(id).await? };
         let keys = wanted.iter().map(|it| definitions[it.0].key).collect_vec();
         let found = blocking_unless_small(head.bytes.len(), move || {
             let copy = |((nth, share, sources), key)| {
-                let section = Bytes::copy_from_slice(&section::select(piece(&head, key, sources)?.section, share)?);
-                Ok((nth, Piece { section, sources }))
+                let section = Bytes::copy_from_slice(&section::select(excerpt(&head, key, sources)?.section, share)?);
+                Ok((nth, Excerpt { section, sources }))
             };
             wanted.into_iter().zip(keys).map(copy).collect::<Result<Vec<_>, Malformed>>()
         });
-        found.await?.into_iter().for_each(|(nth, piece)| pieces[nth].push(piece));
+        found.await?.into_iter().for_each(|(nth, excerpt)| excerpts[nth].push(excerpt));
         Ok(())
     }
 
@@ -162,6 +162,6 @@ impl Auditor<'_> {
     }
 }
 
-pub(crate) fn piece(head: &Head, key: Key, sources: Span) -> Result<Piece, Malformed> {
-    Ok(Piece { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources })
+pub(crate) fn excerpt(head: &Head, key: Key, sources: Span) -> Result<Excerpt, Malformed> {
+    Ok(Excerpt { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources })
 }

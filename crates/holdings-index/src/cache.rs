@@ -24,7 +24,7 @@ const GAP_BYTES: usize = 64 << 10;
 /// Files never change, so nothing here is ever stale.
 pub struct Sections {
     store: Arc<dyn Store>,
-    /// The whole of the folds that this node has lately made. It is their first holder, and the store writes large files
+    /// The whole of the rollups that this node has lately made. It is their first holder, and the store writes large files
     /// past the page cache, to a disk that backfill keeps busy.
     written: Cache<FileId, Head>,
     heads: Cache<FileId, Head>,

@@ -69,7 +69,7 @@ impl Head {
 mod tests {
     use super::*;
     use crate::posting::{Kind, Posting, Share};
-    use crate::section::{self, Piece, SectionWriter, merge};
+    use crate::section::{self, Excerpt, SectionWriter, merge};
     use crate::shard::{FINEST, Shard};
     use corvid::{Address, Span, U256, token::Form};
     use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
@@ -90,7 +90,7 @@ mod tests {
     /// Counts a section's postings. Each takes at least two bytes, whatever the counts in it claim.
     fn read_section(section: Bytes) -> Result<usize, Malformed> {
         let (mut count, most) = (0, section.len() / 2);
-        merge(&[Piece { section, sources: Span::new(0, u64::MAX) }], |_, postings| count += postings.len())?;
+        merge(&[Excerpt { section, sources: Span::new(0, u64::MAX) }], |_, postings| count += postings.len())?;
         assert!(count <= most);
         Ok(count)
     }
@@ -161,7 +161,7 @@ mod tests {
             let (section, span) = (Bytes::from(tokens), Span::new(1000, 5000));
             let cuts = Shard::split(2).into_iter().map(|shard| section::cut(section.clone(), shard));
             let shares = [Share::Balances, Share::Counts].map(|share| section::select(section.clone(), share));
-            let twice = vec![Piece { section: section.clone(), sources: span }; 2];
+            let twice = vec![Excerpt { section: section.clone(), sources: span }; 2];
             let sums = [section::join(&twice, span), section::sum(&twice, span), section::net(&twice, span, 9000)];
             for made in cuts.chain(shares).flatten() {
                 _ = read_section(made);

@@ -1,4 +1,4 @@
-//! Gets the pieces that a plan names, from files or by scanning. Every answer and every fold is made from these.
+//! Gets the excerpts that a plan names, from files or by scanning. Every answer and every rollup is made from these.
 
 use crate::HoldingsError;
 use crate::cache::Sections;
@@ -7,7 +7,7 @@ use crate::holders::{Extent, Holders, Read};
 use crate::plan::{Detail, Source};
 use crate::posting::Share;
 use crate::scan::{ScanClass, Scanner, Scanning};
-use crate::section::{self, Piece};
+use crate::section::{self, Excerpt};
 use crate::shard::Shard;
 use crate::steps::{Steps, plan_of};
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use imbl::ordmap::DiffItem;
 use itertools::Itertools;
 use ledger::index::IndexTask;
 use ledger::patch::Patches;
-use ledger::{DecoderVersion, FileId, FundsVersion, IndexEdition, Segment, State, Task, View};
+use ledger::{DecoderVersion, FileId, FundsVersion, IndexGeneration, Segment, State, Task, View};
 use locator::Locator;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -38,10 +38,10 @@ const MOST_SEGMENTS_SCANNED_IN_SHARDS: usize = 256;
 const LONG_SCANS_AT_ONCE: usize = 2;
 
 /// No patch is coming if no job on the index has been under way for this long.
-const FOLDING_IDLE: Duration = Duration::from_secs(1);
+const ROLLUPS_IDLE: Duration = Duration::from_secs(1);
 
 /// Nor if jobs run, but none has finished for this long.
-const FOLDING_STUCK: Duration = Duration::from_secs(4);
+const ROLLUPS_STUCK: Duration = Duration::from_secs(4);
 
 /// The same while a patch is being made. A scan of the question's own would only halve the speed of both.
 const PATCHING_STUCK: Duration = Duration::from_secs(30);
@@ -77,7 +77,7 @@ pub struct Limits {
     /// A scan of more pages than this for each store is long. It is left to the patches if they are coming. Otherwise it
     /// waits its turn, and outlives the request that started it.
     pub long_scan_pages: u64,
-    /// A definition is summed in shards that have about this much of its widest fold.
+    /// A definition is summed in shards that have about this much of its widest rollup.
     pub shard_bytes: usize,
 }
 
@@ -88,10 +88,10 @@ impl Default for Limits {
 }
 
 /// Names the sum of everything ordered. The last segment's events tell one branch of the tip from another.
-type Whole = (Span, Shard, FileId, DecoderVersion, IndexEdition);
+type Whole = (Span, Shard, FileId, DecoderVersion, IndexGeneration);
 
 /// What sums have in common if the longer can be made from the shorter.
-type Origin = (Height, Shard, DecoderVersion, IndexEdition);
+type Origin = (Height, Shard, DecoderVersion, IndexGeneration);
 
 /// The postings of some definitions from the blocks of a span.
 #[derive(Clone)]
@@ -118,11 +118,11 @@ impl Order {
             .segments_in(self.span)
             .next_back()
             .filter(|_| self.detail != Detail::Legs && self.share == Share::All)?;
-        Some((self.span, self.shard, last.events, self.decoder, self.view.index_edition))
+        Some((self.span, self.shard, last.events, self.decoder, self.view.index_generation))
     }
 
     fn origin(&self) -> Origin {
-        (self.span.start, self.shard, self.decoder, self.view.index_edition)
+        (self.span.start, self.shard, self.decoder, self.view.index_generation)
     }
 
     fn not_ready(&self) -> HoldingsError {
@@ -187,14 +187,14 @@ impl Gatherer {
     }
 
     /// [`Gatherer::for_question`] for one definition.
-    pub async fn pieces(
+    pub async fn excerpts(
         self: &Arc<Self>,
         view: &View,
         definition: &Arc<Definition>,
         decoder: DecoderVersion,
         span: Span,
         detail: Detail,
-    ) -> Result<Vec<Piece>, HoldingsError> {
+    ) -> Result<Vec<Excerpt>, HoldingsError> {
         let order = Order {
             view: view.clone(),
             definitions: vec![definition.clone()],
@@ -239,14 +239,14 @@ impl Gatherer {
         Ok(Shard::split(if count > 1 && is_indexed() { count } else { 1 }))
     }
 
-    /// Each definition's pieces, however long it takes. Every file is read, and every segment scanned, once for all.
-    pub async fn for_fold(&self, order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    /// Each definition's excerpts, however long it takes. Every file is read, and every segment scanned, once for all.
+    pub async fn for_rollup(&self, order: Order) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         let steps = self.steps(&order, false).await?.expect("it was not allowed to wait");
         self.fetch(&order, steps, ScanClass::Background).await
     }
 
     /// The same in a bounded time, or else [`HoldingsError::NotReady`]. Scans are remembered.
-    pub async fn for_question(self: &Arc<Self>, mut order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    pub async fn for_question(self: &Arc<Self>, mut order: Order) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         if order.span.is_empty() {
             return Ok(vec![Vec::new(); order.definitions.len()]);
         }
@@ -278,7 +278,7 @@ impl Gatherer {
         let [mut last_job, mut last_progress] = [Instant::now(); 2];
         let (mut seen, mut is_first) = (order.view.clone(), true);
         loop {
-            let may_wait = last_job.elapsed() < FOLDING_IDLE && last_progress.elapsed() < FOLDING_STUCK;
+            let may_wait = last_job.elapsed() < ROLLUPS_IDLE && last_progress.elapsed() < ROLLUPS_STUCK;
             let started = Instant::now();
             if let Some(steps) = self.steps(order, may_wait).await? {
                 return Ok(steps);
@@ -316,7 +316,7 @@ impl Gatherer {
         let (mut steps, whole) = (Steps::new(order.definitions.len()), order.whole());
         for (nth, definition) in order.definitions.iter().enumerate() {
             let mut rest = order.span;
-            if let Some(Piece { section, sources }) = whole.and_then(|whole| self.recall(order, definition, whole)) {
+            if let Some(Excerpt { section, sources }) = whole.and_then(|whole| self.recall(order, definition, whole)) {
                 steps.fill((nth, sources), section);
                 rest.start = sources.end;
             }
@@ -339,8 +339,9 @@ impl Gatherer {
 
     /// What a long scan has summed of the order, from its start. W moves while one runs, so whoever asks again wants more
     /// blocks. A part is of use only for a definition that no patch is coming for.
-    fn recall(&self, order: &Order, definition: &Definition, whole: Whole) -> Option<Piece> {
-        let sum = |whole: Whole| Some(Piece { section: self.scanned.get(&(definition.key, whole))?, sources: whole.0 });
+    fn recall(&self, order: &Order, definition: &Definition, whole: Whole) -> Option<Excerpt> {
+        let sum =
+            |whole: Whole| Some(Excerpt { section: self.scanned.get(&(definition.key, whole))?, sources: whole.0 });
         sum(whole).or_else(|| {
             let part = self.furthest.get(&(definition.key, order.origin()))?;
             let fits = part.0.end <= order.span.end.min(order.view.log.watermark_end());
@@ -358,18 +359,18 @@ impl Gatherer {
         self.locator.locate(view, &keys, span).await.spans.to_vec()
     }
 
-    async fn scan_and_remember(&self, mut order: Order) -> Result<Vec<Vec<Piece>>, HoldingsError> {
-        // A statement or a fold of the same span will recall the sum, so holders must not net their part of it.
+    async fn scan_and_remember(&self, mut order: Order) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
+        // A statement or a rollup of the same span will recall the sum, so holders must not net their part of it.
         if order.detail == Detail::Net {
             order.detail = Detail::SUMS;
         }
         // The scan that this one waited for may have been the same.
         let steps = self.steps(&order, false).await?.expect("it was not allowed to wait");
         let lacking = steps.lacking();
-        let pieces = self.fetch(&order, steps, ScanClass::Long).await?;
+        let excerpts = self.fetch(&order, steps, ScanClass::Long).await?;
         if let Some(whole) = order.whole() {
             for nth in lacking {
-                let all = pieces[nth].clone();
+                let all = excerpts[nth].clone();
                 let sum = blocking(move || section::sum(&all, order.span)).await?;
                 let key = order.definitions[nth].key;
                 self.scanned.insert((key, whole), sum);
@@ -379,11 +380,16 @@ impl Gatherer {
                 }
             }
         }
-        Ok(pieces)
+        Ok(excerpts)
     }
 
     /// A question needs little of each file, so the holders sum that. Background work needs all of it, and only once.
-    async fn fetch(&self, order: &Order, mut steps: Steps, class: ScanClass) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    async fn fetch(
+        &self,
+        order: &Order,
+        mut steps: Steps,
+        class: ScanClass,
+    ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         let listed =
             |((file, share), slots)| (order.view.files.get(file).expect("it was planned").clone(), share, slots);
         let read = Read {
@@ -399,7 +405,7 @@ impl Gatherer {
         };
         let (sections, ()) = futures::try_join!(reads, self.scan(order, &mut steps, class))?;
         sections.into_iter().for_each(|(slot, section)| steps.fill(slot, section));
-        Ok(steps.pieces)
+        Ok(steps.excerpts)
     }
 
     async fn scan(&self, order: &Order, steps: &mut Steps, class: ScanClass) -> Result<(), HoldingsError> {
@@ -416,12 +422,13 @@ impl Gatherer {
             }
             // Waiting for as much again as the sums hold keeps the work linear.
             if unsummed > self.unsummed_bytes.max(summed) && order.detail != Detail::Legs {
-                let (pieces, sources) = (std::mem::take(&mut steps.pieces), order.span);
-                let sum =
-                    move |pieces: Vec<Piece>| Ok(vec![Piece { section: section::sum(&pieces, sources)?, sources }]);
-                steps.pieces =
-                    blocking(move || pieces.into_iter().map(sum).collect::<Result<_, HoldingsError>>()).await?;
-                summed = steps.pieces.iter().map(|sum| sum[0].section.len()).sum();
+                let (excerpts, sources) = (std::mem::take(&mut steps.excerpts), order.span);
+                let sum = move |excerpts: Vec<Excerpt>| {
+                    Ok(vec![Excerpt { section: section::sum(&excerpts, sources)?, sources }])
+                };
+                steps.excerpts =
+                    blocking(move || excerpts.into_iter().map(sum).collect::<Result<_, HoldingsError>>()).await?;
+                summed = steps.excerpts.iter().map(|sum| sum[0].section.len()).sum();
                 unsummed = 0;
             }
         }
@@ -435,7 +442,7 @@ fn is_in_strips(view: &State, definition: &Definition) -> bool {
     first.is_some_and(|patch| patch.strips.is_some())
 }
 
-/// Whether a fold has changed, or a segment's own file has been written again.
+/// Whether a rollup has changed, or a segment's own file has been written again.
 fn has_progressed(before: &State, after: &State) -> bool {
     let is_reindexed = |change: DiffItem<_, Arc<Segment>>| matches!(change, DiffItem::Update { old, new } if old.1.events == new.1.events && old.1.index != new.1.index);
     before.index != after.index || before.log.segments.diff(&after.log.segments).any(is_reindexed)

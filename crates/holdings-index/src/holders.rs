@@ -5,7 +5,7 @@ use crate::cache::Sections;
 use crate::definition::Key;
 use crate::plan::Detail;
 use crate::posting::Share;
-use crate::section::{self, Piece};
+use crate::section::{self, Excerpt};
 use crate::shard::Shard;
 use bytes::Bytes;
 use corvid::Span;
@@ -37,11 +37,12 @@ pub struct Extent {
 impl Extent {
     /// One section for each definition that has any, so that a holder's reply is no larger than it must be.
     pub async fn combine(self, filled: Filled) -> Result<Filled, HoldingsError> {
-        let pieces = filled.into_iter().filter(|(_, section)| !section.is_empty());
-        let pieces = pieces.map(|((nth, sources), section)| (nth, Piece { section, sources })).into_group_map();
-        let (numbers, pieces): (Vec<usize>, _) = pieces.into_iter().unzip();
+        let excerpts = filled.into_iter().filter(|(_, section)| !section.is_empty());
+        let excerpts = excerpts.map(|((nth, sources), section)| (nth, Excerpt { section, sources })).into_group_map();
+        let (numbers, excerpts): (Vec<usize>, _) = excerpts.into_iter().unzip();
         let sections =
-            section::combine_each(pieces, self.shard, move |pieces| self.detail.combine(pieces, self.span)).await?;
+            section::combine_each(excerpts, self.shard, move |excerpts| self.detail.combine(excerpts, self.span))
+                .await?;
         Ok(numbers.into_iter().map(|nth| (nth, self.span)).zip(sections).collect())
     }
 }

@@ -6,7 +6,7 @@ use crate::file::{self, Head};
 use crate::first_blocks::FirstBlocks;
 use crate::posting::Kind;
 use crate::roster::Roster;
-use crate::section::{Malformed, Piece};
+use crate::section::{Excerpt, Malformed};
 use bytes::Bytes;
 use corvid::Span;
 use ledger::index::{LeftOut, SegmentIndex};
@@ -109,11 +109,11 @@ fn check(
     roster: &Roster,
     span: Span,
     bytes: &Bytes,
-    agrees: impl FnOnce(&[Piece]) -> Result<bool, Malformed>,
+    agrees: impl FnOnce(&[Excerpt]) -> Result<bool, Malformed>,
 ) -> Result<(), IndexMismatch> {
     let verdict = Head::new(bytes.clone()).and_then(|head| {
-        let piece = |key| Ok(Piece { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources: span });
-        agrees(&roster.definitions.iter().map(|each| piece(each.key)).collect::<Result<Vec<_>, _>>()?)
+        let excerpt = |key| Ok(Excerpt { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources: span });
+        agrees(&roster.definitions.iter().map(|each| excerpt(each.key)).collect::<Result<Vec<_>, _>>()?)
     });
     if verdict == Ok(true) { Ok(()) } else { Err(IndexMismatch(span)) }
 }

@@ -1,7 +1,7 @@
 //! The index of funds' balances, built during ingest. The crate `holdings` makes answers from it.
 //!
 //! The index keeps *postings* (`posting`, `section`) for each fund's *definition*. `roster` makes them from transfers, and
-//! `indexing` writes them beside each segment. `schedule` and `rollup_worker` sum those files into levels of folds, and
+//! `indexing` writes them beside each segment. `schedule` and `rollup_worker` sum those files into levels of rollups, and
 //! `patching` and `patcher` add what came too late for them. To read it,
 //! `plan` picks a few files that cover the blocks once, `gather` has their `holders` sum them, and `scan` makes up from
 //! the stored events whatever no file has. So the index only ever makes an answer faster.

@@ -3,7 +3,7 @@
 use crate::claims::Claims;
 use crate::first_blocks::{Emitter, Fact, FirstBlocks};
 use crate::posting::{Kind, Posting};
-use crate::section::{self, Malformed, Piece, SectionWriter, rank};
+use crate::section::{self, Excerpt, Malformed, SectionWriter, rank};
 use bytes::Bytes;
 use corvid::{Address, Height, token::Form};
 use itertools::Itertools;
@@ -94,7 +94,7 @@ pub fn of_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<(
 }
 
 /// A list of emitters, without the facts that lists of earlier blocks have.
-pub fn without_earlier(list: Piece, mut earlier: Vec<Piece>) -> Result<Bytes, Malformed> {
+pub fn without_earlier(list: Excerpt, mut earlier: Vec<Excerpt>) -> Result<Bytes, Malformed> {
     let start = list.sources.start;
     let mut writer = SectionWriter::new(start);
     earlier.push(list);

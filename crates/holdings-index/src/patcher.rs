@@ -5,7 +5,7 @@ use crate::definition::Definition;
 use crate::gather::Order;
 use crate::plan::Detail;
 use crate::posting::Share;
-use crate::rollup_worker::{FoldWorker, JobError};
+use crate::rollup_worker::{JobError, RollupWorker};
 use crate::roster::Roster;
 use crate::shard::Shard;
 use crate::tiles::{Tiler, Written};
@@ -28,7 +28,7 @@ const MOST_TILES: usize = 128;
 /// A strip reads at most this many times the pages that a long scan has for each store: about 130 segments.
 const STRIP_FACTOR: u64 = 8;
 
-impl FoldWorker {
+impl RollupWorker {
     pub(crate) async fn patch(
         &self,
         grant: &Grant,
@@ -55,7 +55,7 @@ impl FoldWorker {
         loop {
             let end = view.log.segments_in(rest).nth(width).map_or(rest.end, |beyond| beyond.span().start);
             let window = Order { span: Span::new(rest.start, end), ..whole.clone() };
-            let pieces = match self.gatherer.for_fold(window.clone()).await {
+            let excerpts = match self.gatherer.for_rollup(window.clone()).await {
                 Err(HoldingsError::Crowded) => {
                     width = view.log.segments_in(window.span).count() / 2;
                     if width == 0 {
@@ -64,13 +64,13 @@ impl FoldWorker {
                     widest = width;
                     continue;
                 }
-                pieces => pieces?,
+                excerpts => excerpts?,
             };
-            let size: usize = pieces.iter().flatten().map(|piece| piece.section.len()).sum();
+            let size: usize = excerpts.iter().flatten().map(|excerpt| excerpt.section.len()).sum();
             width = (width * self.batch_bytes as usize / size.max(1)).clamp(1, widest.min(width * 16));
             let is_last = end == span.end || (!replaces && patch.legs.len() >= MOST_TILES);
             let written;
-            (written, tiler) = blocking(move || (tiler.push(pieces, end, is_last), tiler)).await;
+            (written, tiler) = blocking(move || (tiler.push(excerpts, end, is_last), tiler)).await;
 
             let mut named = Vec::new();
             for Written { span, is_sum, bytes } in written? {
@@ -104,13 +104,13 @@ impl FoldWorker {
         Ok(NotIndexed::Crowded(funds.await))
     }
 
-    /// `None` unless it takes a long scan, and there are folds to cut that by.
+    /// `None` unless it takes a long scan, and there are rollups to cut that by.
     async fn level_of_strips(&self, view: &View, definitions: &[Arc<Definition>], span: Span) -> Option<usize> {
         let located = self.gatherer.locate(view, &definitions.iter().collect::<Vec<_>>(), span).await;
         let pages =
             located.iter().flat_map(|&it| view.log.segments_in(it).map(move |of| scan::pages_in(of, it))).sum::<u64>();
         let most = self.gatherer.limits.long_scan_pages * STRIP_FACTOR;
-        let counts = view.index.levels.iter().map(|folds| folds.range(span.heights()).count() as u64);
+        let counts = view.index.levels.iter().map(|rollups| rollups.range(span.heights()).count() as u64);
         let widest = counts
             .take_while(|&count| count > 1)
             .enumerate()
@@ -136,8 +136,8 @@ impl FoldWorker {
         for batch in definitions.chunks(definitions.len().div_ceil(batches as usize).max(1)) {
             let (definitions, detail) = (batch.to_vec(), Detail::SUMS);
             let order = Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL, share };
-            let pieces = self.gatherer.for_fold(order).await?;
-            let sums = section::sum_each(pieces, span).await?;
+            let excerpts = self.gatherer.for_rollup(order).await?;
+            let sums = section::sum_each(excerpts, span).await?;
             sections.extend(batch.iter().map(|definition| definition.key).zip(sums));
         }
         let (file, bytes) = (grant.next_name(), blocking(move || file::write(&sections)).await);

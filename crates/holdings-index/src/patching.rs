@@ -1,10 +1,10 @@
-//! Works out which patches the index owes. It looks at the patches and the widest folds, and never at all of history.
+//! Works out which patches the index owes. It looks at the patches and the widest rollups, and never at all of history.
 
 use crate::plan::survives;
 use crate::schedule::{FAN_IN, Job};
 use corvid::{Height, Span};
 use itertools::Itertools;
-use ledger::index::{Fold, IndexTask, LEVELS};
+use ledger::index::{IndexTask, LEVELS, Rollup};
 use ledger::patch::{Patch, Series};
 use ledger::{DecoderVersion, FundsVersion, State, Task};
 
@@ -17,7 +17,7 @@ const MERGED_BYTES: u64 = 64 << 20;
 /// A smaller patch weighs as much as one of this size, so that the smallest are merged soon.
 const LEAST_BYTES: u64 = 64 << 10;
 
-/// A segment's file or a fold. A fold has only what every file below it has.
+/// A segment's file or a rollup. A rollup has only what every file below it has.
 #[derive(Clone, Copy)]
 pub struct Stretch {
     pub span: Span,
@@ -27,11 +27,15 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    /// What has `block` at a level of folds, or below all of them.
+    /// What has `block` at a level of rollups, or below all of them.
     pub fn at(view: &State, level: Option<usize>, block: Height) -> Option<Self> {
         if let Some(level) = level {
-            let fold = view.index.fold_at(level, block)?;
-            return Some(Self { span: fold.span, funds_end: fold.part.cohort.since.end, decoder: fold.part.decoder });
+            let rollup = view.index.rollup_at(level, block)?;
+            return Some(Self {
+                span: rollup.span,
+                funds_end: rollup.part.cohort.since.end,
+                decoder: rollup.part.decoder,
+            });
         }
         let segment = view.log.segment_at(block)?;
         let index = segment.index.as_ref();
@@ -55,7 +59,7 @@ pub fn widest(view: &State) -> Vec<Stretch> {
     std::iter::successors(from(0), |last| from(last.span.end)).collect()
 }
 
-/// Whether a fund was imported after the first blocks were indexed, and its patches do not reach both ends of the folded
+/// Whether a fund was imported after the first blocks were indexed, and its patches do not reach both ends of the rolled-up
 /// history yet. A question about it may then take seconds.
 pub fn is_being_imported(view: &State, fund: &str) -> bool {
     let Some((since, _)) = view.funds.get(fund, view.funds.version) else { return false };
@@ -64,8 +68,8 @@ pub fn is_being_imported(view: &State, fund: &str) -> bool {
             && Stretch::all_at(view, block).next().is_some()
             && !Stretch::all_at(view, block).any(|stretch| stretch.has(None, since))
     };
-    let folded = view.index.levels[0].values().next_back().map_or(0, |fold| fold.span.end - 1);
-    lacks(0) || lacks(folded)
+    let rolled_up = view.index.levels[0].values().next_back().map_or(0, |rollup| rollup.span.end - 1);
+    lacks(0) || lacks(rolled_up)
 }
 
 /// Every job on patches that is under way or could start.
@@ -118,13 +122,13 @@ impl Patching<'_> {
         let patches: Vec<&Patch> = self.view.index.patches.iter().map(|patch| &**patch).filter(is_free).collect();
         let mut whole = Vec::new();
         for patches in patches.chunk_by(|a, b| a.series == b.series) {
-            let (series, mending) = (patches[0].series, self.mend(patches));
+            let (series, fixes) = (patches[0].series, self.fixes(patches));
             if !taken.contains(&series) {
                 taken.push(series);
-                whole.extend(mending.is_empty().then_some(patches));
+                whole.extend(fixes.is_empty().then_some(patches));
             }
             let is_leased = |job: &Job| leased.iter().any(|it| it.0 == series && it.1.overlaps(job.task().span()));
-            jobs.extend(mending.into_iter().filter(|job| !is_leased(job)));
+            jobs.extend(fixes.into_iter().filter(|job| !is_leased(job)));
         }
         jobs.extend(whole.chunk_by(|a, b| a[0].series.end == b[0].series.first).filter_map(|run| self.merge(run)));
 
@@ -148,7 +152,7 @@ impl Patching<'_> {
     }
 
     /// What the patches of one series need. The jobs share no block.
-    fn mend(&self, patches: &[&Patch]) -> Vec<Job> {
+    fn fixes(&self, patches: &[&Patch]) -> Vec<Job> {
         let series = patches[0].series;
         if self.widest.iter().all(|stretch| stretch.has(series.recount, before(series.end))) {
             return vec![Job::Retire { series, span: patches[0].span() }];
@@ -159,8 +163,8 @@ impl Patching<'_> {
         let level = patches.iter().find_map(|patch| patch.strips);
         let mut jobs = level.map_or_else(Vec::new, |level| self.joins(series, level));
         let (versions, end) = (self.versions_to_try(series), self.view.log.watermark_end());
-        let folds = level.iter().flat_map(|&level| self.view.index.levels[level].values());
-        let borders = folds.flat_map(|fold| [fold.span.start, fold.span.end]).filter(|&border| border < end);
+        let rollups = level.iter().flat_map(|&level| self.view.index.levels[level].values());
+        let borders = rollups.flat_map(|rollup| [rollup.span.start, rollup.span.end]).filter(|&border| border < end);
         for (turn, (mut from, end)) in (0..).zip([0].into_iter().chain(borders).chain([end]).dedup().tuple_windows()) {
             while let Some((start, _)) = self.first_lack(series.recount, &versions, Span::new(from, end)) {
                 let next = patches.get(patches.partition_point(|patch| patch.span().start <= start));
@@ -171,12 +175,12 @@ impl Patching<'_> {
         jobs
     }
 
-    /// Strips are joined as the folds above their level are, so that a look-up reads as few files as for any fund.
+    /// Strips are joined as the rollups above their level are, so that a look-up reads as few files as for any fund.
     fn joins(&self, series: Series, level: usize) -> Vec<Job> {
         let (index, mut jobs) = (&self.view.index, Vec::<Job>::new());
         // The joins of a level begin while the last strips are made, and so go to the nodes that have none of those.
-        let folds = index.levels[level + 1..].iter().flat_map(|folds| folds.values());
-        for (turn, &Fold { span, .. }) in (index.levels[level].len() as u64..).zip(folds.map(|fold| &**fold)) {
+        let rollups = index.levels[level + 1..].iter().flat_map(|rollups| rollups.values());
+        for (turn, &Rollup { span, .. }) in (index.levels[level].len() as u64..).zip(rollups.map(|rollup| &**rollup)) {
             let is_next = || !jobs.iter().any(|lower| lower.task().span().overlaps(span));
             if index.patches.joinable(series, span).is_some() && is_next() {
                 jobs.push(Job::Join { series, span, turn });
@@ -209,7 +213,7 @@ impl Patching<'_> {
 
     /// Some of a series' versions, in order. A block that has those has all.
     fn versions_to_try(&self, series: Series) -> Vec<FundsVersion> {
-        // Segments and folds lack the newest versions first. Only patches of balances may count some and not others.
+        // Segments and rollups lack the newest versions first. Only patches of balances may count some and not others.
         let balances = self.view.index.patches.iter().map(|patch| patch.series).filter(|it| it.recount.is_none());
         let borders = balances.filter(|_| series.recount.is_some()).flat_map(|it| [it.first, it.end]);
         let ends = borders.chain([series.end]).filter(|&end| series.first < end && end <= series.end);

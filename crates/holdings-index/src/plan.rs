@@ -3,7 +3,7 @@
 use crate::HoldingsError;
 use crate::definition::{Definition, Name, whole_registry};
 use crate::posting::Share;
-use crate::section::{self, Malformed, Piece};
+use crate::section::{self, Excerpt, Malformed};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use ledger::index::{Cohort, LEVELS};
@@ -17,7 +17,7 @@ use std::sync::Arc;
 pub enum Detail {
     /// What the span adds to each balance will do.
     Net,
-    /// Sums of each kind will do, from folds below this level.
+    /// Sums of each kind will do, from rollups below this level.
     SumsBelow(usize),
     /// A posting for every leg.
     Legs,
@@ -26,16 +26,16 @@ pub enum Detail {
 impl Detail {
     pub const SUMS: Detail = Detail::SumsBelow(LEVELS);
 
-    /// Makes one section of pieces of `span`, with no more than this detail.
-    pub fn combine(self, pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
+    /// Makes one section of excerpts of `span`, with no more than this detail.
+    pub fn combine(self, excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
         match self {
-            Detail::Net => section::net(pieces, span, Height::MAX),
-            Detail::SumsBelow(_) => section::sum(pieces, span),
-            Detail::Legs => section::join(pieces, span),
+            Detail::Net => section::net(excerpts, span, Height::MAX),
+            Detail::SumsBelow(_) => section::sum(excerpts, span),
+            Detail::Legs => section::join(excerpts, span),
         }
     }
 
-    /// How many levels of folds can give it.
+    /// How many levels of rollups can give it.
     fn levels(self) -> usize {
         match self {
             Detail::Net => LEVELS,
@@ -103,23 +103,25 @@ impl<'a> StepPlanner<'a> {
     fn step(&self, rest: Span) -> Option<Step<'a>> {
         let furthest = |a: Option<Step<'a>>, b| a.into_iter().chain(b).max_by_key(|step| step.span.end);
         let patch = self.patch_at(rest.start);
-        furthest(patch.and_then(|patch| self.sums_of(patch, rest)), self.fold(rest))
+        furthest(patch.and_then(|patch| self.sums_of(patch, rest)), self.rollup(rest))
             .or_else(|| furthest(patch.and_then(|patch| self.legs_of(patch, rest)), self.segment(rest.start)))
     }
 
-    /// The widest fold that starts where `rest` does and stays within it.
-    fn fold(&self, rest: Span) -> Option<Step<'a>> {
+    /// The widest rollup that starts where `rest` does and stays within it.
+    fn rollup(&self, rest: Span) -> Option<Step<'a>> {
         let levels = self.view.index.levels[..self.detail.levels()].iter().rev();
-        levels.filter_map(|folds| folds.get(&rest.start)).filter(|fold| fold.span.end <= rest.end).find_map(|fold| {
-            let &(_, file) = fold.part.files.iter().rfind(|&&(lowest, _)| lowest <= self.definition.key)?;
-            self.usable(&fold.part.cohort, fold.part.decoder, Tile { span: fold.span, file })
-        })
+        levels.filter_map(|rollups| rollups.get(&rest.start)).filter(|rollup| rollup.span.end <= rest.end).find_map(
+            |rollup| {
+                let &(_, file) = rollup.part.files.iter().rfind(|&&(lowest, _)| lowest <= self.definition.key)?;
+                self.usable(&rollup.part.cohort, rollup.part.decoder, Tile { span: rollup.span, file })
+            },
+        )
     }
 
     fn segment(&self, block: Height) -> Option<Step<'a>> {
         let segment = self.view.log.segment_at(block)?;
-        // A rewrite may have put a fold's border inside a segment. Stopping there lets the next step use the fold.
-        let border = self.view.index.fold_at(0, block).map_or(Height::MAX, |fold| fold.span.end);
+        // A rewrite may have put a rollup's border inside a segment. Stopping there lets the next step use the rollup.
+        let border = self.view.index.rollup_at(0, block).map_or(Height::MAX, |rollup| rollup.span.end);
         let span = Span::new(block, segment.span().end.min(border));
         let own = segment.index.as_ref().and_then(|index| {
             self.usable(&whole_registry(index.funds), Some(index.decoder), Tile { span, file: index.file })

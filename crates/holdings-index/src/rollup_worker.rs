@@ -6,7 +6,7 @@ use crate::gather::{Gatherer, Order};
 use crate::plan::{self, Detail};
 use crate::posting::Share;
 use crate::schedule::{self, FAN_IN, Job};
-use crate::section::{self, Piece};
+use crate::section::{self, Excerpt};
 use crate::shard::Shard;
 use crate::{HoldingsError, Indexer, NotIndexed, file, marks, patching, scan};
 use bytes::Bytes;
@@ -55,16 +55,16 @@ pub(crate) enum JobError {
     NotIndexed(#[from] NotIndexed),
 }
 
-pub struct FoldWorker {
+pub struct RollupWorker {
     pub ledger: Arc<dyn Ledger>,
     pub store: Arc<dyn Store>,
     pub gatherer: Arc<Gatherer>,
     pub agenda: Arc<Agenda>,
-    /// About how much a job holds in memory at once, and the size at which a fold's file is cut.
+    /// About how much a job holds in memory at once, and the size at which a rollup's file is cut.
     pub batch_bytes: u64,
 }
 
-impl FoldWorker {
+impl RollupWorker {
     pub async fn run(self) {
         let (mut running, mut waiting, mut strips) = (FuturesUnordered::new(), Vec::<Job>::new(), 0);
         // Each task that is under way, or has failed and is not to be tried before some time.
@@ -156,8 +156,8 @@ impl FoldWorker {
         let done = match job.await {
             None => return Ok(()),
             Some(Job::Segment(span)) => self.index_again(grant, &view, span).await,
-            Some(Job::Fold { level, span, cohort, decoder }) => {
-                self.fold(grant, &view, (level, span), Part { cohort, decoder, files: Vec::new() }).await
+            Some(Job::Rollup { level, span, cohort, decoder }) => {
+                self.roll_up(grant, &view, (level, span), Part { cohort, decoder, files: Vec::new() }).await
             }
             Some(Job::Patch { series, span, .. }) => in_background(self.patch(grant, &view, series, span)).await,
             Some(Job::Join { series, span, .. }) => in_background(self.join(grant, &view, series, span)).await,
@@ -195,7 +195,7 @@ impl FoldWorker {
     }
 
     /// Fills `part` with files.
-    async fn fold(
+    async fn roll_up(
         &self,
         grant: &Grant,
         view: &View,
@@ -219,7 +219,7 @@ impl FoldWorker {
             files.extend(self.store.put(vec![(name, bytes.clone())], Priority::Bulk).await?);
             self.gatherer.holders.sections.keep(name, bytes)?;
         }
-        Ok((files, IndexWork::Fold(part)))
+        Ok((files, IndexWork::Rollup(part)))
     }
 
     async fn sums(
@@ -232,18 +232,18 @@ impl FoldWorker {
         let (share, decoder) = decoder.map_or((Share::Balances, view.decoders.active), |it| (Share::All, it));
         let (definitions, detail) = (batch.to_vec(), Detail::SumsBelow(level));
         let order = Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL, share };
-        let pieces = self.gatherer.for_fold(order.clone()).await?;
-        let mut sums = section::sum_each(pieces, span).await?;
+        let excerpts = self.gatherer.for_rollup(order.clone()).await?;
+        let mut sums = section::sum_each(excerpts, span).await?;
         for (sum, list) in sums.iter_mut().zip(batch).filter(|(_, it)| it.name.lists_emitters()) {
             let mut earlier = Vec::new();
             for span in spans_before(view, level, span) {
                 let order = Order { definitions: vec![list.clone()], span, detail: Detail::SUMS, ..order.clone() };
                 if plan::indexed_end(view, list.name.clone(), decoder, span) == span.end {
-                    earlier.extend(self.gatherer.for_fold(order).await?.remove(0));
+                    earlier.extend(self.gatherer.for_rollup(order).await?.remove(0));
                 }
             }
             if !earlier.is_empty() {
-                let own = Piece { section: sum.clone(), sources: span };
+                let own = Excerpt { section: sum.clone(), sources: span };
                 *sum = blocking(move || marks::without_earlier(own, earlier)).await?;
             }
         }
@@ -251,9 +251,9 @@ impl FoldWorker {
     }
 }
 
-/// The folds whose emitters a new one of `span` leaves out, so that a node that starts reads most facts only once.
+/// The rollups whose emitters a new one of `span` leaves out, so that a node that starts reads most facts only once.
 ///
-/// Reading them costs as much as the whole list, so only the first few folds of the lower levels do it.
+/// Reading them costs as much as the whole list, so only the first few rollups of the lower levels do it.
 fn spans_before(view: &View, level: usize, span: Span) -> Vec<Span> {
     let most = FAN_IN.pow(level as u32);
     let before: Vec<Span> = view.index.levels[level].range(..span.start).take(most).map(|(_, it)| it.span).collect();
@@ -261,10 +261,10 @@ fn spans_before(view: &View, level: usize, span: Span) -> Vec<Span> {
     if before.len() < most { before.into_iter().coalesce(join).collect() } else { Vec::new() }
 }
 
-/// The size of the folds that a fold of `span` is made from. Segments' files are small enough to read all at once.
+/// The size of the rollups that a rollup of `span` is made from. Segments' files are small enough to read all at once.
 fn input_bytes(view: &View, level: usize, span: Span) -> u64 {
     let Some(below) = level.checked_sub(1) else { return 0 };
-    let files = view.index.levels[below].range(span.heights()).flat_map(|(_, fold)| fold.part.file_ids());
+    let files = view.index.levels[below].range(span.heights()).flat_map(|(_, rollup)| rollup.part.file_ids());
     files.filter_map(|id| view.files.get(id)).map(|file| file.bytes).sum()
 }
 

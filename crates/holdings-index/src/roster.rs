@@ -6,7 +6,7 @@ use crate::definition::{Definition, EMITTER_SHARDS, Name, emitter_shard};
 use crate::drafts::Drafts;
 use crate::marks::{self, Earlier, Mark};
 use crate::posting::{Kind, Posting};
-use crate::section::{self, Malformed, Piece, rank};
+use crate::section::{self, Excerpt, Malformed, rank};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, U256, token::Form};
 use foldhash::fast::FixedState;
@@ -137,7 +137,7 @@ impl Roster {
     /// Whether written sections change every balance, at every block, just as the transfers do.
     ///
     /// Each side adds up a hash of every change. This side of it knows nothing of kinds, order or encoding.
-    pub fn agrees(&self, sections: &[Piece], touches: &Touches<'_>) -> Result<bool, Malformed> {
+    pub fn agrees(&self, sections: &[Excerpt], touches: &Touches<'_>) -> Result<bool, Malformed> {
         let hasher = FixedState::default();
         let hash = |definition: u32, token: u64, source: Height, effective: Height, amount: u64| {
             hasher.hash_one((definition, token, source, effective)).wrapping_mul(amount)
@@ -160,8 +160,8 @@ impl Roster {
                 }
             }
         }
-        for (definition, piece) in (0..).zip(sections) {
-            section::merge(std::slice::from_ref(piece), |token, postings| {
+        for (definition, excerpt) in (0..).zip(sections) {
+            section::merge(std::slice::from_ref(excerpt), |token, postings| {
                 for posting in postings.iter().filter(|posting| !posting.kind.is_count()) {
                     let token = hasher.hash_one((rank(&token), posting.form as u8));
                     let change = hash(definition, token, posting.source, posting.effective, digest(posting.change()));
@@ -175,13 +175,13 @@ impl Roster {
     /// Whether written sections have just the postings that the transfers call for, of the kinds that are checked.
     pub fn postings_agree(
         &self,
-        sections: &[Piece],
+        sections: &[Excerpt],
         (transfers, touches): (&Transfers, &Touches<'_>),
         is_checked: impl Fn(Kind) -> bool,
     ) -> Result<bool, Malformed> {
         let mut written = Vec::new();
-        for (definition, piece) in (0..).zip(sections) {
-            section::merge(std::slice::from_ref(piece), |token, postings| {
+        for (definition, excerpt) in (0..).zip(sections) {
+            section::merge(std::slice::from_ref(excerpt), |token, postings| {
                 let checked = postings.iter().filter(|posting| is_checked(posting.kind));
                 written.extend(checked.map(|&posting| (token, definition, posting)));
             })?;

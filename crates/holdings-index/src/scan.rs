@@ -9,7 +9,7 @@ use crate::holders::{Extent, Filled, Found, Slot};
 use crate::plan::Detail;
 use crate::posting::Share;
 use crate::roster::{Roster, Touches};
-use crate::section::{self, Piece};
+use crate::section::{self, Excerpt};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, stream::BoxStream};
@@ -164,8 +164,8 @@ impl Reading {
         }
         let touches = if target.share == Share::Counts { Touches::default() } else { roster.touches(transfers) };
         let finish = |section| {
-            let piece = Piece { section: section::select(section, target.share)?, sources: target.span };
-            Ok(if target.summed { section::sum(&[piece], target.span)? } else { piece.section })
+            let excerpt = Excerpt { section: section::select(section, target.share)?, sources: target.span };
+            Ok(if target.summed { section::sum(&[excerpt], target.span)? } else { excerpt.section })
         };
         roster.sections(target.span, transfers, &touches, None).into_iter().map(finish).collect()
     }

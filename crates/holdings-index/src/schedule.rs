@@ -1,31 +1,31 @@
-//! Works out from a view what the index still owes, and which node should do each piece.
+//! Works out from a view what the index still owes, and which node should do each job.
 
 use crate::patching::{self, Stretch};
 use crate::plan::survives;
 use corvid::{Height, Span, ends_on_checkpoint};
 use itertools::Itertools;
-use ledger::index::{Cohort, Fold, IndexTask, LEVELS};
+use ledger::index::{Cohort, IndexTask, LEVELS, Rollup};
 use ledger::patch::Series;
 use ledger::{DecoderVersion, Funds, FundsVersion, NodeName, State, Task};
 use std::collections::BTreeSet;
 
-/// The spans that one fold sums. A look-up reads fewer than this many files from each level.
+/// The spans that one rollup sums. A look-up reads fewer than this many files from each level.
 pub const FAN_IN: usize = 8;
 
-/// Lower folds leave out the lists of emitters, which date from version 0. So few segments' lists have little in common.
+/// Lower rollups leave out the lists of emitters, which date from version 0. So few segments' lists have little in common.
 const FIRST_LISTING_LEVEL: usize = 1;
 
 /// Files that lack this many funds, and half of all, are written anew. A patch of them would be as large as the index,
 /// and one node would have to make it.
 const TOO_MANY_TO_PATCH: usize = 64;
 
-/// Folds are planned past no more than this many ranges that nobody has leased. Only the tip's segments lie beyond.
+/// Rollups are planned past no more than this many ranges that nobody has leased. Only the tip's segments lie beyond.
 const PENDING_PLANNED: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Job {
     Segment(Span),
-    Fold {
+    Rollup {
         level: usize,
         span: Span,
         cohort: Cohort,
@@ -52,7 +52,7 @@ impl Job {
     pub fn task(&self) -> IndexTask {
         match *self {
             Job::Segment(span) => IndexTask::Segment(span),
-            Job::Fold { level, span, .. } => IndexTask::Fold { level, span },
+            Job::Rollup { level, span, .. } => IndexTask::Rollup { level, span },
             Job::Patch { series, span, .. } | Job::Join { series, span, .. } | Job::Retire { series, span } => {
                 IndexTask::Patch { series, span }
             }
@@ -72,14 +72,16 @@ impl Job {
                 (None, series.first.0 + turn)
             }
             Job::Patch { series, .. } | Job::Retire { series, .. } => (None, series.first.0),
-            Job::Segment(span) | Job::Fold { span, .. } => (Some(span.start), span.start / corvid::CHECKPOINT_INTERVAL),
+            Job::Segment(span) | Job::Rollup { span, .. } => {
+                (Some(span.start), span.start / corvid::CHECKPOINT_INTERVAL)
+            }
         };
         let holder = start.and_then(|start| view.workers_with(view.log.segment_at(start)?.events).next());
         holder.or_else(|| view.workers().nth(turn as usize % view.workers().count().max(1)))
     }
 }
 
-/// How many pieces of background work the index could start now. It is 0 once folding has caught up.
+/// How many background jobs the index could start now. It is 0 once the rollups have caught up.
 ///
 /// This walks all of history. [`Holdings::backlog`](crate::Holdings::backlog) gives the same far more cheaply.
 pub fn backlog(view: &State) -> u64 {
@@ -87,12 +89,12 @@ pub fn backlog(view: &State) -> u64 {
     (ready(owed(view, Span::new(0, Height::MAX), oldest)).len() + patching::owed(view, oldest).len()) as u64
 }
 
-/// What a task on a segment or a fold has to do now, if anything.
+/// What a task on a segment or a rollup has to do now, if anything.
 pub fn job_of(view: &State, task: IndexTask) -> Option<Job> {
     ready(owed(view, task.span(), oldest_to_patch(&view.funds))).into_iter().find(|job| job.task() == task)
 }
 
-/// Every job on a segment or a fold that overlaps `within`, and perhaps others, lowest level first.
+/// Every job on a segment or a rollup that overlaps `within`, and perhaps others, lowest level first.
 pub fn owed(view: &State, within: Span, oldest_to_patch: FundsVersion) -> Vec<Job> {
     let horizon = view.log.pending.keys().nth(PENDING_PLANNED).map_or(view.log.frontier, |&start| start);
     let leased = view.leases.iter().filter_map(|lease| match lease.task {
@@ -102,8 +104,8 @@ pub fn owed(view: &State, within: Span, oldest_to_patch: FundsVersion) -> Vec<Jo
     let unstored = leased.chain(view.log.pending.range(..horizon).map(|(_, pending)| pending.span));
     let unstored = unstored.sorted_unstable_by_key(|span| span.start).collect();
     let mut schedule = Schedule { view, within, oldest_to_patch, horizon, unstored, jobs: Vec::new() };
-    schedule.mend_segments();
-    (0..LEVELS).for_each(|level| schedule.fold(level));
+    schedule.fix_segments();
+    (0..LEVELS).for_each(|level| schedule.roll_up(level));
     schedule.jobs
 }
 
@@ -130,14 +132,14 @@ struct Schedule<'a> {
     view: &'a State,
     within: Span,
     oldest_to_patch: FundsVersion,
-    /// The end of the settled blocks that folds are planned for.
+    /// The end of the settled blocks that rollups are planned for.
     horizon: Height,
     /// The ranges that backfill has yet to store, in order.
     unstored: Vec<Span>,
     jobs: Vec<Job>,
 }
 
-/// A segment or a fold, or the place where one will be.
+/// A segment or a rollup, or the place where one will be.
 #[derive(Clone, Copy)]
 struct Place {
     span: Span,
@@ -146,7 +148,7 @@ struct Place {
 
 impl Schedule<'_> {
     /// Replaces files that are lost, or lack most funds.
-    fn mend_segments(&mut self) {
+    fn fix_segments(&mut self) {
         let view = self.view;
         for segment in view.log.segments_in(self.within).take_while(|segment| segment.span().end <= self.horizon) {
             let index = segment.index.as_ref().filter(|index| survives(view, index.file));
@@ -156,43 +158,44 @@ impl Schedule<'_> {
         }
     }
 
-    fn fold(&mut self, level: usize) {
-        let folds = &self.view.index.levels[level];
-        let mut ends_before = folds.range(..self.within.start).rev().map(|(_, fold)| fold.span.end);
+    fn roll_up(&mut self, level: usize) {
+        let rollups = &self.view.index.levels[level];
+        let mut ends_before = rollups.range(..self.within.start).rev().map(|(_, rollup)| rollup.span.end);
         let mut start = ends_before.find(|&end| end <= self.within.start).unwrap_or(0);
-        for (_, fold) in folds.range(start..) {
-            self.add_folds(level, Span::new(start, fold.span.start));
-            self.refresh(level, fold);
-            start = fold.span.end;
+        for (_, rollup) in rollups.range(start..) {
+            self.add_rollups(level, Span::new(start, rollup.span.start));
+            self.refresh(level, rollup);
+            start = rollup.span.end;
             if start >= self.within.end {
                 return;
             }
         }
-        self.add_folds(level, Span::new(start, self.horizon));
+        self.add_rollups(level, Span::new(start, self.horizon));
     }
 
-    fn add_folds(&mut self, level: usize, unfolded: Span) {
-        for next in self.cut(level, unfolded).into_iter().filter(|next| next.is_filled) {
+    fn add_rollups(&mut self, level: usize, uncovered: Span) {
+        for next in self.cut(level, uncovered).into_iter().filter(|next| next.is_filled) {
             self.jobs.push(self.job(level, next.span));
         }
     }
 
-    /// Cuts unfolded blocks into the places of folds, each marked as filled if all of its inputs are. If a fold follows
+    /// Cuts uncovered blocks into the places of rollups, each marked as filled if all of its inputs are. If a rollup follows
     /// them, the last may be short.
     ///
     /// Inputs that are yet to come count too. So every node makes the same cuts, in whatever order ranges are stored,
-    /// and a slow range holds up only the folds that it is part of.
-    fn cut(&self, level: usize, unfolded: Span) -> Vec<Place> {
-        if unfolded.is_empty() {
+    /// and a slow range holds up only the rollups that it is part of.
+    fn cut(&self, level: usize, uncovered: Span) -> Vec<Place> {
+        if uncovered.is_empty() {
             return Vec::new();
         }
-        let inputs = level.checked_sub(1).map_or_else(|| self.segments(unfolded), |below| self.folds(below, unfolded));
-        let is_hole = self.view.index.levels[level].contains_key(&unfolded.end);
+        let inputs =
+            level.checked_sub(1).map_or_else(|| self.segments(uncovered), |below| self.rollups(below, uncovered));
+        let is_hole = self.view.index.levels[level].contains_key(&uncovered.end);
         let join = |inputs: &[Place]| {
             let span = Span::new(inputs[0].span.start, inputs[inputs.len() - 1].span.end);
             let is_whole = inputs.array_windows().all(|[a, b]| a.span.end == b.span.start);
             let is_filled = is_whole && inputs.iter().all(|input| input.is_filled);
-            (inputs.len() == FAN_IN || (is_hole && span.end == unfolded.end)).then_some(Place { span, is_filled })
+            (inputs.len() == FAN_IN || (is_hole && span.end == uncovered.end)).then_some(Place { span, is_filled })
         };
         inputs.chunks(FAN_IN).filter_map(join).collect()
     }
@@ -212,26 +215,26 @@ impl Schedule<'_> {
         places.map(|place| Place { span: clip(place), ..place }).collect()
     }
 
-    /// The places of a level's folds within `span`.
-    fn folds(&self, level: usize, span: Span) -> Vec<Place> {
-        let planned = |unfolded| self.cut(level, unfolded).into_iter().map(|next| Place { is_filled: false, ..next });
+    /// The places of a level's rollups within `span`.
+    fn rollups(&self, level: usize, span: Span) -> Vec<Place> {
+        let planned = |uncovered| self.cut(level, uncovered).into_iter().map(|next| Place { is_filled: false, ..next });
         let (mut places, mut start) = (Vec::new(), span.start);
-        for (_, fold) in self.view.index.levels[level].range(span.heights()) {
-            places.extend(planned(Span::new(start, fold.span.start)));
-            places.push(Place { span: fold.span, is_filled: true });
-            start = fold.span.end;
+        for (_, rollup) in self.view.index.levels[level].range(span.heights()) {
+            places.extend(planned(Span::new(start, rollup.span.start)));
+            places.push(Place { span: rollup.span, is_filled: true });
+            start = rollup.span.end;
         }
         places.extend(planned(Span::new(start, span.end)));
         places
     }
 
-    /// A fold takes only what all of its inputs have. So it never reads events, nor waits for a patch.
+    /// A rollup takes only what all of its inputs have. So it never reads events, nor waits for a patch.
     fn job(&self, level: usize, span: Span) -> Job {
         let input = |block| Stretch::at(self.view, level.checked_sub(1), block).filter(|_| block < span.end);
         let inputs = || std::iter::successors(input(span.start), |last| input(last.span.end));
         let funds_end = inputs().map(|input| input.funds_end).min().unwrap_or_default();
         let decoder = inputs().map(|input| input.decoder).all_equal_value().ok().flatten();
-        Job::Fold {
+        Job::Rollup {
             level,
             span,
             cohort: Cohort {
@@ -242,13 +245,13 @@ impl Schedule<'_> {
         }
     }
 
-    /// Makes a fold again if it is lost, or lacks most funds and its inputs no longer do.
-    fn refresh(&mut self, level: usize, fold: &Fold) {
-        let funds_end = fold.part.cohort.since.end;
-        let is_lost = !fold.part.file_ids().all(|file| survives(self.view, file));
-        let job = (is_lost || funds_end <= self.oldest_to_patch).then(|| self.job(level, fold.span));
+    /// Makes a rollup again if it is lost, or lacks most funds and its inputs no longer do.
+    fn refresh(&mut self, level: usize, rollup: &Rollup) {
+        let funds_end = rollup.part.cohort.since.end;
+        let is_lost = !rollup.part.file_ids().all(|file| survives(self.view, file));
+        let job = (is_lost || funds_end <= self.oldest_to_patch).then(|| self.job(level, rollup.span));
         self.jobs.extend(
-            job.filter(|job| is_lost || matches!(job, Job::Fold { cohort, .. } if cohort.since.end > funds_end)),
+            job.filter(|job| is_lost || matches!(job, Job::Rollup { cohort, .. } if cohort.since.end > funds_end)),
         );
     }
 }

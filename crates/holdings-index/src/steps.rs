@@ -7,7 +7,7 @@ use crate::holders::Slot;
 use crate::plan::{Detail, Source, Step, plan};
 use crate::posting::Share;
 use crate::scan::{Job, Target};
-use crate::section::Piece;
+use crate::section::Excerpt;
 use bytes::Bytes;
 use corvid::Span;
 use foldhash::HashMap;
@@ -21,7 +21,7 @@ const MOST_FILES_UNLOCATED: usize = 64;
 /// How an order is to be filled.
 pub struct Steps {
     /// What is in hand, for each definition.
-    pub pieces: Vec<Vec<Piece>>,
+    pub excerpts: Vec<Vec<Excerpt>>,
     pub reads: BTreeMap<(FileId, Share), Vec<Slot>>,
     /// With the numbers of the definitions that need each.
     scans: HashMap<Target, Vec<usize>>,
@@ -34,12 +34,12 @@ pub struct Steps {
 impl Steps {
     pub fn new(definitions: usize) -> Self {
         let (reads, scans, open) = Default::default();
-        Self { pieces: vec![Vec::new(); definitions], reads, scans, pages: 0, open }
+        Self { excerpts: vec![Vec::new(); definitions], reads, scans, pages: 0, open }
     }
 
     pub fn fill(&mut self, (nth, sources): Slot, section: Bytes) {
         if !section.is_empty() {
-            self.pieces[nth].push(Piece { section, sources });
+            self.excerpts[nth].push(Excerpt { section, sources });
         }
     }
 

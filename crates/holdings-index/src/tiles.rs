@@ -3,7 +3,7 @@
 use crate::definition::{Definition, Name};
 use crate::file;
 use crate::schedule::FAN_IN;
-use crate::section::{self, Malformed, Piece, SectionWriter};
+use crate::section::{self, Excerpt, Malformed, SectionWriter};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use itertools::Itertools;
@@ -27,9 +27,9 @@ pub struct Tiler {
     /// In the order of their keys.
     definitions: Vec<Arc<Definition>>,
     file_bytes: usize,
-    /// The blocks that are in no tile yet, and each definition's pieces of them.
+    /// The blocks that are in no tile yet, and each definition's excerpts of them.
     open: Span,
-    pieces: Vec<Vec<Piece>>,
+    excerpts: Vec<Vec<Excerpt>>,
     /// For each level, the tiles that are in no sum yet.
     unsummed: Vec<Vec<Sections>>,
     written: Vec<Written>,
@@ -37,15 +37,15 @@ pub struct Tiler {
 
 impl Tiler {
     pub fn new(definitions: Vec<Arc<Definition>>, start: Height, file_bytes: usize) -> Self {
-        let (open, pieces) = (Span::new(start, start), vec![Vec::new(); definitions.len()]);
-        Self { definitions, file_bytes, open, pieces, unsummed: Vec::new(), written: Vec::new() }
+        let (open, excerpts) = (Span::new(start, start), vec![Vec::new(); definitions.len()]);
+        Self { definitions, file_bytes, open, excerpts, unsummed: Vec::new(), written: Vec::new() }
     }
 
-    /// Takes the pieces of the next blocks, up to `end`, and gives the files that they complete.
-    pub fn push(&mut self, pieces: Vec<Vec<Piece>>, end: Height, is_last: bool) -> Result<Vec<Written>, Malformed> {
-        self.pieces.iter_mut().zip(pieces).for_each(|(open, more)| open.extend(more));
+    /// Takes the excerpts of the next blocks, up to `end`, and gives the files that they complete.
+    pub fn push(&mut self, excerpts: Vec<Vec<Excerpt>>, end: Height, is_last: bool) -> Result<Vec<Written>, Malformed> {
+        self.excerpts.iter_mut().zip(excerpts).for_each(|(open, more)| open.extend(more));
         self.open.end = end;
-        let sizes = || self.pieces.iter().map(|pieces| pieces.iter().map(|it| it.section.len()).sum::<usize>());
+        let sizes = || self.excerpts.iter().map(|excerpts| excerpts.iter().map(|it| it.section.len()).sum::<usize>());
         let of_funds = sizes().zip(&self.definitions).filter(|(_, it)| matches!(it.name, Name::Fund { .. }));
         let largest = of_funds.map(|(size, _)| size).max().unwrap_or(0);
         let count = (largest / SECTION_BYTES).max(sizes().sum::<usize>() / self.file_bytes);
@@ -64,12 +64,12 @@ impl Tiler {
         let borders = (0..=count).map(|nth| self.open.start + self.open.len() * nth / count);
         let spans: Vec<Span> = borders.tuple_windows().map(|(start, end)| Span::new(start, end)).collect();
         let mut tiles: Vec<Sections> = spans.iter().map(|&span| (span, Vec::new())).collect();
-        for (pieces, definition) in self.pieces.iter_mut().zip(&self.definitions) {
-            for ((span, sections), section) in tiles.iter_mut().zip(split(&std::mem::take(pieces), &spans)?) {
+        for (excerpts, definition) in self.excerpts.iter_mut().zip(&self.definitions) {
+            for ((span, sections), section) in tiles.iter_mut().zip(split(&std::mem::take(excerpts), &spans)?) {
                 sections.push(match definition.name {
                     Name::Fund { .. } => section,
                     // Of a list of emitters only the first blocks matter, which a sum keeps.
-                    _ => section::sum(&[Piece { section, sources: *span }], *span)?,
+                    _ => section::sum(&[Excerpt { section, sources: *span }], *span)?,
                 });
             }
         }
@@ -99,19 +99,19 @@ impl Tiler {
             return tiles.pop().map_or(Ok(()), |only| self.hold(level + 1, only));
         };
         let span = Span::new(first.start, last.end);
-        let pieces = |nth: usize| {
-            tiles.iter().map(|(span, all)| Piece { section: all[nth].clone(), sources: *span }).collect_vec()
+        let excerpts = |nth: usize| {
+            tiles.iter().map(|(span, all)| Excerpt { section: all[nth].clone(), sources: *span }).collect_vec()
         };
-        let sums = (span, (0..self.definitions.len()).map(|nth| section::sum(&pieces(nth), span)).try_collect()?);
+        let sums = (span, (0..self.definitions.len()).map(|nth| section::sum(&excerpts(nth), span)).try_collect()?);
         self.write(&sums, true);
         self.hold(level + 1, sums)
     }
 }
 
-/// A section for each of `spans`, which follow one another and hold all of the pieces' postings.
-fn split(pieces: &[Piece], spans: &[Span]) -> Result<Vec<Bytes>, Malformed> {
+/// A section for each of `spans`, which follow one another and hold all of the excerpts' postings.
+fn split(excerpts: &[Excerpt], spans: &[Span]) -> Result<Vec<Bytes>, Malformed> {
     let mut writers: Vec<SectionWriter> = spans.iter().map(|span| SectionWriter::new(span.start)).collect();
-    section::merge(pieces, |token, postings| {
+    section::merge(excerpts, |token, postings| {
         postings.sort_by_key(|posting| posting.source);
         let mut rest = &postings[..];
         while let Some(first) = rest.first() {

@@ -15,7 +15,7 @@ use holdings_index::posting::Share;
 use holdings_index::section;
 use holdings_index::shard::Shard;
 use itertools::Itertools;
-use ledger::{DecoderVersion, IndexEdition, Node, State, View};
+use ledger::{DecoderVersion, IndexGeneration, Node, State, View};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
@@ -28,7 +28,7 @@ const LISTS_KEPT: u64 = 6 * (1 + EMITTER_SHARDS as u64);
 /// A list grows while it is kept, so all weigh the same.
 const LIST_WEIGHT: usize = 64 << 10;
 
-/// A list is read a fold of this level at a time, or a higher one, so that memory does not follow the length of history.
+/// A list is read a rollup of this level at a time, or a higher one, so that memory does not follow the length of history.
 const LEVEL_READ: usize = 2;
 const READS_AT_ONCE: usize = 3;
 
@@ -77,7 +77,7 @@ impl List {
 pub struct News {
     list: List,
     span: Span,
-    edition: IndexEdition,
+    generation: IndexGeneration,
 }
 
 impl net::Call for News {
@@ -87,10 +87,10 @@ impl net::Call for News {
 
 pub struct Emitters {
     gatherer: Arc<Gatherer>,
-    lists: Cache<(List, IndexEdition), Arc<Known>>,
+    lists: Cache<(List, IndexGeneration), Arc<Known>>,
 }
 
-/// One list's first blocks below some certified block. They never change within an edition of the index.
+/// One list's first blocks below some certified block. They never change within a generation of the index.
 #[derive(Default)]
 struct Known {
     firsts: FirstBlocks,
@@ -167,7 +167,7 @@ impl Emitters {
         let provisional = Span::new(certified_end, block + 1);
         let above_watermark = (!provisional.is_empty()).then(Arc::<Known>::default);
         let list = async |list| {
-            let certified = self.known_through(list, view.index_edition, certified_end, Route::Keeper);
+            let certified = self.known_through(list, view.index_generation, certified_end, Route::Keeper);
             let above = above_watermark.as_ref().map(|known| self.reader(view, list, known).read(provisional).boxed());
             Ok::<_, HoldingsError>(future::try_join(certified, future::try_join_all(above)).await?.0)
         };
@@ -175,15 +175,15 @@ impl Emitters {
         Ok(Emitted { decoder: *decoder, tokens, undecoded, certified_end, above_watermark })
     }
 
-    pub async fn serve(&self, News { list, span, edition }: News) -> Result<Vec<Fact>, HoldingsError> {
-        let view = self.view_for(list, edition, span.end).await?;
+    pub async fn serve(&self, News { list, span, generation }: News) -> Result<Vec<Fact>, HoldingsError> {
+        let view = self.view_for(list, generation, span.end).await?;
         // A new keeper does not make the caller wait while it reads all of history.
         let known = if self.known(&view, list).progress.lock().end < span.start {
             let part = Arc::default();
             self.reader(&view, list, &part).read(span).await?;
             part
         } else {
-            self.known_through(list, edition, span.end, Route::Files).await?
+            self.known_through(list, generation, span.end, Route::Files).await?
         };
         Ok(blocking(move || known.first_in(span)).await)
     }
@@ -225,7 +225,7 @@ impl Emitters {
 
     fn known(&self, view: &State, list: List) -> Arc<Known> {
         let Ok(known) =
-            self.lists.get_or_insert_with(&(list, view.index_edition), || Ok::<_, Infallible>(Arc::default()));
+            self.lists.get_or_insert_with(&(list, view.index_generation), || Ok::<_, Infallible>(Arc::default()));
         known
     }
 
@@ -233,18 +233,18 @@ impl Emitters {
         Reader { gatherer: self.gatherer.clone(), view: view.clone(), list, known: known.clone() }
     }
 
-    async fn view_for(&self, list: List, edition: IndexEdition, end: Height) -> Result<View, HoldingsError> {
-        keepers::view_for(&self.gatherer.remote, end, list.decoder.unwrap_or_default(), edition).await
+    async fn view_for(&self, list: List, generation: IndexGeneration, end: Height) -> Result<View, HoldingsError> {
+        keepers::view_for(&self.gatherer.remote, end, list.decoder.unwrap_or_default(), generation).await
     }
 
     async fn known_through(
         &self,
         list: List,
-        edition: IndexEdition,
+        generation: IndexGeneration,
         end: Height,
         route: Route,
     ) -> Result<Arc<Known>, HoldingsError> {
-        let view = self.view_for(list, edition, end).await?;
+        let view = self.view_for(list, generation, end).await?;
         let known = self.known(&view, list);
         if end <= known.progress.lock().end {
             return Ok(known);
@@ -352,7 +352,7 @@ impl Reader {
         let Self { gatherer, view, list, .. } = &self;
         let patience = if list.decoder(view) == view.decoders.active { Patience::LookUp } else { Patience::Scan };
         let here = async { self.clone().read(span).await.map(|()| Vec::new()) }.boxed();
-        let call = || News { list: *list, span, edition: view.index_edition };
+        let call = || News { list: *list, span, generation: view.index_generation };
         let (news, known) =
             (gatherer.remote.call_or(list.keeper(view), call, patience, here).await?, self.known.clone());
         if !news.is_empty() {
@@ -365,9 +365,9 @@ impl Reader {
     async fn read(self, span: Span) -> Result<(), HoldingsError> {
         let levels = &self.view.index.levels;
         let end_of_widest = |&block: &Height| {
-            let folds = levels[LEVEL_READ..].iter().rev().filter_map(|folds| folds.get_next(&block));
-            let first = folds.filter(|(_, fold)| fold.span.end <= span.end).min_by_key(|&(&start, _)| start);
-            (block < span.end).then(|| first.map_or(span.end, |(_, fold)| fold.span.end))
+            let rollups = levels[LEVEL_READ..].iter().rev().filter_map(|rollups| rollups.get_next(&block));
+            let first = rollups.filter(|(_, rollup)| rollup.span.end <= span.end).min_by_key(|&(&start, _)| start);
+            (block < span.end).then(|| first.map_or(span.end, |(_, rollup)| rollup.span.end))
         };
         let parts = std::iter::successors(Some(span.start), end_of_widest).tuple_windows();
         let reads: Vec<_> = parts.map(|(start, end)| self.read_part(Span::new(start, end)).boxed()).collect();
@@ -383,8 +383,8 @@ impl Reader {
         let shards = gatherer.for_question(order).await?;
         blocking(move || {
             let mut facts = Vec::new();
-            for pieces in shards {
-                section::merge(&pieces, |contract, postings| {
+            for excerpts in shards {
+                section::merge(&excerpts, |contract, postings| {
                     postings.sort_unstable();
                     postings.dedup_by_key(|posting| (posting.kind, posting.form));
                     facts.extend(postings.iter().map(|it| Fact::listed(decoder, &contract, it)));

@@ -6,7 +6,7 @@ use crate::HoldingsError;
 use corvid::Height;
 use futures::{FutureExt, StreamExt, future, stream};
 use holdings_index::definition::Key;
-use ledger::{DecoderVersion, IndexEdition, Node, State, View};
+use ledger::{DecoderVersion, IndexGeneration, Node, State, View};
 use serde::{Deserialize, Serialize};
 use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
@@ -37,15 +37,15 @@ pub fn choose(keepers: Vec<&Node>, key: Key, share: impl Hash + Copy) -> Option<
     keepers.into_iter().max_by_key(|node| hasher.hash_one((key, share, &node.info.name)))
 }
 
-/// A view in which the blocks below `end` are certified, `decoder` has taken over, and the index is of `edition` or later.
+/// A view in which the blocks below `end` are certified, `decoder` has taken over, and the index is of `generation` or later.
 pub async fn view_for(
     remote: &Remote,
     end: Height,
     decoder: DecoderVersion,
-    edition: IndexEdition,
+    generation: IndexGeneration,
 ) -> Result<View, HoldingsError> {
     let has_all = |view: &State| {
-        end <= view.log.watermark_end() && decoder <= view.decoders.active && edition <= view.index_edition
+        end <= view.log.watermark_end() && decoder <= view.decoders.active && generation <= view.index_generation
     };
     Ok(remote.view_with(CATCH_UP, has_all).await?)
 }

@@ -6,7 +6,7 @@ use crate::tokens::Tokens;
 use corvid::{Address, Height, Span};
 use holdings_index::plan::Detail;
 use holdings_index::posting::Posting;
-use holdings_index::section::Piece;
+use holdings_index::section::Excerpt;
 use holdings_index::shard::Shard;
 use ledger::State;
 use locator::overlap;
@@ -48,12 +48,12 @@ impl<'a> Legs<'a> {
         Self { asked, tokens, shard, horizon, survey: Survey::default(), end: start }
     }
 
-    /// The pieces of the next window, which is cut to have about `count` wanted postings. `None` once the bound is passed.
+    /// The excerpts of the next window, which is cut to have about `count` wanted postings. `None` once the bound is passed.
     pub async fn next(
         &mut self,
         count: usize,
         is_wanted: impl Fn(Address, &Posting) -> bool + Send + 'static,
-    ) -> Result<Option<Vec<Piece>>, HoldingsError> {
+    ) -> Result<Option<Vec<Excerpt>>, HoldingsError> {
         if self.end > self.asked.as_of.block {
             return Ok(None);
         }

@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use holdings_index::definition::Definition;
 use holdings_index::plan::Detail;
 use holdings_index::posting::{Kind, Posting};
-use holdings_index::section::{Malformed, Piece};
+use holdings_index::section::{Excerpt, Malformed};
 use itertools::Itertools;
 use ledger::{State, TokenRule};
 use segment::WholeTransfer;
@@ -40,10 +40,10 @@ struct Outline {
 }
 
 impl Outline {
-    /// Takes in pieces that end at `end`. They may be sums only if they lie before the page.
-    fn add(mut self, pieces: &[Piece], end: Height) -> Result<Self, Malformed> {
+    /// Takes in excerpts that end at `end`. They may be sums only if they lie before the page.
+    fn add(mut self, excerpts: &[Excerpt], end: Height) -> Result<Self, Malformed> {
         let Self { tokens, span, token: only, balances, transfers, carried } = &mut self;
-        tokens.merge(pieces, |token, rule, postings| {
+        tokens.merge(excerpts, |token, rule, postings| {
             for posting in postings.iter().filter(|posting| is_wanted(*only, token, posting)) {
                 match posting.kind {
                     _ if posting.effective < span.start => {
@@ -183,9 +183,9 @@ async fn outline(asked: &Asked, tokens: &Tokens, cursor: &Cursor, limit: usize) 
     let (mut legs, is_wanted) = (Legs::new(asked, tokens, start, token), move |of, it: &_| is_wanted(token, of, it));
     let (before, mut window) = futures::try_join!(before, legs.next(limit, is_wanted))?;
     let mut outline = blocking(move || outline.add(&before, start)).await?;
-    while let Some(pieces) = window {
+    while let Some(excerpts) = window {
         let end = legs.end;
-        outline = blocking(move || outline.add(&pieces, end)).await?;
+        outline = blocking(move || outline.add(&excerpts, end)).await?;
         let Some(lacking) = outline.cut_or_count_lacking(&asked.as_of.view, limit) else { break };
         window = legs.next(lacking, is_wanted).await?;
     }
@@ -205,12 +205,12 @@ async fn unmoved(
     }
     let mut carried = HashMap::<(Address, Kind), Amount>::default();
     for shard in marked.keys().sorted_unstable().map(|token| asked.shard_of(token)).dedup().collect_vec() {
-        let (mut pieces, period) =
+        let (mut excerpts, period) =
             futures::try_join!(asked.below(shard, earlier.start), asked.gather(shard, earlier, Detail::SUMS))?;
-        pieces.extend(period);
+        excerpts.extend(period);
         let tokens = tokens.clone();
         let sifting = blocking(move || {
-            let merged = tokens.merge(&pieces, |token, rule, postings| {
+            let merged = tokens.merge(&excerpts, |token, rule, postings| {
                 for posting in postings.iter().filter(|it| !it.kind.is_count() && earlier.contains(it.effective)) {
                     if posting.kind.is_transfer() {
                         marked.remove(&token);

@@ -1,4 +1,4 @@
-//! Net balances from block 0, remembered at the borders of folds, so that a look-up adds only what came since one.
+//! Net balances from block 0, remembered at the borders of rollups, so that a look-up adds only what came since one.
 
 use crate::sheet::Sheet;
 use crate::tokens::{Rules, Tokens};
@@ -12,15 +12,15 @@ use holdings_index::definition::{Definition, Key, Name};
 use holdings_index::gather::{Gatherer, Order};
 use holdings_index::plan::Detail;
 use holdings_index::posting::Share;
-use holdings_index::section::{self, Piece};
+use holdings_index::section::{self, Excerpt};
 use holdings_index::shard::Shard;
 use itertools::Itertools;
-use ledger::{DecoderVersion, IndexEdition, State, TokensVersion, View};
+use ledger::{DecoderVersion, IndexGeneration, State, TokensVersion, View};
 use serde::{Deserialize, Serialize};
 use std::{hash::Hash, ops::Range, sync::Arc};
 use store::{Cache, Patience, cache};
 
-/// Balances are remembered at the borders of these levels of folds. A higher one has too few folds to matter.
+/// Balances are remembered at the borders of these levels of rollups. A higher one has too few rollups to matter.
 const LEVELS_KEPT: Range<usize> = 0..3;
 
 /// The same for what the index lacks. Each stage is a look-up in the locator, and few such subjects are asked for twice.
@@ -40,18 +40,18 @@ struct Cut {
     until: Height,
     shard: Shard,
     /// No sum of an earlier one will do.
-    edition: IndexEdition,
+    generation: IndexGeneration,
 }
 
 impl Cut {
     /// The certified blocks below `end`.
     fn of(AsOf { view, decoder, block, .. }: &AsOf, shard: Shard, end: Height) -> Self {
         let end = end.min(view.log.watermark_end());
-        Self { decoder: *decoder, end, until: *block, shard, edition: view.index_edition }
+        Self { decoder: *decoder, end, until: *block, shard, generation: view.index_generation }
     }
 
-    fn piece(self, section: Bytes) -> Piece {
-        Piece { section, sources: Span::new(0, self.end) }
+    fn excerpt(self, section: Bytes) -> Excerpt {
+        Excerpt { section, sources: Span::new(0, self.end) }
     }
 
     /// Whether files are kept for it. What has none is read from the events, whose holders do the remembering.
@@ -64,20 +64,22 @@ impl Cut {
         Self { end, until: Height::MAX, ..self }
     }
 
-    async fn net(self, pieces: Vec<Vec<Piece>>) -> Result<Vec<Bytes>, HoldingsError> {
+    async fn net(self, excerpts: Vec<Vec<Excerpt>>) -> Result<Vec<Bytes>, HoldingsError> {
         // A copy has no spare capacity, so the cache's weights are true.
-        let net = move |pieces: &[Piece]| section::net(pieces, Span::new(0, self.end), self.until);
-        Ok(section::combine_each(pieces, self.shard, move |pieces| Ok(Bytes::copy_from_slice(&net(pieces)?))).await?)
+        let net = move |excerpts: &[Excerpt]| section::net(excerpts, Span::new(0, self.end), self.until);
+        Ok(section::combine_each(excerpts, self.shard, move |excerpts| Ok(Bytes::copy_from_slice(&net(excerpts)?)))
+            .await?)
     }
 
     async fn drafts(
         self,
         view: &State,
         tokens: TokensVersion,
-        pieces: Vec<Vec<Piece>>,
+        excerpts: Vec<Vec<Excerpt>>,
     ) -> Result<Vec<Sheet>, HoldingsError> {
         let rules = Rules::new(view, tokens, self.decoder)?;
-        Ok(section::combine_each(pieces, self.shard, move |pieces| Sheet::draft(&rules, pieces, self.until)).await?)
+        Ok(section::combine_each(excerpts, self.shard, move |excerpts| Sheet::draft(&rules, excerpts, self.until))
+            .await?)
     }
 }
 
@@ -109,7 +111,7 @@ enum Stage {
     Marked,
 }
 
-/// Certified blocks never change, so nothing here is stale for its edition of the index.
+/// Certified blocks never change, so nothing here is stale for its generation of the index.
 pub struct Openings {
     gatherer: Arc<Gatherer>,
     kept: Cache<(Key, Cut), Bytes>,
@@ -139,8 +141,8 @@ impl Openings {
             Ok(compute(bytes, shard, move || drafts.into_iter().map(|it| it.marked(&tokens)).collect()).await)
         };
         let sheets = if cut.end <= *block {
-            let pieces = self.pieces(as_of, definitions, shard, block + 1);
-            marked(async { cut.drafts(view, *version, pieces.await?).await }.boxed()).await?
+            let excerpts = self.excerpts(as_of, definitions, shard, block + 1);
+            marked(async { cut.drafts(view, *version, excerpts.await?).await }.boxed()).await?
         } else {
             let here = async { cut.drafts(view, *version, self.certified(view, definitions, cut).await?).await };
             let drafts = self.ask_keeper(view, definitions, cut, |net| Draft(net, *version), here.boxed()).boxed();
@@ -149,24 +151,24 @@ impl Openings {
         Ok((sheets, tokens.await?))
     }
 
-    /// Each definition's pieces for the blocks below `end`, with what is yet to take effect by the bound.
+    /// Each definition's excerpts for the blocks below `end`, with what is yet to take effect by the bound.
     ///
     /// They give right balances, but do not tell what came in from what went out.
-    pub async fn pieces(
+    pub async fn excerpts(
         &self,
         as_of: &AsOf,
         definitions: &[Arc<Definition>],
         shard: Shard,
         end: Height,
-    ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         let (view, cut) = (&as_of.view, Cut::of(as_of, shard, end));
         let here = async { cut.net(self.certified(view, definitions, cut).await?).await }.boxed();
         let certified =
             remembered(&self.kept, definitions, cut, self.ask_keeper(view, definitions, cut, |net| net, here));
         let provisional = self.gather(view, definitions, cut, Span::new(cut.end, end));
-        let (certified, mut pieces) = futures::try_join!(certified, provisional)?;
-        pieces.iter_mut().zip(certified).for_each(|(pieces, section)| pieces.push(cut.piece(section)));
-        Ok(pieces)
+        let (certified, mut excerpts) = futures::try_join!(certified, provisional)?;
+        excerpts.iter_mut().zip(certified).for_each(|(excerpts, section)| excerpts.push(cut.excerpt(section)));
+        Ok(excerpts)
     }
 
     pub async fn serve_net(&self, net: Net) -> Result<Vec<Bytes>, HoldingsError> {
@@ -185,7 +187,7 @@ impl Openings {
     }
 
     async fn resolve(&self, Net { names, cut }: Net) -> Result<(View, Vec<Arc<Definition>>), HoldingsError> {
-        let view = keepers::view_for(&self.gatherer.remote, cut.end, cut.decoder, cut.edition).await?;
+        let view = keepers::view_for(&self.gatherer.remote, cut.end, cut.decoder, cut.generation).await?;
         self.gatherer.define(&view, names).await.map(|definitions| (view, definitions))
     }
 
@@ -205,13 +207,13 @@ impl Openings {
         self.gatherer.remote.call_or(keeper, call, Patience::LookUp, here).await
     }
 
-    /// Each definition's pieces of the cut, gathered from this node.
+    /// Each definition's excerpts of the cut, gathered from this node.
     async fn certified(
         &self,
         view: &View,
         definitions: &[Arc<Definition>],
         cut: Cut,
-    ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         match definitions {
             [only] => Ok(vec![self.by_stages(view, only, cut).await?]),
             _ => self.gather(view, definitions, cut, Span::new(0, cut.end)).await,
@@ -219,13 +221,13 @@ impl Openings {
     }
 
     /// Starts from the nearest balances that are remembered, and leaves those at each level's last border for others.
-    async fn by_stages(&self, view: &View, only: &Arc<Definition>, cut: Cut) -> Result<Vec<Piece>, HoldingsError> {
+    async fn by_stages(&self, view: &View, only: &Arc<Definition>, cut: Cut) -> Result<Vec<Excerpt>, HoldingsError> {
         let kept = if cut.is_indexed(view, &only.name) { LEVELS_KEPT } else { LEVELS_KEPT_OF_SCANS };
         let levels = || kept.clone().map(|level| borders(view, level, cut.end));
-        let recall = |end| Some(cut.at_border(end).piece(self.kept.get(&(only.key, cut.at_border(end)))?));
+        let recall = |end| Some(cut.at_border(end).excerpt(self.kept.get(&(only.key, cut.at_border(end)))?));
         let nearest = levels().flat_map(|borders| borders.take(BORDERS_TRIED)).sorted_unstable().rev().dedup();
-        let mut pieces: Vec<Piece> = nearest.filter_map(recall).take(1).collect();
-        let start = pieces.first().map_or(0, |piece| piece.sources.end);
+        let mut excerpts: Vec<Excerpt> = nearest.filter_map(recall).take(1).collect();
+        let start = excerpts.first().map_or(0, |excerpt| excerpt.sources.end);
 
         let last_borders = levels().filter_map(|mut borders| borders.next()).filter(|&border| border > start);
         let stops: Vec<Height> = last_borders.sorted_unstable().dedup().collect();
@@ -233,14 +235,14 @@ impl Openings {
         let stage = |(start, end)| self.gather(view, std::slice::from_ref(only), cut, Span::new(start, end));
         let stages: Vec<_> = spans.map(stage).collect();
         for (nth, stage) in try_join_all(stages).await?.into_iter().enumerate() {
-            pieces.extend(stage.into_iter().flatten());
+            excerpts.extend(stage.into_iter().flatten());
             if let Some(border) = stops.get(nth).map(|&end| cut.at_border(end)) {
-                let section = border.net(vec![pieces]).await?.remove(0);
+                let section = border.net(vec![excerpts]).await?.remove(0);
                 self.kept.insert((only.key, border), section.clone());
-                pieces = vec![border.piece(section)];
+                excerpts = vec![border.excerpt(section)];
             }
         }
-        Ok(pieces)
+        Ok(excerpts)
     }
 
     async fn gather(
@@ -249,7 +251,7 @@ impl Openings {
         definitions: &[Arc<Definition>],
         Cut { decoder, shard, .. }: Cut,
         span: Span,
-    ) -> Result<Vec<Vec<Piece>>, HoldingsError> {
+    ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         let order = Order {
             view: view.clone(),
             definitions: definitions.to_vec(),
@@ -277,8 +279,8 @@ async fn remembered<K: Copy + Eq + Hash + Send + Sync + 'static, V: Clone + Send
     work.await.inspect(|made| cache.insert((only.key, which), made[0].clone()))
 }
 
-/// Where a level's folds end, going back from `end`.
+/// Where a level's rollups end, going back from `end`.
 fn borders(view: &State, level: usize, end: Height) -> impl Iterator<Item = Height> {
-    let ends = view.index.levels[level].range(..end).rev().map(|(_, fold)| fold.span.end);
+    let ends = view.index.levels[level].range(..end).rev().map(|(_, rollup)| rollup.span.end);
     ends.filter(move |&border| border <= end)
 }

@@ -14,7 +14,7 @@ use holdings_index::definition::Definition;
 use holdings_index::gather::Order;
 use holdings_index::plan::Detail;
 use holdings_index::posting::Share;
-use holdings_index::section::{self, Piece};
+use holdings_index::section::{self, Excerpt};
 use holdings_index::shard::Shard;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -137,14 +137,14 @@ impl Asked {
         *self.shards.iter().find(|shard| shard.has(token)).expect("the shards have every token")
     }
 
-    /// Pieces that give the balances before block `end`, and what is yet to take effect by the bound.
-    pub async fn below(&self, shard: Shard, end: Height) -> Result<Vec<Piece>, HoldingsError> {
+    /// Excerpts that give the balances before block `end`, and what is yet to take effect by the bound.
+    pub async fn below(&self, shard: Shard, end: Height) -> Result<Vec<Excerpt>, HoldingsError> {
         let definitions = std::slice::from_ref(&self.definition);
-        Ok(self.service.openings.pieces(&self.as_of, definitions, shard, end).await?.remove(0))
+        Ok(self.service.openings.excerpts(&self.as_of, definitions, shard, end).await?.remove(0))
     }
 
-    /// The fewest pieces that have the postings from the blocks of `span`.
-    pub async fn gather(&self, shard: Shard, span: Span, detail: Detail) -> Result<Vec<Piece>, HoldingsError> {
+    /// The fewest excerpts that have the postings from the blocks of `span`.
+    pub async fn gather(&self, shard: Shard, span: Span, detail: Detail) -> Result<Vec<Excerpt>, HoldingsError> {
         Ok(self.service.gatherer.for_question(self.order(shard, span, detail)).boxed().await?.remove(0))
     }
 
@@ -161,9 +161,9 @@ impl Asked {
 
     async fn balances(&self, shard: Shard, wanted: Wanted) -> Result<Page<Holding>, HoldingsError> {
         let block = self.as_of.block;
-        let (pieces, tokens) = futures::try_join!(self.below(shard, block + 1), self.service.tokens(&self.as_of))?;
-        let page = move |pieces: &[Piece]| totals::balances(&tokens, pieces, block, wanted);
-        Ok(section::combine_each(vec![pieces], shard, page).await?.remove(0))
+        let (excerpts, tokens) = futures::try_join!(self.below(shard, block + 1), self.service.tokens(&self.as_of))?;
+        let page = move |excerpts: &[Excerpt]| totals::balances(&tokens, excerpts, block, wanted);
+        Ok(section::combine_each(vec![excerpts], shard, page).await?.remove(0))
     }
 
     async fn balance(&self, token: Address) -> Result<Page<Holding>, HoldingsError> {
@@ -179,15 +179,16 @@ impl Asked {
         render: impl Fn(Page<StatementLine>) -> T + Send + 'static,
     ) -> Result<T, HoldingsError> {
         let block = self.as_of.block;
-        let (mut pieces, period, tokens) = futures::try_join!(
+        let (mut excerpts, period, tokens) = futures::try_join!(
             self.below(shard, from_block),
             self.gather(shard, Span::new(from_block, block + 1), Detail::SUMS),
             self.service.tokens(&self.as_of),
         )?;
-        pieces.extend(period);
-        let part =
-            move |pieces: &[Piece]| totals::roll_forward(&tokens, pieces, (from_block, block), wanted).map(&render);
-        Ok(section::combine_each(vec![pieces], shard, part).await?.remove(0))
+        excerpts.extend(period);
+        let part = move |excerpts: &[Excerpt]| {
+            totals::roll_forward(&tokens, excerpts, (from_block, block), wanted).map(&render)
+        };
+        Ok(section::combine_each(vec![excerpts], shard, part).await?.remove(0))
     }
 
     /// Up to `limit` rows from the token `first` on. It reads the shards that it reaches, and no others.

@@ -20,7 +20,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use store::blocking;
 
-/// Funds whose pieces are read together. More would hold more in memory, and fewer would make more requests.
+/// Funds whose excerpts are read together. More would hold more in memory, and fewer would make more requests.
 const FUNDS_PER_BATCH: usize = 24;
 
 /// Batches under way at once: one for each keeper, within these limits on this node's memory.
@@ -59,14 +59,14 @@ impl Marked {
 }
 
 /// Charges for each break before it is kept.
-struct Tally {
+struct BreakBudget {
     memory: Account,
     /// The breaks and their bytes, or why there may be no more.
     kept: Mutex<Result<(usize, usize), HoldingsError>>,
     block: Height,
 }
 
-impl Tally {
+impl BreakBudget {
     fn add(&self, fund: &str, label: &Label) -> Result<(), HoldingsError> {
         let more = BREAK_COPIES * (size_of::<Break>() + fund.len() + label.symbol.as_ref().map_or(0, String::len));
         let mut kept = self.kept.lock();
@@ -101,9 +101,9 @@ impl Holdings {
         let tokens = self.tokens(as_of).await?;
 
         let (funds, marked) = (books.funds.len() as u64, Arc::new(Marked(std::array::from_fn(|_| Mutex::default()))));
-        let tally = Arc::new(Tally { memory: memory.clone(), kept: Mutex::new(Ok((0, 0))), block: as_of.block });
+        let budget = Arc::new(BreakBudget { memory: memory.clone(), kept: Mutex::new(Ok((0, 0))), block: as_of.block });
         let compare_batch = |(shard, batch): Batch| {
-            let (tokens, marked, tally) = (future::ok(tokens.clone()), marked.clone(), tally.clone());
+            let (tokens, marked, budget) = (future::ok(tokens.clone()), marked.clone(), budget.clone());
             let (definitions, block) =
                 (batch.iter().map(|(definition, _)| definition.clone()).collect_vec(), as_of.block);
             async move {
@@ -111,7 +111,7 @@ impl Holdings {
                 let compare = move |(sheet, (definition, (fund, books))): (Sheet, (Arc<Definition>, Booked))| {
                     let holds = &definition.stakes;
                     let booked = (books.owned(shard, holds, block), books.not_owned(shard, holds, block));
-                    let compared = compare(&tokens, &fund, booked, sheet, &marked, &tally)?;
+                    let compared = compare(&tokens, &fund, booked, sheet, &marked, &budget)?;
                     Ok(((fund, shard), compared))
                 };
                 let bytes = sheets.iter().map(Sheet::bytes).sum();
@@ -152,7 +152,7 @@ fn compare<'a>(
     (owned, not_owned): (impl Iterator<Item = (Address, Amount)>, impl Iterator<Item = (Address, &'a BookEntry)>),
     chain: Sheet,
     all_marked: &Marked,
-    tally: &Tally,
+    budget: &BreakBudget,
 ) -> Result<Compared, HoldingsError> {
     let (mut compared, mut marked, mut unheld) = (Compared::default(), Vec::new(), Vec::new());
     compared.warnings.add_wallets(&chain.warnings);
@@ -161,7 +161,7 @@ fn compare<'a>(
         if books == chain && wallet.is_none() {
             compared.matched += 1;
         } else {
-            tally.add(fund, &label)?;
+            budget.add(fund, &label)?;
             let (fund, difference) = (fund.to_owned(), books - chain);
             compared.breaks.push(Break { fund, token, kind, wallet, books, chain, difference, label });
         }

@@ -8,9 +8,9 @@ use crate::tokens::Tokens;
 use crate::{AsOf, HoldingsError, Subject};
 use holdings_index::agenda::Agenda;
 use holdings_index::definition::{Definition, Name};
-use holdings_index::fold_worker::FoldWorker;
 use holdings_index::gather::{Gatherer, Limits};
 use holdings_index::holders::Read;
+use holdings_index::rollup_worker::RollupWorker;
 use holdings_index::scan::{Scan, Scanning};
 use ledger::Ledger;
 use locator::Locator;
@@ -21,9 +21,9 @@ use store::{Errand, Store, blocking};
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Whether this node folds the index. The work is shared out among the workers, so each of those must.
-    pub folds: bool,
-    /// Memory for pieces of the index. What a scan or a fold holds at once follows from it.
+    /// Whether this node rolls up the index. The work is shared out among the workers, so each of those must.
+    pub rollups: bool,
+    /// Memory for excerpts of the index. What a scan or a rollup holds at once follows from it.
     pub cache_bytes: u64,
     /// How long a node may be silent before its work is begun another way as well. One that works on a call says so
     /// every 40 ms. Going by elapsed time instead would double the traffic just when a link is full.
@@ -40,7 +40,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            folds: true,
+            rollups: true,
             cache_bytes: 640 << 20,
             look_up_silence: Duration::from_millis(120),
             scan_silence: Duration::from_millis(1500),
@@ -72,13 +72,13 @@ impl Holdings {
         let remote = Remote::new(ledger.clone(), peers, [config.look_up_silence, config.scan_silence]);
         let gatherer = Arc::new(Gatherer::new(remote, store.clone(), locator, config.cache_bytes / 2, config.limits));
         let agenda = Arc::new(Agenda::new(ledger.clone(), config.stranded));
-        if config.folds {
+        if config.rollups {
             let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(20));
             let (gatherer, agenda) = (gatherer.clone(), agenda.clone());
             tokio::spawn(restarting("holdings index", move || {
                 let (ledger, store, gatherer, agenda) =
                     (ledger.clone(), store.clone(), gatherer.clone(), agenda.clone());
-                FoldWorker { ledger, store, gatherer, agenda, batch_bytes }.run()
+                RollupWorker { ledger, store, gatherer, agenda, batch_bytes }.run()
             }));
         }
         let holdings = Arc::new(Self {
@@ -115,7 +115,7 @@ impl Holdings {
         routes.handle_question(move |call| handler(this.clone(), call));
     }
 
-    /// How many pieces of background work the index could start now. It is 0 once folding has caught up with W.
+    /// How many background jobs the index could start now. It is 0 once the rollups have caught up with W.
     pub async fn backlog(&self) -> u64 {
         let agenda = self.agenda.clone();
         blocking(move || agenda.look().1.len() as u64).await

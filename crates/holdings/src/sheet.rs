@@ -1,6 +1,6 @@
 //! What a definition holds of one shard at a block, in about 32 bytes a row.
 //!
-//! A keeper makes a *draft*, which needs only the pieces and the tokens' rules. The node that is asked has the lists of
+//! A keeper makes a *draft*, which needs only the excerpts and the tokens' rules. The node that is asked has the lists of
 //! emitters, and marks it. A row is a token, a byte of flags, a byte for the amount's length, and its magnitude.
 
 use crate::tokens::{Rules, Tokens, shows_token};
@@ -8,7 +8,7 @@ use crate::{Amount, Holding, Label, Marks, Warnings};
 use bytes::Bytes;
 use corvid::{Address, Height, varint};
 use holdings_index::posting::Kind;
-use holdings_index::section::{self, Malformed, Piece};
+use holdings_index::section::{self, Excerpt, Malformed};
 use serde::{Deserialize, Serialize};
 
 const NEGATIVE: u8 = 1;
@@ -33,12 +33,12 @@ pub struct Sheet {
 }
 
 impl Sheet {
-    /// `pieces` must cover the blocks from 0 through `block`.
-    pub fn draft(rules: &Rules, pieces: &[Piece], block: Height) -> Result<Self, Malformed> {
-        let room = pieces.iter().map(|piece| piece.section.len()).max().unwrap_or(0);
+    /// `excerpts` must cover the blocks from 0 through `block`.
+    pub fn draft(rules: &Rules, excerpts: &[Excerpt], block: Height) -> Result<Self, Malformed> {
+        let room = excerpts.iter().map(|excerpt| excerpt.section.len()).max().unwrap_or(0);
         let (mut rows, mut len, mut warnings, mut doubts) =
             (Vec::with_capacity(room), 0, Warnings::default(), Vec::new());
-        section::merge(pieces, |contract, postings| {
+        section::merge(excerpts, |contract, postings| {
             let (rule, mut balance, mut events) = (rules.of(&contract), Amount::ZERO, 0);
             for posting in postings.iter().filter(|posting| posting.effective <= block) {
                 match (posting.kind, rule.counts(posting.form)) {

@@ -6,7 +6,7 @@ use corvid::{Address, Height, token::Form};
 use foldhash::HashMap;
 use holdings_index::first_blocks::Fact;
 use holdings_index::posting::{Kind, Posting};
-use holdings_index::section::{self, Malformed, Piece, rank};
+use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::{DecoderVersion, State, TokenRule, TokensVersion};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -135,10 +135,10 @@ impl Tokens {
     /// Like [`section::merge`], with each token's rule applied.
     pub fn merge(
         &self,
-        pieces: &[Piece],
+        excerpts: &[Excerpt],
         mut each: impl FnMut(Address, TokenRule, &mut Vec<Posting>),
     ) -> Result<(), Malformed> {
-        section::merge(pieces, |token, postings| {
+        section::merge(excerpts, |token, postings| {
             let rule = self.apply_rule(&token, postings);
             if !postings.is_empty() {
                 each(token, rule, postings);

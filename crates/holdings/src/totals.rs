@@ -1,10 +1,10 @@
-//! Pages of balances and of statements' lines, from pieces.
+//! Pages of balances and of statements' lines, from excerpts.
 
 use crate::tokens::Tokens;
 use crate::{Amount, Holding, Label, StatementLine, Warnings};
 use corvid::{Address, Height};
 use holdings_index::posting::{Kind, Posting};
-use holdings_index::section::{self, Malformed, Piece, rank};
+use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::TokenRule;
 
 /// Up to `limit` rows, of the tokens from `first` through `last`.
@@ -32,21 +32,26 @@ pub struct Page<T> {
     pub next: Option<Address>,
 }
 
-/// `pieces` must cover the blocks from 0 through `block`.
-pub fn balances(tokens: &Tokens, pieces: &[Piece], block: Height, wanted: Wanted) -> Result<Page<Holding>, Malformed> {
+/// `excerpts` must cover the blocks from 0 through `block`.
+pub fn balances(
+    tokens: &Tokens,
+    excerpts: &[Excerpt],
+    block: Height,
+    wanted: Wanted,
+) -> Result<Page<Holding>, Malformed> {
     let row = |token, rule, postings: &[Posting]| {
         let amount = postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule));
         (!amount.is_zero()).then(|| Holding { token, amount, label: Label::default() })
     };
-    page(tokens, pieces, block, wanted, row, |row| (row.token, &mut row.label))
+    page(tokens, excerpts, block, wanted, row, |row| (row.token, &mut row.label))
 }
 
 /// The lines for the blocks from `first` through `last`, and the warnings through `last`.
 ///
-/// `pieces` must cover the blocks from 0 through `last`, and none may be a sum across `first`.
+/// `excerpts` must cover the blocks from 0 through `last`, and none may be a sum across `first`.
 pub fn roll_forward(
     tokens: &Tokens,
-    pieces: &[Piece],
+    excerpts: &[Excerpt],
     (first, last): (Height, Height),
     wanted: Wanted,
 ) -> Result<Page<StatementLine>, Malformed> {
@@ -55,19 +60,19 @@ pub fn roll_forward(
         let amounts = [line.opening, line.inflow, line.outflow, line.joined, line.left, line.internal];
         amounts.iter().any(|amount| !amount.is_zero()).then_some(line)
     };
-    page(tokens, pieces, last, wanted, row, |row| (row.token, &mut row.label))
+    page(tokens, excerpts, last, wanted, row, |row| (row.token, &mut row.label))
 }
 
 fn page<T>(
     tokens: &Tokens,
-    pieces: &[Piece],
+    excerpts: &[Excerpt],
     block: Height,
     Wanted { first, last, limit }: Wanted,
     row: impl Fn(Address, TokenRule, &[Posting]) -> Option<T>,
     key: fn(&mut T) -> (Address, &mut Label),
 ) -> Result<Page<T>, Malformed> {
     let (mut rows, mut warnings, mut next) = (Vec::new(), Warnings::default(), None);
-    section::merge(pieces, |token, postings| {
+    section::merge(excerpts, |token, postings| {
         if next.is_some() || !(rank(&first)..=rank(&last)).contains(&rank(&token)) {
             return;
         }

@@ -97,11 +97,11 @@ impl Holdings {
         let (mut places, mut found) = (BTreeMap::<Height, (Span, BTreeSet<Address>)>::new(), 0);
         while found < wanted
             && places.len() < MAX_PAGE_SEGMENTS
-            && let Some(pieces) = legs.next(wanted - found, is_wanted).await?
+            && let Some(excerpts) = legs.next(wanted - found, is_wanted).await?
         {
             let (tokens, mut events) = (tokens.clone(), Vec::new());
             let events = blocking(move || {
-                let merged = tokens.merge(&pieces, |token, _, postings| {
+                let merged = tokens.merge(&excerpts, |token, _, postings| {
                     events.extend(postings.iter().filter(|it| is_wanted(token, it)).map(|it| (it.source, token)));
                 });
                 merged.map(|()| events)

@@ -10,7 +10,7 @@ use corvid::Span;
 use corvid_sim::{Profile, Simulator};
 use holdings_index::definition::{Definition, Name, whole_registry};
 use holdings_index::file::Head;
-use holdings_index::section::{self, Piece};
+use holdings_index::section::{self, Excerpt};
 use holdings_index::{FirstBlocks, Indexer};
 use ledger::{Abi, Ownership, State};
 use rayon::prelude::*;
@@ -63,11 +63,11 @@ fn report(stage: &str, nanos: f64, definitions: &[Definition], made: &[Sections]
     println!("{stage:<20}{:>6.1} ns; bytes: funds {:.2}, emitters {:.2}", nanos / events, bytes(true), bytes(false));
 }
 
-fn fold(inputs: &[Sections]) -> Result<Sections> {
+fn roll_up(inputs: &[Sections]) -> Result<Sections> {
     let span = Span::new(inputs[0].0.start, inputs[inputs.len() - 1].0.end);
     let sum = |nth: usize| {
-        let pieces = inputs.iter().map(|(sources, all)| Piece { section: all[nth].clone(), sources: *sources });
-        section::sum(&pieces.collect::<Vec<_>>(), span)
+        let excerpts = inputs.iter().map(|(sources, all)| Excerpt { section: all[nth].clone(), sources: *sources });
+        section::sum(&excerpts.collect::<Vec<_>>(), span)
     };
     Ok((span, (0..inputs[0].1.len()).map(sum).collect::<Result<_, _>>()?))
 }
@@ -104,8 +104,8 @@ fn main() -> Result<()> {
     report("  the last eight", last, &definitions, &level[level.len().saturating_sub(FAN_IN)..]);
     while level.len() >= FAN_IN {
         let started = cpu_nanos();
-        level = level.chunks(FAN_IN).map(fold).collect::<Result<_>>()?;
-        report("a level of folds", cpu_nanos() - started, &definitions, &level);
+        level = level.chunks(FAN_IN).map(roll_up).collect::<Result<_>>()?;
+        report("a level of rollups", cpu_nanos() - started, &definitions, &level);
     }
     Ok(())
 }

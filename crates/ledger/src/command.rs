@@ -86,7 +86,7 @@ pub enum Command {
         public: B256,
     },
 
-    /// Discarding a run starts the next [`crate::IndexEdition`], since sums may have been made by way of it.
+    /// Discarding a run starts the next [`crate::IndexGeneration`], since sums may have been made by way of it.
     Locator(LocatorChange),
 
     /// Divides pending ranges at those of these heights that are checkpoint borders inside one.
@@ -98,7 +98,7 @@ pub enum Command {
         copies: Vec<(FileId, CopyName)>,
     },
     /// An auditor's word that the index may be wrong for these blocks. Drops `file` if a segment there still has it as
-    /// its own, and every fold that reaches them, made or in the making. Starts the next [`crate::IndexEdition`].
+    /// its own, and every rollup that reaches them, made or in the making. Starts the next [`crate::IndexGeneration`].
     DiscardIndex {
         span: Span,
         file: Option<FileId>,

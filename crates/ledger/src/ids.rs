@@ -51,8 +51,8 @@ counter!(
     TokensVersion
 );
 counter!(
-    /// How often part of the holdings index has been discarded. What was worked out from an earlier edition may be wrong.
-    IndexEdition
+    /// How often part of the holdings index has been discarded. What was worked out from an earlier generation may be wrong.
+    IndexGeneration
 );
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]

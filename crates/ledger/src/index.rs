@@ -1,8 +1,8 @@
 //! The ledger's part of the holdings index. The index is derived data: it never gates W, and whatever it lacks is read
 //! from the stored events instead.
 //!
-//! Each segment brings a file with the legs of every registered fund. Above those stand levels of folds, each the sum
-//! of a few spans from the level below. Folds cover only settled blocks, whose transfers never change, so they stay
+//! Each segment brings a file with the legs of every registered fund. Above those stand levels of rollups, each the sum
+//! of a few spans from the level below. Rollups cover only settled blocks, whose transfers never change, so they stay
 //! true when segments are rewritten or their borders move. What came too late for those files is in `patch`.
 
 use crate::command::require;
@@ -13,7 +13,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
-/// Levels of folds. With eight spans to a fold, the highest sums 262,144 segments.
+/// Levels of rollups. With eight spans to a rollup, the highest sums 262,144 segments.
 pub const LEVELS: usize = 6;
 
 /// The part of the index that is written with a segment.
@@ -58,7 +58,7 @@ impl LeftOut {
     }
 }
 
-/// A fold's sums. They are of only what all of its inputs have.
+/// A rollup's sums. They are of only what all of its inputs have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     pub cohort: Cohort,
@@ -75,7 +75,7 @@ impl Part {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fold {
+pub struct Rollup {
     pub span: Span,
     pub part: Part,
 }
@@ -85,7 +85,7 @@ pub struct Fold {
 pub enum IndexTask {
     /// Write a segment's own file again, because it is lost or lacks most funds.
     Segment(Span),
-    Fold {
+    Rollup {
         level: usize,
         span: Span,
     },
@@ -97,14 +97,14 @@ pub enum IndexTask {
 
 impl IndexTask {
     pub fn span(&self) -> Span {
-        let (IndexTask::Segment(span) | IndexTask::Fold { span, .. } | IndexTask::Patch { span, .. }) = self;
+        let (IndexTask::Segment(span) | IndexTask::Rollup { span, .. } | IndexTask::Patch { span, .. }) = self;
         *span
     }
 
     pub(crate) fn excludes(&self, other: &IndexTask) -> bool {
         match (*self, *other) {
             (IndexTask::Segment(a), IndexTask::Segment(b)) => a.overlaps(b),
-            (IndexTask::Fold { level, span }, IndexTask::Fold { level: at, span: b }) => {
+            (IndexTask::Rollup { level, span }, IndexTask::Rollup { level: at, span: b }) => {
                 level == at && span.overlaps(b)
             }
             (IndexTask::Patch { series: a, span }, IndexTask::Patch { series: b, span: other }) => {
@@ -119,8 +119,8 @@ impl IndexTask {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexWork {
     Segment(SegmentIndex),
-    /// Makes the fold, or replaces the whole of one with the same span.
-    Fold(Part),
+    /// Makes the rollup, or replaces the whole of one with the same span.
+    Rollup(Part),
     /// It may end before its task does. It replaces the patches whose funds and blocks it has.
     Patch(Box<Patch>),
     /// Makes one patch of those that fill the task's span. It keeps their files, and adds this sum of them all.
@@ -136,7 +136,7 @@ impl IndexWork {
     pub(crate) fn files(&self) -> Vec<FileId> {
         match self {
             IndexWork::Segment(index) => index.files().collect(),
-            IndexWork::Fold(part) => part.file_ids().collect(),
+            IndexWork::Rollup(part) => part.file_ids().collect(),
             IndexWork::Patch(patch) => patch.file_ids().collect(),
             IndexWork::Join(sum) => vec![sum.file],
             IndexWork::Retire | IndexWork::LeaveOut(_) => Vec::new(),
@@ -146,14 +146,14 @@ impl IndexWork {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Index {
-    /// Each by first block. The folds of one level never overlap.
-    pub levels: [OrdMap<Height, Arc<Fold>>; LEVELS],
+    /// Each by first block. The rollups of one level never overlap.
+    pub levels: [OrdMap<Height, Arc<Rollup>>; LEVELS],
     pub patches: Patches,
 }
 
 impl Index {
-    pub fn fold_at(&self, level: usize, block: Height) -> Option<&Arc<Fold>> {
-        self.levels[level].get_prev(&block).map(|(_, fold)| fold).filter(|fold| fold.span.contains(block))
+    pub fn rollup_at(&self, level: usize, block: Height) -> Option<&Arc<Rollup>> {
+        self.levels[level].get_prev(&block).map(|(_, rollup)| rollup).filter(|rollup| rollup.span.contains(block))
     }
 
     /// Applies finished work, and returns the files that it replaces.
@@ -173,14 +173,14 @@ impl Index {
                 let old = Arc::make_mut(segment.ok_or(Refusal::Taken)?).index.replace(index);
                 Ok(old.iter().flat_map(SegmentIndex::files).collect())
             }
-            (IndexTask::Fold { level: level @ 0..LEVELS, .. }, IndexWork::Fold(part)) => {
+            (IndexTask::Rollup { level: level @ 0..LEVELS, .. }, IndexWork::Rollup(part)) => {
                 check_shards(&part)?;
-                let folds = &mut self.levels[level];
-                let neighbour = folds.get_prev(&span.last()).map(|(_, fold)| fold.span);
+                let rollups = &mut self.levels[level];
+                let neighbour = rollups.get_prev(&span.last()).map(|(_, rollup)| rollup.span);
                 if neighbour.is_some_and(|other| other != span && other.overlaps(span)) {
                     return Err(Refusal::Taken);
                 }
-                let old = folds.insert(span.start, Arc::new(Fold { span, part }));
+                let old = rollups.insert(span.start, Arc::new(Rollup { span, part }));
                 Ok(old.iter().flat_map(|old| old.part.file_ids()).collect())
             }
             (IndexTask::Patch { series, .. }, IndexWork::Patch(patch)) => {
@@ -200,7 +200,7 @@ impl Index {
         }
     }
 
-    /// Drops the folds and patches that overlap `span`, and the doubted files of the segments there. Returns the files dropped.
+    /// Drops the rollups and patches that overlap `span`, and the doubted files of the segments there. Returns the files dropped.
     pub(crate) fn discard(
         &mut self,
         span: Span,
@@ -208,10 +208,10 @@ impl Index {
         log: &mut IngestLog,
     ) -> Vec<FileId> {
         let mut dropped = self.patches.remove(|patch| patch.span().overlaps(span));
-        for folds in &mut self.levels {
-            for fold in folds.clone().values().filter(|fold| fold.span.overlaps(span)) {
-                folds.remove(&fold.span.start);
-                dropped.extend(fold.part.file_ids());
+        for rollups in &mut self.levels {
+            for rollup in rollups.clone().values().filter(|rollup| rollup.span.overlaps(span)) {
+                rollups.remove(&rollup.span.start);
+                dropped.extend(rollup.part.file_ids());
             }
         }
         let owners = log.segments_in(span).filter(|it| it.index.as_ref().is_some_and(|index| is_doubted(index.file)));
@@ -233,6 +233,6 @@ fn is_settled(log: &IngestLog, span: Span) -> bool {
 
 fn check_shards(part: &Part) -> Result<(), Refusal> {
     let starts_at_zero = part.files.first().is_some_and(|&(key, _)| key == 0);
-    require!(starts_at_zero && part.files.is_sorted_by(|a, b| a.0 < b.0), "a fold's files must share out every key");
+    require!(starts_at_zero && part.files.is_sorted_by(|a, b| a.0 < b.0), "a rollup's files must share out every key");
     Ok(())
 }

@@ -57,7 +57,8 @@ pub use forks::{Fork, Forks};
 pub use funds::{Funds, Ownership};
 pub use gap::{EventRun, Gap, GapKind, GapReason};
 pub use ids::{
-    CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, IndexEdition, NodeName, Revision, TokensVersion,
+    CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, IndexGeneration, NodeName, Revision,
+    TokensVersion,
 };
 pub use inventory::{Inventory, Usage};
 pub use lease::{Lease, Leases, Task};

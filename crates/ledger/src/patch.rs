@@ -48,7 +48,7 @@ pub struct Patch {
     pub legs: Vec<Tile>,
     /// Sums of runs of those, by first block and then by last.
     pub sums: Vec<Tile>,
-    /// If set, the series is too much for one node. The rest of it is made in strips, one for each fold of this level.
+    /// If set, the series is too much for one node. The rest of it is made in strips, one for each rollup of this level.
     pub strips: Option<usize>,
 }
 
@@ -129,7 +129,7 @@ impl Patches {
     pub(crate) fn insert(&mut self, patch: Patch) -> Result<Vec<FileId>, Refusal> {
         let is_whole = patch.legs.array_windows().all(|[a, b]| a.span.end == b.span.start);
         require!(is_whole && !patch.legs.is_empty(), "a patch's tiles must follow one another");
-        require!(patch.strips.is_none_or(|level| level < LEVELS), "there is no such level of folds");
+        require!(patch.strips.is_none_or(|level| level < LEVELS), "there is no such level of rollups");
         let (series, span) = (patch.series, patch.span());
         if !self.have_room(series, span) {
             return Err(Refusal::Taken);

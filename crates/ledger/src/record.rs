@@ -237,7 +237,7 @@ impl State {
         skip(&mut self.revision.0);
         skip(&mut self.leases.last_epoch.0);
         skip(&mut self.nodes.last_incarnation.0);
-        skip(&mut self.index_edition.0);
+        skip(&mut self.index_generation.0);
         self.revoke_where(|_| true);
         self.files.last_unlisted = self.revision;
         self.record.generation = generation;

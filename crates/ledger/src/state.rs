@@ -10,7 +10,7 @@ use crate::restore::Awaited;
 use crate::stored::Rules;
 use crate::{
     AcceptedLosses, Access, Command, DecoderVersion, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds,
-    Genesis, IndexEdition, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Recording,
+    Genesis, IndexGeneration, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Recording,
     Refusal, Request, Revision, Salvage, Segment, Task, Tokens, Watermark, Work,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
@@ -55,7 +55,7 @@ pub struct State {
     founding: OrdMap<(B256, usize), Arc<[u8]>>,
     results: OrdMap<u128, Result<Outcome, Refusal>>,
     result_order: Vector<u128>,
-    pub index_edition: IndexEdition,
+    pub index_generation: IndexGeneration,
     /// No segment below this block has outcomes of a version before the active one.
     pub(crate) outcomes_collected_to: Height,
     // The fields from here on are not in a snapshot of 0.3.0: see `stored::added_to_state`.
@@ -236,7 +236,7 @@ impl State {
             Command::Locator(change) => {
                 let dropped = self.locator.change(change, self.revision)?;
                 if !dropped.is_empty() {
-                    self.index_edition = self.index_edition.next();
+                    self.index_generation = self.index_generation.next();
                 }
                 self.files.unlist(dropped, self.revision);
             }
@@ -393,6 +393,6 @@ impl State {
         self.revoke_where(|lease| matches!(lease.task, Task::Index(task) if task.span().overlaps(span)));
         let dropped = self.index.discard(span, is_doubted, &mut self.log);
         self.files.unlist(dropped, self.revision);
-        self.index_edition = self.index_edition.next();
+        self.index_generation = self.index_generation.next();
     }
 }

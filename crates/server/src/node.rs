@@ -202,7 +202,7 @@ fn start(
     let ingest = ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone())?;
     ingest.serve_audits(routes);
 
-    let holdings_config = holdings::Config { folds: roles.worker, ..Default::default() };
+    let holdings_config = holdings::Config { rollups: roles.worker, ..Default::default() };
     let holdings =
         Holdings::start(holdings_config, ledger.clone(), store.clone(), locator.clone(), peers.clone(), routes);
 

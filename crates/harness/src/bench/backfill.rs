@@ -47,22 +47,22 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     cluster.start()?;
     let timed = async {
         let marks = cluster.watching(finish(&cluster.clients, &oracle, started)).await?;
-        let folded = || async {
+        let rolled_up = || async {
             let status = cluster.status().await?;
             ensure!(status.index_backlog == 0, "the backlog is {}", status.index_backlog);
             Ok(status)
         };
-        let status = within(BACKFILL_LIMIT, "the folding still owed", folded).await?;
+        let status = within(BACKFILL_LIMIT, "the rollups still owed", rolled_up).await?;
         let usage = cluster.nodes.iter().map(|node| node.process.usage()).collect::<Result<Vec<_>>>()?;
         Ok((marks, started.elapsed().as_secs_f64(), status, usage))
     };
     let paused = if options.pause { options.setup.worker_nodes.div_ceil(10) } else { 0 };
     let pausing = pause_workers(&cluster, options.setup.nodes, paused, events * PAUSE_AT_PROGRESS);
-    let ((finish, folded, status, usage), ()) = tokio::try_join!(timed, pausing)?;
+    let ((finish, rolled_up, status, usage), ()) = tokio::try_join!(timed, pausing)?;
 
     check_totals(&cluster.clients[0], &oracle).await?;
     println!("{events} events in {} blocks, {} processes; every answer is right", block + 1, usage.len());
-    println!("{finish}, folded after {folded:.2} s");
+    println!("{finish}, rolled up after {rolled_up:.2} s");
     if paused > 0 {
         println!("{paused} workers were paused; {} commits were fenced", cluster.status().await?.fenced_commits);
     }

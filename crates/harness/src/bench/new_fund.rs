@@ -36,7 +36,7 @@ pub async fn run(clients: &[Client], oracle: &Oracle, funds_file: &Path, funds: 
             report(&format!("right holdings from {node}"));
         }
         within(super::BACKFILL_LIMIT, "the index to take the fund in", indexed).await?;
-        report("no folding owed");
+        report("no rollup owed");
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! One definition's postings over some blocks, by token. Segments' files, folds and scans all use this form.
+//! One definition's postings over some blocks, by token. Segments' files, rollups and scans all use this form.
 
 mod sums;
 
@@ -182,7 +182,7 @@ pub fn cut(section: Bytes, shard: Shard) -> Result<Bytes, Malformed> {
         return Ok(of_tokens(head.origin, &section[range]));
     }
     let mut writer = SectionWriter::new(head.origin);
-    merge(&[Piece { section, sources: Span::new(0, Height::MAX) }], |token, postings| {
+    merge(&[Excerpt { section, sources: Span::new(0, Height::MAX) }], |token, postings| {
         if shard.has(&token) {
             writer.push(token, postings.iter().copied());
         }
@@ -219,7 +219,7 @@ pub fn select(section: Bytes, share: Share) -> Result<Bytes, Malformed> {
 
 /// A section, of which only the postings from the blocks in `sources` are wanted.
 #[derive(Clone, Debug)]
-pub struct Piece {
+pub struct Excerpt {
     pub section: Bytes,
     pub sources: Span,
 }
@@ -330,12 +330,12 @@ impl Heads {
     }
 }
 
-/// Calls `each` for every token in rising order, with its postings from all the pieces.
-pub fn merge(pieces: &[Piece], mut each: impl FnMut(Address, &mut Vec<Posting>)) -> Result<(), Malformed> {
-    let (mut readers, mut heads) = (Vec::new(), Heads(vec![LAST; 2 * pieces.len().max(1)]));
-    for piece in pieces.iter().filter(|piece| !piece.section.is_empty()) {
-        let SectionHead { origin, len, .. } = SectionHead::read(&piece.section)?;
-        let mut reader = SectionReader { rest: &piece.section[len..], count: 0, origin, sources: piece.sources };
+/// Calls `each` for every token in rising order, with its postings from all the excerpts.
+pub fn merge(excerpts: &[Excerpt], mut each: impl FnMut(Address, &mut Vec<Posting>)) -> Result<(), Malformed> {
+    let (mut readers, mut heads) = (Vec::new(), Heads(vec![LAST; 2 * excerpts.len().max(1)]));
+    for excerpt in excerpts.iter().filter(|excerpt| !excerpt.section.is_empty()) {
+        let SectionHead { origin, len, .. } = SectionHead::read(&excerpt.section)?;
+        let mut reader = SectionReader { rest: &excerpt.section[len..], count: 0, origin, sources: excerpt.sources };
         heads.set(readers.len(), head(reader.token()?, readers.len()));
         readers.push(reader);
     }
@@ -364,8 +364,8 @@ mod tests {
     use super::*;
 
     fn postings(section: Bytes) -> Vec<(Address, Posting)> {
-        let (piece, mut all) = (Piece { section, sources: Span::new(0, Height::MAX) }, Vec::new());
-        merge(&[piece], |token, postings| all.extend(postings.iter().map(|&posting| (token, posting)))).unwrap();
+        let (excerpt, mut all) = (Excerpt { section, sources: Span::new(0, Height::MAX) }, Vec::new());
+        merge(&[excerpt], |token, postings| all.extend(postings.iter().map(|&posting| (token, posting)))).unwrap();
         all
     }
 

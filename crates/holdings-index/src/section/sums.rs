@@ -1,60 +1,61 @@
-//! Makes one section from pieces of several.
+//! Makes one section from excerpts of several.
 
-use super::{Malformed, Piece, SectionWriter, merge};
+use super::{Excerpt, Malformed, SectionWriter, merge};
 use crate::posting::{Kind, Posting};
 use crate::shard::Shard;
 use bytes::Bytes;
 use corvid::{Height, Span};
 
-/// Joins pieces of `span` into one section that keeps every posting.
-pub fn join(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
+/// Joins excerpts of `span` into one section that keeps every posting.
+pub fn join(excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
     let mut writer = SectionWriter::new(span.start);
-    merge(pieces, |token, postings| writer.push(token, postings.iter().copied()))?;
+    merge(excerpts, |token, postings| writer.push(token, postings.iter().copied()))?;
     Ok(writer.finish())
 }
 
-/// Sums pieces of `span` into one section, which is right for any block from the span's last on.
+/// Sums excerpts of `span` into one section, which is right for any block from the span's last on.
 ///
 /// Each token keeps one posting of each kind and form, and one more for each later block at which some take effect.
-pub fn sum(pieces: &[Piece], span: Span) -> Result<Bytes, Malformed> {
-    sum_as(pieces, span, Height::MAX, |posting| *posting, |_| true)
+pub fn sum(excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
+    sum_as(excerpts, span, Height::MAX, |posting| *posting, |_| true)
 }
 
 /// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`] of each form, or nothing if that
 /// is zero. What takes effect only after `until` is left out.
-pub fn net(pieces: &[Piece], span: Span, until: Height) -> Result<Bytes, Malformed> {
+pub fn net(excerpts: &[Excerpt], span: Span, until: Height) -> Result<Bytes, Malformed> {
     let counted_as = |posting: &Posting| {
         let (amount, count) = posting.change();
         if posting.kind.is_count() { *posting } else { Posting { kind: Kind::In, amount, count, ..*posting } }
     };
-    sum_as(pieces, span, until, counted_as, |sum| !sum.amount.is_zero() || sum.count != 0)
+    sum_as(excerpts, span, until, counted_as, |sum| !sum.amount.is_zero() || sum.count != 0)
 }
 
-/// The [`sum`] of each definition's pieces, for a file of the index.
-pub async fn sum_each(pieces: Vec<Vec<Piece>>, span: Span) -> Result<Vec<Bytes>, Malformed> {
-    store::blocking(move || pieces.iter().map(|pieces| sum(pieces, span)).collect()).await
+/// The [`sum`] of each definition's excerpts, for a file of the index.
+pub async fn sum_each(excerpts: Vec<Vec<Excerpt>>, span: Span) -> Result<Vec<Bytes>, Malformed> {
+    store::blocking(move || excerpts.iter().map(|excerpts| sum(excerpts, span)).collect()).await
 }
 
-/// Applies `combine` to each definition's pieces of a question's shard.
+/// Applies `combine` to each definition's excerpts of a question's shard.
 pub async fn combine_each<T: Send + 'static>(
-    pieces: Vec<Vec<Piece>>,
+    excerpts: Vec<Vec<Excerpt>>,
     shard: Shard,
-    combine: impl Fn(&[Piece]) -> Result<T, Malformed> + Send + 'static,
+    combine: impl Fn(&[Excerpt]) -> Result<T, Malformed> + Send + 'static,
 ) -> Result<Vec<T>, Malformed> {
-    let bytes = pieces.iter().flatten().map(|piece| piece.section.len()).sum();
-    crate::cpu::compute(bytes, shard, move || pieces.iter().map(|pieces| combine(pieces)).collect()).await
+    let bytes = excerpts.iter().flatten().map(|excerpt| excerpt.section.len()).sum();
+    crate::cpu::compute(bytes, shard, move || excerpts.iter().map(|excerpts| combine(excerpts)).collect()).await
 }
 
 fn sum_as(
-    pieces: &[Piece],
+    excerpts: &[Excerpt],
     span: Span,
     until: Height,
     counted_as: impl Fn(&Posting) -> Posting,
     is_kept: impl Fn(&Posting) -> bool,
 ) -> Result<Bytes, Malformed> {
-    let mut writer = SectionWriter::with_room(span.start, pieces.iter().map(|it| it.section.len()).max().unwrap_or(0));
+    let mut writer =
+        SectionWriter::with_room(span.start, excerpts.iter().map(|it| it.section.len()).max().unwrap_or(0));
     let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
-    merge(pieces, |token, postings| {
+    merge(excerpts, |token, postings| {
         for posting in postings.iter() {
             if posting.effective >= span.end {
                 later.extend((posting.effective <= until).then_some(*posting));

@@ -52,7 +52,7 @@ pub async fn oak() -> World {
         )]))
         .unwrap();
     world.backfill(10).await;
-    world.until_folded().await;
+    world.until_rolled_up().await;
     world
 }
 
@@ -326,12 +326,12 @@ async fn the_audit_notices_an_index_that_differs_from_the_transfers() {
     }
 }
 
-/// With folds, some keepers hear of it late. Without, the nodes remember long scans that had the file among their parts.
+/// With rollups, some keepers hear of it late. Without, the nodes remember long scans that had the file among their parts.
 #[tokio::test]
 async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
     let events = [transfer(70, TOKEN, STRANGER, ONE, U256::from(9)), event(80, TOKEN, STRANGER, ONE, "0x01".into())];
-    for (folds, layout) in [(true, Layout::Even), (true, Layout::Uneven), (false, Layout::Even)] {
-        let mut world = World::of_layout(1, &events.concat(), folds, layout).await;
+    for (rollups, layout) in [(true, Layout::Even), (true, Layout::Uneven), (false, Layout::Even)] {
+        let mut world = World::of_layout(1, &events.concat(), rollups, layout).await;
         let funds = [("oak".into(), vec![owns(ONE, 0, None)])].into();
         world.ledger.apply(Command::ImportFunds(funds)).unwrap();
         let (span, ranges) = (Span::new(64, 128), world.open_ranges(66));
@@ -344,8 +344,8 @@ async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
         for other in ranges.into_iter().filter(|&other| other != span) {
             world.store_range(other).await;
         }
-        if folds {
-            world.until_folded().await;
+        if rollups {
+            world.until_rolled_up().await;
         } else {
             let view = world.view();
             view.log.segments.values().skip(2).for_each(|segment| world.lose(segment.index.as_ref().unwrap().file));
@@ -361,15 +361,15 @@ async fn nothing_that_came_from_a_discarded_file_is_answered_again() {
                 assert_eq!((statement.lines[0].closing, statement.warnings.undecoded), expected);
             }
         };
-        let count_folds = || world.view().index.levels.each_ref().map(|level| level.len());
+        let count_rollups = || world.view().index.levels.each_ref().map(|level| level.len());
         all_answer(7, 0).await;
         world.ledger.apply(Command::DiscardIndex { span, file }).unwrap();
         all_answer(9, 1).await;
-        if folds {
-            world.until_folded().await;
-            assert_eq!(count_folds(), [8, 1, 0, 0, 0, 0]);
+        if rollups {
+            world.until_rolled_up().await;
+            assert_eq!(count_rollups(), [8, 1, 0, 0, 0, 0]);
             assert!(world.view().log.segments[&64].index.is_some());
-            // An edition with nothing dropped, so that the new folds answer and not the nodes' memories.
+            // A generation with nothing dropped, so that the new rollups answer and not the nodes' memories.
             world.ledger.apply(Command::DiscardIndex { span: Span::single(world.end()), file: None }).unwrap();
             all_answer(9, 1).await;
         }
@@ -383,7 +383,7 @@ async fn what_no_file_covers_is_read_only_where_the_locator_finds_it() {
     let mut world = World::of_layout(1, &events.concat(), true, Layout::Patient).await;
     world.ledger.apply(Command::ImportFunds([("oak".into(), vec![owns(STRANGER, 0, None)])].into())).unwrap();
     world.backfill(150).await;
-    world.until_folded().await;
+    world.until_rolled_up().await;
     let (node, as_of) = (&world.nodes[0], at(&world, world.end() - 1));
     holdings_of(node, &as_of, &fund("oak")).await;
     let reads = || world.store.reads.swap(0, std::sync::atomic::Ordering::Relaxed);
@@ -406,7 +406,7 @@ async fn an_undecoded_event_counts_for_the_wallet_in_its_first_topic() {
     import(&world, "early");
     world.backfill(10).await;
     import(&world, "late");
-    world.until_folded().await;
+    world.until_rolled_up().await;
     for subject in [fund("early"), fund("late"), Subject::Wallet(ONE)] {
         let answer = ready(async || world.nodes[0].holdings(&world.as_of(600, FundsVersion(2)), &subject).await).await;
         assert_eq!(answer.warnings.undecoded.wallet_events, 1, "{subject:?}");
@@ -430,7 +430,7 @@ async fn the_warnings_of_pages_of_movements_and_of_wallets_add_up() {
     let funds = [("oak".into(), vec![owns(ONE, 10, None), owns(TWO, 20, None)])];
     world.ledger.apply(Command::ImportFunds(funds.into())).unwrap();
     world.backfill(10).await;
-    world.until_folded().await;
+    world.until_rolled_up().await;
     let (node, as_of) = (&world.nodes[0], at(&world, 600));
     for (token, limit, start) in itertools::iproduct!([None, Some(TOKEN), Some(OTHER_TOKEN)], [1, 2, 3, 100], [0, 15]) {
         let firsts = [

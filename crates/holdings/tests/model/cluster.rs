@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use store::{Priority, Store};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_range_that_is_late_holds_up_only_its_own_folds() {
+async fn a_range_that_is_late_holds_up_only_its_own_rollups() {
     let mut trial = Trial::new(106, true).await;
     trial.import(&FUNDS[..3]);
     let mut ranges = trial.world.open_ranges(HISTORY / 64);
@@ -20,13 +20,13 @@ async fn a_range_that_is_late_holds_up_only_its_own_folds() {
     for (nth, span) in ranges.into_iter().enumerate() {
         trial.world.store_range(span).await;
         if nth % 20 == 0 {
-            trial.world.until_folded().await;
+            trial.world.until_rolled_up().await;
         }
     }
     let starts = async |world: &World, level: usize| {
-        world.until_folded().await;
-        let folds = world.view().index.levels[level].clone();
-        folds.values().map(|fold| (fold.span.start / 64, fold.span.len() / 64)).collect::<Vec<_>>()
+        world.until_rolled_up().await;
+        let rollups = world.view().index.levels[level].clone();
+        rollups.values().map(|rollup| (rollup.span.start / 64, rollup.span.len() / 64)).collect::<Vec<_>>()
     };
     assert_eq!(starts(&trial.world, 0).await, (1..18).map(|nth| (nth * 8, 8)).collect::<Vec<_>>());
     assert_eq!(starts(&trial.world, 1).await, [(64, 64)]);
@@ -42,7 +42,7 @@ async fn keepers_and_holders_that_fall_silent_cost_no_answer() {
     let mut trial = Trial::new(107, true).await;
     trial.import(&FUNDS);
     trial.world.backfill(70).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     for name in ["a", "e", "f", "g", "h", "i", "j", "k"] {
         trial.world.silence(name).await;
     }
@@ -57,7 +57,7 @@ async fn keepers_and_holders_that_fall_silent_cost_no_answer() {
 async fn an_unregistered_wallet_is_scanned_once_whichever_nodes_are_asked() {
     let mut trial = Trial::of_layout(109, true, Layout::Patient).await;
     trial.world.backfill(40).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     let (as_of, wallet) =
         (trial.world.as_of(40 * 64 - 1, FundsVersion(0)), naive::transfers(&trial.world.blocks)[0].recipient);
     // Each node probes the locator for itself.
@@ -107,7 +107,7 @@ async fn questions_that_overlap_while_w_rises_get_their_own_blocks_marks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_ledger_refuses_a_fold_over_a_hole_or_the_tip() {
+async fn the_ledger_refuses_a_rollup_over_a_hole_or_the_tip() {
     let mut world = World::new(112, "", false).await;
     let ranges = world.open_ranges(4);
     for nth in [1, 3] {
@@ -115,11 +115,11 @@ async fn the_ledger_refuses_a_fold_over_a_hole_or_the_tip() {
     }
     world.follow(world.sim.blocks(Span::new(256, 258)).collect()).await;
     let commit = async |start, end| {
-        let grant = world.grant(Some(Task::Index(IndexTask::Fold { level: 0, span: Span::new(start, end) }))).await;
+        let grant = world.grant(Some(Task::Index(IndexTask::Rollup { level: 0, span: Span::new(start, end) }))).await;
         let (name, cohort) = (grant.next_name(), Cohort { at: FundsVersion(0), since: Default::default() });
         let files = world.store.put(vec![(name, "sums".into())], Priority::Bulk).await.unwrap();
         let base = Part { cohort, decoder: Some(DecoderVersion(0)), files: vec![(0, name)] };
-        let result = grant.commit(files, Work::Index(IndexWork::Fold(base))).await;
+        let result = grant.commit(files, Work::Index(IndexWork::Rollup(base))).await;
         grant.release().await;
         result
     };
@@ -149,13 +149,13 @@ async fn a_scan_remembered_for_a_balance_leaves_a_statement_its_flows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_fold_that_is_cut_into_several_files_answers_for_every_fund() {
+async fn a_rollup_that_is_cut_into_several_files_answers_for_every_fund() {
     let mut trial = Trial::new(115, true).await;
-    // That leaves the folding to the node with next to no memory.
+    // That leaves the rollups to the node with next to no memory.
     ["a", "b"].iter().for_each(|name| trial.world.set_up(name, false));
     trial.import(&FUNDS);
     trial.world.backfill(70).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     assert!(trial.world.view().index.levels[1][&0].part.files.len() > 2);
     let (as_of, transfers) = (trial.world.as_of(70 * 64 - 1, FundsVersion(1)), naive::transfers(&trial.world.blocks));
     for (name, stakes) in as_of.view.funds.iter(as_of.funds) {

@@ -26,12 +26,12 @@ async fn only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answer
     let events: String = busy.chain((0..14).map(|nth| pay(nth * 64 + 20, QUIET, 170))).collect();
     let mut trial = Trial::of_world(World::new(2, &events, true).await, 2);
     trial.world.backfill(16).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
 
     let funds =
         (0..24).flat_map(|nth| [(format!("busy-{nth}"), stakes(BUSY)), (format!("quiet-{nth}"), stakes(QUIET))]);
     trial.world.ledger.apply(Command::ImportFunds(funds.collect())).unwrap();
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     let as_of = trial.world.as_of(1017, FundsVersion(1));
     for (name, since) in as_of.view.funds.names(as_of.funds) {
         assert_eq!(as_of.view.left_out.has(name, since), name.starts_with("busy"), "{name}");
@@ -62,7 +62,7 @@ async fn books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before(
     trial.world.backfill(16).await;
     let names = || (0..24).map(|nth| format!("busy-{nth}"));
     trial.world.ledger.apply(Command::ImportFunds(names().map(|name| (name, stakes(BUSY))).collect())).unwrap();
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     let (world, view) = (&trial.world, trial.world.view());
     assert!(view.funds.names(FundsVersion(1)).all(|(name, since)| view.left_out.has(name, since)));
 
@@ -92,7 +92,7 @@ async fn books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_
     trial.add_abi().await;
     let (stakes, names) = (vec![owns(QUIET, 0, None)], || (0..2).map(|nth| format!("quiet-{nth}")));
     trial.world.ledger.apply(Command::ImportFunds(names().map(|name| (name, stakes.clone())).collect())).unwrap();
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     let (world, transfers) = (&trial.world, naive::transfers(&trial.world.blocks));
     let check = async |block| {
         let held = Vec::from_iter(Naive::new(&stakes, &transfers).holdings(block));

@@ -1,4 +1,4 @@
-//! Every answer, against a naive model, while the registries, the folds, the segments and the tip all change.
+//! Every answer, against a naive model, while the registries, the rollups, the segments and the tip all change.
 
 mod cases;
 mod cluster;
@@ -58,12 +58,12 @@ struct Trial {
 }
 
 impl Trial {
-    async fn new(seed: u64, folds: bool) -> Self {
-        Self::of_layout(seed, folds, Layout::Even).await
+    async fn new(seed: u64, rollups: bool) -> Self {
+        Self::of_layout(seed, rollups, Layout::Even).await
     }
 
-    async fn of_layout(seed: u64, folds: bool, layout: Layout) -> Self {
-        Self::of_world(World::of_layout(seed, "", folds, layout).await, seed)
+    async fn of_layout(seed: u64, rollups: bool, layout: Layout) -> Self {
+        Self::of_world(World::of_layout(seed, "", rollups, layout).await, seed)
     }
 
     fn of_world(world: World, seed: u64) -> Self {
@@ -122,10 +122,10 @@ impl Trial {
     fn lose_an_index_file(&mut self) {
         let view = self.world.view();
         let of_segments = view.log.segments.values().filter_map(|segment| Some(segment.index.as_ref()?.file));
-        let folds = view.index.levels.iter().flat_map(|level| level.values());
+        let rollups = view.index.levels.iter().flat_map(|level| level.values());
         let of_patches = view.index.patches.iter().flat_map(|patch| patch.file_ids());
-        let of_folds = folds.flat_map(|fold| fold.part.file_ids()).chain(of_patches);
-        let files: Vec<FileId> = if self.rng.random() { of_segments.collect() } else { of_folds.collect() };
+        let of_rollups = rollups.flat_map(|rollup| rollup.part.file_ids()).chain(of_patches);
+        let files: Vec<FileId> = if self.rng.random() { of_segments.collect() } else { of_rollups.collect() };
         files.choose(&mut self.rng).into_iter().for_each(|&file| self.world.lose(file));
         // A view that still counts on the file may rightly fail.
         self.world.pinned.clear();
@@ -345,7 +345,7 @@ impl Trial {
                 FURTHER_STORES.iter().for_each(|name| self.world.set_up(name, self.rng.random_bool(share_up)));
             }
             _ => {
-                self.world.until_folded().await;
+                self.world.until_rolled_up().await;
                 assert_eq!(self.world.audit_above().await, []);
             }
         }
@@ -378,7 +378,7 @@ async fn run_trial(seed: u64, layout: Layout) {
         let end = trial.world.end();
         trial.world.compact(Span::new(end - 100, end)).await;
     }
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     assert_eq!(trial.world.view().index.levels[1].len(), 2);
     assert_eq!(trial.world.audit_above().await, []);
     assert_eq!(trial.world.audit_lists().await, []);
@@ -386,7 +386,7 @@ async fn run_trial(seed: u64, layout: Layout) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn answers_equal_the_model_through_corrections_abis_folds_losses_compactions_and_forks() {
+async fn answers_equal_the_model_through_corrections_abis_rollups_losses_compactions_and_forks() {
     for seed in seeds(0..3) {
         run_trial(seed, Layout::Even).await;
     }
@@ -400,7 +400,7 @@ async fn answers_equal_the_model_with_scattered_files_and_nodes_that_see_the_led
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn answers_do_not_wait_for_folding() {
+async fn answers_do_not_wait_for_rollups() {
     let mut trial = Trial::new(100, false).await;
     trial.world.backfill(20).await;
     trial.import(&FUNDS);
@@ -433,7 +433,7 @@ async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
         trial.wallets.iter().map(|&wallet| Ownership { wallet, from_block: 0, to_block: None }).collect();
     trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
     trial.world.backfill(HISTORY / 64).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     let count = async |trial: &Trial, decoder| {
         let as_of = AsOf { decoder: DecoderVersion(decoder), ..trial.world.as_of(HISTORY - 1, FundsVersion(1)) };
         let answer = ready(async || trial.world.nodes[0].holdings(&as_of, &Subject::Fund("giant".into())).await).await;
@@ -446,7 +446,7 @@ async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
     };
     let files = balances(trial.world.view());
     trial.add_abi().await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     assert!(balances(trial.world.view()) == files, "no balance is written again");
     trial.world.store.reads.store(0, Ordering::Relaxed);
     assert!(count(&trial, 1).await < before);
@@ -456,19 +456,19 @@ async fn an_added_abi_lowers_the_new_versions_counts_and_leaves_the_old_ones() {
 
 /// So many funds at once are not scanned by the question, which waits for the patches while they keep coming.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_whole_registry_imported_late_reconciles_whether_or_not_folding_runs() {
-    for folds in [true, false] {
-        let mut trial = Trial::new(104, folds).await;
+async fn a_whole_registry_imported_late_reconciles_whether_or_not_rollups_are_made() {
+    for rollups in [true, false] {
+        let mut trial = Trial::new(104, rollups).await;
         trial.world.backfill(70).await;
-        if folds {
-            trial.world.until_folded().await;
+        if rollups {
+            trial.world.until_rolled_up().await;
         }
         let names: Vec<String> = (0..70).map(|nth| format!("fund {nth}")).collect();
         trial.import(&names.iter().map(String::as_str).collect::<Vec<_>>());
         let as_of = trial.world.as_of(70 * 64 - 2, FundsVersion(1));
         trial.check_reconciliation(&as_of, &naive::transfers(&trial.world.blocks)).await;
-        if folds {
-            trial.world.until_folded().await;
+        if rollups {
+            trial.world.until_rolled_up().await;
             assert_eq!(trial.world.view().index.patches.iter().count(), 0, "it is indexed anew");
             trial.check().await;
         }
@@ -487,7 +487,7 @@ async fn a_giant_fund_equals_the_model_when_asked_again_and_again() {
     let stakes: Vec<Ownership> = (0..).zip(&wallets).map(stake).collect();
     trial.world.ledger.apply(Command::ImportFunds([("giant".to_owned(), stakes.clone())].into())).unwrap();
     trial.world.backfill(HISTORY / 64).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     trial.world.nodes.truncate(1);
     let transfers = naive::transfers(&trial.world.blocks);
     for block in [9215, 9216, 9300, 9215, 8703, 9000, HISTORY - 1] {
@@ -497,16 +497,17 @@ async fn a_giant_fund_equals_the_model_when_asked_again_and_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late() {
+async fn once_rolled_up_a_look_up_reads_a_few_files_even_for_a_fund_registered_late() {
     let mut trial = Trial::of_layout(101, true, Layout::Patient).await;
     trial.import(&FUNDS[..2]);
     trial.world.backfill(HISTORY / 64).await;
-    trial.world.until_folded().await;
-    let bases = |view: ledger::View| view.index.levels[0].values().map(|fold| fold.part.clone()).collect::<Vec<_>>();
+    trial.world.until_rolled_up().await;
+    let bases =
+        |view: ledger::View| view.index.levels[0].values().map(|rollup| rollup.part.clone()).collect::<Vec<_>>();
     let before = bases(trial.world.view());
     trial.import(&FUNDS[1..3]);
-    trial.world.until_folded().await;
-    assert_eq!(bases(trial.world.view()), before, "an import leaves the other funds' folds alone");
+    trial.world.until_rolled_up().await;
+    assert_eq!(bases(trial.world.view()), before, "an import leaves the other funds' rollups alone");
 
     let transfers = naive::transfers(&trial.world.blocks);
     let as_of = trial.world.as_of(HISTORY - 1, FundsVersion(2));
@@ -514,7 +515,7 @@ async fn once_folded_a_look_up_reads_a_few_files_even_for_a_fund_registered_late
         trial.world.store.reads.store(0, Ordering::Relaxed);
         let holdings = holdings_of(node, &as_of, &Subject::Fund(name.into())).await;
         assert_eq!(holdings, Naive::new(&stakes, &transfers).holdings(as_of.block));
-        // 150 segments are two folds of 64, two of 8 and six segments: ten files for the fund.
+        // 150 segments are two rollups of 64, two of 8 and six segments: ten files for the fund.
         // The undecoded events need ten again. Each takes two reads at most, where a scan would take 150 at least.
         assert!(trial.world.store.reads.load(Ordering::Relaxed) <= 2 * 20, "{name}");
     }

@@ -18,13 +18,13 @@ fn import_one(trial: &Trial, name: &str, wallets: &[Address]) {
 }
 
 /// It leaves out the node with next to no memory, which cuts its files small.
-async fn folded(seed: u64, ranges: u64) -> Trial {
+async fn rolled_up(seed: u64, ranges: u64) -> Trial {
     let mut trial = Trial::of_layout(seed, true, Layout::Patient).await;
     trial.world.set_up("c", false);
     let wallets = trial.wallets.clone();
     import_one(&trial, "oak", &wallets);
     trial.world.backfill(ranges).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     trial
 }
 
@@ -32,7 +32,7 @@ async fn folded(seed: u64, ranges: u64) -> Trial {
 async fn an_import_is_indexed_although_its_worker_panics() {
     let mut trial = Trial::of_layout(120, true, Layout::Patient).await;
     trial.world.backfill(70).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     trial.world.store.panics.store(true, Ordering::Relaxed);
     import_one(&trial, "oak", &trial.wallets);
     let panicked = async {
@@ -45,19 +45,19 @@ async fn an_import_is_indexed_although_its_worker_panics() {
     for lease in trial.world.view().leases.iter().filter(|lease| matches!(lease.task, Task::Index(_))) {
         trial.world.ledger.apply(Command::Revoke(lease.epoch)).ok();
     }
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_import_writes_a_file_or_two_however_many_came_before() {
     const IMPORTS: usize = 24;
-    let mut trial = folded(120, 70).await;
+    let mut trial = rolled_up(120, 70).await;
     let before = trial.world.view();
     for nth in 0..IMPORTS {
         let unpatched = trial.world.view().index.patches.clone();
         import_one(&trial, &format!("fund {}", nth % 20), &trial.wallets[nth..nth + 2]);
         let imported = trial.world.view();
-        trial.world.until_folded().await;
+        trial.world.until_rolled_up().await;
         let is_imported = |view, name: &str| holdings::is_being_imported(view, name);
         let (name, patched) = (format!("fund {}", nth % 20), trial.world.view());
         assert!(is_imported(&imported, &name) || imported.index.patches != unpatched);
@@ -74,7 +74,7 @@ async fn an_import_writes_a_file_or_two_however_many_came_before() {
     );
 
     trial.world.backfill(10).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     assert_eq!(trial.world.view().index.patches, after.index.patches, "new segments have the funds themselves");
     let (as_of, transfers) =
         (trial.world.as_of(80 * 64 - 9, after.funds.version), naive::transfers(&trial.world.blocks));
@@ -85,11 +85,11 @@ async fn an_import_writes_a_file_or_two_however_many_came_before() {
 
 /// Node `a` takes the import for a long scan. Whichever node begins a series decides, so the others are down until then.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_large_import_is_made_in_strips_that_are_joined_as_the_folds_are() {
+async fn a_large_import_is_made_in_strips_that_are_joined_as_the_rollups_are() {
     let mut trial = Trial::new(127, true).await;
     trial.import(&FUNDS[..1]);
     trial.world.backfill(140).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     ["b", "c"].iter().for_each(|name| trial.world.set_up(name, false));
     import_one(&trial, "giant", &trial.wallets);
     let mut view = trial.world.view();
@@ -103,44 +103,44 @@ async fn a_large_import_is_made_in_strips_that_are_joined_as_the_folds_are() {
         (trial.world.as_of(140 * 64 - 9, view.funds.version), naive::transfers(&trial.world.blocks));
     let (subject, (_, stakes)) = (Subject::Fund("giant".into()), view.funds.get("giant", as_of.funds).unwrap());
     trial.check_subject(&as_of, &subject, &Naive::new(&stakes, &transfers)).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     let after = trial.world.view();
-    for fold in after.index.levels[1].values() {
-        let patch = after.index.patches.at(None, as_of.funds, fold.span.start).unwrap();
-        assert!(patch.sums.iter().any(|tile| tile.span == fold.span), "no sum of {}", fold.span);
+    for rollup in after.index.levels[1].values() {
+        let patch = after.index.patches.at(None, as_of.funds, rollup.span.start).unwrap();
+        assert!(patch.sums.iter().any(|tile| tile.span == rollup.span), "no sum of {}", rollup.span);
     }
     assert_eq!(trial.world.audit_above().await, []);
     trial.check_subject(&trial.world.as_of(as_of.block, as_of.funds), &subject, &Naive::new(&stakes, &transfers)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn patches_are_dropped_once_most_funds_have_changed_and_the_folds_have_them() {
-    let mut trial = folded(121, 20).await;
+async fn patches_are_dropped_once_most_funds_have_changed_and_the_rollups_have_them() {
+    let mut trial = rolled_up(121, 20).await;
     trial.import(&FUNDS[1..2]);
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     assert_eq!(trial.world.view().index.patches.iter().count(), 1);
     let names: Vec<String> = (0..70).map(|nth| format!("fund {nth}")).collect();
     trial.import(&names.iter().map(String::as_str).collect::<Vec<_>>());
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     assert_eq!(trial.world.view().index.patches.iter().count(), 0);
     trial.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_audit_finds_a_fold_of_a_wrong_file_that_has_been_replaced() {
+async fn the_audit_finds_a_rollup_of_a_wrong_file_that_has_been_replaced() {
     let changes: [fn(&mut Transfers); 3] = [
         |transfers| transfers.rows.iter_mut().for_each(|row| row.amount += U256::from(1)),
         |transfers| transfers.undecoded.iter_mut().for_each(|event| event.parties = Default::default()),
         |transfers| transfers.undecoded[0].contract = Address::repeat_byte(7),
     ];
-    // The lowest folds have no lists of emitters.
+    // The lowest rollups have no lists of emitters.
     for (change, level, more) in itertools::izip!(changes, [0, 0, 1], [6, 6, 62]) {
-        let mut trial = folded(122, 7).await;
+        let mut trial = rolled_up(122, 7).await;
         let span = Span::new(64, 6 * 64);
         trial.world.compact(span).await;
         trial.world.misindex(span, change).await;
         trial.world.backfill(more).await;
-        trial.world.until_folded().await;
+        trial.world.until_rolled_up().await;
         assert_eq!(trial.world.audit_above().await, []);
         trial.world.compact(span).await;
         assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[level][&0].span]);
@@ -149,17 +149,17 @@ async fn the_audit_finds_a_fold_of_a_wrong_file_that_has_been_replaced() {
 
 const MISINDEXED: Span = Span { start: 64, end: 6 * 64 };
 
-/// Its first fold has summed a file that was made from changed transfers.
-async fn misfolded(change: fn(&mut Transfers)) -> Trial {
-    let mut trial = folded(122, 7).await;
+/// Its first rollup has summed a file that was made from changed transfers.
+async fn with_wrong_rollup(change: fn(&mut Transfers)) -> Trial {
+    let mut trial = rolled_up(122, 7).await;
     trial.world.compact(MISINDEXED).await;
     trial.world.misindex(MISINDEXED, change).await;
     trial.world.backfill(6).await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     trial
 }
 
-async fn check_first_fold_fails(trial: &Trial) {
+async fn check_first_rollup_fails(trial: &Trial) {
     trial.world.compact(MISINDEXED).await;
     assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[0][&0].span]);
 }
@@ -167,31 +167,32 @@ async fn check_first_fold_fails(trial: &Trial) {
 /// A page of movements skips the blocks before that one.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_finds_a_sum_whose_first_block_is_wrong() {
-    let trial = misfolded(|it| it.rows.iter_mut().for_each(|row| row.position.block = MISINDEXED.last())).await;
-    check_first_fold_fails(&trial).await;
+    let trial = with_wrong_rollup(|it| it.rows.iter_mut().for_each(|row| row.position.block = MISINDEXED.last())).await;
+    check_first_rollup_fails(&trial).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_finds_a_wrong_sum_of_a_definition_that_has_been_replaced() {
-    let trial = misfolded(|it| it.rows.iter_mut().for_each(|row| row.amount += U256::from(1))).await;
+    let trial = with_wrong_rollup(|it| it.rows.iter_mut().for_each(|row| row.amount += U256::from(1))).await;
     import_one(&trial, "oak", &trial.wallets[..1]);
-    check_first_fold_fails(&trial).await;
+    check_first_rollup_fails(&trial).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_finds_wrong_counts_under_an_earlier_decoder_version() {
-    let trial = misfolded(|it| it.undecoded.iter_mut().for_each(|event| event.parties = Default::default())).await;
+    let trial =
+        with_wrong_rollup(|it| it.undecoded.iter_mut().for_each(|event| event.parties = Default::default())).await;
     trial.add_abi().await;
     assert_eq!(trial.world.audit_above().await, [MISINDEXED]);
-    check_first_fold_fails(&trial).await;
+    check_first_rollup_fails(&trial).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_finds_an_emitter_too_many_in_a_recount() {
-    let (trial, span) = (folded(125, 4).await, Span::new(0, 4 * 64));
+    let (trial, span) = (rolled_up(125, 4).await, Span::new(0, 4 * 64));
     trial.world.compact(span).await;
     trial.add_abi().await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     let (world, view) = (&trial.world, trial.world.view());
     let recount = view.index.patches.iter().find(|patch| patch.series.recount.is_some()).unwrap();
     let decoder = Decoder::of(&view.decoders, recount.decoder).unwrap();
@@ -243,10 +244,10 @@ async fn the_audit_finds_an_emitter_that_no_list_has_in_time() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
-    let mut trial = folded(123, 4).await;
+    let mut trial = rolled_up(123, 4).await;
     for (name, wallets) in [("yew", &trial.wallets[..]), ("ash", &trial.wallets[..1])] {
         import_one(&trial, name, wallets);
-        trial.world.until_folded().await;
+        trial.world.until_rolled_up().await;
     }
     let (world, view) = (&trial.world, trial.world.view());
     assert_eq!(world.audit_above().await, []);
@@ -267,7 +268,7 @@ async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
     assert_eq!(trial.world.audit_above().await.len(), 1, "the patch ends within the segment");
 
     lease.release().await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     assert_eq!(trial.world.view().index.patches.iter().count(), 0);
     assert_eq!(trial.world.audit_above().await, []);
 }
@@ -275,18 +276,18 @@ async fn the_audit_finds_a_patch_that_lacks_a_funds_legs() {
 /// The recount has all blocks. Some in the middle have counts of their own, and are planned together with lost files.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_event_that_a_recount_and_a_newer_file_both_have_is_counted_once() {
-    let trial = folded(124, 16).await;
+    let trial = rolled_up(124, 16).await;
     trial.add_abi().await;
-    trial.world.until_folded().await;
+    trial.world.until_rolled_up().await;
     trial.world.compact(Span::new(9 * 64, 14 * 64)).await;
     let (view, span) = (trial.world.view(), Span::new(0, 16 * 64));
     let mut leases = Vec::new();
-    for task in [IndexTask::Segment(span), IndexTask::Fold { level: 0, span }] {
+    for task in [IndexTask::Segment(span), IndexTask::Rollup { level: 0, span }] {
         leases.push(trial.world.grant(Some(Task::Index(task))).await);
     }
     let of_segments = view.log.segments.values().take(8).map(|segment| segment.index.as_ref().unwrap().file);
-    let of_folds = view.index.levels[0].values().flat_map(|fold| fold.part.file_ids());
-    of_segments.chain(of_folds).for_each(|file| trial.world.lose(file));
+    let of_rollups = view.index.levels[0].values().flat_map(|rollup| rollup.part.file_ids());
+    of_segments.chain(of_rollups).for_each(|file| trial.world.lose(file));
 
     let (as_of, node) = (trial.world.as_of(span.last(), view.funds.version), &trial.world.nodes[0]);
     let statement = ready(async || node.statement(&as_of, &Subject::Fund("oak".into()), 0).await).await;

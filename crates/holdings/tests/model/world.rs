@@ -86,7 +86,7 @@ impl Layout {
         if self == Layout::Patient { patient } else { usual }
     }
 
-    fn config(self, node: &str, folds: bool) -> Config {
+    fn config(self, node: &str, rollups: bool) -> Config {
         // These chains are tiny, and should still have long scans and large funds. Nodes need not agree on either.
         let limits = match node {
             _ if node == "b" || self == Layout::Patient => Limits::default(),
@@ -94,8 +94,8 @@ impl Layout {
         };
         // Stores stay down for a number of steps, and what the index owes must not depend on how long those take.
         let stranded = if self == Layout::Uneven { Duration::MAX } else { ledger::STRANDED };
-        let usual = Config { folds, limits, stranded, ..Config::default() };
-        // One node has next to no memory, so it forgets everything, sums its scans as they come and cuts its folds small.
+        let usual = Config { rollups, limits, stranded, ..Config::default() };
+        // One node has next to no memory, so it forgets everything, sums its scans as they come and cuts its rollups small.
         let usual = if node == "c" && self != Layout::Patient { Config { cache_bytes: 4096, ..usual } } else { usual };
         let silence = match (self, node) {
             (Layout::Patient, _) => Duration::from_secs(3600),
@@ -142,11 +142,11 @@ pub struct World {
 impl World {
     /// `extra_events` is the text of the profile's file of that name. Odd seeds have thousands of tokens, and
     /// enough further stores for keepers.
-    pub async fn new(seed: u64, extra_events: &str, folds: bool) -> Self {
-        Self::of_layout(seed, extra_events, folds, Layout::Even).await
+    pub async fn new(seed: u64, extra_events: &str, rollups: bool) -> Self {
+        Self::of_layout(seed, extra_events, rollups, Layout::Even).await
     }
 
-    pub async fn of_layout(seed: u64, extra_events: &str, folds: bool, layout: Layout) -> Self {
+    pub async fn of_layout(seed: u64, extra_events: &str, rollups: bool, layout: Layout) -> Self {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join("extra.jsonl"), extra_events).unwrap();
         let contracts = if seed.is_multiple_of(2) { 20 } else { 5000 };
@@ -184,10 +184,10 @@ impl World {
         for ((nth, ledger), listener) in (0..).zip(ledgers).zip(listeners) {
             let (mut routes, peers) = (net::Routes::default(), net::Peers::new(&credentials).unwrap());
             let name = ledger.vitals().node().as_str().to_owned();
-            let config = layout.config(&name, folds);
+            let config = layout.config(&name, rollups);
             let lags = layout == Layout::Uneven && !["a", "d", "e"].contains(&name.as_str());
             let ledger: Arc<dyn Ledger> = if lags { Lagging::start(ledger, seed << 8 | nth) } else { ledger };
-            let locating = layout.locator(["a", "b", "c"].contains(&name.as_str()) && folds);
+            let locating = layout.locator(["a", "b", "c"].contains(&name.as_str()) && rollups);
             let locator = Locator::start(locating, ledger.clone(), store.clone(), peers.clone(), &mut routes);
             let node = Holdings::start(config, ledger, store.clone(), locator, peers, &mut routes);
             nodes.extend((!lags).then_some(node));
@@ -413,7 +413,7 @@ impl World {
         }
     }
 
-    /// The spans whose folds or patches fail the audit.
+    /// The spans whose rollups or patches fail the audit.
     pub async fn audit_above(&self) -> Vec<Span> {
         let (view, mut failed) = (self.view(), Vec::new());
         let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
@@ -454,13 +454,13 @@ impl World {
     }
 
     /// It waits for the locator too, unless a range is missing: the locator waits for that.
-    pub async fn until_folded(&self) {
+    pub async fn until_rolled_up(&self) {
         let unlocated = |view: View| view.log.watermark_end() == view.log.frontier && locator::backlog(&view) > 0;
-        let folded = async {
+        let rolled_up = async {
             while self.backlog().await > 0 || unlocated(self.view()) {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
-        tokio::time::timeout(Duration::from_secs(120), folded).await.expect("folding catches up");
+        tokio::time::timeout(Duration::from_secs(120), rolled_up).await.expect("the rollups catch up");
     }
 }

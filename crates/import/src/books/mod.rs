@@ -65,7 +65,7 @@ pub struct BooksFile {
 }
 
 impl BooksFile {
-    /// Takes the unlisted funds for others than `fund`, if the user names them. Any of them could be a slip for it.
+    /// Takes the unlisted funds for others than `fund`, if the user names them. Any of them could be a typo for it.
     pub fn skip_unlisted_beside(&mut self, fund: &str, options: &Options) -> Result<(), ImportError> {
         let mut others: Vec<_> = self.unlisted_funds.iter().map(|(name, &line)| (line, name.clone())).collect();
         let own = plain(fund);

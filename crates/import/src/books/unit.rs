@@ -35,16 +35,16 @@ impl UnitCheck {
         Self { assumed, booked: totals.filter(|(_, amount)| !amount.is_zero()).count() }
     }
 
-    /// Refuses the books if the other unit would mend more breaks than there are balances that agree.
+    /// Refuses the books if the other unit would fix more breaks than there are balances that agree.
     pub fn judge(&self, breaks: &[Break]) -> Result<(), ImportError> {
         let booked = || breaks.iter().filter(|row| !row.books.is_zero());
         let agreed = self.booked.saturating_sub(booked().count());
-        let is_mended = |row: &&Break| match (self.assumed, row.label.decimals) {
+        let is_fixed = |row: &&Break| match (self.assumed, row.label.decimals) {
             (_, None | Some(0)) => false,
             (Unit::Base, Some(decimals)) => is_in_tokens(row.books, row.chain, decimals),
             (Unit::Tokens, Some(decimals)) => is_in_tokens(row.chain, row.books, decimals),
         };
-        let Some(Break { fund, token, .. }) = booked().filter(is_mended).nth(agreed) else { return Ok(()) };
+        let Some(Break { fund, token, .. }) = booked().filter(is_fixed).nth(agreed) else { return Ok(()) };
         let other = if self.assumed == Unit::Base { "whole tokens" } else { "base units" };
         Err(ImportError::of_file(format!(
             "the unit is in doubt, since more amounts agree with the chain if they are {other}, such as that of \

@@ -1,4 +1,4 @@
-//! Slips that leave a well-formed file. Each keeps its meaning or is refused, and the refusal's way out works.
+//! Typos that leave a well-formed file. Each keeps its meaning or is refused, and the refusal's way out works.
 
 use crate::{CASH, GOLD, WALLET, amounts, assert_refused, books, books_with, funds_with, ignoring, naming};
 use holdings::{Amount, Break, BreakKind, Label};

@@ -1,4 +1,4 @@
-//! After any one slip in a good file, the result is the same or a refusal.
+//! After any one typo in a good file, the result is the same or a refusal.
 
 use crate::{CASH, GOLD, TWINS, WALLET, amounts, assert_refused, books, books_with, funds, funds_with, ignoring};
 use import::ImportError;
@@ -25,7 +25,7 @@ fn layouts(rows: &[String]) -> Vec<Table> {
     (0..width).flat_map(|turn| (0..=width).map(move |place| layout(turn, place))).collect()
 }
 
-fn slipped(good: &Table) -> Vec<Table> {
+fn with_typos(good: &Table) -> Vec<Table> {
     let mut tables = Vec::new();
     let mut with = |edits: &[(usize, usize, String)]| {
         let mut table = good.clone();
@@ -39,8 +39,8 @@ fn slipped(good: &Table) -> Vec<Table> {
             let replaced = ["\"", "\"\"\"\"", "#N/A", "#REF!", "#WERT!"].map(String::from);
             let grouped = text.parse::<u32>().ok().filter(|&it| it >= 1000);
             let grouped = grouped.map(|it| format!("{},{:03}", it / 1000, it % 1000));
-            for slip in quoted.into_iter().chain(replaced.into_iter().filter(|_| row > 0)).chain(grouped) {
-                with(&[(row, place, slip)]);
+            for typo in quoted.into_iter().chain(replaced.into_iter().filter(|_| row > 0)).chain(grouped) {
+                with(&[(row, place, typo)]);
             }
         }
         for later in row + 1..good.len() {
@@ -69,12 +69,12 @@ fn written(table: &Table) -> [String; 4] {
     [write(",", "\n", false), write(",", "\r\n", true), write(";", "\r", false), write("\t", "\n", true)]
 }
 
-fn assert_no_slip_is_misread<T: PartialEq + Debug>(rows: &[String], read: impl Fn(&str) -> Result<T, ImportError>) {
+fn assert_no_typo_is_misread<T: PartialEq + Debug>(rows: &[String], read: impl Fn(&str) -> Result<T, ImportError>) {
     let (mut tried, mut misread) = (0, Vec::new());
     for good in layouts(rows) {
         let meant = read(&written(&good)[0]).unwrap();
         written(&good).iter().for_each(|file| assert_eq!(read(file).as_ref(), Ok(&meant), "{file}"));
-        for file in slipped(&good).iter().flat_map(written) {
+        for file in with_typos(&good).iter().flat_map(written) {
             tried += 1;
             match read(&file) {
                 Ok(read) if read != meant => misread.push(file),
@@ -93,29 +93,29 @@ fn assert_no_slip_is_misread<T: PartialEq + Debug>(rows: &[String], read: impl F
 }
 
 #[test]
-fn no_slip_changes_a_funds_file() {
+fn no_typo_changes_a_funds_file() {
     let rows = [
         "fund,wallet,from_block,to_block".into(),
         format!("Oak,{WALLET},1100,"),
         format!("Yew,{OTHER},7,"),
         format!("Oak,{THIRD},2000,3500"),
     ];
-    assert_no_slip_is_misread(&rows, |file| funds_with(file, &ignoring("note")));
+    assert_no_typo_is_misread(&rows, |file| funds_with(file, &ignoring("note")));
 }
 
 #[test]
-fn no_slip_changes_books() {
+fn no_typo_changes_books() {
     let rows = [
         "fund,token,amount,as_of".into(),
         "Oak I,CASH,1100,255".into(),
         format!("Yew,{GOLD:#x},7,255"),
         "Oak I,GOLD,25000,255".into(),
     ];
-    assert_no_slip_is_misread(&rows, |file| books_with(file, &ignoring("note"), None).map(|it| (it.books, it.as_of)));
+    assert_no_typo_is_misread(&rows, |file| books_with(file, &ignoring("note"), None).map(|it| (it.books, it.as_of)));
 }
 
 #[test]
-fn no_slip_changes_a_tokens_file() {
+fn no_typo_changes_a_tokens_file() {
     let rows = [
         "token,symbol,decimals,rule".into(),
         format!("{WALLET},TIN,6,wrapped"),
@@ -123,7 +123,7 @@ fn no_slip_changes_a_tokens_file() {
         format!("{THIRD},LEAD,0,non_fungible"),
     ];
     let list = ledger::Tokens::default();
-    assert_no_slip_is_misread(&rows, |file| import::tokens(file.as_bytes(), &ignoring("note"), &list).map(|it| it.0));
+    assert_no_typo_is_misread(&rows, |file| import::tokens(file.as_bytes(), &ignoring("note"), &list).map(|it| it.0));
 }
 
 #[test]

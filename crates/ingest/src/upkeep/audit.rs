@@ -1,4 +1,4 @@
-//! A second node's check of each segment: records, anti-joins, index and folds are recomputed from the stored bytes.
+//! A second node's check of each segment: records, anti-joins, index and rollups are recomputed from the stored bytes.
 
 use super::Undone;
 use super::plan::{Chore, owner};
@@ -208,7 +208,7 @@ impl Ingest {
             Ok(())
         };
         let rewriting = match error {
-            // Once the file is replaced, nothing shows that its folds are wrong. So they go first.
+            // Once the file is replaced, nothing shows that its rollups are wrong. So they go first.
             Undone::Misindexed(_) => discard().and_then(|()| restore()).await,
             // Until the segment is sound, the index must not be made again from it.
             Undone::Unsound(_) => restore().and_then(|()| discard_runs()).and_then(|()| discard()).await,

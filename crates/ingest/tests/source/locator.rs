@@ -197,7 +197,7 @@ async fn check_finds(config: Config, spoil: impl Fn(&Rig, &mut segment::Sealed))
     assert!(matches!(&report.findings[..], [it] if it.blocks == span && it.rewritten), "{report:?}");
 
     let after = rig.until("indexed history again", |view| covers(view, 1024)).await;
-    assert!(after.index_edition > before.index_edition);
+    assert!(after.index_generation > before.index_generation);
     assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
     misses_nothing(&rig, &locator, &after, 1).await;
 }

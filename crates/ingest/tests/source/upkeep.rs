@@ -3,7 +3,7 @@
 use crate::rig::{HISTORY, Rig, is_whole, node};
 use ingest::{Ingest, Parts};
 use ledger::index::{Cohort, IndexTask, IndexWork, Part, SegmentIndex};
-use ledger::{Abi, Command, DecoderVersion, Grant, Health, IndexEdition, Ledger, Task, Work};
+use ledger::{Abi, Command, DecoderVersion, Grant, Health, IndexGeneration, Ledger, Task, Work};
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
 use store::{Priority, Store};
@@ -78,7 +78,7 @@ async fn another_node_audits_every_segment_and_rewrites_one_that_fails() {
     let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
     let [finding] = &report.findings[..] else { panic!("{report:?}") };
     assert_eq!((finding.blocks, finding.rewritten), (victim.span(), true));
-    assert_eq!(rig.ledger.view().index_edition, IndexEdition(1));
+    assert_eq!(rig.ledger.view().index_generation, IndexGeneration(1));
     assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
 
     // A file of the index is listed under a later decoder version than the one that counted its undecoded events.
@@ -93,16 +93,16 @@ async fn another_node_audits_every_segment_and_rewrites_one_that_fails() {
     let index = SegmentIndex { file: grant.next_name(), decoder: view.decoders.active, ..index };
     let files = rig.store.put(vec![(index.file, bytes.clone())], Priority::Bulk).await.unwrap();
     grant.commit(files, Work::Index(IndexWork::Segment(index.clone()))).await.unwrap();
-    // A fold is made from it.
-    let grant = Grant::acquire(&ledger, Some(Task::Index(IndexTask::Fold { level: 0, span }))).await.unwrap();
+    // A rollup is made from it.
+    let grant = Grant::acquire(&ledger, Some(Task::Index(IndexTask::Rollup { level: 0, span }))).await.unwrap();
     let (cohort, name) = (Cohort { at: index.funds, since: index.funds..index.funds.next() }, grant.next_name());
     let base = Part { cohort, decoder: Some(index.decoder), files: vec![(0, name)] };
     let files = rig.store.put(vec![(name, bytes)], Priority::Bulk).await.unwrap();
-    grant.commit(files, Work::Index(IndexWork::Fold(base))).await.unwrap();
+    grant.commit(files, Work::Index(IndexWork::Rollup(base))).await.unwrap();
     let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
     assert!(report.findings.iter().map(|finding| finding.blocks).eq([span]), "{report:?}");
     let after = rig.ledger.view();
-    assert_eq!((after.index.fold_at(0, 0), after.index_edition), (None, IndexEdition(2)));
+    assert_eq!((after.index.rollup_at(0, 0), after.index_generation), (None, IndexGeneration(2)));
     assert!(after.log.segments[&0].index.as_ref().is_some_and(|new| new.file != index.file));
     assert!(ingest::audit(&*rig.ledger, &peers).await.unwrap().is_clean());
 }

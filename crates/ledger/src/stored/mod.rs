@@ -19,7 +19,7 @@ mod released;
 #[cfg(test)]
 mod tests;
 
-use crate::{Command, Genesis, IndexEdition, Mark, Outcome, RecordStep, Refusal, Request, Revision, State};
+use crate::{Command, Genesis, IndexGeneration, Mark, Outcome, RecordStep, Refusal, Request, Revision, State};
 use corvid::{Height, Span};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -157,7 +157,7 @@ impl From<State> for Versioned {
 impl Serialize for Versioned {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         match &self.0 {
-            Version::Released(state) => (state, IndexEdition(0), state.index_is_vetted).serialize(out),
+            Version::Released(state) => (state, IndexGeneration(0), state.index_is_vetted).serialize(out),
             Version::Current(state) => (MARK, FORMAT, state).serialize(out),
         }
     }
@@ -173,7 +173,7 @@ impl Versioned {
         }
         let (mut state, rest): (Box<released::State>, _) = postcard::take_from_bytes(bytes)?;
         if !rest.is_empty() {
-            (_, state.index_is_vetted) = postcard::from_bytes::<(IndexEdition, bool)>(rest)?;
+            (_, state.index_is_vetted) = postcard::from_bytes::<(IndexGeneration, bool)>(rest)?;
         }
         Ok(Self(Version::Released(state)))
     }

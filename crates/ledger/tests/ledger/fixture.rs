@@ -205,7 +205,7 @@ impl Fixture {
         let ids: Vec<FileId> = match work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Index(IndexWork::Segment(index)) => vec![index.file],
-            Work::Index(IndexWork::Fold(part)) => part.file_ids().collect(),
+            Work::Index(IndexWork::Rollup(part)) => part.file_ids().collect(),
             Work::Index(IndexWork::Patch(patch)) => patch.file_ids().collect(),
             Work::Locate(LocatorWork::Run(run)) => run.shards.clone(),
             Work::Locate(LocatorWork::Shard(file, _)) => vec![*file],

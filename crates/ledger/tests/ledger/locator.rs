@@ -94,5 +94,5 @@ fn a_discarded_run_takes_its_merge_and_no_other_run() {
     assert_eq!(fixture.commit(&late, work), Err(Refusal::Taken));
     assert_eq!(uncovered(&fixture), [span(10, 64), span(100, 300)]);
     assert_eq!(fixture.state.files.all().len(), before.files.all().len() - 1);
-    assert!(fixture.state.index_edition > before.index_edition);
+    assert!(fixture.state.index_generation > before.index_generation);
 }

@@ -3,7 +3,7 @@
 //! Each archive in `tests/stored` has three nodes' data folders, a backup, and the answers that they gave. From 0.3.0 on it
 //! has the wrapping key and a certificate too. Never replace one. To add one for a new release: `cargo test --test end_to_end -- --ignored store_for_later_versions`.
 //!
-//! In `0.1.0-miscounted`, an ABI took over during backfill, and a fold has counts that are too high, though its segments
+//! In `0.1.0-miscounted`, an ABI took over during backfill, and a rollup has counts that are too high, though its segments
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
 use crate::archives::setting_up::remove_archive;
@@ -23,7 +23,7 @@ use std::process::Command;
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 
-/// Enough segments for a fold of the holdings index, once some of the tip is settled and compacted.
+/// Enough segments for a rollup of the holdings index, once some of the tip is settled and compacted.
 const PROFILE: &str = "
     history_blocks = 640
     history_events = 3000

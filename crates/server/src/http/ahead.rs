@@ -69,11 +69,11 @@ fn expected(request: &request::Parts, node: &Node) -> Option<(AsOf, Subject)> {
     Some((AsOf { view, block, block_hash: Default::default(), funds, tokens, decoder }, subject))
 }
 
-/// A certified block never changes, so a later view matters only for its versions and its edition of the index. One
+/// A certified block never changes, so a later view matters only for its versions and its generation of the index. One
 /// with an earlier W may be so old that its files are gone.
 fn has_same_rows(expected: &AsOf, asked: &AsOf) -> bool {
     let terms =
-        |it: &AsOf| (it.block, it.funds, it.tokens, it.decoder, it.view.index_edition, it.view.log.certified_end());
+        |it: &AsOf| (it.block, it.funds, it.tokens, it.decoder, it.view.index_generation, it.view.log.certified_end());
     terms(expected) == terms(asked)
 }
 
@@ -82,11 +82,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rows_are_not_taken_from_another_block_version_or_edition() {
+    fn rows_are_not_taken_from_another_block_version_or_generation() {
         let as_of = |nth: usize| {
             let number = |of: usize| u64::from(nth == of);
             let mut view = ledger::State::default();
-            view.index_edition.0 = number(1);
+            view.index_generation.0 = number(1);
             AsOf {
                 view: view.into(),
                 block: number(2),
