@@ -30,3 +30,16 @@ fn leaders_are_still_elected_and_commit() {
     let survivor = (leader + 1) % 3;
     cluster.assert_holds(survivor, &[first, cluster.write(survivor)]);
 }
+
+#[test]
+fn a_member_has_joined_only_once_it_has_saved_the_snapshot_that_lists_it() {
+    let mut cluster = rig::Cluster::init(3);
+    cluster.start_all(0..3);
+    let mut joining = vec![0, 1, 2];
+    rig::eventually("all to join", || {
+        for n in joining.extract_if(.., |n| cluster.node(*n).ledger.has_joined()) {
+            assert!(cluster.node(n).ledger.members().iter().any(|member| member.name == cluster.name(n)));
+        }
+        joining.is_empty().then_some(())
+    });
+}

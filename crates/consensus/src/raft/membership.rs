@@ -30,7 +30,9 @@ pub fn has_joined(metrics: &Metrics, nodes: &Nodes, address: &str) -> bool {
         return false;
     };
     let is_only_one = membership.nodes().filter(|(_, info)| info.name == own.name).count() == 1;
-    let is_newest = metrics.membership_config == metrics.committed_membership_config;
+    // Raft shows a snapshot's members while it is still being saved.
+    let is_applied = metrics.last_applied >= *metrics.membership_config.log_id();
+    let is_newest = is_applied && metrics.membership_config == metrics.committed_membership_config;
     let is_owed_a_vote = || {
         let standing = |id| if voters.contains(id) { Standing::Voter } else { Standing::Standby };
         let members = membership.nodes().filter(|(id, _)| voters.contains(id) || **id == metrics.id);
