@@ -1,6 +1,5 @@
 //! The Corvid chain's formats and their verification. `docs/internals/chain-format.md` specifies the bytes.
 
-pub mod address;
 mod block;
 pub mod body;
 mod checkpoint;
@@ -19,6 +18,7 @@ pub use block::{Block, BlockError, VerifiedBlock};
 pub use checkpoint::{CHECKPOINT_INTERVAL, Chain, Checkpoint, ends_on_checkpoint};
 pub use hashes::Hashes;
 pub use header::Header;
+pub use scalars::address;
 pub use span::Span;
 
 /// A block's number. The first block is 0.

@@ -25,6 +25,14 @@ pub struct User {
 }
 
 impl User {
+    /// Returns once this node has learnt that the user's token is revoked.
+    pub async fn revocation(&self, ledger: &dyn crate::Ledger) {
+        const INTERVAL: std::time::Duration = std::time::Duration::from_millis(250);
+        while ledger.view().access.is_current(self) {
+            tokio::time::sleep(INTERVAL).await;
+        }
+    }
+
     /// Tokens are random and 256 bits long, so a fast hash is enough.
     pub fn hash_token(token: &str) -> B256 {
         B256::new(Sha256::digest(token).into())
@@ -72,6 +80,11 @@ pub struct Access {
 }
 
 impl Access {
+    /// Whether `user` has not been removed, given another token or deprived of a right.
+    pub fn is_current(&self, user: &User) -> bool {
+        self.users.get(&user.name).is_some_and(|listed| listed.covers(user))
+    }
+
     pub fn authenticate(&self, token: &str) -> Option<&User> {
         let hash = User::hash_token(token);
         self.users.values().find(|user| user.token_hash == hash)

@@ -74,7 +74,7 @@ impl From<QueryError> for Error {
 
 impl From<ledger::LedgerError> for Error {
     fn from(error: ledger::LedgerError) -> Self {
-        QueryError::from(error).into()
+        QueryError::unavailable(error).into()
     }
 }
 

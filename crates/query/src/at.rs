@@ -1,10 +1,11 @@
 //! A block, or a moment that names one.
 
-use crate::{QueryError, error::invalid};
+use crate::QueryError;
 use corvid::Height;
 use jiff::fmt::temporal::DateTimeParser;
 use jiff::{Timestamp, civil, tz::TimeZone};
 use serde::Deserialize;
+use sql::error::invalid;
 use std::{fmt, str::FromStr};
 
 /// Where an answer is to end. JSON gives it as a number or a string.

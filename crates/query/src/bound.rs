@@ -1,11 +1,12 @@
 //! The last block that an answer covers, and the versions that it uses.
 
-use crate::{At, QueryError, error::invalid};
+use crate::{At, QueryError};
 use corvid::{B256, Height, Millis};
-use jiff::Timestamp;
 use ledger::{DecoderVersion, DigestPrefix, FundsVersion, Pin, Segment, Stamp, State, TokensVersion, View};
 use segment::Reader;
 use serde::Deserialize;
+use sql::error::invalid;
+use sql::exact::time::timestamp;
 use store::Store;
 
 /// What a client may say about the bound. The default is W and the current versions.
@@ -169,10 +170,6 @@ fn past_the_end(at: At, last: Option<Height>, provisional: bool) -> QueryError {
     })
 }
 
-pub(crate) fn timestamp(time: Millis) -> Option<Timestamp> {
-    Timestamp::from_millisecond(time.try_into().ok()?).ok()
-}
-
 fn segment_at(view: &State, block: Height) -> Result<&Segment, QueryError> {
     let segment = view.log.segment_at(block).map(AsRef::as_ref);
     segment.ok_or_else(|| QueryError::Unavailable(format!("block {block} is not stored")))
@@ -183,7 +180,7 @@ async fn hash_and_time(view: &State, store: &dyn Store, block: Height) -> Result
     if block == segment.span().last() {
         return Ok((segment.summary.last_hash, segment.summary.last_time));
     }
-    let record = Reader::new(store, view, segment).record(block).await?;
+    let record = Reader::new(store, view, segment).record(block).await.map_err(QueryError::unavailable)?;
     Ok((record.hash, record.header.time))
 }
 
@@ -207,7 +204,7 @@ pub(crate) async fn blocks_through(
         } else if time >= segment.summary.last_time {
             low = segment.span().end;
         } else {
-            let record = Reader::new(store, view, segment).record_at(time).await?;
+            let record = Reader::new(store, view, segment).record_at(time).await.map_err(QueryError::unavailable)?;
             return Ok(record.map_or(segment.span().start, |record| record.header.height + 1).min(end));
         }
     }

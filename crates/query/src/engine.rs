@@ -1,14 +1,10 @@
 //! One node's query engine: its threads, memory and admission.
 
-use crate::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
+use crate::distributed::{Cluster, RunTask};
 use crate::memory::{Pool, spilling::Disk, waits::DiskWaits};
-use crate::plan::functions::{ExactPlanner, deferred};
-use crate::plan::{ctes::StepsAsFirstRows, keys::ForgetKeys, rules, using::SharedColumns, values::TypedValues};
-use crate::scatter::{self, Cluster, RunTask};
-use crate::stop::CheckStopped;
-use crate::tables::{holders::Holders, series::SeriesFunction};
+use crate::tables::holders::Holders;
 use crate::threads::{HomeStore, Threads};
-use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot};
+use crate::{Answer, Ask, Extra, HoldingsSource, QueryError, Session, Snapshot, distributed};
 use admission::{Account, Budget, Limits, Turns};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults as Defaults};
@@ -17,6 +13,13 @@ use datafusion::logical_expr::{AggregateUDF, planner::ExprPlanner};
 use datafusion::prelude::SessionConfig;
 use ledger::{Ledger, User, View};
 use parking_lot::Mutex;
+use sql::bind::using::SharedColumns;
+use sql::exact::{collecting::Collecting, distinct::CountDistinct, picking::Picking, spread::Spread, sum::Summing};
+use sql::lower::functions::{ExactPlanner, deferred};
+use sql::lower::{ctes::StepsAsFirstRows, values::TypedValues};
+use sql::optimise::{keys::ForgetKeys, rules};
+use sql::stop::CheckStopped;
+use sql::tables::series::SeriesFunction;
 use std::collections::HashMap;
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use store::Store;
@@ -125,7 +128,7 @@ pub struct Engine {
     pub(crate) ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
     holders: Arc<Holders>,
-    scattering: scatter::Node,
+    scattering: distributed::Node,
     runtime: RuntimeEnv,
     memory: Budget,
     shares: Mutex<HashMap<String, Arc<Share>>>,
@@ -140,7 +143,7 @@ impl Engine {
         peers: net::Peers,
         routes: &mut net::Routes,
     ) -> io::Result<Arc<Self>> {
-        crate::stop::pass_to_datafusion();
+        sql::stop::pass_to_datafusion();
         let threads = config.threads.max(2);
         let class = |name, niceness, what, (least, most), idle_bytes| {
             let turns = Turns::new(what, Limits { least, most, queue: QUEUE, patience: config.queue_limit });
@@ -155,7 +158,8 @@ impl Engine {
         quick.threads.handle.spawn(Disk::keep_opening(Arc::downgrade(&disk)));
         let holders =
             Holders::start(ledger.clone(), store.clone(), peers.clone(), quick.threads.handle.clone(), routes);
-        let scattering = scatter::Node::new(&config, ledger.clone(), store.clone(), disk, peers, &wide.threads, routes);
+        let scattering =
+            distributed::Node::new(&config, ledger.clone(), store.clone(), disk, peers, &wide.threads, routes);
         let (memory, shares) = (Budget::new("memory for questions and answers", config.memory_bytes), Mutex::default());
         let engine =
             Arc::new(Self { config, quick, wide, ledger, store, holders, scattering, runtime, memory, shares });
@@ -197,7 +201,7 @@ impl Engine {
 
     /// Confirms the ledger's state with a quorum, and fixes the bound that `ask` names in it.
     pub async fn pin(&self, ask: Ask) -> Result<Snapshot, QueryError> {
-        self.snapshot(self.ledger.confirmed_view().await?, ask).await
+        self.snapshot(self.ledger.confirmed_view().await.map_err(QueryError::unavailable)?, ask).await
     }
 
     async fn snapshot(&self, view: View, ask: Ask) -> Result<Snapshot, QueryError> {
@@ -246,7 +250,7 @@ fn plain_state(runtime: RuntimeEnv, config: &Config) -> SessionState {
     options.sql_parser.enable_subquery_sort_elimination = false;
     // It fails a query if only the logical plan can tell that a column has no NULL.
     options.execution.skip_physical_aggregate_schema_check = true;
-    // Dynamic filters are off. They let a scan skip rows that a join or a top-N cannot use, which `narrowing` does for
+    // Dynamic filters are off. They let a scan skip rows that a join or a top-N cannot use, which `dynamic_filters` does for
     // ours. A join that swaps its sides reads one again, and a filter left from the first reading would lose rows. Turn
     // them on only for a scan that takes them, in plans that read nothing twice. See journal/optimiser-rules.md.
     options.optimizer.enable_dynamic_filter_pushdown = false;
@@ -296,7 +300,7 @@ fn exact_state(plain: SessionState, config: &Config) -> SessionState {
         .with_relation_planners(vec![Arc::new(ForgetKeys), Arc::new(StepsAsFirstRows), Arc::new(TypedValues)])
         .with_optimizer_rules(rules::logical(config.optional_rules))
         .with_physical_optimizer_rules(
-            rules::physical(config.optional_rules)
+            crate::exec::rules::physical(config.optional_rules)
                 .into_iter()
                 .flat_map(|rule| [Arc::new(CheckStopped), rule])
                 .collect(),

@@ -1,18 +1,13 @@
 //! Plans and runs one user's statements at one bound.
 
+use crate::distributed::{Scattering, dynamic_filters::with_dynamic_filters};
 use crate::engine::{QueryClass, Share};
+use crate::exec::finished;
 use crate::memory::Pool;
-use crate::plan::{
-    announced, binder, exactness, finish::finished, names, narrowing::narrow, parameters, passes, size, syntax, ties,
-    using, watermark, zones,
-};
-use crate::scatter::Scattering;
 use crate::supervision::{Running, Supervisor};
-use crate::tables::{Tables, calls::CallPlanner, index::Index, scan::work};
+use crate::tables::{Tables, index::Index, scan::work};
 use crate::threads::{preemptible, produce_on, run_on};
-use crate::{
-    Answer, CATALOG, Engine, Extra, Param, ParamType, QueryError, SCHEMA, Snapshot, Stamp, Zone, error::invalid,
-};
+use crate::{Answer, CATALOG, Engine, Extra, Param, ParamType, QueryError, SCHEMA, Snapshot, Stamp, Zone};
 use admission::{Account, Held, Turn};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
@@ -28,6 +23,12 @@ use datafusion::physical_plan::{ExecutionPlan, displayable};
 use datafusion::sql::{parser, sqlparser::ast::Statement};
 use futures::{StreamExt, stream::BoxStream};
 use ledger::User;
+use sql::bind::{names, parameters, using};
+use sql::lower::{announced, exactness, zones};
+use sql::optimise::{passes, ties};
+use sql::parse::size;
+use sql::tables::calls::CallPlanner;
+use sql::{bind, desugar, error::invalid, watermark};
 use std::sync::Arc;
 use tokio::sync::mpsc::Sender;
 use tokio::time::{Instant, timeout_at};
@@ -161,8 +162,8 @@ impl Session {
         let (state, memory, sql) = (self.state.clone(), self.memory.clone(), sql.into());
         let inferring = async move {
             let (mut statement, _tree) = sql.statement(&memory)?;
-            crate::supported::syntax::check(&mut statement)?;
-            binder::bind(&mut statement, &state).await?;
+            sql::supported::syntax::check(&mut statement)?;
+            bind::bind(&mut statement, &state).await?;
             parameters::infer(&mut statement, &state, declared).await
         };
         Ok(self.in_turn(&self.engine.quick, &self.supervisor(), inferring).await?.1)
@@ -173,7 +174,7 @@ impl Session {
         let (session, sql) = (self.clone(), sql.into());
         let describing = async move {
             let (mut statement, _tree) = sql.statement(&session.memory)?;
-            crate::supported::syntax::check(&mut statement)?;
+            sql::supported::syntax::check(&mut statement)?;
             let (plan, _memory) = session.parse(statement, None).await?;
             Ok(shown(session.coerce(exactness::make_exact(plan)?)?.schema().as_arrow()))
         };
@@ -188,7 +189,7 @@ impl Session {
         let Planned { logical, mut physical, is_explained, reads_present, memory } = planned;
         let is_wide = work(&physical) >= engine.config.wide_rows;
         let class = if is_wide { &engine.wide } else { &engine.quick };
-        let mut columns = shown(&crate::plan::numerics::results(&logical));
+        let mut columns = shown(&sql::lower::numerics::results(&logical));
         let unspread = (!is_wide && !is_explained).then(|| logical.clone());
         if is_wide {
             drop(turn);
@@ -221,7 +222,7 @@ impl Session {
 
     fn supervisor(&self) -> Supervisor {
         let (ledger, user) = (self.engine.ledger.clone(), &self.tables.user);
-        let is_listed = [&self.snapshot().view, &ledger.view()].iter().any(|view| admission::is_current(view, user));
+        let is_listed = [&self.snapshot().view, &ledger.view()].iter().any(|view| view.access.is_current(user));
         Supervisor::start(ledger, is_listed.then(|| user.clone()), self.memory.clone(), self.engine.config.time_limit)
     }
 
@@ -251,7 +252,7 @@ impl Session {
         let memory_pool = Arc::new(Pool(self.memory.clone()));
         let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(self.state.runtime_env()) };
         let context = TaskContext::from(&*self.state).with_runtime(Arc::new(runtime));
-        Ok(crate::fences::execute(plan, Arc::new(context))?.map(move |batch| rename(batch?)).boxed())
+        Ok(crate::exec::barriers::execute(plan, Arc::new(context))?.map(move |batch| rename(batch?)).boxed())
     }
 
     /// Joins, series and recursion can make much work of few rows. Such a query ends on the low-priority threads. If it
@@ -292,10 +293,10 @@ impl Session {
         mut statement: Statement,
         params: Option<&[Param]>,
     ) -> Result<(LogicalPlan, Held), QueryError> {
-        binder::bind(&mut statement, &self.state).await?;
-        syntax::prepare(&mut statement, params)?;
+        bind::bind(&mut statement, &self.state).await?;
+        desugar::prepare(&mut statement, params)?;
         let plan = self.state.statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
-        let plan = crate::plan::lookups::with_lateral_columns(plan)?;
+        let plan = sql::lower::lookups::with_lateral_columns(plan)?;
         size::check_plan(&plan)?;
         let memory = self.memory.try_hold(size::planning_bytes(&plan)?)?;
         SQLOptions::new()
@@ -315,7 +316,7 @@ impl Session {
 
     async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
         let (mut statement, _tree) = sql.statement(&self.memory)?;
-        let reads_clock = crate::supported::syntax::check(&mut statement)?;
+        let reads_clock = sql::supported::syntax::check(&mut statement)?;
         let (plan, memory) = self.parse(statement, Some(&params)).await?;
         let reads_present = reads_clock || crate::tables::registries::reads_gaps(&plan)?;
         let plan = exactness::make_exact(plan)?;
@@ -337,7 +338,7 @@ impl Session {
     async fn spread(self, plan: LogicalPlan, is_explained: bool) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
         let view = self.snapshot().view.clone();
         let mut planner = Scattering::new(Arc::unwrap_or_clone(self.state), self.share.cluster.clone(), view);
-        let plan = narrow(plan, &planner).await?;
+        let plan = with_dynamic_filters(plan, &planner).await?;
         planner.is_explained = is_explained;
         Ok(planner.plan(plan).await?)
     }

@@ -1,11 +1,12 @@
 //! Everything that stays fixed while a statement, or a transaction, runs.
 
-use crate::plan::watermark::Horizon;
+use crate::bound::time_of;
 use crate::tables::holders::Holders;
-use crate::{Ask, Bound, QueryError, Stamp, bound::time_of};
+use crate::{Ask, Bound, QueryError, Stamp};
 use ledger::View;
 use locator::Locator;
 use segment::Decoder;
+use sql::watermark::Horizon;
 use std::sync::Arc;
 use store::Store;
 
@@ -34,7 +35,7 @@ impl Snapshot {
         ask: Ask,
     ) -> Result<Self, QueryError> {
         let versions @ (.., decoder_version) = ask.versions(&view)?;
-        let decoder = Decoder::of(&view.decoders, decoder_version)?;
+        let decoder = Decoder::of(&view.decoders, decoder_version).map_err(QueryError::unavailable)?;
         let bound = Bound::resolve(view.clone(), &*store, ask).await;
         let stamp = match &bound {
             Ok(bound) => bound.stamp(),

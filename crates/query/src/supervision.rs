@@ -35,7 +35,7 @@ impl Supervisor {
     pub async fn watch<T>(self, work: impl Future<Output = Result<T, QueryError>>) -> Result<T, QueryError> {
         let revoked = async {
             match &self.user {
-                Some(user) => admission::revocation(&*self.ledger, user).await,
+                Some(user) => user.revocation(&*self.ledger).await,
                 None => std::future::pending().await,
             }
         };

@@ -1,17 +1,16 @@
 //! The threads that queries run on, apart from those that carry heartbeats, Raft and the tip.
 
-use crate::{QueryError, stop};
+use crate::QueryError;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream, stream::BoxStream};
 use ledger::{CopyName, File};
+use sql::STACK_BYTES;
+use sql::stop;
 use std::{io, ops::Range, sync::Arc};
 use store::{Priority, Store, StoreError};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::{sync::mpsc, task::JoinSet};
-
-/// Plans are walked recursively. Only the pages that are touched cost memory.
-pub(crate) const STACK_BYTES: usize = 64 << 20;
 
 /// A runtime whose threads have a lower priority than the rest of the node.
 pub(crate) struct Threads {

@@ -1,7 +1,7 @@
 //! Reads an address that someone has typed. Unlike `str::parse`, it checks the checksum: a mistyped address holds nothing,
 //! and an answer about it would look like any other.
 
-use crate::Address;
+use alloy_primitives::Address;
 use serde::{Deserialize, Deserializer, de::Error};
 
 pub const MALFORMED: &str = "is not an address, which is 0x and 40 hexadecimal digits";

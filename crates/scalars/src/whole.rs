@@ -32,7 +32,7 @@ pub fn write_i128(value: i128, out: &mut Vec<u8>) {
 
 /// Appends the number that is the first `len` of `bytes`. It is not negative, and starts with no zero.
 #[inline(always)]
-pub(crate) fn write_trimmed(len: u8, bytes: &[u8; 16], out: &mut Vec<u8>) {
+pub fn write_trimmed(len: u8, bytes: &[u8; 16], out: &mut Vec<u8>) {
     out.push(ZERO | len);
     let end = out.len().wrapping_add(len.into());
     out.extend_from_slice(bytes);
@@ -40,6 +40,7 @@ pub(crate) fn write_trimmed(len: u8, bytes: &[u8; 16], out: &mut Vec<u8>) {
 }
 
 /// Appends a 256-bit ABI word.
+#[inline]
 pub fn write_word(word: &[u8; 32], is_signed: bool, out: &mut Vec<u8>) {
     let [high, low] = [0, 1].map(|half| i128::from_be_bytes(word.as_chunks().0[half]));
     if high == low >> 127 && (is_signed || high == 0) {

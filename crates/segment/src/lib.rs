@@ -21,7 +21,6 @@ mod seal;
 mod table;
 mod transfers;
 mod watch;
-pub mod whole;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
@@ -30,6 +29,7 @@ pub use keys::{Key, PageKeys};
 pub use pages::Buffers;
 pub use read::{AnyOf, Reader, Scan, Wallets, WholeTransfer, scan};
 pub use records::Record;
+pub use scalars::whole;
 pub use seal::{Outcomes, Sealed, Sealer, Verified, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};
 pub use transfers::{Emission, Irregular, Signs, Transfer, Transfers, Undecoded};

@@ -1,6 +1,6 @@
 //! Why a question got no answer.
 
-use crate::plan::names::without_numbers;
+use crate::bind::names::without_numbers;
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
 use serde::{Deserialize, Serialize};
@@ -57,13 +57,17 @@ pub enum Mistake {
 }
 
 impl Mistake {
-    pub(crate) fn of(self, message: impl Display) -> QueryError {
+    pub fn of(self, message: impl Display) -> QueryError {
         QueryError::Mistaken(self, message.to_string())
     }
 }
 
 impl QueryError {
-    pub(crate) fn out_of_disk() -> Self {
+    pub fn unavailable(cause: impl Display) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+
+    pub fn out_of_disk() -> Self {
         Self::Limit("the query needs more memory and disk than are free for queries: narrow it".into())
     }
 
@@ -103,24 +107,6 @@ impl From<&JoinError> for QueryError {
             true => Self::Internal(error.to_string()),
             false => Self::Unavailable(format!("the query was cut short: {error}")),
         }
-    }
-}
-
-impl From<ledger::LedgerError> for QueryError {
-    fn from(error: ledger::LedgerError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
-}
-
-impl From<segment::ReadError> for QueryError {
-    fn from(error: segment::ReadError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
-}
-
-impl From<segment::AbiError> for QueryError {
-    fn from(error: segment::AbiError) -> Self {
-        Self::Unavailable(error.to_string())
     }
 }
 
@@ -184,6 +170,7 @@ impl From<ArrowError> for QueryError {
 
 /// Makes a [`QueryError::Invalid`] from a format string, or a [`Mistake`] that is named before that, as whichever
 /// error type the caller needs.
+#[macro_export]
 macro_rules! invalid {
     ($mistake:ident: $($message:tt)+) => {
         Err($crate::Mistake::$mistake.of(format_args!($($message)+)).into())
@@ -192,7 +179,7 @@ macro_rules! invalid {
         Err($crate::QueryError::Invalid(format!($($message)+)).into())
     };
 }
-pub(crate) use invalid;
+pub use invalid;
 
 pub(crate) fn unsupported_subquery<T>() -> Result<T, DataFusionError> {
     invalid!(Unsupported: "this subquery is not supported here: write a join, or a window")

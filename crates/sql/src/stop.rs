@@ -26,16 +26,16 @@ fn current() -> Option<Arc<Scope>> {
 }
 
 /// Stops its scope if it is dropped before [`Guard::finish`].
-pub(crate) struct Guard(Option<Arc<Scope>>);
+pub struct Guard(Option<Arc<Scope>>);
 
 /// `work` in a new scope within the caller's.
-pub(crate) fn scoped<F: Future>(work: F) -> (Guard, impl Future<Output = F::Output>) {
+pub fn scoped<F: Future>(work: F) -> (Guard, impl Future<Output = F::Output>) {
     let scope = Arc::new(Scope { stopped: OnceLock::new(), parent: current() });
     (Guard(Some(scope.clone())), CURRENT.scope(Some(scope), work))
 }
 
 /// Scopes that `start` makes are not within the caller's.
-pub(crate) fn unscoped<T>(start: impl FnOnce() -> T) -> T {
+pub fn unscoped<T>(start: impl FnOnce() -> T) -> T {
     CURRENT.sync_scope(None, start)
 }
 
@@ -55,7 +55,7 @@ impl Drop for Guard {
 }
 
 /// Fails if nobody waits for this task's work any more.
-pub(crate) fn check() -> Result<(), QueryError> {
+pub fn check() -> Result<(), QueryError> {
     let reason = CURRENT.try_with(|scope| {
         let mut scopes = std::iter::successors(scope.as_deref(), |scope| scope.parent.as_deref());
         scopes.find_map(|scope| scope.stopped.get().cloned())
@@ -64,7 +64,7 @@ pub(crate) fn check() -> Result<(), QueryError> {
 }
 
 /// Gives the tasks that DataFusion starts the scope of the task that starts them.
-pub(crate) fn pass_to_datafusion() {
+pub fn pass_to_datafusion() {
     // It fails only if this process has done it before.
     set_join_set_tracer(&Inherit).ok();
 }
@@ -85,7 +85,7 @@ impl JoinSetTracer for Inherit {
 
 /// Stands between the physical optimiser's rules.
 #[derive(Debug)]
-pub(crate) struct CheckStopped;
+pub struct CheckStopped;
 
 impl PhysicalOptimizerRule for CheckStopped {
     fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {

@@ -2,7 +2,6 @@
 
 use super::Plan;
 use super::input::{InputExec, Origin};
-use crate::exact::{function::Exact, sum::Summing};
 use bytes::Bytes;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err, not_impl_err};
@@ -16,6 +15,7 @@ use datafusion_proto::bytes::{
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use sql::exact::{function::Exact, sum::Summing};
 use std::sync::Arc;
 
 /// Each step is sent by itself, after its inputs. Protobuf would decode only so many within each other.

@@ -4,7 +4,6 @@
 //! what is left. All results have the same groups, and are joined by them.
 
 use super::{Plan, spread::nth_column};
-use crate::exact::{distinct::CountDistinct, sum::Summing};
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::AggregateUDF;
@@ -13,6 +12,7 @@ use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFuncti
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
+use sql::exact::{distinct::CountDistinct, sum::Summing};
 use std::sync::Arc;
 
 type Expr = Arc<dyn PhysicalExpr>;

@@ -3,10 +3,8 @@
 //! A fund's wallets, or the blocks of a day, are usually named by a join or a subquery and not by constants.
 //! The blocks of a top-N are found the same way. A part gives the same rows when it runs again: see `ties`.
 
-use super::finish::finished;
-use crate::exact::{ADDRESS, HASH, is_hex};
-use crate::memory::values::longest;
-use crate::scatter::Scattering;
+use super::Scattering;
+use crate::exec::finished;
 use crate::tables::scan::{ScanExec, work};
 use corvid::Span;
 use datafusion::arrow::compute::concat_batches;
@@ -18,6 +16,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, Sort, lit};
 use datafusion::physical_plan::{ExecutionPlan, collect};
+use sql::exact::{ADDRESS, HASH, is_hex, sizes::longest};
 use std::{collections::HashSet, sync::Arc};
 
 /// The most addresses or hashes that are handed to a scan.
@@ -33,9 +32,9 @@ const MIN_COLUMNS_SPARED: usize = 2;
 const GROWTH: u64 = 16;
 
 /// `plan` must be optimised already, so that its joins have their keys.
-pub(crate) async fn narrow(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
+pub(crate) async fn with_dynamic_filters(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
     let plan = planner.optimize(inline_subqueries(plan, planner).await?)?;
-    narrow_steps(plan, planner).await
+    filter_steps(plan, planner).await
 }
 
 async fn run(plan: &LogicalPlan, planner: &Scattering) -> Result<RecordBatch> {
@@ -98,7 +97,7 @@ fn takes_values(step: &LogicalPlan) -> bool {
     }
 }
 
-async fn narrow_steps(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
+async fn filter_steps(plan: LogicalPlan, planner: &Scattering) -> Result<LogicalPlan> {
     let plan = match plan {
         LogicalPlan::RecursiveQuery(_) => return Ok(plan),
         LogicalPlan::Sort(sort) => LogicalPlan::Sort(within_first_blocks(sort, planner).await?),
@@ -106,13 +105,13 @@ async fn narrow_steps(plan: LogicalPlan, planner: &Scattering) -> Result<Logical
     };
     let mut inputs = Vec::new();
     for input in plan.inputs() {
-        inputs.push(Box::pin(narrow_steps(input.clone(), planner)).await?);
+        inputs.push(Box::pin(filter_steps(input.clone(), planner)).await?);
     }
     let mut inputs = inputs.into_iter();
     let plan = plan.map_children(|old| Ok(Transformed::yes(inputs.next().unwrap_or(old))))?.data;
     match plan {
-        LogicalPlan::Join(join) => narrow_join(join, planner).await,
-        LogicalPlan::Sort(sort) => narrow_top(sort, planner).await,
+        LogicalPlan::Join(join) => filter_join(join, planner).await,
+        LogicalPlan::Sort(sort) => filter_top(sort, planner).await,
         other => Ok(other),
     }
 }
@@ -138,8 +137,8 @@ async fn within_first_blocks(mut sort: Sort, planner: &Scattering) -> Result<Sor
         if work(&physical(&rows, planner).await?) * MIN_WORK_RATIO >= work(&whole) {
             break;
         }
-        let narrowed = LogicalPlanBuilder::from(Box::pin(narrow_steps(rows.clone(), planner)).await?);
-        let found = narrowed.limit(0, Some(wanted))?.aggregate(Vec::<Expr>::new(), [count(lit(1i64))])?.build()?;
+        let filtered = LogicalPlanBuilder::from(Box::pin(filter_steps(rows.clone(), planner)).await?);
+        let found = filtered.limit(0, Some(wanted))?.aggregate(Vec::<Expr>::new(), [count(lit(1i64))])?.build()?;
         if literals(&run(&found, planner).await?)? == [lit(wanted as i64)] {
             sort.input = Arc::new(rows);
             break;
@@ -151,7 +150,7 @@ async fn within_first_blocks(mut sort: Sort, planner: &Scattering) -> Result<Sor
 /// From the first to the last block of the scan that reads the most.
 fn widest_span(plan: &Arc<dyn ExecutionPlan>) -> Option<Span> {
     match plan.downcast_ref::<ScanExec>() {
-        Some(scan) => Some(Span::new(scan.pieces.first()?.span.start, scan.pieces.last()?.span.end)),
+        Some(scan) => Some(Span::new(scan.morsels.first()?.span.start, scan.morsels.last()?.span.end)),
         None => widest_span(plan.children().into_iter().max_by_key(|input| work(input))?),
     }
 }
@@ -161,7 +160,7 @@ async fn physical(plan: &LogicalPlan, planner: &Scattering) -> Result<Arc<dyn Ex
 }
 
 /// Finds the blocks of a top-N from its sort keys alone, so that its other columns are read only for those.
-async fn narrow_top(mut sort: Sort, planner: &Scattering) -> Result<LogicalPlan> {
+async fn filter_top(mut sort: Sort, planner: &Scattering) -> Result<LogicalPlan> {
     let keys: HashSet<_> = sort.expr.iter().flat_map(|key| key.expr.column_refs()).collect();
     let is_block = |(_, field): &(_, &FieldRef)| field.name() == "block" && !field.is_nullable();
     let block = sort.input.schema().iter().find(is_block).map(Expr::from).filter(|block| *block != sort.expr[0].expr);
@@ -191,7 +190,7 @@ fn is_sweep(plan: &LogicalPlan) -> bool {
     }
 }
 
-async fn narrow_join(mut join: Join, planner: &Scattering) -> Result<LogicalPlan> {
+async fn filter_join(mut join: Join, planner: &Scattering) -> Result<LogicalPlan> {
     let (left, right) = (join.left.clone(), join.right.clone());
     // A side may lose the rows that match nothing only if the join would not have returned them.
     let (left_may_lose, right_may_lose) = match join.join_type {
@@ -202,16 +201,16 @@ async fn narrow_join(mut join: Join, planner: &Scattering) -> Result<LogicalPlan
         _ => (false, false),
     };
     if left_may_lose {
-        join.left = narrowed(&left, &right, &join, planner).await?;
+        join.left = filtered(&left, &right, &join, planner).await?;
     }
     if right_may_lose {
-        join.right = narrowed(&right, &left, &join, planner).await?;
+        join.right = filtered(&right, &left, &join, planner).await?;
     }
     Ok(LogicalPlan::Join(join))
 }
 
 /// `large`, filtered by the keys that `small` has.
-async fn narrowed(
+async fn filtered(
     large: &Arc<LogicalPlan>,
     small: &LogicalPlan,
     join: &Join,

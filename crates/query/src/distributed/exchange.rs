@@ -8,7 +8,9 @@ use super::shuffle::{Kept, Output, Sizes, Writer};
 use super::stage::{Replies, Stage, described};
 use super::task::{Location, Progress, Written};
 use super::{Job, Plan, frames::bytes_of, shares::Task};
-use crate::{QueryError, fences, threads::run_on};
+use crate::QueryError;
+use crate::exec::barriers;
+use crate::threads::run_on;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::execution::TaskContext;
 use futures::{TryStreamExt, stream::FuturesUnordered};
@@ -54,7 +56,7 @@ impl Exchange {
         let node = &self.job.cluster.node;
         let writer = Writer::new(&self.job.cluster, self.schema.clone(), self.keys.clone());
         let writing = async move {
-            let (mut batches, mut bytes) = (fences::execute(plan, context)?, 0);
+            let (mut batches, mut bytes) = (barriers::execute(plan, context)?, 0);
             while let Some(batch) = batches.try_next().await? {
                 bytes += bytes_of(&batch)?;
                 if bytes > most_bytes {

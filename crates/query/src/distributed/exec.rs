@@ -3,7 +3,7 @@
 use super::input::{about, guessed_rows, unordered};
 use super::shares::{Dealer, Task};
 use super::stage::{Manner, Replies, Stage};
-use super::{Batches, Job, Plan, TASKS_PER_THREAD, spool::Spool, task::Progress};
+use super::{Batches, Job, Plan, TASKS_PER_THREAD, output_buffer::OutputBuffer, task::Progress};
 use crate::QueryError;
 use crate::tables::scan::{ScanExec, leaf_plan};
 use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
@@ -14,7 +14,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::{StreamExt, TryStreamExt, future::ready, stream, stream::FuturesUnordered};
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-/// Tasks under way for one scan that is taken piece by piece, over all nodes.
+/// Tasks under way for one scan that is taken morsel by morsel, over all nodes.
 const MAX_TASKS: usize = 512;
 /// Each round of a search for a few rows has this many times the tasks of the one before.
 const ROUND_GROWTH: usize = 8;
@@ -24,9 +24,9 @@ const ROUND_GROWTH: usize = 8;
 pub(super) enum Gather {
     /// Every node works through its own share, at its own pace.
     AsDone,
-    /// Piece by piece.
+    /// Morsel by morsel.
     InOrder,
-    /// Piece by piece, starting with few at once.
+    /// Morsel by morsel, starting with few at once.
     UntilEnough,
 }
 
@@ -54,10 +54,10 @@ impl ScatterExec {
         let stage = Stage::new(job, fragment, Manner { is_optimized: true, is_by_segment: true, keys: None })?;
         let properties = fragment.properties().clone();
         let (partitions, mut dealer) = (properties.partitioning.partition_count(), Dealer::new(job, Vec::new()));
-        let piecewise = |nth| scan.pieces_of(nth).iter().map(|piece| dealer.single(piece)).collect();
+        let morselwise = |nth| scan.morsels_of(nth).iter().map(|morsel| dealer.single(morsel)).collect();
         let tasks = match gather {
             Gather::AsDone => dealt(stage.tasks()?, partitions),
-            _ => (0..partitions).map(piecewise).collect(),
+            _ => (0..partitions).map(morselwise).collect(),
         };
         Ok(Arc::new(Self { stage, properties, rows: guessed_rows(fragment), gather, tasks }))
     }
@@ -117,15 +117,15 @@ fn gathered(stage: Arc<Stage>, tasks: Vec<Task>) -> Batches {
     let header = stage.header.clone();
     let parts = stream::try_unfold((stage, waiting), |(stage, mut waiting)| async move {
         while let Some((mut reply, mut call)) = waiting.try_next().await? {
-            let mut spool = Spool::new(&stage.job.cluster);
+            let mut buffer = OutputBuffer::new(&stage.job.cluster);
             while let Some(Progress::Rows(frames)) = reply {
-                spool.push(frames)?;
+                buffer.push(frames)?;
                 reply = call.replies.try_next().await?;
             }
             if let Some(Progress::Done(nth)) = reply {
                 call.done.insert(nth);
                 waiting.push(call.next());
-                return Ok(Some((spool.read_all(), (stage, waiting))));
+                return Ok(Some((buffer.read_all(), (stage, waiting))));
             }
             let rest = call.unfinished();
             if !rest.parts.is_empty() {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 /// A scan with no filter stays: whole rows travel more cheaply as the files they are in.
 pub(super) fn scatter(job: &Arc<Job>, plan: Plan) -> Result<Plan> {
     let replace = |step: Plan| {
-        let is_worth_it = |rows: &Rows| rows.is_filtered && !rows.scan.pieces.is_empty();
+        let is_worth_it = |rows: &Rows| rows.is_filtered && !rows.scan.morsels.is_empty();
         let can_go = |step: &Plan| step.is::<ScanExec>() || can_be_sent(step, &job.cluster.context);
         let Some(rows) = Rows::of(&step).filter(is_worth_it) else { return Ok(Transformed::no(step)) };
         if step.exists(|step| Ok(!can_go(step)))? {

@@ -3,9 +3,10 @@
 use super::input::{InputExec, Origin, guessed_bytes};
 use super::shuffle::{ALL_HASHES, Fetch, Hashes, within};
 use super::{Batches, Cluster, Plan, codec, frames::Header, shares::Part, stage::MOST_PATIENCE, task::Location};
+use crate::QueryError;
+use crate::exec::barriers;
 use crate::tables::scan::{Reading, ScanExec, Source};
 use crate::threads::{forward, produce_on};
-use crate::{QueryError, fences, plan::rules};
 use bytes::Bytes;
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef, error::ArrowError};
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -128,7 +129,7 @@ impl Runnable {
             let mut config = ConfigOptions::clone(context.session_config().options());
             config.optimizer.join_reordering = false;
             plan = plan.transform_up(with_smaller_side_built)?.data;
-            let rules = rules::physical(fetcher.cluster.node.optional_rules);
+            let rules = crate::exec::rules::physical(fetcher.cluster.node.optional_rules);
             plan = rules.iter().try_fold(plan, |plan, rule| rule.optimize(plan, &config))?;
         }
         // Only a fragment that was optimised elsewhere can promise an order.
@@ -150,7 +151,7 @@ impl Runnable {
         let _turn = cluster.node.turns.wait(&cluster.user).await;
         let mut left = vec![(part, if self.may_halve { MAX_HALVINGS } else { 0 })];
         while let Some((part, halvings)) = left.pop() {
-            let batches = fences::execute(self.for_part(&self.plan, &part)?, cluster.context.clone())?;
+            let batches = barriers::execute(self.for_part(&self.plan, &part)?, cluster.context.clone())?;
             let mut batches = batches.try_filter(|batch| ready(batch.num_rows() > 0));
             let mut next = batches.next().await;
             if let Some(Err(error)) = &next
@@ -177,15 +178,15 @@ impl Runnable {
         let new: Vec<_> = old.iter().map(|input| self.for_part(input, part)).collect::<Result<_>>()?;
         let is_built = step.is::<HashJoinExec>() && Arc::ptr_eq(old[0], &new[0]);
         let copy = replace_children_if_necessary(step.clone(), new)?;
-        if is_built || Arc::ptr_eq(&copy, step) { Ok(copy) } else { fences::with_own_state(copy) }
+        if is_built || Arc::ptr_eq(&copy, step) { Ok(copy) } else { barriers::with_own_state(copy) }
     }
 
     fn input(&self, number: usize, schema: SchemaRef, part: &Part) -> Result<Plan> {
         let Input { reads, header, .. } = &self.inputs[number];
         let rows: Box<dyn Fn() -> Batches + Send + Sync> = match (reads, part) {
-            (Reads::Scan(reading), Part::Blocks(pieces)) => {
-                let own = pieces.iter().filter(|piece| piece.input == number);
-                let own = own.map(|piece| piece.find(&self.source.view)).collect::<Result<_, _>>()?;
+            (Reads::Scan(reading), Part::Blocks(morsels)) => {
+                let own = morsels.iter().filter(|morsel| morsel.input == number);
+                let own = own.map(|morsel| morsel.find(&self.source.view)).collect::<Result<_, _>>()?;
                 return Ok(Arc::new(ScanExec::new(self.source.clone(), Reading::clone(reading), own, 1)?));
             }
             (Reads::Exchange { nth, keys: Some(keys) }, Part::Hashes(hashes)) => {

@@ -9,6 +9,7 @@
 
 mod codec;
 mod distinct;
+pub(crate) mod dynamic_filters;
 mod either;
 mod exchange;
 mod exec;
@@ -18,11 +19,11 @@ mod fragment;
 mod frames;
 mod input;
 mod joining;
+mod output_buffer;
 mod packing;
 mod placing;
 mod shares;
 mod shuffle;
-mod spool;
 mod spread;
 mod stage;
 mod task;
@@ -30,8 +31,11 @@ mod unoptimized;
 
 pub(crate) use task::RunTask;
 
+use crate::exec::finished;
+use crate::memory::spilling::Disk;
 use crate::tables::{count::CountFromLedger, order::ReadInOrder, scan::Source};
-use crate::{Config, QueryError, memory::spilling::Disk, plan::finish::finished, threads::Threads};
+use crate::threads::Threads;
+use crate::{Config, QueryError};
 use admission::{Limits, Turns};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
@@ -110,7 +114,7 @@ impl Scattering {
 
     /// `plan` must have its types settled already.
     pub fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        crate::plan::passes::optimized(plan, &self.state)
+        sql::optimise::passes::optimized(plan, &self.state)
     }
 
     /// Runs all stages but the last, and gives what is left to run here.

@@ -10,13 +10,13 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use parking_lot::Mutex;
 use std::{io, sync::Arc};
 
-/// A spool keeps up to this fraction of a user's memory, and the next once the disk has no more room for it.
+/// A buffer keeps up to this fraction of a user's memory, and the next once the disk has no more room for it.
 const HELD_SHARE: usize = 64;
 const HELD_SHARE_WITHOUT_DISK: usize = 2;
 /// Frames are read, and sent, about this much at a time.
 const READ_BYTES: usize = 512 << 10;
 
-pub(super) struct Spool {
+pub(super) struct OutputBuffer {
     frames: Vec<Frame>,
     memory: MemoryReservation,
     memory_bytes: usize,
@@ -44,7 +44,7 @@ impl Spilled {
     }
 }
 
-impl Spool {
+impl OutputBuffer {
     pub fn new(cluster: &Cluster) -> Self {
         let (memory_bytes, disk) = (cluster.node.memory_bytes, cluster.node.disk.clone());
         Self { frames: Vec::new(), memory: cluster.reservation(), memory_bytes, disk: Some(disk), spilled: None }
@@ -121,11 +121,11 @@ impl Spool {
             groups.last_mut().expect("a group was begun").push(nth);
         }
         let read = move |group: Vec<usize>| {
-            let spool = self.clone();
+            let buffer = self.clone();
             async move {
-                match spool.spilled {
-                    Some(_) => store::blocking(move || spool.joined(&group)).await,
-                    None => spool.joined(&group),
+                match buffer.spilled {
+                    Some(_) => store::blocking(move || buffer.joined(&group)).await,
+                    None => buffer.joined(&group),
                 }
             }
         };
@@ -138,7 +138,7 @@ impl Spool {
     }
 }
 
-impl Drop for Spool {
+impl Drop for OutputBuffer {
     /// Deleting a large file takes long enough to hold up the node's other calls.
     fn drop(&mut self) {
         if let (Some(spilled), Ok(runtime)) = (self.spilled.take(), tokio::runtime::Handle::try_current()) {

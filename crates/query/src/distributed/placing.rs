@@ -7,7 +7,8 @@ use super::codec::{can_be_sent, windows};
 use super::spread::{Key, Spread, column};
 use super::stage::{Manner, Stage};
 use super::{Plan, Scattering, distinct, exchange::Exchange, exec::ScatterExec, firsts::Firsts, input::guessed_bytes};
-use crate::{fences::afresh, tables::scan::ScanExec};
+use crate::exec::barriers::afresh;
+use crate::tables::scan::ScanExec;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_err};
 use datafusion::physical_expr::{PhysicalExpr, scalar_subquery::ScalarSubqueryExpr};
@@ -38,9 +39,9 @@ impl Scattering {
     /// `step` has not been through the optimiser, which would add steps for the threads of one node.
     pub(super) fn place(&self, step: Plan) -> BoxFuture<'_, Result<Placed>> {
         async move {
-            crate::stop::check()?;
+            sql::stop::check()?;
             if let Some(scan) = step.downcast_ref::<ScanExec>() {
-                let stays = scan.pieces.is_empty() || scan.reading.order.is_some() || scan.reading.wanted.is_some();
+                let stays = scan.morsels.is_empty() || scan.reading.order.is_some() || scan.reading.wanted.is_some();
                 return Ok(if stays { Placed::Here(step) } else { Placed::Spread(Spread::scan(step)) });
             }
             let below: Vec<Plan> = step.children().into_iter().cloned().collect();

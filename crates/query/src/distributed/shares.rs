@@ -2,7 +2,7 @@
 
 use super::shuffle::{ALL_HASHES, BUCKET_HASHES, Hashes, Sizes};
 use super::{Job, TASKS_PER_THREAD};
-use crate::{QueryError, tables::scan::Piece};
+use crate::{QueryError, tables::scan::Morsel};
 use corvid::{B256, Span};
 use ledger::{NodeName, Segment, View};
 use locator::overlap;
@@ -15,7 +15,7 @@ const PART_SHARE: usize = 16;
 /// A task that so many nodes have refused is left to the one that was asked.
 const MAX_REFUSALS: usize = 2;
 
-/// A piece that one of a fragment's scans reads.
+/// A morsel that one of a fragment's scans reads.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Named {
     pub input: usize,
@@ -24,12 +24,12 @@ pub(super) struct Named {
 }
 
 impl Named {
-    pub fn new(input: usize, piece: &Piece) -> Self {
-        Self { input, span: piece.span, last_hash: piece.segment.summary.last_hash }
+    pub fn new(input: usize, morsel: &Morsel) -> Self {
+        Self { input, span: morsel.span, last_hash: morsel.segment.summary.last_hash }
     }
 
-    pub fn find(&self, view: &View) -> Result<Piece, QueryError> {
-        Piece::listed(view, self.span, self.last_hash)
+    pub fn find(&self, view: &View) -> Result<Morsel, QueryError> {
+        Morsel::listed(view, self.span, self.last_hash)
     }
 }
 
@@ -46,16 +46,16 @@ impl Part {
     /// `None` for one block, or one hash.
     pub fn halves(&self) -> Option<[Self; 2]> {
         let (start, end) = match self {
-            Self::Blocks(pieces) => {
-                let spans = pieces.iter().map(|piece| piece.span);
+            Self::Blocks(morsels) => {
+                let spans = morsels.iter().map(|morsel| morsel.span);
                 (spans.clone().map(|span| span.start).min()?, spans.map(|span| span.end).max()?)
             }
             Self::Hashes(hashes) => (hashes.start, hashes.end),
         };
         let half = |half: Span| match self {
-            Self::Blocks(pieces) => {
-                let within = pieces.iter().filter(|piece| piece.span.overlaps(half));
-                Self::Blocks(within.map(|piece| Named { span: overlap(piece.span, half), ..*piece }).collect())
+            Self::Blocks(morsels) => {
+                let within = morsels.iter().filter(|morsel| morsel.span.overlaps(half));
+                Self::Blocks(within.map(|morsel| Named { span: overlap(morsel.span, half), ..*morsel }).collect())
             }
             Self::Hashes(_) => Self::Hashes(half.start..half.end),
         };
@@ -105,22 +105,22 @@ impl<'a> Dealer<'a> {
         Task { node: node.clone(), parts, refused: self.refused.clone() }
     }
 
-    /// A task for one piece of a fragment's only scan.
-    pub fn single(&mut self, piece: &Piece) -> Task {
-        let node = self.holder(&piece.segment, piece.work());
-        self.task(node, vec![Part::Blocks(vec![Named::new(0, piece)])])
+    /// A task for one morsel of a fragment's only scan.
+    pub fn single(&mut self, morsel: &Morsel) -> Task {
+        let node = self.holder(&morsel.segment, morsel.work());
+        self.task(node, vec![Part::Blocks(vec![Named::new(0, morsel)])])
     }
 
     /// A task for each node. Blocks are cut anew, into parts of about `segments` segments' work.
     pub fn deal(mut self, parts: Vec<Part>, segments: usize, sizes: &Sizes) -> Result<Vec<Task>, QueryError> {
-        let (mut pieces, mut ranges) = (Vec::new(), Vec::new());
+        let (mut morsels, mut ranges) = (Vec::new(), Vec::new());
         for part in parts {
             match part {
-                Part::Blocks(own) => pieces.extend(own),
+                Part::Blocks(own) => morsels.extend(own),
                 Part::Hashes(hashes) => ranges.push(hashes),
             }
         }
-        let mut shares = self.deal_blocks(pieces, segments)?;
+        let mut shares = self.deal_blocks(morsels, segments)?;
         let mut stores = self.job.stores();
         // Small queries should not all start with the same nodes.
         let first = RandomState::new().hash_one(()) as usize % stores.len().max(1);
@@ -139,29 +139,29 @@ impl<'a> Dealer<'a> {
 
     fn deal_blocks(
         &mut self,
-        pieces: Vec<Named>,
+        morsels: Vec<Named>,
         most: usize,
     ) -> Result<BTreeMap<&'a NodeName, Vec<Part>>, QueryError> {
         let mut segments = BTreeMap::new();
-        for named in pieces {
-            let piece = named.find(&self.job.source.view)?;
-            let new = || (piece.segment.clone(), Vec::new(), 0);
-            let (_, pieces, work) = segments.entry(piece.segment.span().start).or_insert_with(new);
-            pieces.push(named);
-            *work += piece.work();
+        for named in morsels {
+            let morsel = named.find(&self.job.source.view)?;
+            let new = || (morsel.segment.clone(), Vec::new(), 0);
+            let (_, morsels, work) = segments.entry(morsel.segment.span().start).or_insert_with(new);
+            morsels.push(named);
+            *work += morsel.work();
         }
         let largest = segments.values().map(|(segment, ..)| segment.summary.stored_events).max().unwrap_or(0);
         let mut shares = BTreeMap::<_, Vec<_>>::new();
-        for (segment, pieces, work) in segments.into_values() {
-            shares.entry(self.holder(&segment, work)).or_default().push((pieces, work));
+        for (segment, morsels, work) in segments.into_values() {
+            shares.entry(self.holder(&segment, work)).or_default().push((morsels, work));
         }
         let threads = self.job.cluster.node.threads as u64;
         let parts = |share: Vec<(Vec<Named>, u64)>| {
             let total: u64 = share.iter().map(|(_, work)| work).sum();
             let count = total.div_ceil((most as u64 * largest).max(1)).next_multiple_of(threads);
             let (mut parts, mut done) = (BTreeMap::<_, Vec<Named>>::new(), 0);
-            for (pieces, work) in share {
-                parts.entry((done + work / 2) * count / total).or_default().extend(pieces);
+            for (morsels, work) in share {
+                parts.entry((done + work / 2) * count / total).or_default().extend(morsels);
                 done += work;
             }
             parts.into_values().map(Part::Blocks).collect()

@@ -1,7 +1,7 @@
 //! A node's side of an exchange: it sorts rows by the hash of their keys, keeps them, and serves any range of hashes.
 
 use super::frames::{bytes_of, compacted, encode, map_columns};
-use super::{Cluster, packing::plain_bytes, spool::Spool};
+use super::{Cluster, output_buffer::OutputBuffer, packing::plain_bytes};
 use crate::QueryError;
 use crate::engine::BATCH_ROWS;
 use bytes::Bytes;
@@ -83,7 +83,7 @@ pub(super) struct Writer {
     keys: Vec<usize>,
     run_bytes: usize,
     waiting: Mutex<(Vec<RecordBatch>, MemoryReservation)>,
-    written: Mutex<(Spool, Index, Sizes)>,
+    written: Mutex<(OutputBuffer, Index, Sizes)>,
 }
 
 impl Writer {
@@ -93,7 +93,7 @@ impl Writer {
             keys,
             run_bytes: RUN_BYTES.min(cluster.node.memory_bytes / RUN_SHARE),
             waiting: Mutex::new((Vec::new(), cluster.reservation())),
-            written: Mutex::new((Spool::new(cluster), Index::new(), Sizes::even(0, 0))),
+            written: Mutex::new((OutputBuffer::new(cluster), Index::new(), Sizes::even(0, 0))),
         }
     }
 
@@ -137,27 +137,27 @@ impl Writer {
     fn write_frame(&self, run: &RecordBatch, rows: Vec<u32>, counts: Vec<(u16, usize)>) -> Result<(), QueryError> {
         let rows = UInt32Array::from(rows);
         let frame = encode(&map_columns(run, run.schema(), rows.len(), |column| Ok(take(column, &rows, None)?))?)?;
-        let (spool, index, sizes) = &mut *self.written.lock();
+        let (buffer, index, sizes) = &mut *self.written.lock();
         for (bucket, count) in counts {
-            index.push((bucket, spool.len() as u32));
+            index.push((bucket, buffer.len() as u32));
             sizes.bytes[usize::from(bucket)] += (plain_bytes(&frame) * count).div_ceil(rows.len());
         }
         sizes.rows += rows.len();
-        spool.push(frame)
+        buffer.push(frame)
     }
 
     pub fn finish(self) -> Result<(Output, Sizes), QueryError> {
         let batches = std::mem::take(&mut self.waiting.lock().0);
         self.write_run(batches)?;
-        let (spool, mut index, sizes) = self.written.into_inner();
+        let (buffer, mut index, sizes) = self.written.into_inner();
         index.sort_unstable();
-        Ok((Output { spool: Arc::new(spool), index }, sizes))
+        Ok((Output { buffer: Arc::new(buffer), index }, sizes))
     }
 }
 
 /// All that one task wrote.
 pub(super) struct Output {
-    spool: Arc<Spool>,
+    buffer: Arc<OutputBuffer>,
     index: Index,
 }
 
@@ -170,14 +170,14 @@ pub(crate) struct Packed {
 
 impl Output {
     pub fn pack(self) -> Result<Packed, QueryError> {
-        let frames = (0..self.spool.len()).map(|nth| self.spool.joined(&[nth])).collect::<Result<_, _>>()?;
+        let frames = (0..self.buffer.len()).map(|nth| self.buffer.joined(&[nth])).collect::<Result<_, _>>()?;
         Ok(Packed { frames, index: self.index })
     }
 
     pub fn unpack(cluster: &Cluster, Packed { frames, index }: Packed) -> Result<Self, QueryError> {
-        let mut spool = Spool::new(cluster);
-        frames.into_iter().try_for_each(|frame| spool.push(frame))?;
-        Ok(Self { spool: Arc::new(spool), index })
+        let mut buffer = OutputBuffer::new(cluster);
+        frames.into_iter().try_for_each(|frame| buffer.push(frame))?;
+        Ok(Self { buffer: Arc::new(buffer), index })
     }
 
     fn read(&self, hashes: &Hashes) -> BoxStream<'static, Result<Bytes, QueryError>> {
@@ -186,7 +186,7 @@ impl Output {
         let mut frames: Vec<usize> = listed.iter().map(|&(_, frame)| frame as usize).collect();
         frames.sort_unstable();
         frames.dedup();
-        self.spool.clone().read(frames.into_iter())
+        self.buffer.clone().read(frames.into_iter())
     }
 }
 

@@ -43,7 +43,7 @@ pub(super) struct Stage {
     pub description: String,
     manner: Manner,
     fragment: Bytes,
-    pieces: Vec<Named>,
+    morsels: Vec<Named>,
     exchanges: Vec<Arc<Exchange>>,
     /// Of the exchanges that are read by hash, if any is.
     shuffled: Option<Sizes>,
@@ -63,12 +63,12 @@ pub(super) fn described(plan: &Plan) -> String {
 impl Stage {
     /// Each step of `plan` must be one that [`codec::can_be_sent`].
     pub fn new(job: &Arc<Job>, plan: &Plan, manner: Manner) -> Result<Arc<Self>> {
-        let (mut inputs, mut pieces, mut exchanges) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut inputs, mut morsels, mut exchanges) = (Vec::new(), Vec::new(), Vec::new());
         let (mut shuffled, mut broadcast_bytes) = (None, 0);
         let number = |step: Plan| {
             let reads = match (step.downcast_ref::<ScanExec>(), InputExec::origin(&step)) {
                 (Some(scan), _) => {
-                    pieces.extend(scan.pieces.iter().map(|piece| Named::new(inputs.len(), piece)));
+                    morsels.extend(scan.morsels.iter().map(|morsel| Named::new(inputs.len(), morsel)));
                     Reads::Scan(scan.reading.clone())
                 }
                 (_, Some(Origin::Exchange { exchange, is_whole })) => {
@@ -89,7 +89,7 @@ impl Stage {
         let fragment = Fragment { plan: encoded, inputs, is_optimized: manner.is_optimized };
         let fragment = postcard::to_stdvec(&fragment).map_err(|error| DataFusionError::External(error.into()))?;
         let moved = job.stores().len() * (fragment.len() + broadcast_bytes)
-            + size_of_val(&pieces[..])
+            + size_of_val(&morsels[..])
             + shuffled.as_ref().map_or(0, Sizes::total);
         Ok(Arc::new(Self {
             job: job.clone(),
@@ -97,7 +97,7 @@ impl Stage {
             description: described(plan),
             manner,
             fragment: fragment.into(),
-            pieces,
+            morsels,
             exchanges,
             shuffled,
             patience: MOST_PATIENCE.min(PATIENCE + Duration::from_secs_f64(moved as f64 / BYTES_PER_SECOND)),
@@ -107,7 +107,7 @@ impl Stage {
     /// A task for each node that has a share in the stage.
     pub fn tasks(&self) -> Result<Vec<Task>, QueryError> {
         let ranges = self.shuffled.iter().flat_map(|sizes| ranges(&self.job, sizes));
-        self.deal(ranges.chain([Part::Blocks(self.pieces.clone())]).collect(), Vec::new())
+        self.deal(ranges.chain([Part::Blocks(self.morsels.clone())]).collect(), Vec::new())
     }
 
     pub fn deal(&self, parts: Vec<Part>, refused: Vec<ledger::NodeName>) -> Result<Vec<Task>, QueryError> {

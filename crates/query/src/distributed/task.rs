@@ -1,10 +1,10 @@
 //! A node's side of a task: runs its parts side by side, and sends their rows or keeps them for an exchange.
 
-use super::fragment::Runnable;
 use super::shuffle::{Packed, Sizes, Writer};
-use super::{Cluster, TASKS_PER_THREAD, frames, shares::Part, spool::Spool};
+use super::{Cluster, TASKS_PER_THREAD, fragment::Runnable, frames, output_buffer::OutputBuffer, shares::Part};
+use crate::QueryError;
+use crate::tables::scan::Source;
 use crate::threads::{produce_on, run_on};
-use crate::{QueryError, tables::scan::Source};
 use admission::Account;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
@@ -119,16 +119,16 @@ impl Cluster {
         sender: Sender<Progress>,
     ) -> Result<(), QueryError> {
         let start = |(nth, part)| {
-            let (fragment, mut spool) = (fragment.clone(), Spool::new(self));
+            let (fragment, mut buffer) = (fragment.clone(), OutputBuffer::new(self));
             run_on(&self.node.workers, async move {
-                fragment.run(part, |batch| spool.push(frames::encode(&batch)?)).await?;
-                Ok((nth, spool))
+                fragment.run(part, |batch| buffer.push(frames::encode(&batch)?)).await?;
+                Ok((nth, buffer))
             })
         };
         let at_once = TASKS_PER_THREAD * self.node.threads;
         let mut ended = stream::iter(parts).enumerate().map(start).buffer_unordered(at_once);
-        while let Some((nth, spool)) = ended.try_next().await? {
-            let mut replies = spool.read_all().map_ok(Progress::Rows).chain(stream::iter([Ok(Progress::Done(nth))]));
+        while let Some((nth, buffer)) = ended.try_next().await? {
+            let mut replies = buffer.read_all().map_ok(Progress::Rows).chain(stream::iter([Ok(Progress::Done(nth))]));
             while let Some(reply) = replies.try_next().await? {
                 if sender.send(reply).await.is_err() {
                     return Ok(());

@@ -3,7 +3,7 @@
 //! DataFusion's own step drops new rows of a `UNION` that follow two with one hash. Its rounds also share their table of
 //! rows, from which a task that is left over from one round can take those of the next. Here each round has its own plan.
 
-use crate::fences::{Plan, afresh};
+use super::barriers::{Plan, afresh};
 use datafusion::arrow::array::{BooleanArray, RecordBatch};
 use datafusion::arrow::compute::filter_record_batch;
 use datafusion::common::Result;

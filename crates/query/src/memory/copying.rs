@@ -3,7 +3,6 @@
 //! A join, a window or `unnest` copies one value into many rows, and a failed allocation ends the process. So the most
 //! that such a step could build is reserved as its input arrives, before it sees that input.
 
-use super::values::{is_unbounded, longest};
 use crate::engine::BATCH_ROWS;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::common::Result;
@@ -11,6 +10,7 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, scalar_subquery::ScalarSubqueryExec, unnest::UnnestExec};
 use parking_lot::Mutex;
+use sql::exact::sizes::{is_unbounded, longest};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// How a step copies the rows of one of its inputs.

@@ -3,7 +3,6 @@
 mod copying;
 mod spill_folder;
 pub(crate) mod spilling;
-pub(crate) mod values;
 pub(crate) mod waits;
 
 pub(crate) use copying::{Copying, Seen};

@@ -78,7 +78,7 @@ impl Answer {
 
 /// Whether Parquet has the type as it is.
 fn is_kept(data_type: &DataType) -> bool {
-    *data_type == crate::exact::WHOLE
+    *data_type == sql::exact::WHOLE
         || matches!(
             type_name(data_type),
             "bigint" | "double precision" | "boolean" | "timestamptz" | "timestamp" | "date"

@@ -2,10 +2,12 @@
 //! so is what is made of integers alone and fits in 64 bits.
 
 use super::{Answer, text, type_name};
-use crate::{QueryError, exact::WHOLE, threads::run_on};
+use crate::QueryError;
+use crate::threads::run_on;
 use datafusion::arrow::array::{Array, ArrayRef, ListArray, StringArray};
 use futures::TryStreamExt;
 use serde::Serialize;
+use sql::exact::WHOLE;
 use std::time::Duration;
 
 /// How often an answer that has no memory to grow in looks again, and how many times. Answers that are being sent free some.
@@ -32,7 +34,7 @@ impl Answer {
             while let Some(batch) = self.batches.try_next().await? {
                 let mut columns = batch.columns().iter().map(Cells::new).collect::<Result<Vec<_>, _>>()?;
                 for (cells, field) in columns.iter_mut().zip(self.columns.fields()) {
-                    cells.is_number = field.metadata().contains_key(crate::plan::numerics::JSON_NUMBER);
+                    cells.is_number = field.metadata().contains_key(sql::lower::numerics::JSON_NUMBER);
                 }
                 for row in 0..batch.num_rows() {
                     out.push(b'[');

@@ -5,11 +5,12 @@ mod json;
 
 pub use api::{Csv, csv_cell};
 
-use crate::exact::{convert::convert, is_ours, time::texts, zone::Zone};
 use crate::{QueryError, Stamp};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use futures::stream::BoxStream;
+use sql::exact::type_name;
+use sql::exact::{convert::convert, is_ours, time::texts, zone::Zone};
 
 /// Dropping it cancels the query. If the stream ends without an error, the answer is whole.
 pub struct Answer {
@@ -29,27 +30,7 @@ pub fn text(column: &ArrayRef) -> Result<StringArray, QueryError> {
         ours if is_ours(ours) => convert(column, &DataType::Utf8)?,
         DataType::Time64(_) | DataType::Duration(_) | DataType::Interval(_) => return texts(column, &Zone::default()),
         DataType::List(_) => return json::lists(column.as_list()),
-        _ => crate::exact::convert::strict_cast(column, &DataType::Utf8)?,
+        _ => sql::exact::convert::strict_cast(column, &DataType::Utf8)?,
     };
     Ok(text.as_string::<i32>().clone())
-}
-
-/// The name of a column's type, as PostgreSQL would give it, or else `address` or `hash`.
-pub fn type_name(data_type: &DataType) -> &'static str {
-    match data_type {
-        &crate::ADDRESS => "address",
-        &crate::HASH => "hash",
-        number if *number == crate::NUMERIC || number.is_decimal() => "numeric",
-        bytes if is_ours(bytes) => "bytea",
-        integer if integer.is_integer() => "bigint",
-        float if float.is_floating() => "double precision",
-        nested if nested.is_nested() => "json",
-        DataType::Boolean => "boolean",
-        DataType::Timestamp(_, Some(_)) => "timestamptz",
-        DataType::Timestamp(_, None) => "timestamp",
-        DataType::Date32 | DataType::Date64 => "date",
-        DataType::Time32(_) | DataType::Time64(_) => "time",
-        DataType::Duration(_) | DataType::Interval(_) => "interval",
-        _ => "text",
-    }
 }

@@ -1,9 +1,10 @@
 //! A table whose rows come from segments, cut off at the bound.
 
-use super::pieces::{Pieces, stored};
+use super::morsels::{Morsels, stored};
 use super::scan::{Reading, ScanExec, Source, sql_schema, with_leg};
 use super::selection;
-use crate::{QueryError, Snapshot, bound::blocks_through};
+use crate::bound::blocks_through;
+use crate::{QueryError, Snapshot};
 use async_trait::async_trait;
 use corvid::{Height, Span};
 use datafusion::arrow::datatypes::SchemaRef;
@@ -83,21 +84,23 @@ impl ChainTable {
         spans
     }
 
-    fn pieces(&self, spans: Spans) -> Result<Pieces, QueryError> {
+    fn morsels(&self, spans: Spans) -> Result<Morsels, QueryError> {
         if let [span] = spans.0[..]
-            && let Some(pieces) = Pieces::unlisted(&self.snapshot.view, span)
+            && let Some(morsels) = Morsels::unlisted(&self.snapshot.view, span)
         {
-            return Ok(pieces);
+            return Ok(morsels);
         }
-        let mut pieces = Vec::new();
+        let mut morsels = Vec::new();
         for span in spans.0 {
-            let first = pieces.len();
-            pieces.extend(stored(&self.snapshot.view, span));
-            if !self.is_unbounded() && pieces[first..].iter().map(|piece| piece.span.len()).sum::<u64>() != span.len() {
+            let first = morsels.len();
+            morsels.extend(stored(&self.snapshot.view, span));
+            if !self.is_unbounded()
+                && morsels[first..].iter().map(|morsel| morsel.span.len()).sum::<u64>() != span.len()
+            {
                 return Err(QueryError::Unavailable(format!("some of the blocks {span} are not stored")));
             }
         }
-        Ok(pieces.into_iter().collect())
+        Ok(morsels.into_iter().collect())
     }
 }
 
@@ -146,8 +149,8 @@ impl TableProvider for ChainTable {
             signed_end: self.snapshot.view.log.certified_end(),
         };
         let source = Source { store: self.snapshot.store.clone(), view: self.snapshot.view.clone() };
-        let pieces = self.pieces(spans)?;
-        let scan = ScanExec::new(source, reading, pieces, session.config().target_partitions())?;
+        let morsels = self.morsels(spans)?;
+        let scan = ScanExec::new(source, reading, morsels, session.config().target_partitions())?;
         Ok(Arc::new(scan.searched_by(&self.snapshot.holders).counted().await?))
     }
 }

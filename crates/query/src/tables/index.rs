@@ -1,24 +1,25 @@
 //! The functions that read the holdings index: balances, statements and movements, for the funds that a user may see.
 
 use super::registries::{batch, bytes, integers, lazy, schema, texts};
-use crate::exact::{self, ADDRESS, HASH, NUMERIC};
 use crate::threads::{each_on, forward, produce_on, run_on};
-use crate::{Ask, At, Bound, QueryError, Snapshot, error::invalid};
+use crate::{Ask, At, Bound, QueryError, Snapshot};
 use admission::{Account, Held};
-use async_trait::async_trait;
 use corvid::{Address, Height};
 use datafusion::arrow::array::{ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder};
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::catalog::{Session, TableFunctionArgs, TableFunctionImpl, TableProvider, streaming::StreamingTable};
+use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider, streaming::StreamingTable};
 use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{Expr, TableType};
-use datafusion::physical_plan::{ExecutionPlan, stream::RecordBatchStreamAdapter, streaming::PartitionStream};
+use datafusion::logical_expr::Expr;
+use datafusion::physical_plan::{stream::RecordBatchStreamAdapter, streaming::PartitionStream};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 use ledger::{Ownership, User};
+use sql::exact::{ADDRESS, HASH, NUMERIC};
+use sql::tables::{FUNCTIONS, Function, Kind};
+use sql::{error::invalid, exact};
 use std::fmt::{self, Write};
 use std::iter::repeat_n;
 use std::sync::Arc;
@@ -35,37 +36,6 @@ const LISTS_AT_ONCE: usize = 16;
 const MOVEMENT_LISTS_AT_ONCE: usize = 2;
 /// The pages of movements that are made at once for all of a statement's calls. The others wait.
 const MOVEMENT_PAGES_AT_ONCE: usize = PARTITIONS * MOVEMENT_LISTS_AT_ONCE;
-
-/// What the functions give, but for `holdings`. Its `block` may no more be limited past W than that of the chain's tables.
-#[derive(Debug)]
-pub(crate) struct IndexTable {
-    rows: StreamingTable,
-    /// Only then do its rows come in one order. Several lists are read at once.
-    pub is_one_list: bool,
-    /// Whether the call says where its rows end, so that later blocks cannot change them.
-    pub has_own_end: bool,
-}
-
-#[async_trait]
-impl TableProvider for IndexTable {
-    fn schema(&self) -> SchemaRef {
-        self.rows.schema()
-    }
-
-    fn table_type(&self) -> TableType {
-        TableType::View
-    }
-
-    async fn scan(
-        &self,
-        session: &dyn Session,
-        projection: Option<&[usize]>,
-        _: &[Expr],
-        limit: Option<usize>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        self.rows.scan(session, projection, &[], limit).await
-    }
-}
 
 /// Whose rows are wanted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -165,27 +135,6 @@ impl List {
 
 const WALLET_EVENTS: [(&str, DataType); 2] = [("undecoded_events", Int64), ("unexplained_events", Int64)];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Function {
-    Holdings,
-    FundBalances,
-    WalletBalances,
-    Statement,
-    Movements,
-}
-
-const FUNCTIONS: [(&str, Function); 5] = [
-    ("holdings", Function::Holdings),
-    ("fund_balances", Function::FundBalances),
-    ("wallet_balances", Function::WalletBalances),
-    ("statement", Function::Statement),
-    ("movements", Function::Movements),
-];
-
-pub fn is_index_function(name: &str) -> bool {
-    FUNCTIONS.iter().any(|&(own, _)| own == name)
-}
-
 /// The index as one user sees it in one snapshot.
 #[derive(Clone)]
 pub(crate) struct Index {
@@ -278,11 +227,8 @@ impl TableFunctionImpl for IndexFunction {
             let part = |nth| Arc::new(Partition { call: call.clone(), schema: schema(&fields), nth }) as _;
             let is_one_list = call.is_one_list();
             let partitions = (0..if is_one_list { 1 } else { PARTITIONS }).map(part).collect();
-            return Ok(Arc::new(IndexTable {
-                rows: StreamingTable::try_new(schema(&fields), partitions)?,
-                is_one_list,
-                has_own_end: call.has_own_end(),
-            }));
+            let kind = Kind::Index { is_one_list, has_own_end: call.has_own_end() };
+            return Ok(kind.table(StreamingTable::try_new(schema(&fields), partitions)?));
         }
         // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
         Ok(lazy(&fields, move || {

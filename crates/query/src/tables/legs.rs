@@ -9,7 +9,8 @@ use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::{
     Case, Expr, LogicalPlan, LogicalPlanBuilder, TableScan, TableScanBuilder, Union, ident, lit,
 };
-use std::{collections::BTreeSet, sync::Arc};
+use sql::tables::{Kind, Table};
+use std::collections::BTreeSet;
 
 const MAX_LEGS: usize = 8;
 
@@ -78,8 +79,14 @@ fn shared(union: &Union) -> Result<Option<LogicalPlan>> {
     let legs: Option<Vec<_>> = union.inputs.iter().map(|input| Leg::of(input)).collect();
     let Some(legs) = legs.filter(|legs| (2..=MAX_LEGS).contains(&legs.len())) else { return Ok(None) };
     let first = legs[0].scan;
-    let table_of =
-        |leg: &Leg<'_>| source_as_provider(&leg.scan.source).ok()?.downcast_ref::<ChainTable>()?.in_legs(legs.len());
+    let table_of = |leg: &Leg<'_>| {
+        source_as_provider(&leg.scan.source)
+            .ok()?
+            .downcast_ref::<Table>()?
+            .rows
+            .downcast_ref::<ChainTable>()?
+            .in_legs(legs.len())
+    };
     let is_alike = |leg: &Leg<'_>| {
         leg.scan.table_name == first.table_name && leg.scan.filters == first.filters && table_of(leg).is_some()
     };
@@ -87,7 +94,7 @@ fn shared(union: &Union) -> Result<Option<LogicalPlan>> {
     let stored = first.source.schema().fields().len();
     let columns = legs.iter().flat_map(|leg| leg.scan.projection.clone().unwrap_or_else(|| (0..stored).collect()));
     let columns = Vec::from_iter(BTreeSet::from_iter(columns.chain([stored])));
-    let (name, table) = (first.table_name.clone(), provider_as_source(Arc::new(table)));
+    let (name, table) = (first.table_name.clone(), provider_as_source(Kind::Chain.table(table)));
     let scan = TableScanBuilder::new(name, table).with_projection(Some(columns)).with_filters(first.filters.clone());
     let mut plan = LogicalPlanBuilder::table_scan(scan.build()?)?;
     let filter = by_leg(legs.iter().map(|leg| leg.filter.clone()).collect());

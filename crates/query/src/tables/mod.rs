@@ -1,17 +1,15 @@
 //! The tables that one user sees at one bound.
 
-pub(crate) mod calls;
 pub(crate) mod chain;
 pub(crate) mod count;
 pub(crate) mod holders;
 pub(crate) mod index;
 pub(crate) mod legs;
+mod morsels;
 pub(crate) mod order;
-mod pieces;
 pub(crate) mod registries;
 pub(crate) mod scan;
 mod selection;
-pub(crate) mod series;
 mod signatures;
 
 use crate::Snapshot;
@@ -21,6 +19,7 @@ use datafusion::catalog::{SchemaProvider, TableProvider};
 use datafusion::common::Result;
 use ledger::User;
 use parking_lot::Mutex;
+use sql::tables::Kind;
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 /// The schema `public`. A table is made when a query names it.
@@ -32,8 +31,9 @@ pub(crate) struct Tables {
 
 impl Tables {
     pub fn get(&self, name: &str) -> Option<Arc<dyn TableProvider>> {
-        let chain =
-            || Some(Arc::new(ChainTable::new(self.snapshot.clone(), self.snapshot.decoder.table(name)?.clone())) as _);
+        let chain = || {
+            Some(Kind::Chain.table(ChainTable::new(self.snapshot.clone(), self.snapshot.decoder.table(name)?.clone())))
+        };
         let extra = self.extra.lock().get(name).cloned();
         extra.or_else(|| registries::table(name, &self.snapshot, &self.user)).or_else(chain)
     }

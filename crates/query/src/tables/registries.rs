@@ -1,7 +1,6 @@
 //! The small tables that come from the ledger's state or with a request.
 
 use super::selection;
-use crate::exact::{ADDRESS, HASH, NUMERIC, convert::convert, convert::strict_cast};
 use crate::{QueryError, Snapshot};
 use async_trait::async_trait;
 use corvid::{Address, Height};
@@ -9,11 +8,13 @@ use datafusion::arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, S
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{MemTable, Session, TableProvider};
 use datafusion::common::{Result, tree_node::TreeNodeRecursion};
-use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{FutureExt, future::BoxFuture};
 use ledger::User;
+use sql::exact::convert::{convert, strict_cast};
+use sql::exact::{ADDRESS, HASH, NUMERIC};
+use sql::tables::Kind;
 use std::{fmt, sync::Arc};
 
 pub(crate) const NAMES: [&str; 3] = ["funds", "tokens", "gaps"];
@@ -25,7 +26,7 @@ const MAX_GAP_ROWS: usize = 5_000_000;
 type Columns = Result<Vec<ArrayRef>, QueryError>;
 
 /// A table whose rows are made only if a query reads it. They come in one order.
-pub(crate) struct Lazy {
+struct Lazy {
     schema: SchemaRef,
     /// It may leave out rows that do not pass the filters.
     columns: Box<Maker>,
@@ -40,7 +41,7 @@ pub(super) fn lazy<F>(
 where
     F: Future<Output = Columns> + Send + 'static,
 {
-    Arc::new(Lazy { schema: schema(fields), columns: Box::new(move |_| columns().boxed()) })
+    Kind::Registry.table(Lazy { schema: schema(fields), columns: Box::new(move |_| columns().boxed()) })
 }
 
 pub(super) fn schema(fields: &[(&str, DataType)]) -> SchemaRef {
@@ -111,8 +112,7 @@ pub(crate) fn reads_gaps(plan: &LogicalPlan) -> Result<bool> {
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::TableScan(scan) = node {
             // A recursive query may have that name too.
-            reads |=
-                scan.table_name.table() == "gaps" && source_as_provider(&scan.source).is_ok_and(|it| it.is::<Lazy>());
+            reads |= scan.table_name.table() == "gaps" && Kind::of(scan) == Some(Kind::Registry);
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
@@ -143,7 +143,7 @@ pub(crate) fn table(name: &str, snapshot: &Snapshot, user: &User) -> Option<Arc<
     };
     let (snapshot, user) = (snapshot.clone(), user.clone());
     let columns = move |filters: &[Expr]| std::future::ready(columns(&snapshot, &user, filters)).boxed();
-    Some(Arc::new(Lazy { schema: schema(fields), columns: Box::new(columns) }))
+    Some(Kind::Registry.table(Lazy { schema: schema(fields), columns: Box::new(columns) }))
 }
 
 fn funds(snapshot: &Snapshot, user: &User, filters: &[Expr]) -> Columns {

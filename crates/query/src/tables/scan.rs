@@ -1,8 +1,8 @@
-//! Reads pieces of segments as one table. Piece `n` goes to partition `n` modulo their number.
+//! Reads morsels of segments as one table. Morsel `n` goes to partition `n` modulo their number.
 
-use super::{holders::Holders, legs::leg_column, pieces::Pieces, signatures};
-use crate::exact::{convert::strict_cast, time::instant_type};
-use crate::{QueryError, error::invalid, threads::run_on};
+use super::{holders::Holders, legs::leg_column, morsels::Morsels, signatures};
+use crate::QueryError;
+use crate::threads::run_on;
 use corvid::{B256, Height, Millis, Span};
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
@@ -20,26 +20,28 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream, stream::
 use ledger::{DecoderVersion, Segment, View};
 use segment::{AnyOf, Decoder, Kind, Reader, Table};
 use serde::{Deserialize, Serialize};
+use sql::error::invalid;
+use sql::exact::{convert::strict_cast, time::instant_type};
 use std::{fmt, sync::Arc};
 use store::Store;
 use tokio::{runtime::Handle, sync::OnceCell};
 
 /// The last column of every table that has no time of its own. It is read from the records.
 pub(crate) const BLOCK_TIME: &str = "block_time";
-/// What opening a piece costs, in rows read.
-const PIECE_COST: u64 = 2000;
+/// What opening a morsel costs, in rows read.
+const MORSEL_COST: u64 = 2000;
 /// A guess, for ordering joins, at how many rows there are for each that passes a filter on addresses.
 const ROWS_PER_MATCH: u64 = 1000;
 
-/// A piece of no more events is a page or a few, as the locator names them. Waiting for it takes longer than reading it.
+/// A morsel of no more events is a page or a few, as the locator names them. Waiting for it takes longer than reading it.
 const SHORT_EVENTS: u64 = 16_384;
-/// The short pieces of a search that are read at once.
+/// The short morsels of a search that are read at once.
 const SHORT_AT_ONCE: usize = 16;
 /// The same if their holders search them, and send only rows.
 const HELD_AT_ONCE: usize = 128;
-/// The most addresses or hashes that are sent with each such piece.
+/// The most addresses or hashes that are sent with each such morsel.
 const MAX_VALUES_SENT: usize = 256;
-/// What such a piece costs, in rows read.
+/// What such a morsel costs, in rows read.
 const HELD_COST: u64 = 500;
 /// How many times cheaper it is to rule a row out by its address than to build it.
 const SEARCH_SAVING: u64 = 8;
@@ -74,13 +76,13 @@ pub(crate) struct Source {
 
 /// Some of the blocks of a segment.
 #[derive(Clone)]
-pub(crate) struct Piece {
+pub(crate) struct Morsel {
     pub segment: Arc<Segment>,
     pub span: Span,
 }
 
-impl Piece {
-    /// The piece that another node means. The hash of its segment's last block vouches for all before it, so any view
+impl Morsel {
+    /// The morsel that another node means. The hash of its segment's last block vouches for all before it, so any view
     /// will do that has the same, confirmed or not.
     pub fn listed(view: &View, span: Span, last_hash: B256) -> Result<Self, QueryError> {
         match view.log.segment_at(span.start) {
@@ -100,7 +102,7 @@ impl Piece {
 
     /// About how much it takes to read, in rows.
     pub fn work(&self) -> u64 {
-        PIECE_COST + self.estimated_events()
+        MORSEL_COST + self.estimated_events()
     }
 
     fn is_short(&self) -> bool {
@@ -118,7 +120,7 @@ pub(crate) enum Order {
     Reversed,
 }
 
-/// What to read from each piece.
+/// What to read from each morsel.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Reading {
     pub decoder: DecoderVersion,
@@ -141,7 +143,7 @@ pub(crate) struct Reading {
 pub(crate) struct ScanExec {
     pub source: Source,
     pub reading: Arc<Reading>,
-    pub pieces: Pieces,
+    pub morsels: Morsels,
     decoder: Arc<Decoder>,
     table: Arc<Table>,
     /// Of the reading's columns.
@@ -152,8 +154,8 @@ pub(crate) struct ScanExec {
 }
 
 impl ScanExec {
-    pub fn new(source: Source, reading: Reading, pieces: Pieces, partitions: usize) -> Result<Self> {
-        let decoder = Decoder::of(&source.view.decoders, reading.decoder).map_err(QueryError::from)?;
+    pub fn new(source: Source, reading: Reading, morsels: Morsels, partitions: usize) -> Result<Self> {
+        let decoder = Decoder::of(&source.view.decoders, reading.decoder).map_err(QueryError::unavailable)?;
         let Some(table) = decoder.table(&reading.table).cloned() else {
             return invalid!("there is no table {}", reading.table);
         };
@@ -168,12 +170,12 @@ impl ScanExec {
         let partitions = if reading.wanted.is_some() && !reading.any_of.is_empty() { 1 } else { partitions };
         let properties = Arc::new(PlanProperties::new(
             EquivalenceProperties::new_with_orderings(schema, ordering),
-            Partitioning::UnknownPartitioning(partitions.min(pieces.size.pieces as usize).max(1)),
+            Partitioning::UnknownPartitioning(partitions.min(morsels.size.morsels as usize).max(1)),
             EmissionType::Incremental,
             Boundedness::Bounded,
         ));
         let (reading, rows) = (Arc::new(reading), Precision::Absent);
-        let mut scan = Self { source, reading, pieces, decoder, table, read_schema, holders: None, properties, rows };
+        let mut scan = Self { source, reading, morsels, decoder, table, read_schema, holders: None, properties, rows };
         let per_match = if scan.reading.any_of.is_empty() { 1 } else { ROWS_PER_MATCH };
         scan.rows = Precision::Inexact((scan.rows_read() / per_match) as usize * scan.reading.legs + 1);
         Ok(scan)
@@ -182,11 +184,11 @@ impl ScanExec {
     pub fn ordered(&self, order: Order, wanted: Option<usize>) -> Result<Self> {
         let reading = Reading { order: Some(order), wanted, ..Reading::clone(&self.reading) };
         let partitions = self.properties.partitioning.partition_count();
-        let scan = Self::new(self.source.clone(), reading, self.pieces.clone(), partitions)?;
+        let scan = Self::new(self.source.clone(), reading, self.morsels.clone(), partitions)?;
         Ok(Self { holders: self.holders.clone(), ..scan })
     }
 
-    /// Leaves the short pieces of a search to the nodes that have them.
+    /// Leaves the short morsels of a search to the nodes that have them.
     pub(super) fn searched_by(self, holders: &Arc<Holders>) -> Self {
         let values = self.reading.any_of.iter().map(|(_, values)| values.len()).sum();
         Self { holders: (1..=MAX_VALUES_SENT).contains(&values).then(|| holders.clone()), ..self }
@@ -195,24 +197,24 @@ impl ScanExec {
     /// For `count(*)`: takes the rows of whole segments from the ledger, which checked them, and counts the rest.
     pub async fn counted(mut self) -> Result<Self> {
         /// The two ends of one span.
-        const MAX_PIECES_COUNTED: usize = 2;
-        let listed = |piece: &Piece| {
-            let summary = (piece.span == piece.segment.span()).then_some(&piece.segment.summary);
+        const MAX_MORSELS_COUNTED: usize = 2;
+        let listed = |morsel: &Morsel| {
+            let summary = (morsel.span == morsel.segment.span()).then_some(&morsel.segment.summary);
             match self.table.name.as_str() {
-                "blocks" => Some(piece.span.len()),
+                "blocks" => Some(morsel.span.len()),
                 "events" => Some(summary?.stored_events),
                 "undecoded" => {
-                    summary.and(piece.segment.decodings.get(&self.reading.decoder)).map(|d| d.no_abi + d.failed)
+                    summary.and(morsel.segment.decodings.get(&self.reading.decoder)).map(|d| d.no_abi + d.failed)
                 }
                 _ => None,
             }
         };
-        let unlisted = || self.pieces.iter().filter(|piece| listed(piece).is_none());
+        let unlisted = || self.morsels.iter().filter(|morsel| listed(morsel).is_none());
         if self.schema().fields().is_empty()
             && self.reading.any_of.is_empty()
-            && unlisted().count() <= MAX_PIECES_COUNTED
+            && unlisted().count() <= MAX_MORSELS_COUNTED
         {
-            let rows = self.pieces.iter().filter_map(listed).sum::<u64>() as usize;
+            let rows = self.morsels.iter().filter_map(listed).sum::<u64>() as usize;
             let batches = self.read_all(unlisted().cloned().collect());
             self.rows =
                 Precision::Exact(batches.try_fold(rows, async |rows, batch| Ok(rows + batch.num_rows())).await?);
@@ -221,58 +223,58 @@ impl ScanExec {
     }
 
     fn rows_read(&self) -> u64 {
-        if self.table.name == "blocks" { self.pieces.size.blocks } else { self.pieces.size.events }
+        if self.table.name == "blocks" { self.morsels.size.blocks } else { self.morsels.size.events }
     }
 
     /// About how much it takes to run, in rows read.
     fn work(&self) -> u64 {
         if self.reading.any_of.is_empty() {
-            let all = self.rows_read() + PIECE_COST * self.pieces.size.pieces;
+            let all = self.rows_read() + MORSEL_COST * self.morsels.size.morsels;
             return self.reading.wanted.map_or(all, |wanted| all.min(wanted as u64));
         }
-        let (short, long): (Vec<&Piece>, _) = self.pieces.iter().partition(|piece| piece.is_short());
+        let (short, long): (Vec<&Morsel>, _) = self.morsels.iter().partition(|morsel| morsel.is_short());
         // Most located pages have a row that passes.
         let short = short.into_iter().take(self.reading.wanted.unwrap_or(usize::MAX));
-        let searched = short.map(|piece| match self.holders {
+        let searched = short.map(|morsel| match self.holders {
             Some(_) => HELD_COST,
-            None => PIECE_COST + piece.estimated_events() / SEARCH_SAVING,
+            None => MORSEL_COST + morsel.estimated_events() / SEARCH_SAVING,
         });
-        searched.chain(long.into_iter().map(Piece::work)).sum()
+        searched.chain(long.into_iter().map(Morsel::work)).sum()
     }
 
-    /// The pieces of one partition, in the order in which they are read.
-    pub fn pieces_of(&self, partition: usize) -> Vec<Piece> {
-        let mine = self.pieces.iter().skip(partition).step_by(self.properties.partitioning.partition_count()).cloned();
+    /// The morsels of one partition, in the order in which they are read.
+    pub fn morsels_of(&self, partition: usize) -> Vec<Morsel> {
+        let mine = self.morsels.iter().skip(partition).step_by(self.properties.partitioning.partition_count()).cloned();
         let is_reversed = self.reading.order == Some(Order::Reversed);
-        let mut mine: Vec<Piece> = if is_reversed { mine.rev().collect() } else { mine.collect() };
-        let is_split = |first: &&Piece| is_reversed && self.reading.wanted.is_some() && !self.is_read_ahead(first);
+        let mut mine: Vec<Morsel> = if is_reversed { mine.rev().collect() } else { mine.collect() };
+        let is_split = |first: &&Morsel| is_reversed && self.reading.wanted.is_some() && !self.is_read_ahead(first);
         if let Some(first) = mine.first().filter(is_split).cloned() {
             mine.splice(..1, first.short_end_first());
         }
         mine
     }
 
-    fn is_read_ahead(&self, piece: &Piece) -> bool {
-        !self.reading.any_of.is_empty() && piece.is_short()
+    fn is_read_ahead(&self, morsel: &Morsel) -> bool {
+        !self.reading.any_of.is_empty() && morsel.is_short()
     }
 
-    fn read_all(&self, pieces: Vec<Piece>) -> Batches {
+    fn read_all(&self, morsels: Vec<Morsel>) -> Batches {
         let scan = Arc::new(self.clone());
-        let start = move |piece: Piece| {
+        let start = move |morsel: Morsel| {
             let whole = match scan.holders.clone() {
-                _ if !scan.is_read_ahead(&piece) => return std::future::ready(Ok(scan.clone().read(piece))).boxed(),
-                Some(holders) => holders.search(scan.clone(), piece).boxed(),
-                None => scan.clone().read(piece).try_collect().boxed(),
+                _ if !scan.is_read_ahead(&morsel) => return std::future::ready(Ok(scan.clone().read(morsel))).boxed(),
+                Some(holders) => holders.search(scan.clone(), morsel).boxed(),
+                None => scan.clone().read(morsel).try_collect().boxed(),
             };
             let whole = run_on(&Handle::current(), whole);
             whole.map(|whole| Ok::<_, QueryError>(stream::iter(whole?).map(Ok).boxed())).boxed()
         };
         let most = if self.holders.is_some() { HELD_AT_ONCE } else { SHORT_AT_ONCE };
         let at_once = self.reading.wanted.unwrap_or(most).clamp(SHORT_AT_ONCE, most);
-        stream::iter(pieces).map(start).buffered(at_once).try_flatten().boxed()
+        stream::iter(morsels).map(start).buffered(at_once).try_flatten().boxed()
     }
 
-    pub(super) fn read(self: Arc<Self>, piece: Piece) -> Batches {
+    pub(super) fn read(self: Arc<Self>, morsel: Morsel) -> Batches {
         let Source { store, view } = self.source.clone();
         let stored = self.table.columns.len();
         // The block's time is looked up by the block's number, which is column 0.
@@ -286,15 +288,15 @@ impl ScanExec {
         let (decoder, table) = (self.decoder.clone(), self.table.clone());
         let is_reversed = self.reading.order == Some(Order::Reversed);
         let is_limited = self.reading.wanted.is_some() && !is_reversed;
-        let scan = Arc::new(segment::Scan { decoder, table, projection, span: piece.span, filters, is_limited });
-        let (found, this) = (segment::scan(store, view, piece.segment.clone(), scan.clone()), self);
-        // Most pieces have no row that passes a filter, so times wait for the first.
-        let read = Arc::new((this, piece, scan, OnceCell::new()));
-        let batches = found.err_into().and_then(move |batch| {
+        let scan = Arc::new(segment::Scan { decoder, table, projection, span: morsel.span, filters, is_limited });
+        let (found, this) = (segment::scan(store, view, morsel.segment.clone(), scan.clone()), self);
+        // Most morsels have no row that passes a filter, so times wait for the first.
+        let read = Arc::new((this, morsel, scan, OnceCell::new()));
+        let batches = found.map_err(QueryError::unavailable).and_then(move |batch| {
             let read = read.clone();
             async move {
-                let (this, piece, scan, times) = &*read;
-                this.to_sql(&batch, piece, scan, times.get_or_try_init(|| this.times(piece)).await?)
+                let (this, morsel, scan, times) = &*read;
+                this.to_sql(&batch, morsel, scan, times.get_or_try_init(|| this.times(morsel)).await?)
             }
         });
         if !is_reversed {
@@ -308,12 +310,15 @@ impl ScanExec {
         reversed.try_flatten_stream().boxed()
     }
 
-    /// The time of each of a piece's blocks, if a column needs them.
-    async fn times(&self, piece: &Piece) -> Result<Vec<Millis>, QueryError> {
+    /// The time of each of a morsel's blocks, if a column needs them.
+    async fn times(&self, morsel: &Morsel) -> Result<Vec<Millis>, QueryError> {
         if !self.reading.columns.contains(&self.table.columns.len()) {
             return Ok(Vec::new());
         }
-        Ok(Reader::new(&*self.source.store, &self.source.view, &piece.segment).times(piece.span).await?)
+        Reader::new(&*self.source.store, &self.source.view, &morsel.segment)
+            .times(morsel.span)
+            .await
+            .map_err(QueryError::unavailable)
     }
 
     fn is_signature(&self, column: usize) -> bool {
@@ -325,7 +330,7 @@ impl ScanExec {
     fn to_sql(
         &self,
         batch: &RecordBatch,
-        piece: &Piece,
+        morsel: &Morsel,
         scan: &segment::Scan,
         times: &[Millis],
     ) -> Result<RecordBatch, QueryError> {
@@ -340,7 +345,7 @@ impl ScanExec {
                 Kind::Time => strict_cast(values, &instant_type()),
                 _ if self.is_signature(nth) => {
                     let (log, signed_end) = (&self.source.view.log, self.reading.signed_end);
-                    signatures::completed(values, batch.column(0), &piece.segment, log, signed_end)
+                    signatures::completed(values, batch.column(0), &morsel.segment, log, signed_end)
                 }
                 _ => Ok(values.clone()),
             }
@@ -373,9 +378,9 @@ pub(crate) fn work(plan: &Arc<dyn ExecutionPlan>) -> u64 {
 
 impl fmt::Debug for ScanExec {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let blocks = self.pieces.size.blocks;
+        let blocks = self.morsels.size.blocks;
         let Reading { table, any_of, order, legs, .. } = &*self.reading;
-        write!(f, "ScanExec: {table}, segments={}, blocks={blocks}, filters={}", self.pieces.len(), any_of.len())?;
+        write!(f, "ScanExec: {table}, segments={}, blocks={blocks}, filters={}", self.morsels.len(), any_of.len())?;
         if *legs > 1 {
             write!(f, ", legs={legs}")?;
         }
@@ -422,7 +427,7 @@ impl ExecutionPlan for ScanExec {
     leaf_plan!("ScanExec");
 
     fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = self.in_legs(self.read_all(self.pieces_of(partition)));
+        let batches = self.in_legs(self.read_all(self.morsels_of(partition)));
         let batches = RecordBatchStreamAdapter::new(self.schema(), batches.err_into());
         let unreported = BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), partition);
         Ok(Box::pin(LimitStream::new(Box::pin(batches), 0, self.reading.wanted, unreported)))

@@ -1,6 +1,5 @@
 //! What a query's filters say about the blocks and values to read.
 
-use crate::exact::{function::Exact, time::Clock, zone::Zone};
 use corvid::{B256, Height, Span};
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
@@ -9,6 +8,7 @@ use datafusion::logical_expr::{Expr, Operator};
 use jiff::{Timestamp, tz::Offset};
 use locator::Spans;
 use segment::{AnyOf, Kind, Table};
+use sql::exact::{function::Exact, time::Clock, zone::Zone};
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
 

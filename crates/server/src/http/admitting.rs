@@ -198,7 +198,7 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     };
     let revoked = async {
         match user.filter(|_| is_question) {
-            Some(user) => admission::revocation(&*node.ledger, &user).await,
+            Some(user) => user.revocation(&*node.ledger).await,
             None => std::future::pending().await,
         }
     };
@@ -238,7 +238,7 @@ type Polled = Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>>;
 
 impl Reply {
     fn poll_part(&mut self, context: &mut Context<'_>) -> Polled {
-        if self.revocable.as_ref().is_some_and(|(node, user)| !admission::is_current(&node.ledger.view(), user)) {
+        if self.revocable.as_ref().is_some_and(|(node, user)| !node.ledger.view().access.is_current(user)) {
             return Poll::Ready(Some(Err(axum::Error::new(REVOKED))));
         }
         if self.rest.is_empty() {

@@ -1,10 +1,9 @@
 //! Relations, and their joins.
 
+use super::names::{normalized, table_alias};
 use super::scope::{Column, Scope, full_path, position};
-use super::{Binder, Outputs, Result, path_of};
+use super::{Binder, Outputs, Result, path_of, using};
 use crate::error::invalid;
-use crate::plan::names::{normalized, table_alias};
-use crate::plan::using;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::logical_expr::{JoinType, placeholder};
 use datafusion::sql::sqlparser::ast::{

@@ -1,6 +1,6 @@
 //! The name by which PostgreSQL's rules let a statement refer to a result that has no alias.
 
-use crate::plan::names::{name_of, normalized};
+use super::names::{name_of, normalized};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, DataType, Expr, SelectItem, SetExpr, TimezoneInfo, TrimWhereField,
 };

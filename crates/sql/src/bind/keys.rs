@@ -1,9 +1,8 @@
 //! What the keys of `ORDER BY`, `DISTINCT ON` and `GROUP BY` stand for. A number means a result, and so may a bare name.
 
-use super::select::Item;
-use super::{Binder, Result, scope};
-use crate::plan::names::{normalized, without_brackets};
-use crate::plan::spellings::as_planned;
+use super::names::{normalized, without_brackets};
+use super::{Binder, Result, scope, select::Item};
+use crate::desugar::spellings::as_planned;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator, Value};
 use std::collections::HashSet;

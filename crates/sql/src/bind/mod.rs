@@ -10,18 +10,21 @@
 mod from;
 mod implied;
 mod keys;
+pub mod names;
+pub mod parameters;
 mod query;
 mod scope;
 mod select;
+pub mod using;
 
-use super::names::{normalized, numbered};
-use super::walk::{Node, Step::*, Tree};
 use crate::QueryError;
+use crate::parse::walk::{Node, Step::*, Tree};
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, Expr, Function, Ident, ObjectName, Query, Statement, TableFactor, WindowType,
 };
+use names::{normalized, numbered};
 use query::Cte;
 use scope::{Column, Scope};
 use select::Item;
@@ -33,7 +36,7 @@ type Result<T> = std::result::Result<T, QueryError>;
 const TERM_BYTES: usize = 64;
 
 /// `statement` must be supported.
-pub(crate) async fn bind(statement: &mut Statement, state: &SessionState) -> Result<()> {
+pub async fn bind(statement: &mut Statement, state: &SessionState) -> Result<()> {
     let tables = tables_of(statement, state).await?;
     let mut binder = Binder {
         state,
@@ -189,7 +192,7 @@ impl Binder<'_> {
             self.terms += written.to_string().len() / TERM_BYTES;
             *window = WindowType::WindowSpec(written);
         }
-        super::expansion::check_terms(self.terms)
+        crate::parse::expansion::check_terms(self.terms)
     }
 
     fn value_of(&mut self, column: &Column) -> Result<Expr> {
@@ -200,7 +203,7 @@ impl Binder<'_> {
     fn count(&mut self, column: &Column) -> Result<()> {
         let bytes = column.name.len() + column.sources.iter().flatten().map(|name| name.value.len()).sum::<usize>();
         self.terms += column.sources.len() + bytes / TERM_BYTES;
-        super::expansion::check_terms(self.terms)
+        crate::parse::expansion::check_terms(self.terms)
     }
 }
 

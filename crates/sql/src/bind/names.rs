@@ -16,37 +16,37 @@ use std::{fmt::Display, sync::LazyLock};
 const SEPARATOR: char = '\u{1f}';
 
 /// The name that a client sees.
-pub(crate) fn shown(name: &str) -> &str {
+pub fn shown(name: &str) -> &str {
     name.split(SEPARATOR).next().unwrap_or(name)
 }
 
 /// A message or a plan, with each name as a client sees it.
-pub(crate) fn without_numbers(text: &str) -> String {
+pub fn without_numbers(text: &str) -> String {
     let mut parts = text.split(SEPARATOR);
     let after_number = |part| str::trim_start_matches(part, |letter: char| letter.is_ascii_digit() || letter == '_');
     parts.next().into_iter().chain(parts.map(after_number)).collect()
 }
 
 /// A name that a client sees as `name`. The number has digits, and from the binder an underscore.
-pub(super) fn numbered(name: &str, number: impl Display) -> Ident {
+pub(crate) fn numbered(name: &str, number: impl Display) -> Ident {
     Ident::with_quote('"', format!("{name}{SEPARATOR}{number}"))
 }
 
 /// The name of something that is added to a bound statement, and that hides no column.
-pub(super) fn hidden(name: &str, nth: usize) -> Ident {
+pub(crate) fn hidden(name: &str, nth: usize) -> Ident {
     numbered(name, nth)
 }
 
-pub(super) fn table_alias(name: Ident, columns: impl IntoIterator<Item = Ident>) -> TableAlias {
+pub(crate) fn table_alias(name: Ident, columns: impl IntoIterator<Item = Ident>) -> TableAlias {
     let columns = columns.into_iter().map(|name| TableAliasColumnDef { name, data_type: None }).collect();
     TableAlias { explicit: true, name, columns, at: None }
 }
 
 /// It is given the columns that the expression may name.
-pub(super) type Rewrite<'a> = dyn FnMut(planned::Expr, &DFSchema) -> Result<Transformed<planned::Expr>> + 'a;
+pub(crate) type Rewrite<'a> = dyn FnMut(planned::Expr, &DFSchema) -> Result<Transformed<planned::Expr>> + 'a;
 
 /// Rewrites each expression of a step. Results keep their names, by which the steps above find them.
-pub(super) fn rewrite_step(step: LogicalPlan, rewrite: &mut Rewrite) -> Result<Transformed<LogicalPlan>> {
+pub(crate) fn rewrite_step(step: LogicalPlan, rewrite: &mut Rewrite) -> Result<Transformed<LogicalPlan>> {
     let schema = match &step {
         LogicalPlan::TableScan(scan) => {
             DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
@@ -83,20 +83,20 @@ fn grouping_keys(expr: &mut planned::Expr) -> &mut [planned::Expr] {
 }
 
 /// A name for a computed column that no other expression has. DataFusion's own leaves out much of it.
-pub(super) fn own_name_of(expr: &planned::Expr) -> String {
+pub(crate) fn own_name_of(expr: &planned::Expr) -> String {
     numbered(&without_numbers(&expr.to_string()), BuildHasherDefault::<DefaultHasher>::new().hash_one(expr)).value
 }
 
 /// Puts a table function in a subquery, under a name with this number. DataFusion's plans leave out its arguments, so it
 /// would run only one of two subqueries that differ in nothing else.
-pub(super) fn number_function(relation: &mut TableFactor, nth: usize) {
+pub(crate) fn number_function(relation: &mut TableFactor, nth: usize) {
     let (TableFactor::Table { alias, .. } | TableFactor::Function { alias, .. }) = relation else { return };
     let alias = alias.replace(table_alias(hidden("rows", nth), []));
     *relation = TableFactor::Derived { lateral: false, subquery: all_of(Some(relation.clone())), alias, sample: None };
 }
 
 /// `SELECT * FROM relation`.
-pub(super) fn all_of(relation: Option<TableFactor>) -> Box<Query> {
+pub(crate) fn all_of(relation: Option<TableFactor>) -> Box<Query> {
     static OUTLINE: LazyLock<Box<Query>> = LazyLock::new(|| {
         let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql("select * from t");
         parser.and_then(|mut parser| parser.parse_query()).expect("the constant parses")
@@ -113,7 +113,7 @@ pub fn normalized(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
-pub(super) fn name_of(expr: &Expr) -> Option<String> {
+pub(crate) fn name_of(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Identifier(ident) => Some(normalized(ident)),
         Expr::CompoundIdentifier(path) => path.last().map(normalized),
@@ -133,11 +133,11 @@ pub(super) fn name_of(expr: &Expr) -> Option<String> {
     }
 }
 
-pub(super) fn without_brackets(expr: &Expr) -> &Expr {
+pub(crate) fn without_brackets(expr: &Expr) -> &Expr {
     if let Expr::Nested(inner) = expr { without_brackets(inner) } else { expr }
 }
 
-pub(crate) fn call(name: &str, args: Vec<Expr>) -> Expr {
+pub fn call(name: &str, args: Vec<Expr>) -> Expr {
     let args = args.into_iter().map(|arg| FunctionArg::Unnamed(arg.into())).collect();
     Expr::Function(Function {
         name: ObjectName::from(vec![Ident::new(name)]),
@@ -152,7 +152,7 @@ pub(crate) fn call(name: &str, args: Vec<Expr>) -> Expr {
 }
 
 /// Each argument of a call, or `None` for one that is a `*` or has a name.
-pub(super) fn arguments(call: &Function) -> impl Iterator<Item = Option<&Expr>> {
+pub(crate) fn arguments(call: &Function) -> impl Iterator<Item = Option<&Expr>> {
     let args = if let FunctionArguments::List(list) = &call.args { &list.args[..] } else { &[] };
     args.iter().map(|arg| if let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = arg { Some(value) } else { None })
 }

@@ -1,10 +1,9 @@
 //! Queries: their `WITH`, their set operations, and the clauses that follow those.
 
-use super::select::Item;
-use super::{Binder, Outputs, Result, from::rename, path_of, scope::Scope};
+use super::names::{normalized, table_alias};
+use super::{Binder, Outputs, Result, from::rename, path_of, scope::Scope, select::Item};
 use crate::error::invalid;
-use crate::plan::names::{normalized, table_alias};
-use crate::plan::walk::{Node, Step::*, Tree};
+use crate::parse::walk::{Node, Step::*, Tree};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, LimitClause, OrderByKind, Query, SetExpr, SetOperator, TableAlias, TableFactor, Value, With,
 };

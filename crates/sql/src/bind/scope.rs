@@ -1,10 +1,8 @@
 //! What names mean in one `SELECT`, or in one join's condition.
 
 use super::Result;
-use crate::plan::{
-    names::{call, normalized},
-    size::check_columns,
-};
+use super::names::{call, normalized};
+use crate::parse::size::check_columns;
 use crate::{CATALOG, Mistake, QueryError, SCHEMA, error::invalid};
 use datafusion::sql::sqlparser::ast::{Expr, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec};
 

@@ -1,10 +1,11 @@
 //! One `SELECT`, and its results.
 
+use super::implied::{self, UNNAMED};
+use super::names::{name_of, normalized, shown};
 use super::scope::{self, Column, Scope};
-use super::{Binder, Output, Outputs, Result, column_path, implied, implied::UNNAMED, path_of};
+use super::{Binder, Output, Outputs, Result, column_path, path_of};
 use crate::error::invalid;
-use crate::plan::names::{name_of, normalized, shown};
-use crate::plan::size::check_columns;
+use crate::parse::size::check_columns;
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, NamedWindowDefinition, NamedWindowExpr, OrderByExpr, Select, SelectItem,
     SelectItemQualifiedWildcardKind::ObjectName,

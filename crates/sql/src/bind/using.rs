@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value};
 const SHARED: &str = "is shared with";
 
 /// What `ON` says for a join that shares these columns of its left and right sides.
-pub(super) fn condition(keys: &[(Expr, Expr)]) -> Expr {
+pub(crate) fn condition(keys: &[(Expr, Expr)]) -> Expr {
     let binary = |left, op, right| Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
     match keys {
         [] => Expr::value(Value::Boolean(true)),
@@ -23,7 +23,7 @@ pub(super) fn condition(keys: &[(Expr, Expr)]) -> Expr {
 }
 
 #[derive(Debug)]
-pub(crate) struct SharedColumns;
+pub struct SharedColumns;
 
 impl ExprPlanner for SharedColumns {
     fn plan_binary_op(&self, expr: RawBinaryExpr, _: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
@@ -37,7 +37,7 @@ impl ExprPlanner for SharedColumns {
 }
 
 /// Makes keys of the columns that each join shares. Until the optimiser runs, only set operations have other keys.
-pub(crate) fn with_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn with_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     let is_shared = |part: &planned::Expr| Ok(matches!(part, planned::Expr::Alias(alias) if alias.name == SHARED));
     let keyed = |step| match step {
         LogicalPlan::Join(mut join) if join.filter.as_ref().map_or(Ok(false), |it| it.exists(is_shared))? => {

@@ -1,11 +1,11 @@
 //! Conditions that DataFusion cannot read, or that its parser misreads, rewritten as ones that it can.
 
-use super::size::MAX_DEPTH;
+use crate::parse::size::MAX_DEPTH;
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{BinaryOperator as Op, Expr, Function, UnaryOperator, Value};
 
 /// The operands of `expr` have been rewritten already.
-pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
+pub(crate) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
     let is_logic = |op: &Op| matches!(op, Op::And | Op::Or);
     Ok(match expr {
         Expr::Function(ref call) if let Some(values) = row_of(call) => Expr::Tuple(values),
@@ -52,7 +52,7 @@ pub(super) fn rewrite(expr: Expr) -> Result<Expr, QueryError> {
 
 /// The values of `ROW(a, b)`, which is another way to write `(a, b)`.
 fn row_of(call: &Function) -> Option<Vec<Expr>> {
-    let values = || super::names::arguments(call).map(Option::<&Expr>::cloned).collect();
+    let values = || crate::bind::names::arguments(call).map(Option::<&Expr>::cloned).collect();
     call.name.to_string().eq_ignore_ascii_case("row").then(values)?
 }
 

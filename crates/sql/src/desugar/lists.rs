@@ -1,8 +1,9 @@
 //! Arrays as PostgreSQL writes and treats them.
 
-use super::syntax::{Param, cast, exact_number_info, literal};
-use super::walk::{Node, Step::Enter, Tree};
-use crate::{Mistake, NUMERIC, QueryError, error::invalid, exact::function::Exact};
+use super::{Param, cast, exact_number_info, literal};
+use crate::exact::function::Exact;
+use crate::parse::walk::{Node, Step::Enter, Tree};
+use crate::{Mistake, NUMERIC, QueryError, error::invalid};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, expr::ScalarFunction};
@@ -160,7 +161,7 @@ fn items_of(text: &str) -> Option<Vec<Option<String>>> {
 }
 
 /// In `list[n]` and `list[m:n]`, DataFusion counts a negative number from the end. PostgreSQL finds nothing there.
-pub(super) fn mend_subscripts(call: &mut ScalarFunction) {
+pub(crate) fn mend_subscripts(call: &mut ScalarFunction) {
     if let ("array_element" | "array_slice", [_, subscripts @ ..]) = (call.func.name(), &mut call.args[..]) {
         for nth in subscripts.iter_mut().take(2) {
             *nth = Exact::NotNegative.call(vec![std::mem::take(nth)]);
@@ -169,7 +170,7 @@ pub(super) fn mend_subscripts(call: &mut ScalarFunction) {
 }
 
 /// `ANY` and `ALL` are planned as a search for NULL in the list, which DataFusion cannot do among our numerics.
-pub(super) fn check_searched(expr: &Expr, schema: &DFSchema) -> Result<()> {
+pub(crate) fn check_searched(expr: &Expr, schema: &DFSchema) -> Result<()> {
     if let Expr::ScalarFunction(call) = expr
         && let ("array_position", [list, ..]) = (call.name(), &call.args[..])
         && matches!(list.get_type(schema)?, DataType::List(item) if *item.data_type() == NUMERIC)
@@ -183,7 +184,7 @@ pub(super) fn check_searched(expr: &Expr, schema: &DFSchema) -> Result<()> {
 }
 
 /// `x > ANY (list)` is planned as a comparison with the least item, which for text is not the least number or time.
-pub(super) fn check_list_end(left: &Expr, right: &Expr, schema: &DFSchema) -> Result<()> {
+pub(crate) fn check_list_end(left: &Expr, right: &Expr, schema: &DFSchema) -> Result<()> {
     let is_end =
         |side: &Expr| matches!(side, Expr::ScalarFunction(call) if ["array_min", "array_max"].contains(&call.name()));
     for (end, other) in [(left, right), (right, left)].into_iter().filter(|(end, _)| is_end(end)) {
@@ -196,7 +197,7 @@ pub(super) fn check_list_end(left: &Expr, right: &Expr, schema: &DFSchema) -> Re
 }
 
 /// A row would not be written as PostgreSQL's `(1,2)`.
-pub(super) fn check_results(plan: &LogicalPlan) -> Result<()> {
+pub(crate) fn check_results(plan: &LogicalPlan) -> Result<()> {
     if plan.schema().fields().iter().any(|result| matches!(result.data_type(), DataType::Struct(_))) {
         return invalid!(Unsupported: "a result cannot hold a row such as (a, b): select its values");
     }

@@ -1,7 +1,15 @@
 //! The rewrites that must come before DataFusion reads a statement.
 
-use super::walk::{Node, Step, Step::*, Tree};
-use super::{conditions, ctes, functions, keys, lists, lookups, names, refusals, twins, values};
+mod conditions;
+pub mod lists;
+pub(crate) mod refusals;
+pub(crate) mod spellings;
+pub(crate) mod twins;
+
+use crate::bind::names;
+use crate::lower::{ctes, functions, lookups, values};
+use crate::optimise::keys;
+use crate::parse::walk::{Node, Step, Step::*, Tree};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
     CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Interval, LimitClause, Query, Statement, TableFactor,
@@ -22,7 +30,7 @@ pub enum Param {
 }
 
 /// For a bound statement: fills in `params` if they are given, and keeps every literal exact.
-pub(crate) fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
+pub fn prepare(statement: &mut Statement, params: Option<&[Param]>) -> Result<(), QueryError> {
     lists::spell_out(statement, params.unwrap_or_default())?;
     let mut preparer = Preparer { params, numbers: HashMap::new() };
     statement.try_walk(|step| preparer.visit(step))?;
@@ -63,7 +71,7 @@ impl Preparer<'_> {
 }
 
 /// The operands of `expr` have been rewritten already.
-pub(super) fn rewrite(expr: &mut Expr, params: Option<&[Param]>) -> Result<(), QueryError> {
+pub(crate) fn rewrite(expr: &mut Expr, params: Option<&[Param]>) -> Result<(), QueryError> {
     rewritten(std::mem::replace(expr, Expr::value(Value::Null)), params).map(|rewritten| *expr = rewritten)
 }
 
@@ -129,7 +137,7 @@ fn takes_sign(expr: &Expr) -> bool {
     matches!(expr, Expr::Value(value) if !matches!(&value.value, Value::Number(digits, _) if digits.starts_with('-')))
 }
 
-pub(super) fn cast(expr: Expr, data_type: DataType) -> Expr {
+pub(crate) fn cast(expr: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, format: None }
 }
 
@@ -144,7 +152,7 @@ fn number(digits: String) -> Expr {
     }
 }
 
-pub(super) fn literal(param: &Param) -> Expr {
+pub(crate) fn literal(param: &Param) -> Expr {
     match param {
         Param::Null => Expr::value(Value::Null),
         Param::Bool(value) => Expr::value(Value::Boolean(*value)),

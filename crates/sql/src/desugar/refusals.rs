@@ -1,10 +1,9 @@
 //! Uses of supported constructs that DataFusion, or its parser, would misread.
 
 use super::spellings::{as_planned, spelling};
-use super::{syntax::Param, twins};
+use super::{Param, twins};
 use crate::error::{QueryError, invalid};
-use crate::exact::function::Exact;
-use crate::memory::values::MAX_CONSTANT_BYTES;
+use crate::exact::{function::Exact, sizes::MAX_CONSTANT_BYTES};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{
@@ -67,7 +66,7 @@ pub(super) fn check_filled_keys(select: &Select, params: Option<&[Param]>) -> Re
 }
 
 /// In grouping sets, PostgreSQL has one key where two differ only in a cast that changes nothing.
-pub(super) fn check_set_keys(step: &LogicalPlan, schema: &DFSchema) -> datafusion::common::Result<()> {
+pub(crate) fn check_set_keys(step: &LogicalPlan, schema: &DFSchema) -> datafusion::common::Result<()> {
     let LogicalPlan::Aggregate(Aggregate { group_expr, .. }) = step else { return Ok(()) };
     let [planned::Expr::GroupingSet(sets)] = &group_expr[..] else { return Ok(()) };
     let plain = |part: planned::Expr| {
@@ -92,7 +91,7 @@ pub(super) fn check_set_keys(step: &LogicalPlan, schema: &DFSchema) -> datafusio
 }
 
 /// In `select -x as x ... order by abs(x) + x`, the standard means the input's `x` and DataFusion the output's.
-pub(super) fn check_order(sort: &Sort) -> Result<(), QueryError> {
+pub(crate) fn check_order(sort: &Sort) -> Result<(), QueryError> {
     let mut below = &*sort.input;
     while let LogicalPlan::Distinct(Distinct::All(input)) = below {
         below = input;

@@ -1,9 +1,9 @@
 //! One way to write each expression, so that those which mean the same are equal.
 
-use super::functions::{MAKE_ARRAY, TIMEZONE};
-use super::names::{arguments, call, normalized, without_brackets};
-use super::syntax::{Param, cast, literal, rewrite};
-use super::walk::{Node, Step::Leave, Tree};
+use super::{Param, cast, literal, rewrite};
+use crate::bind::names::{arguments, call, normalized, without_brackets};
+use crate::lower::functions::{MAKE_ARRAY, TIMEZONE};
+use crate::parse::walk::{Node, Step::Leave, Tree};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{PGILikeMatch, PGLikeMatch, PGNotILikeMatch, PGNotLikeMatch};
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, BinaryOperator as Op, CastKind, DataType, DateTimeField, Expr, Function, Ident, ObjectName,
@@ -24,7 +24,7 @@ pub(super) fn spelling(expr: &Expr) -> Expr {
 }
 
 /// The same for bound expressions that we or PostgreSQL plan as one. PostgreSQL tells `+x` from `x`, and `varchar` from `text`.
-pub(super) fn as_planned(expr: &Expr, params: Option<&[Param]>) -> Expr {
+pub(crate) fn as_planned(expr: &Expr, params: Option<&[Param]>) -> Expr {
     // What cannot be rewritten is refused when the statement is.
     let rewritten = after_each(expr, |part| {
         shorten(part);

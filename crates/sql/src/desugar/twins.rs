@@ -4,12 +4,11 @@
 //! subqueries, so `time::date` has the name of `time`. Here each computed expression that such a name is made of gets a
 //! number, which changes no value. Equal expressions get the same number, however they are spelt.
 
-use super::functions::NUMBERED;
-use super::names::{call, name_of};
-use super::spellings::respell;
-use super::syntax::{Param, literal};
-use super::walk::{Node, Step, Step::*, Tree};
+use super::{Param, literal, spellings::respell};
+use crate::bind::names::{call, name_of};
 use crate::error::{QueryError, invalid};
+use crate::lower::functions::NUMBERED;
+use crate::parse::walk::{Node, Step, Step::*, Tree};
 use crate::supported::{Form, find};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr,
@@ -214,7 +213,7 @@ fn is_constant(expr: &mut Expr) -> bool {
 }
 
 /// What the keys of `GROUP BY` and `DISTINCT ON` stand for.
-pub(super) fn keys(select: &Select) -> Vec<&Expr> {
+pub(crate) fn keys(select: &Select) -> Vec<&Expr> {
     let aliased = select.projection.iter().map(|item| match item {
         SelectItem::ExprWithAlias { expr, alias } => Some((Some(alias), expr)),
         SelectItem::UnnamedExpr(expr) => Some((None, expr)),

@@ -20,7 +20,7 @@ const MAX_POWER_BITS: u64 = 8192;
 
 /// An operation on two numbers. Those that need one ignore the second, and the roundings take it as the places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Operation {
+pub enum Operation {
     Add,
     Subtract,
     Multiply,

@@ -19,7 +19,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 /// It takes a separator and whether to drop repeats. Then each key comes after whether it descends and has NULL first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Collecting {
+pub enum Collecting {
     Text,
     Array,
 }

@@ -13,7 +13,7 @@ use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type,
 use std::sync::Arc;
 
 /// Arrow's cast, but failing where its default gives NULL.
-pub(crate) fn strict_cast(array: &dyn Array, to: &DataType) -> Result<ArrayRef, QueryError> {
+pub fn strict_cast(array: &dyn Array, to: &DataType) -> Result<ArrayRef, QueryError> {
     Ok(cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() })?)
 }
 
@@ -25,7 +25,7 @@ pub(crate) fn is_possible(from: &DataType, to: &DataType) -> bool {
         || (is_text_or_hex(from) && (is_number(to) || is_text_or_hex(to)))
 }
 
-pub(crate) fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
+pub fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
     let from = array.data_type();
     if from == to {
         Ok(array.clone())
@@ -96,7 +96,7 @@ fn to_integers<T: ArrowPrimitiveType<Native: TryFrom<i128>>>(
 }
 
 /// A value of a `bigint` or a [`WHOLE`]. `None` is too large for either.
-pub(super) fn fitted<T: TryFrom<i128>>(value: Option<i128>) -> Result<T, QueryError> {
+pub(crate) fn fitted<T: TryFrom<i128>>(value: Option<i128>) -> Result<T, QueryError> {
     let value = value.filter(|value| value.unsigned_abs() < number::POWERS_OF_TEN[38] as u128);
     let room = if size_of::<T>() == size_of::<i64>() { "64 bits" } else { "38 digits" };
     let too_large = || invalid!(OutOfRange: "a number does not fit in {room}: cast it, or an operand, to NUMERIC");
@@ -120,7 +120,7 @@ fn to_text(array: &ArrayRef) -> Result<ArrayRef, QueryError> {
 }
 
 /// The text of numbers, with zeros up to `places`.
-pub(super) fn with_places(numbers: &ArrayRef, places: usize) -> Result<ArrayRef, QueryError> {
+pub(crate) fn with_places(numbers: &ArrayRef, places: usize) -> Result<ArrayRef, QueryError> {
     let padded = |text: &str| {
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
         format!("{whole}.{fraction:0<places$}")
@@ -150,7 +150,7 @@ fn to_bytes(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
             }
             (_, &super::ADDRESS) if from.is_string() => {
                 let text = String::from_utf8_lossy(written);
-                corvid::address::parse(&text[2..]).map_or_else(|cause| invalid!("'{text}' {cause}"), |_| Ok(bytes))
+                scalars::address::parse(&text[2..]).map_or_else(|cause| invalid!("'{text}' {cause}"), |_| Ok(bytes))
             }
             _ => Ok::<_, QueryError>(bytes),
         }

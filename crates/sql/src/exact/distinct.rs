@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, EmitTo, GroupsAccu
 use std::sync::Arc;
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-pub(crate) struct CountDistinct;
+pub struct CountDistinct;
 
 impl AggregateUDFImpl for CountDistinct {
     fn name(&self) -> &str {

@@ -15,12 +15,12 @@ pub(crate) fn finite(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
 }
 
 /// A half goes to the even neighbour.
-pub(crate) fn round(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
+pub fn round(values: &ArrayRef) -> Result<ArrayRef, QueryError> {
     each(values, |value| Ok(value.round_ties_even()))
 }
 
 /// Text as floats. Digits that are out of range fail, and zero and NaN lose their signs, by which Arrow would order them.
-pub(crate) fn read(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
+pub fn read(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef, QueryError> {
     let (floats, texts) = (strict_cast(texts, to)?, strict_cast(texts, &DataType::Utf8View)?);
     let is_lost = |(text, value): (&str, f64)| {
         let mut mantissa = text.chars().take_while(|it| !matches!(it, 'e' | 'E'));

@@ -2,14 +2,9 @@
 
 use super::arithmetic::{Operation, check_bits, check_untied};
 use super::convert::{convert, with_places};
-use super::float;
-use super::letters::Case;
 use super::pattern::{self, with_backslashes};
-use super::regex::Search;
-use super::runs::ByRuns;
-use super::time::Clock;
+use super::{float, letters::Case, regex::Search, runs::ByRuns, sizes::Size, time::Clock};
 use crate::error::invalid;
-use crate::memory::values::Size;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array, ListArray};
 use datafusion::arrow::compute::{is_null, nullif, take};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Int64Type};
@@ -25,7 +20,7 @@ use std::sync::{Arc, LazyLock};
 pub(crate) static AS_GIVEN: LazyLock<Signature> = LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Exact {
+pub enum Exact {
     Apply(Operation),
     Cast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
     Time(Clock),

@@ -1,8 +1,7 @@
 //! Intervals as PostgreSQL reads, writes and multiplies them. Arrow drops fractions, and reads no `01:30:00`.
 
-use super::convert::strict_cast;
 use super::time::{DAY_MICROS, INTERVAL};
-use super::{number, numbers};
+use super::{convert::strict_cast, number, numbers};
 use crate::{QueryError, error::invalid};
 use bigdecimal::{BigDecimal, ToPrimitive, num_bigint::BigInt};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray};
@@ -95,7 +94,7 @@ pub fn postgres_interval(Interval { months, days, nanoseconds }: Interval) -> St
 }
 
 /// Applies a multiplication or a division to each part.
-pub(super) fn scaled(interval: Interval, scale: impl Fn(f64) -> f64) -> Option<Interval> {
+pub(crate) fn scaled(interval: Interval, scale: impl Fn(f64) -> f64) -> Option<Interval> {
     of_parts([interval.months.into(), interval.days.into(), (interval.nanoseconds / 1000) as f64].map(scale))
 }
 
@@ -111,7 +110,7 @@ fn of_parts([months, days, micros]: [f64; 3]) -> Option<Interval> {
     Some(Interval::new(months, days, whole(micros)?.checked_mul(1000)?))
 }
 
-pub(super) fn read(text: &str) -> Result<Interval, QueryError> {
+pub(crate) fn read(text: &str) -> Result<Interval, QueryError> {
     let lower = text.trim().to_lowercase();
     let interval = match lower.strip_suffix(" ago") {
         Some(parts) => sum_of(parts).and_then(Interval::checked_neg),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 /// Each changes one character into one, whatever stands beside it. Rust's would make `SS` of `ß`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Case {
+pub enum Case {
     Lower,
     Upper,
     Initials,

@@ -1,23 +1,24 @@
 //! The types that DataFusion lacks, and the kernels that work on them: exact numbers, addresses and hashes.
 
 pub(crate) mod arithmetic;
-pub(crate) mod collecting;
-pub(crate) mod convert;
-pub(crate) mod distinct;
-pub(crate) mod float;
-pub(crate) mod function;
-pub(crate) mod interval;
+pub mod collecting;
+pub mod convert;
+pub mod distinct;
+pub mod float;
+pub mod function;
+pub mod interval;
 pub(crate) mod letters;
-pub(crate) mod number;
+pub mod number;
 mod pattern;
-pub(crate) mod picking;
+pub mod picking;
 pub(crate) mod regex;
 pub(crate) mod runs;
-pub(crate) mod spread;
-pub(crate) mod sum;
-pub(crate) mod time;
+pub mod sizes;
+pub mod spread;
+pub mod sum;
+pub mod time;
 pub(crate) mod written;
-pub(crate) mod zone;
+pub mod zone;
 
 use crate::QueryError;
 use datafusion::arrow::array::{ArrayRef, BooleanArray, LargeBinaryArray};
@@ -28,7 +29,7 @@ use std::sync::Arc;
 /// The Arrow type of an exact number. No other value has it.
 pub const NUMERIC: DataType = DataType::LargeBinary;
 /// A `numeric` that is made of integers alone, such as their sum. JSON has it as a number.
-pub(crate) const WHOLE: DataType = DataType::Decimal128(38, 0);
+pub const WHOLE: DataType = DataType::Decimal128(38, 0);
 pub const ADDRESS: DataType = DataType::FixedSizeBinary(20);
 pub const HASH: DataType = DataType::FixedSizeBinary(32);
 
@@ -37,12 +38,12 @@ pub(crate) fn is_whole(data_type: &DataType) -> bool {
 }
 
 /// Whether values of this type are written and shown as `0x` hex.
-pub(crate) fn is_hex(data_type: &DataType) -> bool {
+pub fn is_hex(data_type: &DataType) -> bool {
     matches!(data_type, DataType::FixedSizeBinary(_) | DataType::Binary | DataType::BinaryView)
 }
 
 /// Whether DataFusion would misread this type's bytes.
-pub(crate) fn is_ours(data_type: &DataType) -> bool {
+pub fn is_ours(data_type: &DataType) -> bool {
     *data_type == NUMERIC || is_hex(data_type)
 }
 
@@ -54,7 +55,7 @@ fn passing(values: &ArrayRef, filter: Option<&BooleanArray>) -> Result<ArrayRef,
 }
 
 /// Builds a column of numbers. `write` appends one row's bytes, or nothing for NULL.
-pub(crate) fn numbers(
+pub fn numbers(
     rows: usize,
     mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<(), QueryError>,
 ) -> Result<ArrayRef, QueryError> {
@@ -67,4 +68,24 @@ pub(crate) fn numbers(
     let nulls = NullBuffer::new(BooleanBuffer::collect_bool(rows, |row| offsets[row] < offsets[row + 1]));
     let nulls = Some(nulls).filter(|nulls| nulls.null_count() > 0);
     Ok(Arc::new(LargeBinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls)))
+}
+
+/// The name of a column's type, as PostgreSQL would give it, or else `address` or `hash`.
+pub fn type_name(data_type: &DataType) -> &'static str {
+    match data_type {
+        &ADDRESS => "address",
+        &HASH => "hash",
+        number if *number == NUMERIC || number.is_decimal() => "numeric",
+        bytes if is_ours(bytes) => "bytea",
+        integer if integer.is_integer() => "bigint",
+        float if float.is_floating() => "double precision",
+        nested if nested.is_nested() => "json",
+        DataType::Boolean => "boolean",
+        DataType::Timestamp(_, Some(_)) => "timestamptz",
+        DataType::Timestamp(_, None) => "timestamp",
+        DataType::Date32 | DataType::Date64 => "date",
+        DataType::Time32(_) | DataType::Time64(_) => "time",
+        DataType::Duration(_) | DataType::Interval(_) => "interval",
+        _ => "text",
+    }
 }

@@ -1,16 +1,16 @@
 //! The bytes of an exact number. Equal numbers have equal bytes, and bytes order as the numbers do, so DataFusion's
 //! own kernels compare, group, sort and join them.
 //!
-//! A number is its floor, as [`segment::whole`] writes it, and then its fraction: ASCII digits with no trailing zero.
+//! A number is its floor, as [`scalars::whole`] writes it, and then its fraction: ASCII digits with no trailing zero.
 
 use crate::{QueryError, error::invalid};
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero};
 use datafusion::arrow::array::LargeBinaryArray;
-use segment::whole::{ZERO, sign_byte};
+use scalars::whole::{ZERO, sign_byte};
 use std::io::Write;
 
-pub(crate) use segment::whole::{write_i128, write_whole};
+pub use scalars::whole::{write_i128, write_whole};
 
 /// What the first byte can count: about 305 digits, or the product of three `uint256` with room to spare.
 const MAX_FLOOR_BYTES: usize = 127;
@@ -151,7 +151,7 @@ pub(crate) fn write_decimal(value: &BigDecimal, out: &mut Vec<u8>) -> Result<(),
 }
 
 /// Reads digits with an optional sign, point and exponent.
-pub(crate) fn parse(text: &str) -> Result<BigDecimal, QueryError> {
+pub fn parse(text: &str) -> Result<BigDecimal, QueryError> {
     let is_plain = text.len() <= 2 * MAX_PLACES as usize && text.bytes().all(|c| b"0123456789+-.eE ".contains(&c));
     match is_plain.then(|| text.trim().parse::<BigDecimal>()) {
         Some(Ok(value)) if value.fractional_digit_count().unsigned_abs() <= MAX_PLACES as u64 => Ok(value),
@@ -197,7 +197,7 @@ mod tests {
             (0..5000).map(|_| I256::from_be_bytes::<32>(rng.random()).asr(rng.random_range(0..256))).collect();
         let encode = |(word, is_signed): (&I256, bool)| {
             let (mut quick, mut general) = (Vec::new(), Vec::new());
-            segment::whole::write_word(&word.to_be_bytes(), is_signed, &mut quick);
+            scalars::whole::write_word(&word.to_be_bytes(), is_signed, &mut quick);
             let text = if is_signed { word.to_string() } else { word.into_raw().to_string() };
             write_decimal(&parse(&text).unwrap(), &mut general).unwrap();
             assert_eq!(quick, general, "{text}");

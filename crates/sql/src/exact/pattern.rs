@@ -62,7 +62,7 @@ fn repeats_inner_group(source: &str) -> bool {
 
 /// `split_part`, of which an argument with one value has it for all `rows`. For a negative count DataFusion's looks for
 /// separators from the end, and finds others where they overlap.
-pub(crate) fn parts(args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
+pub fn parts(args: &[ArrayRef], rows: usize) -> Result<ArrayRef, QueryError> {
     let texts = [strict_cast(&args[0], &DataType::Utf8)?, strict_cast(&args[1], &DataType::Utf8)?];
     let counts = strict_cast(&args[2], &DataType::Int64)?;
     let part = |row: usize| {

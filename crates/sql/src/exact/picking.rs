@@ -15,7 +15,7 @@ use datafusion::physical_expr::expressions::Literal;
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Picking {
+pub enum Picking {
     Percentile,
     Interpolated,
     Mode,

@@ -3,8 +3,8 @@
 //! Rust's give other meanings to some escapes and to marks within brackets, and take the first alternative that matches
 //! where PostgreSQL takes the longest.
 
-use super::convert::strict_cast;
-use crate::{QueryError, error::invalid, memory::values::MAX_BATCH_BYTES};
+use super::{convert::strict_cast, sizes::MAX_BATCH_BYTES};
+use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListBuilder};
 use datafusion::arrow::array::{StringArray, StringBuilder};
 use datafusion::arrow::datatypes::DataType;
@@ -17,7 +17,7 @@ const MAX_GROUPS: usize = 64;
 
 /// Each takes a text, a pattern and flags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Search {
+pub enum Search {
     Like,
     Groups,
     /// The first group, or the match if the pattern has none.

@@ -1,6 +1,7 @@
 //! The limits on the text and lists that functions may build.
 
-use crate::{QueryError, exact::convert::strict_cast};
+use super::convert::strict_cast;
+use crate::QueryError;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::arrow::{compute::max, error::ArrowError};
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// No memory pool counts what a function builds, and it builds that for a whole batch of rows at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Size {
+pub enum Size {
     /// The length that `lpad` and `rpad` fill to.
     Padding,
     /// Text that is put in at each match.
@@ -52,12 +53,12 @@ impl Size {
 }
 
 /// Whether values of this type can have any size. A number has at most about a kilobyte.
-pub(crate) fn is_unbounded(data_type: &DataType) -> bool {
+pub fn is_unbounded(data_type: &DataType) -> bool {
     data_type.is_string() || data_type.is_nested() || matches!(data_type, DataType::Binary | DataType::BinaryView)
 }
 
 /// About the bytes of the longest value, in a column whose values differ in size.
-pub(crate) fn longest(values: &ArrayRef) -> Result<usize, ArrowError> {
+pub fn longest(values: &ArrayRef) -> Result<usize, ArrowError> {
     Ok(match values.data_type() {
         DataType::List(_) => {
             let lists = values.as_list::<i32>();

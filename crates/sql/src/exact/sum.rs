@@ -1,11 +1,9 @@
 //! `sum` and `avg` that never wrap or round: plain, grouped, distinct and over windows.
 
-use super::arithmetic::divide;
 use super::convert::{convert, strict_cast};
-use super::function::AS_GIVEN;
 use super::number::{self, Number};
-use super::spread::Spread;
-use super::{NUMERIC, WHOLE, interval, is_whole, numbers, passing, time::INTERVAL};
+use super::{NUMERIC, WHOLE, arithmetic::divide, function::AS_GIVEN, interval, is_whole, numbers, passing};
+use super::{spread::Spread, time::INTERVAL};
 use crate::{QueryError, error::invalid};
 use alloy_primitives::Uint;
 use bigdecimal::{BigDecimal, num_bigint::BigInt};
@@ -28,7 +26,7 @@ type Wide = Uint<320, 5>;
 const PLACES: usize = 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-pub(crate) enum Summing {
+pub enum Summing {
     Sum,
     /// The sum of what PostgreSQL holds in 32 bits, which is a `bigint`.
     SumOfInt4,

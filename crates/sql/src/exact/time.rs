@@ -1,7 +1,9 @@
 //! Times and intervals as PostgreSQL treats them.
 
+use super::convert::strict_cast;
 use super::interval::{intervals, postgres_interval, scaled};
-use super::{convert::strict_cast, written::EPOCH, written::Written, zone::Zone, zone::instant_of};
+use super::written::{EPOCH, Written};
+use super::zone::{Zone, instant_of};
 use crate::{Mistake, QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringArray};
 use datafusion::arrow::compute::{kernels::cmp::eq, max, min, nullif, try_binary};
@@ -23,12 +25,12 @@ pub(crate) const WALL_TIME: DataType = DataType::Timestamp(TimeUnit::Microsecond
 pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 /// Literals have microseconds, and DataFusion would cut them to a column's coarser unit before comparing.
-pub(crate) fn instant_type() -> DataType {
+pub fn instant_type() -> DataType {
     DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Clock {
+pub enum Clock {
     /// What the clocks of this zone show at an instant.
     ToWall(String),
     /// When the clocks of this zone show a time. Of two candidates it is the later.
@@ -209,7 +211,7 @@ pub(crate) fn added(micros: i64, interval: IntervalMonthDayNano, sign: i64, zone
     Ok(time.checked_add(SignedDuration::from_micros(sign * (interval.nanoseconds / 1000)))?.as_microsecond())
 }
 
-pub(crate) fn texts(values: &ArrayRef, zone: &Zone) -> Result<StringArray, QueryError> {
+pub fn texts(values: &ArrayRef, zone: &Zone) -> Result<StringArray, QueryError> {
     match values.data_type() {
         DataType::Timestamp(_, own) => each_time(values, |time| Ok(postgres_time(time, own.as_ref().and(Some(zone))))),
         DataType::Date32 => Ok(strict_cast(values, &DataType::Utf8)?.as_string().clone()),
@@ -282,4 +284,9 @@ fn length(interval: IntervalMonthDayNano, is_compared: bool) -> Result<i64, Quer
     let days = months * 30 + i128::from(interval.days);
     let micros = days * i128::from(DAY_MICROS) + years * YEAR_REST_MICROS + i128::from(interval.nanoseconds / 1000);
     i64::try_from(micros).map_err(|_| QueryError::Invalid("an interval is too long".into()))
+}
+
+/// A block's time, which is in milliseconds.
+pub fn timestamp(time: u64) -> Option<Timestamp> {
+    Timestamp::from_millisecond(time.try_into().ok()?).ok()
 }

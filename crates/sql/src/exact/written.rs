@@ -13,11 +13,11 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-pub(super) const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
+pub(crate) const EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
 
 /// What text is read as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Written {
+pub enum Written {
     Date,
     WallTime,
     /// The only one for which a zone in the text counts.

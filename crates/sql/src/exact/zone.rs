@@ -43,7 +43,7 @@ impl Zone {
         &self.name
     }
 
-    pub(crate) fn rules(&self) -> &TimeZone {
+    pub fn rules(&self) -> &TimeZone {
         &self.rules
     }
 

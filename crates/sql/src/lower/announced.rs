@@ -3,7 +3,8 @@
 //! A server that reads our tables through `postgres_fdw` computes some conditions itself and sends others here, so
 //! both must mean the same. A value stays in its own type only where that is known to make no difference.
 
-use super::{functions::BYTE_READERS, names::rewrite_step, times::text_of};
+use super::{functions::BYTE_READERS, times::text_of};
+use crate::bind::names::rewrite_step;
 use crate::error::invalid;
 use crate::exact::{function::Exact, is_hex};
 use datafusion::arrow::datatypes::DataType;
@@ -15,7 +16,7 @@ use datafusion::sql::sqlparser::ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, No
 
 /// Must come before the planner that converts the operands of an operator.
 #[derive(Debug)]
-pub(crate) struct HexAsText;
+pub struct HexAsText;
 
 impl ExprPlanner for HexAsText {
     fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
@@ -28,7 +29,7 @@ impl ExprPlanner for HexAsText {
 }
 
 /// `plan` must come straight from the SQL planner.
-pub(crate) fn with_hex_as_text(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn with_hex_as_text(plan: LogicalPlan) -> Result<LogicalPlan> {
     let in_step = |step: LogicalPlan| {
         step.expressions().into_iter().try_for_each(|result| refuse_bytea(&result.unalias()))?;
         rewrite_step(step, &mut |expr, schema| expr.transform_up(|part| with_text_operands(part, schema)))?

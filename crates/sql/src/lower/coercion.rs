@@ -36,7 +36,7 @@ pub(super) fn conversion(expr: Expr, to: &DataType, schema: &dyn ExprSchema) -> 
 }
 
 /// A conversion that the user did not write, and that may therefore lose nothing.
-pub(super) fn coerce(expr: &mut Expr, to: &DataType, schema: &dyn ExprSchema) -> Result<()> {
+pub(crate) fn coerce(expr: &mut Expr, to: &DataType, schema: &dyn ExprSchema) -> Result<()> {
     let from = expr.get_type(schema)?;
     if from == NUMERIC && to.is_floating() && !is_constant(expr) {
         return invalid!(
@@ -57,7 +57,7 @@ pub(super) fn coerce(expr: &mut Expr, to: &DataType, schema: &dyn ExprSchema) ->
 }
 
 /// The type in which values meet, where DataFusion must not choose it.
-pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
+pub(crate) fn common_type(types: &[DataType]) -> Option<DataType> {
     if times::needs_zone(types) {
         return Some(instant_type());
     }
@@ -80,7 +80,7 @@ fn types_of(exprs: &[&mut Expr], schema: &dyn ExprSchema) -> Result<Vec<DataType
     exprs.iter().map(|expr| expr.get_type(schema)).collect()
 }
 
-pub(super) fn unify(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
+pub(crate) fn unify(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
     let Some(common) = common_type(&types_of(&exprs, schema)?) else { return Ok(()) };
     exprs.into_iter().try_for_each(|expr| coerce(expr, &common, schema))
 }
@@ -135,7 +135,7 @@ pub(super) fn choose_among(exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Re
 }
 
 /// Unifies values that are compared with one another.
-pub(super) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
+pub(crate) fn compare(mut exprs: Vec<&mut Expr>, schema: &dyn ExprSchema) -> Result<()> {
     let types = types_of(&exprs, schema)?;
     let has_integer = types.iter().any(is_whole);
     times::compare(&mut exprs, &types)?;

@@ -1,9 +1,9 @@
 //! Where DataFusion would misread a `WITH`.
 
-use super::names::{all_of, normalized, table_alias};
-use super::walk::{Node, Step::*, Tree};
 use super::{exactness::exact_cast, lineage, widths};
+use crate::bind::names::{all_of, normalized, table_alias};
 use crate::exact::{NUMERIC, WHOLE, function::Exact, is_whole};
+use crate::parse::walk::{Node, Step::*, Tree};
 use crate::{QueryError, error::invalid, type_name};
 use datafusion::arrow::datatypes::DataType::{Date32, Timestamp};
 use datafusion::catalog::cte_worktable::CteWorkTable;
@@ -16,7 +16,7 @@ use std::{fmt::Display, sync::Arc};
 /// Begins the alias of a recursive step, before the name of its CTE.
 const STEP: &str = "\u{1f}step of ";
 
-pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
+pub(crate) fn prepare(query: &mut Query) -> Result<(), QueryError> {
     // It changes no row in PostgreSQL. DataFusion would plan a kind of step that no check here knows.
     query.with.iter_mut().flat_map(|with| &mut with.cte_tables).for_each(|cte| cte.materialized = None);
     for cte in query.with.iter_mut().filter(|with| with.recursive).flat_map(|with| &mut with.cte_tables) {
@@ -48,7 +48,7 @@ pub(super) fn prepare(query: &mut Query) -> Result<(), QueryError> {
 /// Tells DataFusion's planner that a recursive step has the types of the first rows. Its own rules would refuse steps
 /// that PostgreSQL takes, even text for text. [`with_first_types`] judges the true types, once those are known.
 #[derive(Debug)]
-pub(crate) struct StepsAsFirstRows;
+pub struct StepsAsFirstRows;
 
 impl RelationPlanner for StepsAsFirstRows {
     fn plan_relation(

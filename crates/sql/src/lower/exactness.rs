@@ -4,15 +4,16 @@
 //! after it and refuses the query if it did something anyway, so a case that was overlooked is an error, not a wrong
 //! answer.
 
-use super::coercion::{as_text, choose_among, chosen_types, coerce, common_type, compare, conversion};
-use super::coercion::{is_constant, lower_hex_literals, with_types};
-use super::functions::Deferred;
-use super::lineage::Scope;
+use super::coercion::{
+    as_text, choose_among, chosen_types, coerce, common_type, compare, conversion, is_constant, lower_hex_literals,
+    with_types,
+};
 use super::membership::{Place, as_result, with_unknowns};
-use super::{correlated, floats, guards, intervals, lists, numerics, refusals, repeats, texts, times, widths, windows};
-use crate::error::invalid;
-use crate::exact::{collecting::Collecting, is_hex, is_ours, time::INTERVAL};
-use crate::{memory::values::Size, supported};
+use super::{floats, functions::Deferred, intervals, lineage::Scope, numerics, texts, times, widths, windows};
+use crate::desugar::{lists, refusals};
+use crate::exact::{collecting::Collecting, is_hex, is_ours, sizes::Size, time::INTERVAL};
+use crate::optimise::{correlated, guards, repeats};
+use crate::{error::invalid, supported};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
@@ -25,7 +26,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use std::sync::Arc;
 
-pub(crate) fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
     exact_plan(plan, &[]).map(|plan| plan.data)
 }
 
@@ -37,7 +38,7 @@ pub(crate) fn exact_constant(expr: Expr) -> Result<Expr> {
 }
 
 /// The exact form of a cast of `value`, which is exact already.
-pub(super) fn exact_cast(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
+pub(crate) fn exact_cast(value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
     let cast = datafusion::logical_expr::cast(value, to.clone());
     supported::types::check(&cast, schema)?;
     exact_expr(cast, schema)
@@ -69,7 +70,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
         let part = widths::bounded(exact_expr(part, &schema)?, &scope, &schema);
         Ok(Transformed::yes(if has_results { as_result(part, &schema)? } else { part }))
     };
-    let plan = super::names::rewrite_step(plan, &mut |expr, _| {
+    let plan = crate::bind::names::rewrite_step(plan, &mut |expr, _| {
         expr.transform_up(exact_part)?
             .transform_data(|exact| exact.transform_up(|part| numerics::with_places(part, &scope)))
     })?;
@@ -132,7 +133,7 @@ fn retyped(expr: Expr, outer: &Scope) -> Expr {
     if is_text { datafusion::logical_expr::cast(reference, DataType::Utf8View) } else { reference }
 }
 
-pub(crate) fn check(plan: &LogicalPlan) -> Result<()> {
+pub fn check(plan: &LogicalPlan) -> Result<()> {
     let check_node = |node: &LogicalPlan| {
         let schema = merge_schema(&node.inputs());
         intervals::check_keys(node, &schema)?;
@@ -263,7 +264,7 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(expr)
 }
 
-pub(super) fn is_comparison(operator: Operator) -> bool {
+pub(crate) fn is_comparison(operator: Operator) -> bool {
     use Operator::*;
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }

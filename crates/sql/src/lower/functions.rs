@@ -4,11 +4,10 @@
 //! and operators are only noted here, and [`super::exactness`] picks their final form.
 
 use super::coercion::{self, choose_among, coerce, is_constant, unify};
-use super::{floats, names, texts, times};
+use super::{floats, texts, times};
+use crate::bind::names;
 use crate::error::invalid;
-use crate::exact::arithmetic::Operation;
-use crate::exact::function::Exact;
-use crate::exact::{ADDRESS, HASH, NUMERIC, is_hex, is_ours, time::INTERVAL};
+use crate::exact::{ADDRESS, HASH, NUMERIC, arithmetic::Operation, function::Exact, is_hex, is_ours, time::INTERVAL};
 use crate::supported::{Form, find, types::check_call};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, internal_err};
@@ -30,10 +29,10 @@ pub(crate) const NEGATE: &str = "negate";
 /// The function that `AT TIME ZONE` is parsed into.
 pub(crate) const TIMEZONE: &str = "timezone";
 
-/// What a computed key or operand is wrapped in, with a number that tells it from others. See [`super::twins`].
+/// What a computed key or operand is wrapped in, with a number that tells it from others. See [`crate::desugar::twins`].
 pub(crate) const NUMBERED: &str = "numbered";
 /// The function that `ARRAY[...]` is planned as.
-pub(super) const MAKE_ARRAY: &str = "make_array";
+pub(crate) const MAKE_ARRAY: &str = "make_array";
 
 /// These pick one of their arguments, or list them, so all must have one type.
 const CHOOSERS: [&str; 5] = ["coalesce", "nullif", "greatest", "least", "make_array"];
@@ -43,7 +42,7 @@ const COUNTERS: [&str; 2] = ["cardinality", "array_length"];
 pub(super) const BYTE_READERS: [&str; 6] = ["encode", "md5", "sha224", "sha256", "sha384", "sha512"];
 
 /// DataFusion's scalar functions that are supported, and ours, each deferred.
-pub(crate) fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
+pub fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
     let is_offered = |name: &str| name == MAKE_ARRAY || find(&[Form::Function], name).is_some();
     let offered = functions.into_iter().filter(|function| is_offered(function.name()));
     let offered = offered.map(|function| match function.name() {
@@ -291,7 +290,7 @@ impl ScalarUDFImpl for Deferred {
 
 /// Plans operators and type names.
 #[derive(Debug)]
-pub(crate) struct ExactPlanner;
+pub struct ExactPlanner;
 
 fn defer(function: Deferred, args: Vec<Expr>) -> Expr {
     ScalarUDF::from(function).call(args)
@@ -380,7 +379,7 @@ impl ExprPlanner for ExactPlanner {
 impl TypePlanner for ExactPlanner {
     fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
         let data_type = match sql_type {
-            _ if super::syntax::exact_number_info(sql_type).is_some() => Some(NUMERIC),
+            _ if crate::desugar::exact_number_info(sql_type).is_some() => Some(NUMERIC),
             ast::DataType::Custom(name, _) => match name.to_string().to_lowercase().as_str() {
                 "address" => Some(ADDRESS),
                 "hash" => Some(HASH),

@@ -17,7 +17,7 @@ pub(super) fn is_span(data_type: &DataType) -> bool {
 }
 
 /// What an interval is compared by. DataFusion would go by months, then days, then the rest.
-pub(super) fn length(expr: Expr) -> Expr {
+pub(crate) fn length(expr: Expr) -> Expr {
     clock(Clock::Length { is_compared: true }, expr)
 }
 
@@ -43,7 +43,7 @@ fn holds_interval(data_type: &DataType) -> bool {
 }
 
 /// Refuses intervals as keys that rows are matched by, since `1 day` would not match `24 hours`.
-pub(super) fn check_keys(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
+pub(crate) fn check_keys(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
     let is_interval = |key: &Expr| key.get_type(schema).is_ok_and(|key| holds_interval(&key));
     let has_key = |part: &Expr| {
         Ok(match part {
@@ -74,7 +74,7 @@ pub(super) fn check_keys(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
 }
 
 /// An interval multiplied or divided by a number, if that is what the operands are.
-pub(super) fn scaled(operator: Operator, args: &[Expr], types: &[DataType]) -> Result<Option<Expr>> {
+pub(crate) fn scaled(operator: Operator, args: &[Expr], types: &[DataType]) -> Result<Option<Expr>> {
     let is_number = |it: &DataType| it.is_numeric() || it.is_string() || it.is_null() || *it == crate::NUMERIC;
     let (span, number) = match (operator, types) {
         (Operator::Multiply | Operator::Divide, [left, right]) if is_span(left) && is_number(right) => (0, 1),

@@ -6,16 +6,16 @@ use datafusion::common::Column;
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, utils::grouping_set_to_exprlist};
 
 /// The inputs that a column may belong to, the innermost query's first.
-pub(super) type Scope<'a> = [&'a LogicalPlan];
+pub(crate) type Scope<'a> = [&'a LogicalPlan];
 
-pub(super) enum Source<'a> {
+pub(crate) enum Source<'a> {
     /// An expression over the inputs of this step.
     Computed(&'a Expr, &'a LogicalPlan),
     /// A column of a scan.
     Given(&'a LogicalPlan, usize),
 }
 
-pub(super) fn of_column<'a>(column: &Column, scope: &Scope<'a>) -> Vec<Source<'a>> {
+pub(crate) fn of_column<'a>(column: &Column, scope: &Scope<'a>) -> Vec<Source<'a>> {
     let found = scope.iter().find_map(|input| Some((*input, input.schema().maybe_index_of_column(column)?)));
     found.map_or_else(Vec::new, |(input, index)| of_output(input, index))
 }
@@ -81,7 +81,7 @@ pub(super) fn choices(expr: &Expr) -> Option<Vec<&Expr>> {
     })
 }
 
-pub(super) fn is_scan_of<T: TableProvider>(step: &LogicalPlan) -> bool {
+pub(crate) fn is_scan_of<T: TableProvider>(step: &LogicalPlan) -> bool {
     matches!(step, LogicalPlan::TableScan(scan)
         if source_as_provider(&scan.source).is_ok_and(|table| table.downcast_ref::<T>().is_some()))
 }

@@ -1,8 +1,9 @@
 //! Subqueries that DataFusion cannot plan as they are written, rewritten as ones that it can.
 
-use super::correlated::is_correlated;
-use super::names::{hidden, rewrite_step};
-use crate::{error::unsupported_subquery, exact::function::Exact};
+use crate::bind::names::{hidden, rewrite_step};
+use crate::error::unsupported_subquery;
+use crate::exact::function::Exact;
+use crate::optimise::correlated::is_correlated;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
 use datafusion::functions_aggregate::expr_fn::{array_agg, first_value};
@@ -16,7 +17,7 @@ const MAX_COPIES: usize = 4;
 
 /// DataFusion takes a correlated value only from a grand total. So the rows of any other subquery become one here, and
 /// the function that is given makes the value of that aggregate's result.
-pub(super) fn aggregated(subquery: &mut Subquery) -> Result<Exact> {
+pub(crate) fn aggregated(subquery: &mut Subquery) -> Result<Exact> {
     let result = Expr::from(subquery.subquery.schema().qualified_field(0));
     let (rows, aggregate, value) = match &*subquery.subquery {
         LogicalPlan::Limit(limit) if limit.skip.is_none() && limit.fetch.as_deref() == Some(&lit(1i64)) => {
@@ -50,7 +51,7 @@ fn is_total(plan: &LogicalPlan) -> bool {
 
 /// Makes `(select sum(x) from ...) / (select ...)` of `(select sum(x) / (select ...) from ...)`, which is the same since a
 /// total has one row. DataFusion could not tell what such a result is where no row matches. `value` plans the total.
-pub(super) fn total_taken_out(subquery: &Subquery, value: fn(Subquery) -> Result<Expr>) -> Result<Option<Expr>> {
+pub(crate) fn total_taken_out(subquery: &Subquery, value: fn(Subquery) -> Result<Expr>) -> Result<Option<Expr>> {
     let LogicalPlan::Projection(results) = &*subquery.subquery else { return Ok(None) };
     let (LogicalPlan::Aggregate(total), [result]) = (&*results.input, &results.expr[..]) else { return Ok(None) };
     if !total.group_expr.is_empty() || !is_correlated(&results.input) || !has_subquery(result)? {
@@ -83,7 +84,7 @@ fn has_subquery(expr: &Expr) -> Result<bool> {
 
 /// Turns each lateral subquery that has only results, as in `lateral (select t.a + 1)`, into columns of its left side.
 /// `plan` must come straight from the SQL planner, so that every check sees them as computed columns.
-pub(crate) fn with_lateral_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn with_lateral_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
     let inlined = |step: LogicalPlan| match &step {
         LogicalPlan::Join(join)
             if join.on.is_empty()
@@ -153,7 +154,7 @@ pub(super) fn below_aggregate(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Makes an `EXISTS` of each `(a, b) IN (select ...)` in a filter, where unknown is as good as false.
-pub(super) fn rows_as_exists(condition: &mut ast::Expr) {
+pub(crate) fn rows_as_exists(condition: &mut ast::Expr) {
     match condition {
         ast::Expr::Nested(inner) => rows_as_exists(inner),
         ast::Expr::BinaryOp { left, op: Op::And | Op::Or, right } => {

@@ -3,8 +3,9 @@
 //! DataFusion gets that right only for an uncorrelated `NOT IN` that a filter requires outright, and only while its
 //! operand is not a constant. Elsewhere it tests for a match alone, and would return rows that it must not.
 
-use super::{correlated::outer_references, names::hidden};
+use crate::bind::names::hidden;
 use crate::error::invalid;
+use crate::optimise::correlated::outer_references;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result, ScalarValue};
@@ -17,7 +18,7 @@ use std::sync::Arc;
 
 /// What a filter does with one part of its condition.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Place {
+pub(crate) enum Place {
     /// It is joined to the rest by `AND` and `OR` alone, so unknown is as good as false.
     Tested,
     Other,

@@ -12,7 +12,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, utils::merge_schema};
 
 /// The key of a result's metadata that makes it a number in JSON.
-pub(crate) const JSON_NUMBER: &str = "ledgerproof.json_number";
+pub const JSON_NUMBER: &str = "ledgerproof.json_number";
 
 /// How PostgreSQL would hold a number.
 #[derive(Clone, Copy)]
@@ -109,12 +109,12 @@ impl Form {
     }
 }
 
-pub(super) fn places(number: &Expr, scope: &Scope) -> Option<u16> {
+pub(crate) fn places(number: &Expr, scope: &Scope) -> Option<u16> {
     Form::of(number, scope)?.places
 }
 
 /// Gives the text of a number the places that it has in PostgreSQL, or refuses it where those are not known.
-pub(super) fn with_places(expr: Expr, scope: &Scope) -> Result<Transformed<Expr>> {
+pub(crate) fn with_places(expr: Expr, scope: &Scope) -> Result<Transformed<Expr>> {
     let number = match (&expr, Exact::of(&expr)) {
         (_, Some((Exact::Cast(to), [number]))) if to.is_string() => number,
         (Expr::Cast(cast), _) if cast.field.data_type().is_string() => &*cast.expr,
@@ -154,7 +154,7 @@ pub(super) fn check_halves(expr: &mut Expr, scope: &Scope) {
 }
 
 /// The results, with [`JSON_NUMBER`] on those that are made of a variance or a deviation of whole numbers, and of no amount.
-pub(crate) fn results(plan: &LogicalPlan) -> Schema {
+pub fn results(plan: &LogicalPlan) -> Schema {
     let marked = |(nth, field): (usize, &FieldRef)| {
         let (mut parts, mut field) = (Parts::default(), field.as_ref().clone());
         if *field.data_type() == NUMERIC {

@@ -1,8 +1,8 @@
 //! Operations on text: patterns and encodings as PostgreSQL reads them, and limits on the text and lists that may be built.
 
 use super::times::text_of;
-use crate::exact::{function::Exact, letters::Case, regex::Search};
-use crate::{error::invalid, memory::values::Size};
+use crate::error::invalid;
+use crate::exact::{function::Exact, letters::Case, regex::Search, sizes::Size};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ExprSchema, Result};
 use datafusion::functions::core::expr_fn::nullif;
@@ -29,12 +29,12 @@ fn is_cast_literal(expr: &Expr) -> bool {
     }
 }
 
-pub(super) fn limited(expr: Expr, size: Size) -> Expr {
+pub(crate) fn limited(expr: Expr, size: Size) -> Expr {
     Exact::Limited(size).call(vec![expr])
 }
 
 /// Calls one of DataFusion's functions, or ours in its place.
-pub(super) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
+pub(crate) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprSchema) -> Result<Expr> {
     let limit = |arg: &mut Expr, size| *arg = limited(std::mem::take(arg), size);
     let types = args.iter().map(|arg| arg.get_type(schema)).collect::<Result<Vec<_>>>()?;
     match (function.name(), &mut args[..]) {

@@ -15,7 +15,7 @@ pub(crate) fn text_of(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
 }
 
-pub(super) fn clock(clock: Clock, expr: Expr) -> Expr {
+pub(crate) fn clock(clock: Clock, expr: Expr) -> Expr {
     Exact::Time(clock).call(vec![expr])
 }
 
@@ -32,12 +32,12 @@ pub(super) fn in_zone(args: &[Expr], types: &[DataType]) -> Result<Expr> {
 }
 
 /// DataFusion's has no zone, and is the time in UTC.
-pub(super) fn now() -> Expr {
+pub(crate) fn now() -> Expr {
     clock(Clock::FromWall("UTC".into()), datafusion::functions::datetime::expr_fn::now())
 }
 
 /// `to_timestamp` of a number, which PostgreSQL takes as a float. DataFusion's has no zone, and stops at the year 2262.
-pub(super) fn from_seconds(seconds: Expr) -> Expr {
+pub(crate) fn from_seconds(seconds: Expr) -> Expr {
     clock(Clock::FromSeconds, Exact::Cast(DataType::Float64).call(vec![seconds]))
 }
 
@@ -93,7 +93,7 @@ pub(super) fn needs_zone(types: &[DataType]) -> bool {
 }
 
 /// Readies values that are compared. DataFusion would turn a date into nanoseconds, which end in 2262.
-pub(super) fn compare(exprs: &mut [&mut Expr], types: &[DataType]) -> Result<()> {
+pub(crate) fn compare(exprs: &mut [&mut Expr], types: &[DataType]) -> Result<()> {
     let Some(common) = common_type(types) else { return Ok(()) };
     for (expr, from) in exprs.iter_mut().zip(types) {
         let is_text = text_of(expr).is_some() || from.is_string() && matches!(common, Time64(_));
@@ -108,7 +108,7 @@ pub(super) fn compare(exprs: &mut [&mut Expr], types: &[DataType]) -> Result<()>
 }
 
 /// Arithmetic on anything but exact numbers.
-pub(super) fn arithmetic(operator: Operator, mut args: Vec<Expr>, types: &[DataType]) -> Result<Expr> {
+pub(crate) fn arithmetic(operator: Operator, mut args: Vec<Expr>, types: &[DataType]) -> Result<Expr> {
     if let Some(scaled) = intervals::scaled(operator, &args, types)? {
         return Ok(scaled);
     }
@@ -131,7 +131,7 @@ pub(super) fn arithmetic(operator: Operator, mut args: Vec<Expr>, types: &[DataT
 }
 
 /// A call of one of DataFusion's functions on times. `None` where its own is right.
-pub(super) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> Result<Option<Expr>> {
+pub(crate) fn call(function: &ScalarUDF, args: &[Expr], types: &[DataType]) -> Result<Option<Expr>> {
     let as_type = |nth: usize, to: &DataType| converted(args[nth].clone(), &types[nth], to);
     // A date that stands for a time has a zone, unless it meets a time with none.
     let time_type = |types| common_type(types).filter(|it| *it == WALL_TIME).unwrap_or_else(instant_type);
@@ -214,7 +214,7 @@ fn unless(condition: Expr, value: Expr, data_type: &DataType) -> Result<Expr> {
 }
 
 /// The `month` of `extract` or `date_trunc`.
-pub(super) fn unit_of(expr: &Expr) -> Option<String> {
+pub(crate) fn unit_of(expr: &Expr) -> Option<String> {
     text_of(expr).map(|unit| unit.trim_matches('\'').to_lowercase())
 }
 

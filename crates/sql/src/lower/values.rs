@@ -4,7 +4,7 @@
 //! place, so each list becomes one.
 
 use super::coercion::choose_among;
-use super::names::{all_of, table_alias};
+use crate::bind::names::{all_of, table_alias};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::LogicalPlanBuilder;
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{Ident, Query, SetExpr, TableFactor};
 /// The alias of such a relation.
 const MARK: &str = "\u{1f}values";
 
-pub(super) fn mark(body: &mut SetExpr) {
+pub(crate) fn mark(body: &mut SetExpr) {
     match body {
         SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|side| mark(side)),
         SetExpr::Values(list) if list.rows.len() > 1 => {
@@ -27,7 +27,7 @@ pub(super) fn mark(body: &mut SetExpr) {
 }
 
 #[derive(Debug)]
-pub(crate) struct TypedValues;
+pub struct TypedValues;
 
 impl RelationPlanner for TypedValues {
     fn plan_relation(

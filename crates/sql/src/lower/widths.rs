@@ -3,9 +3,10 @@
 //! The `sum` of `integer` is a `bigint`, and that of `bigint` a `numeric`. Arithmetic on `integer` fails past 32 bits.
 
 use super::lineage::{self, Scope, Source, is_scan_of};
-use super::{functions::Deferred, numerics, repeats};
+use super::{functions::Deferred, numerics};
 use crate::error::invalid;
 use crate::exact::{WHOLE, arithmetic::Operation, function::Exact, is_whole, sum::Summing};
+use crate::optimise::repeats;
 use crate::tables::series::Series;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::catalog::cte_worktable::CteWorkTable;
@@ -18,7 +19,7 @@ use datafusion::logical_expr::{
 use std::sync::Arc;
 
 /// Gives a `sum` its type, and checks a division. The operands must be in their exact form.
-pub(super) fn settle(expr: &mut Expr, scope: &Scope, schema: &DFSchema) -> Result<()> {
+pub(crate) fn settle(expr: &mut Expr, scope: &Scope, schema: &DFSchema) -> Result<()> {
     let is_integer = |operand: &Expr| operand.get_type(schema).is_ok_and(|it| it.is_integer());
     let (function, args) = match expr {
         Expr::AggregateFunction(call) => (&mut call.func, &call.params.args),
@@ -108,7 +109,7 @@ pub(super) fn check_shared(join: &mut Join) -> Result<()> {
             }
             other => other,
         };
-        if !super::correlated::is_correlated(side) {
+        if !crate::optimise::correlated::is_correlated(side) {
             let columns: Vec<_> = side.schema().columns().into_iter().map(marked).collect();
             *side = LogicalPlanBuilder::from(side.clone()).project(columns)?.build()?.into();
         }

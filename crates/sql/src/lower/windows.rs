@@ -8,7 +8,7 @@ use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, cast};
 use std::sync::Arc;
 
-pub(super) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()> {
+pub(crate) fn check_call(call: &WindowFunction, schema: &DFSchema) -> Result<()> {
     let (name, args) = (call.fun.name(), &call.params.args);
     let (frame, key) = (&call.params.window_frame, call.params.order_by.first());
     let is_by_date = key.is_some_and(|key| matches!(key.expr.get_type(schema), Ok(DataType::Date32)));

@@ -4,8 +4,8 @@
 //! a call that names it, as `AT TIME ZONE` does. The check of limits and the nodes that run fragments then need no setting.
 
 use super::intervals::is_span;
-use super::names::rewrite_step;
 use super::times::{clock, now, unit_of};
+use crate::bind::names::rewrite_step;
 use crate::error::invalid;
 use crate::exact::{function::Exact, time::Clock, written::Written, zone::Zone};
 use datafusion::arrow::datatypes::DataType::{self, Date32, Int64, List, Timestamp};
@@ -18,7 +18,7 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator,
 const ZONELESS: [&str; 8] = ["now", "date_bin", "coalesce", "nullif", "greatest", "least", "make_array", "cardinality"];
 
 /// `plan` must be in its exact form.
-pub(crate) fn localize(plan: LogicalPlan, zone: &Zone) -> Result<Transformed<LogicalPlan>> {
+pub fn localize(plan: LogicalPlan, zone: &Zone) -> Result<Transformed<LogicalPlan>> {
     if zone.is_utc() {
         return Ok(Transformed::no(plan));
     }
@@ -29,7 +29,7 @@ pub(crate) fn localize(plan: LogicalPlan, zone: &Zone) -> Result<Transformed<Log
 }
 
 /// Refuses a plan in which DataFusion's type coercion has put a conversion in UTC.
-pub(crate) fn check(plan: &LogicalPlan, zone: &Zone) -> Result<()> {
+pub fn check(plan: &LogicalPlan, zone: &Zone) -> Result<()> {
     if !zone.is_utc() && localize(plan.clone(), zone)?.transformed {
         return invalid!(Unsupported: "a time with a zone meets one without, which needs a cast to timestamptz here");
     }

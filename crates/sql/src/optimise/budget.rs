@@ -2,7 +2,7 @@
 
 use super::finish::rewritten;
 use crate::exact::function::Exact;
-use crate::memory::values::{Size, is_unbounded};
+use crate::exact::sizes::{Size, is_unbounded};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
@@ -12,7 +12,7 @@ const PLAN_BYTES: usize = 512 << 20;
 /// So few cannot pass that within their own limits, and are not slowed by a check.
 const FEW_COLUMNS: usize = 8;
 
-pub(super) fn shared(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(crate) fn shared(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut columns = 0;
     let plan = each_computed(plan, &mut |column| {
         columns += 1;

@@ -3,11 +3,11 @@
 //! DataFusion makes a join of one by lifting the conditions that name the outer row to its top, and adding their
 //! columns to any grouping on the way. That is right only through certain steps, so all others are refused.
 
-use super::lookups;
-use super::names::{hidden, own_name_of};
 use super::opaque::HiddenParts;
+use crate::bind::names::{hidden, own_name_of};
 use crate::error::{invalid, unsupported_subquery};
 use crate::exact::function::Exact;
+use crate::lower::lookups;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DataFusionError, JoinType, Result};
 use datafusion::logical_expr::utils::{
@@ -35,12 +35,12 @@ struct Above {
     has_grouping: bool,
 }
 
-pub(super) fn check(subquery: &Subquery, is_test: bool) -> Result<()> {
+pub(crate) fn check(subquery: &Subquery, is_test: bool) -> Result<()> {
     check_step(&subquery.subquery, Above { is_test, has_steps: false, has_constant: false, has_grouping: false })
 }
 
 /// A subquery that stands for one value. With no row that is NULL, so a total's `HAVING` can become a `CASE`.
-pub(super) fn scalar(mut subquery: Subquery) -> Result<Expr> {
+pub(crate) fn scalar(mut subquery: Subquery) -> Result<Expr> {
     if let LogicalPlan::Projection(results) = &*subquery.subquery
         && let (LogicalPlan::Filter(having), [result]) = (&*results.input, &results.expr[..])
         && matches!(&*having.input, LogicalPlan::Aggregate(total) if total.group_expr.is_empty())
@@ -68,7 +68,7 @@ pub(super) fn scalar(mut subquery: Subquery) -> Result<Expr> {
 }
 
 /// Makes conditions of the keys of a lateral join, which come from `USING`. DataFusion would drop them.
-pub(super) fn without_keys(join: &mut Join) {
+pub(crate) fn without_keys(join: &mut Join) {
     let right = if let LogicalPlan::SubqueryAlias(named) = &*join.right { &named.input } else { &join.right };
     if matches!(**right, LogicalPlan::Subquery(_)) {
         join.filter = conjunction(join.on.drain(..).map(|(left, right)| left.eq(right)).chain(join.filter.take()));
@@ -76,7 +76,7 @@ pub(super) fn without_keys(join: &mut Join) {
 }
 
 /// The references to rows outside `plan`. DataFusion also counts those of a lateral join within it to its own left side.
-pub(super) fn outer_references(plan: &LogicalPlan) -> Vec<Expr> {
+pub(crate) fn outer_references(plan: &LogicalPlan) -> Vec<Expr> {
     let mut references: Vec<_> = match plan {
         LogicalPlan::Join(join) => [outer_references(&join.left), references_past_left(join)].concat(),
         _ => plan.inputs().into_iter().flat_map(outer_references).collect(),
@@ -92,12 +92,12 @@ fn references_past_left(join: &Join) -> Vec<Expr> {
     references
 }
 
-pub(super) fn is_correlated(plan: &LogicalPlan) -> bool {
+pub(crate) fn is_correlated(plan: &LogicalPlan) -> bool {
     !outer_references(plan).is_empty()
 }
 
 /// Corrects what a subquery lists as its outer references, by which DataFusion tells whether it is correlated.
-pub(super) fn with_outer_references(mut step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+pub(crate) fn with_outer_references(mut step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if let LogicalPlan::Subquery(rows) = &mut step {
         rows.outer_ref_columns = outer_references(&rows.subquery);
     }
@@ -105,7 +105,7 @@ pub(super) fn with_outer_references(mut step: LogicalPlan) -> Result<Transformed
 }
 
 /// A lateral subquery that names no outer row is a plain one.
-pub(super) fn lateral(subquery: Subquery) -> Result<LogicalPlan> {
+pub(crate) fn lateral(subquery: Subquery) -> Result<LogicalPlan> {
     check(&subquery, false)?;
     Ok(match is_correlated(&subquery.subquery) {
         true => LogicalPlan::Subquery(subquery),
@@ -182,7 +182,7 @@ fn is_on_column(condition: &Expr) -> bool {
 }
 
 /// Works out `f(own)` of each `f(own) = outer` below the filter. A grouping above then gains that value, and not `own`.
-pub(super) fn on_columns(filter: Filter) -> Result<LogicalPlan> {
+pub(crate) fn on_columns(filter: Filter) -> Result<LogicalPlan> {
     if !filter.predicate.contains_outer() {
         return Ok(LogicalPlan::Filter(filter));
     }

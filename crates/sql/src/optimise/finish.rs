@@ -1,20 +1,21 @@
 //! The last rewrites of an optimised plan. Each would hide something from the optimiser.
 
-use super::names::{self, Rewrite};
-use super::{budget, guards, moves, postponing::postponed, repeats};
+use super::orders::derive_no_orders;
+use super::{budget, guards, postponing::postponed, predicate_pushdown, repeats};
+use crate::bind::names::{self, Rewrite};
 use crate::error::unsupported_subquery;
 use crate::exact::number::{Number, POWERS_OF_TEN};
-use crate::exact::{ADDRESS, HASH, NUMERIC, distinct::CountDistinct, function::Exact, time::Clock, time::instant_type};
-use crate::exact::{arithmetic::Operation, runs::ByRuns, sum::Summing};
-use crate::{fences::derive_no_orders, tables::legs::with_shared_scans};
+use crate::exact::time::{Clock, instant_type};
+use crate::exact::{ADDRESS, HASH, NUMERIC, arithmetic::Operation, distinct::CountDistinct, function::Exact};
+use crate::exact::{runs::ByRuns, sum::Summing};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use std::sync::Arc;
 
-pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
-    let keyed = moves::with_all_keys(postponed(with_shared_scans(plan.clone())?)?)?;
+pub fn finished(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let keyed = predicate_pushdown::with_all_keys(postponed(plan)?)?;
     let plan = budget::shared(rewritten(keyed, &mut |expr, schema| {
         let quickened =
             expr.transform_up(|part| repeats::each_key_once(part, schema)?.transform_data(|it| quicker(it, schema)))?;
@@ -24,7 +25,7 @@ pub(crate) fn finished(plan: &LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Rewrites each expression that is evaluated for rows.
-pub(super) fn rewritten(plan: LogicalPlan, rewrite: &mut Rewrite) -> Result<LogicalPlan> {
+pub(crate) fn rewritten(plan: LogicalPlan, rewrite: &mut Rewrite) -> Result<LogicalPlan> {
     let in_step = |step: LogicalPlan| match step {
         LogicalPlan::Values(_) | LogicalPlan::TableScan(_) => Ok(Transformed::no(step)),
         _ => names::rewrite_step(step, rewrite),

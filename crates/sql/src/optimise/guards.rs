@@ -13,7 +13,9 @@ pub(super) fn may_fail(expr: &Expr) -> bool {
     use Operation::{Div, Divide, Remainder};
     let fails = |expr: &Expr| {
         Ok(match (expr, Exact::of(expr)) {
-            (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => !super::coercion::is_constant(divisor),
+            (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => {
+                !crate::lower::coercion::is_constant(divisor)
+            }
             (_, Some((Exact::Cast(to), _))) => [ADDRESS, NUMERIC].contains(to) || to.is_numeric(),
             (_, Some((Exact::Finite | Exact::Time(Clock::Read(_)), _))) => true,
             _ => false,
@@ -24,7 +26,7 @@ pub(super) fn may_fail(expr: &Expr) -> bool {
 
 /// The simplifier turns a `CASE` of truth values into `AND` and `OR`, which evaluate every branch. It leaves
 /// `CASE true WHEN` alone.
-pub(super) fn keep_lazy(branches: &mut Case) {
+pub(crate) fn keep_lazy(branches: &mut Case) {
     let parts = branches.when_then_expr.iter().flat_map(|(when, then)| [when, then]).chain(&branches.else_expr);
     if branches.expr.is_none() && parts.skip(1).any(|part| may_fail(part)) {
         branches.expr = Some(Box::new(lit(true)));

@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{TableFactor, TableWithJoins};
 use std::sync::Arc;
 
 /// Puts a table or subquery in parentheses, in which [`ForgetKeys`] finds it while the statement is planned.
-pub(super) fn mark(relation: &mut TableFactor) {
+pub(crate) fn mark(relation: &mut TableFactor) {
     if matches!(relation, TableFactor::Table { args: None, .. } | TableFactor::Derived { lateral: false, .. }) {
         let table_with_joins = Box::new(TableWithJoins { relation: relation.clone(), joins: Vec::new() });
         *relation = TableFactor::NestedJoin { table_with_joins, alias: None };
@@ -22,7 +22,7 @@ pub(super) fn mark(relation: &mut TableFactor) {
 
 /// As an optimiser rule it must come just before each rule that uses keys, since any other may work them out again.
 #[derive(Debug)]
-pub(crate) struct ForgetKeys;
+pub struct ForgetKeys;
 
 impl RelationPlanner for ForgetKeys {
     fn plan_relation(

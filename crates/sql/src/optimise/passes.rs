@@ -10,13 +10,13 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, assert_expected_schema, check_subquery_expr};
 use datafusion::optimizer::ApplyOrder;
 
-pub(crate) fn analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+pub fn analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let mut rules = state.analyzer().rules.iter();
     checked(rules.try_fold(plan, |plan, rule| rule.analyze(plan, state.config_options()))?)
 }
 
 /// `plan` must have been analysed.
-pub(crate) fn optimized(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+pub fn optimized(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let columns = plan.schema().clone();
     for _ in 0..state.config_options().optimizer.max_passes {
         let before = plan.clone();

@@ -1,6 +1,6 @@
 //! The rules that move conditions about a plan, kept from losing one.
 
-use super::names::own_name_of;
+use crate::bind::names::own_name_of;
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{Expr, LogicalPlan};

@@ -9,14 +9,14 @@ use datafusion::logical_expr::{
 use std::{collections::HashSet, sync::Arc};
 
 /// `join` must come straight from the SQL planner, for which only `EXCEPT` and `INTERSECT` match NULL with NULL.
-pub(super) fn is_set_operation(join: &Join) -> bool {
+pub(crate) fn is_set_operation(join: &Join) -> bool {
     join.null_equality == NullEquality::NullEqualsNull
         && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftSemi)
 }
 
 /// DataFusion plans `EXCEPT ALL` and `INTERSECT ALL` as an anti-join and a semi-join, in which one row on the right
 /// matches every repeat on the left. Numbering the repeats on each side makes it match one.
-pub(super) fn counted(mut join: Join) -> Result<LogicalPlan> {
+pub(crate) fn counted(mut join: Join) -> Result<LogicalPlan> {
     if !is_set_operation(&join) || matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) {
         return Ok(LogicalPlan::Join(join));
     }
@@ -39,7 +39,7 @@ fn numbered(plan: &mut Arc<LogicalPlan>, keys: Vec<Expr>, side: &str) -> Result<
 pub(super) const ALL_ROWS: usize = 1 << 50;
 
 /// DataFusion drops the sort below an `OFFSET` that has no `LIMIT`, so it gets one.
-pub(super) fn keep_order(mut limit: Limit) -> LogicalPlan {
+pub(crate) fn keep_order(mut limit: Limit) -> LogicalPlan {
     if limit.skip.is_some() && limit.fetch.as_ref().is_none_or(|rows| rows.as_literal().is_some_and(|it| it.is_null()))
     {
         limit.fetch = Some(Box::new(lit(ALL_ROWS as i64)));

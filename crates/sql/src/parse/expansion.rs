@@ -1,10 +1,10 @@
 //! Limits what a statement grows to as it is planned. Nothing can stop the planner, and it copies a CTE wherever that
 //! is named, and some operands into each branch of a `CASE`. Nesting those doubles its work at each level.
 
-use super::lineage::{self, Scope, Source};
-use super::names::{name_of, normalized};
 use super::walk::{Node, Step::*, Tree};
 use crate::QueryError;
+use crate::bind::names::{name_of, normalized};
+use crate::lower::lineage::{self, Scope, Source};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{self as planned, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{Expr, Query, Statement, TableFactor};
@@ -24,7 +24,7 @@ fn too_large() -> QueryError {
     ))
 }
 
-pub(super) fn check_terms(terms: usize) -> Result<(), QueryError> {
+pub(crate) fn check_terms(terms: usize) -> Result<(), QueryError> {
     (terms <= MAX_TERMS).then_some(()).ok_or_else(too_large)
 }
 
@@ -91,7 +91,7 @@ fn added_by(expr: &Expr, operands: &[usize]) -> usize {
 }
 
 /// A condition on a computed column gets that column's expression, and so on down: `x + x as x` doubles it each time.
-pub(super) fn check_step(step: &LogicalPlan) -> Walk {
+pub(crate) fn check_step(step: &LogicalPlan) -> Walk {
     let inputs = step.inputs();
     step.apply_expressions(|expr| write_out(expr, &inputs, 0, &mut 0))
 }

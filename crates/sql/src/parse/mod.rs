@@ -1,12 +1,17 @@
 //! From text to statements, within limits that keep the parser quick and its stack safe.
 
-use super::dialect::{Bounded, MAX_NESTING};
+mod dialect;
+pub(crate) mod expansion;
+pub mod size;
+pub mod walk;
+
 use crate::{Mistake, QueryError};
 use admission::{Account, Held};
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use datafusion::sql::sqlparser::{dialect::PostgreSqlDialect, keywords::Keyword};
+use dialect::{Bounded, MAX_NESTING};
 
 /// Room for a list of 90,000 addresses.
 const MAX_SQL_BYTES: usize = 4 << 20;
@@ -56,7 +61,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>, QueryError> {
         return statements(tokens);
     }
     // Even dropping a refused tree takes a deep stack.
-    let parser = std::thread::Builder::new().stack_size(crate::threads::STACK_BYTES).spawn(|| statements(tokens));
+    let parser = std::thread::Builder::new().stack_size(crate::STACK_BYTES).spawn(|| statements(tokens));
     let parser = parser.map_err(|error| QueryError::Unavailable(format!("the parser could not run: {error}")))?;
     parser.join().map_err(|_| QueryError::Internal("the parser panicked".into()))?
 }
@@ -124,7 +129,7 @@ fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> 
         Err(ParserError::RecursionLimitExceeded) => Err(too_nested()),
         Err(_) if has_inner_join => Err(Mistake::Unsupported.of("a JOIN between another and its ON needs brackets")),
         Err(error) => Err(Mistake::Syntax.of(error)),
-        Ok(mut statements) => statements.iter_mut().try_for_each(super::size::check_statement).map(|()| statements),
+        Ok(mut statements) => statements.iter_mut().try_for_each(size::check_statement).map(|()| statements),
     }
 }
 

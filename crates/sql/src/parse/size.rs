@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{Expr, Function, GroupByExpr, Query, SetExp
 use std::collections::HashSet;
 
 /// Of expressions and set operations together.
-pub(super) const MAX_DEPTH: usize = 500;
+pub(crate) const MAX_DEPTH: usize = 500;
 /// Each one that is joined deepens the plan.
 const MAX_RELATIONS: usize = 1000;
 /// A CTE is planned again wherever it is named, so a short statement can have a vast plan.
@@ -71,7 +71,7 @@ pub(super) fn check_statement(statement: &mut Statement) -> Result<(), QueryErro
 }
 
 /// For the columns of a join, and for results once `*` is written out.
-pub(super) fn check_columns(count: usize) -> Result<(), QueryError> {
+pub(crate) fn check_columns(count: usize) -> Result<(), QueryError> {
     (count <= MAX_COLUMNS).then_some(()).ok_or_else(plan_too_large)
 }
 
@@ -79,7 +79,7 @@ fn plan_too_large() -> QueryError {
     QueryError::Limit(format!("a plan may have {MAX_PLAN_NODES} steps, of {MAX_COLUMNS} columns"))
 }
 
-pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<(), QueryError> {
+pub fn check_plan(plan: &LogicalPlan) -> Result<(), QueryError> {
     let mut nodes = 0;
     plan.apply_with_subqueries(|step| {
         nodes += 1;
@@ -103,7 +103,7 @@ fn check_windows(step: &LogicalPlan, above: usize) -> datafusion::common::Result
 }
 
 /// The memory to reserve for optimising and keeping `plan`.
-pub(crate) fn planning_bytes(plan: &LogicalPlan) -> Result<usize, QueryError> {
+pub fn planning_bytes(plan: &LogicalPlan) -> Result<usize, QueryError> {
     let mut terms = 0;
     plan.apply_with_subqueries(|step| {
         terms += step.schema().fields().len();

@@ -4,7 +4,7 @@
 //! expression against its signatures. The comparisons with PostgreSQL and `docs/sql-supported.md` are generated from it,
 //! so a new row is tested and documented, or the tests fail.
 
-pub(crate) mod syntax;
+pub mod syntax;
 mod table;
 pub(crate) mod types;
 
@@ -106,7 +106,7 @@ impl Row {
     }
 }
 
-pub(crate) fn find(forms: &[Form], name: &str) -> Option<&'static Row> {
+pub fn find(forms: &[Form], name: &str) -> Option<&'static Row> {
     static ROWS: LazyLock<HashMap<(Form, &str), &Row>> = LazyLock::new(|| {
         TABLE.iter().flat_map(|row| row.names.iter().map(move |&name| ((row.form, name), row))).collect()
     });

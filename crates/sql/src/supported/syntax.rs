@@ -4,15 +4,15 @@
 
 use super::Form::{Aggregate, Construct, Function as Scalar, Operator, Rows, Type, Window};
 use super::{Modifier, refuse, row, table::CLOCKS};
-use crate::plan::names::normalized;
-use crate::plan::walk::{Node, Step::*, Tree};
+use crate::bind::names::normalized;
+use crate::parse::walk::{Node, Step::*, Tree};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::*;
 
 type Checked = Result<(), QueryError>;
 
 /// Gives whether the statement reads the clock.
-pub(crate) fn check(statement: &mut Statement) -> Result<bool, QueryError> {
+pub fn check(statement: &mut Statement) -> Result<bool, QueryError> {
     let mut reads_clock = false;
     statement.try_walk(|step| match step {
         Enter(Node::Statement(Statement::Query(_) | Statement::Explain { format: None, options: None, .. })) => Ok(()),

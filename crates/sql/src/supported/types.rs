@@ -3,14 +3,14 @@
 use super::{Argument, Form, Kind, Signature, find, refuse, row};
 use crate::error::invalid;
 use crate::exact::{ADDRESS, HASH, NUMERIC, is_hex};
-use crate::plan::{coercion::is_constant, functions::Deferred};
+use crate::lower::{coercion::is_constant, functions::Deferred};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ExprSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, Sort};
 use datafusion::logical_expr::{AggregateUDF, Expr, ExprSchemable, Operator, WindowFunctionDefinition};
 
 /// Judges the top of `expr` only.
-pub(crate) fn check(expr: &Expr, schema: &dyn ExprSchema) -> Result<()> {
+pub fn check(expr: &Expr, schema: &dyn ExprSchema) -> Result<()> {
     let call = |form, name: &str, args: &mut dyn Iterator<Item = &Expr>| check_call(form, name, args, schema);
     let operator = |name: &str, args: &[&Expr]| call(Form::Operator, name, &mut args.iter().copied());
     match expr {

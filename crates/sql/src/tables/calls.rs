@@ -1,7 +1,7 @@
 //! Plans the functions in `FROM`. DataFusion would work their arguments out by its own rules, and in UTC.
 
-use super::{index::is_index_function, series};
-use crate::plan::{exactness::exact_constant, zones::localize_expr};
+use super::{is_index_function, series};
+use crate::lower::{exactness::exact_constant, zones::localize_expr};
 use crate::{Zone, error::invalid};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, TableReference};
@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor,
 
 /// It has the session's zone.
 #[derive(Debug)]
-pub(crate) struct CallPlanner(pub Zone);
+pub struct CallPlanner(pub Zone);
 
 impl RelationPlanner for CallPlanner {
     fn plan_relation(

@@ -3,8 +3,8 @@
 use crate::error::invalid;
 use crate::exact::time::{INTERVAL, WALL_TIME, added, instant_type};
 use crate::exact::{WHOLE, is_whole, zone::Zone};
-use crate::plan::times::{common_type, converted, text_of};
-use crate::plan::{widths::is_int4, zones::localize_expr};
+use crate::lower::times::{common_type, converted, text_of};
+use crate::lower::{widths::is_int4, zones::localize_expr};
 use async_trait::async_trait;
 use datafusion::arrow::array::{RecordBatch, TimestampNanosecondArray};
 use datafusion::arrow::datatypes::{DataType, SchemaRef, TimeUnit};
@@ -19,7 +19,7 @@ pub(super) const NAME: &str = "generate_series";
 const MAX_ARGUMENTS: usize = 3;
 
 #[derive(Debug)]
-pub(crate) struct SeriesFunction(Arc<TableFunction>);
+pub struct SeriesFunction(Arc<TableFunction>);
 
 impl SeriesFunction {
     pub fn around(function: Arc<TableFunction>) -> Arc<TableFunction> {

@@ -1,10 +1,9 @@
 //! What a position may be compared with, and which conditions close its table.
 
 use super::origins::{Derived, Origin, Position, Value, picked};
-use super::reach::Reach;
-use super::{Scope, Walk};
+use super::{Scope, Walk, reach::Reach};
 use crate::QueryError;
-use crate::plan::{exactness::is_comparison, times::text_of};
+use crate::lower::{exactness::is_comparison, times::text_of};
 use datafusion::common::Result;
 use datafusion::functions::unicode::expr_fn::left;
 use datafusion::logical_expr::{Expr, Operator, lit};

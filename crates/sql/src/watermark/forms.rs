@@ -2,7 +2,7 @@
 
 use super::origins::Position;
 use crate::exact::{NUMERIC, arithmetic::Operation, function::Exact, regex::Search, time::Clock};
-use crate::plan::times::{text_of, unit_of};
+use crate::lower::times::{text_of, unit_of};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Cast, Expr, Operator, lit};

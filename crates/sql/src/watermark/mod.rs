@@ -15,10 +15,9 @@ mod reach;
 mod uses;
 
 use crate::QueryError;
-use crate::plan::names::shown;
-use crate::tables::{chain::ChainTable, index::IndexTable, series::Series};
+use crate::bind::names::shown;
+use crate::tables::{Kind, series::Series};
 use conditions::{Limits, Place};
-use corvid::{Height, Millis};
 use datafusion::catalog::{cte_worktable::CteWorkTable, default_table_source::source_as_provider};
 use datafusion::common::{DFSchema, JoinType, Result, utils::quote_identifier};
 use datafusion::execution::SessionState;
@@ -33,12 +32,13 @@ const MAX_ORIGINS: usize = 4_000_000;
 /// The last block that is certified, and its time.
 #[derive(Clone, Copy)]
 pub struct Horizon {
-    pub block: Height,
-    pub time: Millis,
+    pub block: u64,
+    /// In milliseconds since 1970.
+    pub time: u64,
 }
 
 /// `plan` must have its final types, so that the two sides of each comparison have the same.
-pub(crate) fn check(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<()> {
+pub fn check(plan: &LogicalPlan, horizon: Horizon, state: &SessionState) -> Result<()> {
     let (scans, required, closed, look_backs, working) = Default::default();
     let mut walk = Walk { horizon, state, scans, required, closed, look_backs, working, origins: 0 };
     let results = walk.columns(plan, &[])?;
@@ -174,10 +174,11 @@ impl Walk<'_> {
             return Ok(columns.clone());
         }
         // `statement` has no block to limit.
-        let call = source.downcast_ref::<IndexTable>().filter(|_| fields.find("block").is_some());
-        let of_chain = (source.is::<ChainTable>() || call.is_some()).then_some(self.scans.len());
-        self.scans.extend(of_chain.map(|_| Scan { table: table.into(), alias: table.into(), is_call: call.is_some() }));
-        self.closed.extend(of_chain.filter(|_| call.is_some_and(|call| call.has_own_end)));
+        let kind = Kind::of(scan);
+        let is_call = matches!(kind, Some(Kind::Index { .. })) && fields.find("block").is_some();
+        let of_chain = (kind == Some(Kind::Chain) || is_call).then_some(self.scans.len());
+        self.scans.extend(of_chain.map(|_| Scan { table: table.into(), alias: table.into(), is_call }));
+        self.closed.extend(of_chain.filter(|_| matches!(kind, Some(Kind::Index { has_own_end: true, .. }))));
         let column = |name: &str, is_time| match (of_chain, table, name) {
             (Some(_), _, "block") => Position::of(of_chain, Axis::Block),
             (Some(_), ..) if is_time => Position::of(of_chain, Axis::Time),
@@ -298,6 +299,6 @@ impl Walk<'_> {
 
     fn watermark(&self) -> String {
         let Horizon { block, time } = self.horizon;
-        format!("the watermark, block {block} at {}", crate::bound::timestamp(time).unwrap_or_default())
+        format!("the watermark, block {block} at {}", crate::exact::time::timestamp(time).unwrap_or_default())
     }
 }

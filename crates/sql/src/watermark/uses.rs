@@ -1,10 +1,9 @@
 //! What may be computed from a position. All that is not listed here requires its table to be closed.
 
-use super::conditions::Place;
 use super::forms::{self, Form};
 use super::origins::{Derived, OPERAND, Origin, Position, Value, constant, latest, picked, positions};
-use super::{Scope, Walk};
-use crate::plan::coercion::is_constant;
+use super::{Scope, Walk, conditions::Place};
+use crate::lower::coercion::is_constant;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::WindowFunction;

@@ -2,7 +2,7 @@
 //!
 //! DataFusion would spill it instead, and then compare two large sides for hours. So the join is given no disk.
 
-use super::{Fence, FenceExec, Plan, afresh};
+use super::{Barrier, BarrierExec, Plan, afresh};
 use crate::memory::Copying;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::tree_node::Transformed;
@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// What the partitions of one run of a fence share.
+/// What the partitions of one run of a barrier share.
 #[derive(Debug, Default)]
 pub(super) struct Run {
     pub has_ended: AtomicBool,
@@ -29,14 +29,14 @@ pub(super) struct Run {
 pub(super) fn never_spilled(step: Plan, disk: &Arc<DiskManager>) -> Result<Transformed<Plan>> {
     let Some(join) = step.downcast_ref::<NestedLoopJoinExec>() else { return Ok(Transformed::no(step)) };
     let is_swappable = join.join_type().supports_swap();
-    let sides = vec![fenced(on_disk(join.left(), disk), Fence::Kept), on_disk(join.right(), disk)];
-    let join = fenced(over(step, sides)?, Fence::Disk(None));
-    Ok(Transformed::yes(if is_swappable { fenced(join, Fence::Swappable) } else { join }))
+    let sides = vec![with_barrier(on_disk(join.left(), disk), Barrier::Kept), on_disk(join.right(), disk)];
+    let join = with_barrier(over(step, sides)?, Barrier::Disk(None));
+    Ok(Transformed::yes(if is_swappable { with_barrier(join, Barrier::Swappable) } else { join }))
 }
 
 /// The steps below a join may spill, though it may not.
 fn on_disk(side: &Plan, disk: &Arc<DiskManager>) -> Plan {
-    fenced(side.clone(), Fence::Disk(Some(disk.clone())))
+    with_barrier(side.clone(), Barrier::Disk(Some(disk.clone())))
 }
 
 pub(super) fn with_disk(context: &TaskContext, disk: Option<Arc<DiskManager>>) -> Result<Arc<TaskContext>> {
@@ -65,7 +65,7 @@ pub(super) fn either_way(
         let first = batches.next().await;
         let lacks_memory = matches!(&first, Some(Err(error))
             if matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)));
-        let kept = join.children()[0].downcast_ref::<FenceExec>();
+        let kept = join.children()[0].downcast_ref::<BarrierExec>();
         if !lacks_memory || kept.is_none_or(|kept| kept.run.has_ended.load(SeqCst)) {
             return Ok::<_, DataFusionError>(stream::iter(first).chain(batches).boxed());
         }
@@ -88,11 +88,11 @@ fn swapped(join: &Plan, disk: &Arc<DiskManager>) -> Result<Plan> {
     let passing: Plan = Arc::new(RepartitionExec::try_new(afresh(bare(left))?, dealt)?);
     let copied = Copying::of(join).into_iter().flatten().zip([kept, passing]);
     let mut sides: Vec<_> =
-        copied.map(|(copying, side)| fenced(on_disk(&side, disk), Fence::Copied(copying))).collect();
+        copied.map(|(copying, side)| with_barrier(on_disk(&side, disk), Barrier::Copied(copying))).collect();
     sides.reverse();
     let join = over(join.clone(), sides)?;
     let Some(join) = join.downcast_ref::<NestedLoopJoinExec>() else { return internal_err!("it is no nested loop") };
-    let rows = fenced(fenced(join.swap_inputs()?, Fence::Disk(None)), Fence::Aside);
+    let rows = with_barrier(with_barrier(join.swap_inputs()?, Barrier::Disk(None)), Barrier::Aside);
     match &partitioning {
         Partitioning::Hash(keys, 2..) if !keys.iter().any(|key| key.is::<UnKnownColumn>()) => {
             Ok(Arc::new(RepartitionExec::try_new(rows, partitioning)?))
@@ -101,14 +101,14 @@ fn swapped(join: &Plan, disk: &Arc<DiskManager>) -> Result<Plan> {
     }
 }
 
-/// A join or one of its sides, without the fences that it got as such.
+/// A join or one of its sides, without the barriers that it got as such.
 fn bare(side: &Plan) -> Plan {
-    match side.downcast_ref::<FenceExec>() {
-        Some(FenceExec { input, fence: Fence::Kept | Fence::Disk(_) | Fence::Copied(_), .. }) => bare(input),
+    match side.downcast_ref::<BarrierExec>() {
+        Some(BarrierExec { input, barrier: Barrier::Kept | Barrier::Disk(_) | Barrier::Copied(_), .. }) => bare(input),
         _ => side.clone(),
     }
 }
 
-fn fenced(input: Plan, fence: Fence) -> Plan {
-    Arc::new(FenceExec::new(input, fence))
+fn with_barrier(input: Plan, barrier: Barrier) -> Plan {
+    Arc::new(BarrierExec::new(input, barrier))
 }

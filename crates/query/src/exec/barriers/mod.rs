@@ -5,11 +5,10 @@ mod orders;
 mod pacing;
 mod restraint;
 
-pub(crate) use {orders::ForgetOrders, orders::derive_no_orders, restraint::Restrain};
+pub(crate) use {orders::ForgetOrders, restraint::Restrain};
 
-use crate::groups::with_quick_groups;
+use super::{groups::with_quick_groups, recursion::with_own_rounds};
 use crate::memory::{Copying, Seen};
-use crate::recursion::with_own_rounds;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, Statistics};
 use datafusion::execution::{DiskManager, SendableRecordBatchStream, TaskContext, memory_pool::MemoryConsumer};
@@ -27,8 +26,8 @@ pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 /// Runs `plan`, with the steps that no rule knows, and that cannot be sent to another node.
 pub(crate) fn execute(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
     let (paced, disk) = (plan.transform_up(pacing::paced)?.data, &context.runtime_env().disk_manager);
-    let fenced = paced.transform_up(|step| loops::never_spilled(step, disk))?.data;
-    execute_stream(with_quick_groups(fenced.transform_up(with_own_rounds)?.data)?, context)
+    let held = paced.transform_up(|step| loops::never_spilled(step, disk))?.data;
+    execute_stream(with_quick_groups(held.transform_up(with_own_rounds)?.data)?, context)
 }
 
 /// A copy of `plan` that has not run, and shares nothing with a run of `plan`.
@@ -46,7 +45,7 @@ pub(crate) fn with_own_state(step: Plan) -> Result<Plan> {
 }
 
 #[derive(Clone, Debug)]
-enum Fence {
+enum Barrier {
     /// Memory is reserved for the copies that the next step makes.
     Copied(Copying),
     /// Nothing is promised about the rows.
@@ -65,39 +64,39 @@ enum Fence {
 
 /// Passes its input on unchanged.
 #[derive(Debug)]
-struct FenceExec {
+struct BarrierExec {
     input: Plan,
-    fence: Fence,
+    barrier: Barrier,
     properties: Arc<PlanProperties>,
     run: Arc<loops::Run>,
 }
 
-impl FenceExec {
-    fn new(input: Plan, fence: Fence) -> Self {
+impl BarrierExec {
+    fn new(input: Plan, barrier: Barrier) -> Self {
         let mut properties = PlanProperties::clone(input.properties());
-        if let Fence::Unknown = fence {
+        if let Barrier::Unknown = barrier {
             let partitions = Partitioning::UnknownPartitioning(properties.partitioning.partition_count());
             properties = properties.with_partitioning(partitions);
             properties = properties.with_eq_properties(EquivalenceProperties::new(input.schema()));
         }
-        Self { input, fence, properties: Arc::new(properties), run: Arc::default() }
+        Self { input, barrier, properties: Arc::new(properties), run: Arc::default() }
     }
 }
 
-impl DisplayAs for FenceExec {
+impl DisplayAs for BarrierExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        let held_back = match self.fence {
-            Fence::Unknown => "order",
-            Fence::Copied(_) | Fence::Kept | Fence::Swappable | Fence::Disk(_) => "memory",
-            Fence::Yielding | Fence::Aside => "time",
+        let held_back = match self.barrier {
+            Barrier::Unknown => "order",
+            Barrier::Copied(_) | Barrier::Kept | Barrier::Swappable | Barrier::Disk(_) => "memory",
+            Barrier::Yielding | Barrier::Aside => "time",
         };
-        write!(f, "FenceExec: {held_back}")
+        write!(f, "BarrierExec: {held_back}")
     }
 }
 
-impl ExecutionPlan for FenceExec {
+impl ExecutionPlan for BarrierExec {
     fn name(&self) -> &str {
-        "FenceExec"
+        "BarrierExec"
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
@@ -109,7 +108,7 @@ impl ExecutionPlan for FenceExec {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
-        Ok(Arc::new(Self::new(children.remove(0), self.fence.clone())))
+        Ok(Arc::new(Self::new(children.remove(0), self.barrier.clone())))
     }
 
     fn apply_expressions(
@@ -130,13 +129,13 @@ impl ExecutionPlan for FenceExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        if let Fence::Disk(disk) = &self.fence {
+        if let Barrier::Disk(disk) = &self.barrier {
             return self.input.execute(partition, loops::with_disk(&context, disk.clone())?);
         }
         let batches = self.input.execute(partition, context.clone())?;
-        let batches = match self.fence.clone() {
-            Fence::Unknown | Fence::Disk(_) => return Ok(batches),
-            Fence::Kept => {
+        let batches = match self.barrier.clone() {
+            Barrier::Unknown | Barrier::Disk(_) => return Ok(batches),
+            Barrier::Kept => {
                 let run = self.run.clone();
                 let end = stream::poll_fn(move |_| {
                     run.has_ended.store(true, SeqCst);
@@ -144,12 +143,12 @@ impl ExecutionPlan for FenceExec {
                 });
                 batches.chain(end).boxed()
             }
-            Fence::Swappable => {
+            Barrier::Swappable => {
                 loops::either_way(self.input.clone(), self.run.clone(), batches, partition, context).boxed()
             }
-            Fence::Yielding => pacing::yielding(pacing::cut(batches, &context)).boxed(),
-            Fence::Aside => pacing::aside(batches).boxed(),
-            Fence::Copied(copying) => {
+            Barrier::Yielding => pacing::yielding(pacing::cut(batches, &context)).boxed(),
+            Barrier::Aside => pacing::aside(batches).boxed(),
+            Barrier::Copied(copying) => {
                 let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
                 let mut seen = Seen::default();
                 let reserve = move |batch: Result<_>| {

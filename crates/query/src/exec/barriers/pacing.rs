@@ -4,9 +4,9 @@
 //! yields between them by the clock. A join can also compare pairs for long and give nothing. That one is run beside the
 //! runtime's threads, and its condition looks whether it has been stopped.
 
-use super::{Fence, FenceExec, Plan};
+use super::{Barrier, BarrierExec, Plan};
+use crate::engine::BATCH_ROWS;
 use crate::threads::{forward, preemptible, produce_on};
-use crate::{engine::BATCH_ROWS, stop};
 use datafusion::arrow::{array::RecordBatch, datatypes::Schema};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{JoinType, Result};
@@ -19,6 +19,7 @@ use datafusion::physical_plan::joins::{
 use datafusion::physical_plan::{coop::CooperativeExec, filter::FilterExec, projection::ProjectionExec};
 use datafusion::physical_plan::{metrics::SplitMetrics, stream::BatchSplitStream};
 use futures::{Stream, StreamExt, stream};
+use sql::stop;
 use std::time::{Duration, Instant};
 use std::{fmt, sync::Arc};
 use tokio::runtime::Handle;
@@ -28,14 +29,14 @@ const TIME_SLICE: Duration = Duration::from_millis(5);
 pub(super) fn paced(step: Plan) -> Result<Transformed<Plan>> {
     let follows_input = step.is::<ProjectionExec>()
         || step.is::<FilterExec>()
-        || step.is::<FenceExec>()
+        || step.is::<BarrierExec>()
         || step.is::<CooperativeExec>();
-    let (step, fence) = match with_stoppable_condition(&step)? {
-        Some(join) => (join, Fence::Aside),
+    let (step, barrier) = match with_stoppable_condition(&step)? {
+        Some(join) => (join, Barrier::Aside),
         None if follows_input => return Ok(Transformed::no(step)),
-        None => (step, Fence::Yielding),
+        None => (step, Barrier::Yielding),
     };
-    Ok(Transformed::yes(Arc::new(FenceExec::new(step, fence))))
+    Ok(Transformed::yes(Arc::new(BarrierExec::new(step, barrier))))
 }
 
 /// `step`, if it is a join that does not give every pair that it looks at.

@@ -1,10 +1,11 @@
 //! Holds back the steps of a plan that would pass the limits on memory.
 
-use super::{Fence, FenceExec, Plan};
-use crate::{error::invalid, memory::Copying};
+use super::{Barrier, BarrierExec, Plan};
+use crate::memory::Copying;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, config::ConfigOptions};
 use datafusion::physical_optimizer::{PhysicalOptimizerRule, sanity_checker::check_plan_tree_sanity};
+use sql::error::invalid;
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -19,7 +20,7 @@ impl PhysicalOptimizerRule for Restrain {
         let restrain = |node: Plan| {
             let mut copyings = Copying::of(&node).into_iter();
             node.map_children(|input| match copyings.next().flatten() {
-                Some(copying) => Ok(Transformed::yes(Arc::new(FenceExec::new(input, Fence::Copied(copying))) as _)),
+                Some(copying) => Ok(Transformed::yes(Arc::new(BarrierExec::new(input, Barrier::Copied(copying))) as _)),
                 None => Ok(Transformed::no(input)),
             })
         };

@@ -1,11 +1,11 @@
 use super::*;
-use crate::exact::{distinct::CountDistinct, sum::Summing};
 use datafusion::arrow::array::{Decimal128Array, FixedSizeBinaryArray, Int32Array, Int64Array};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::physical_plan::{collect, displayable};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use sql::exact::{distinct::CountDistinct, sum::Summing};
 
 fn table(rows: usize) -> RecordBatch {
     let rng = &mut StdRng::seed_from_u64(1);
@@ -27,7 +27,7 @@ fn table(rows: usize) -> RecordBatch {
         ("address", bytes(column(3000), 20)),
         ("hash", bytes(column(20), 32)),
         ("small", Arc::new(Int32Array::from_iter(column(5).into_iter().map(|it| it.map(|it| it as i32))))),
-        ("whole", Arc::new(wholes.with_data_type(crate::exact::WHOLE))),
+        ("whole", Arc::new(wholes.with_data_type(sql::exact::WHOLE))),
         ("sparse", Arc::new(Int64Array::from(column(20 * rows as i64)))),
         ("id", Arc::new(Int64Array::from_iter_values(0..rows as i64))),
     ])

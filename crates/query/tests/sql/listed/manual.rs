@@ -10,7 +10,7 @@ const HEAD: &str = "# Supported SQL
 Each of these means what it means in PostgreSQL, and anything else is refused by name. [SQL](sql.md) has the types, and
 the [combinations that are refused](sql.md#what-is-refused).
 
-<!-- Written from crates/query/src/supported/table.rs by: LEDGERPROOF_WRITE_DOCS=1 cargo test --test sql manual -->
+<!-- Written from crates/sql/src/supported/table.rs by: LEDGERPROOF_WRITE_DOCS=1 cargo test --test sql manual -->
 ";
 
 const SECTIONS: [(Form, &str, &str); 7] = [

@@ -1,7 +1,7 @@
 //! The type of each function's result, and what it asks of its arguments.
 
 use super::{Type, Typer, Value};
-use crate::plan::names::normalized;
+use crate::bind::names::normalized;
 use crate::supported::{Argument, Form, find};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,

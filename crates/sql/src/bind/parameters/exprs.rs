@@ -1,7 +1,7 @@
 //! The type of each operator's result, and what it asks of its operands.
 
 use super::{Type, Typer, Value};
-use crate::plan::lists::position;
+use crate::desugar::lists::position;
 use datafusion::sql::sqlparser::ast::{self, AccessExpr, BinaryOperator as Op, Expr, Subscript, UnaryOperator};
 
 const BOOLEAN: Value = Value::Typed(Type::Boolean);

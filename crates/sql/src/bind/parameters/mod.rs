@@ -8,7 +8,7 @@ mod types;
 
 pub use types::Type;
 
-use super::walk::{Node, Step::Enter, Tree};
+use crate::parse::walk::{Node, Step::Enter, Tree};
 use crate::{Mistake, QueryError};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::TableFunctionArgs;
@@ -23,7 +23,7 @@ use datafusion::sql::sqlparser::ast::{
 use std::collections::{HashMap, HashSet};
 
 /// `types` has those that are declared. One stays `None` if no use asks for a type.
-pub(crate) async fn infer(
+pub async fn infer(
     statement: &mut Statement,
     state: &SessionState,
     types: Vec<Option<Type>>,

@@ -3,7 +3,7 @@
 
 use super::{Keyed, Ties, columns_of, projected};
 use crate::exact::function::Exact;
-use crate::tables::{index::IndexTable, registries::Lazy, series::Series};
+use crate::tables::{Kind, series::Series};
 use datafusion::catalog::{MemTable, cte_worktable::CteWorkTable, default_table_source::source_as_provider};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
@@ -49,9 +49,8 @@ impl Lists {
     fn is_list(&self, scan: &TableScan) -> Result<bool> {
         let table = source_as_provider(&scan.source)?;
         Ok(table.is::<Series>()
-            || table.is::<Lazy>()
             || table.is::<MemTable>()
-            || table.downcast_ref::<IndexTable>().is_some_and(|table| table.is_one_list)
+            || matches!(Kind::of(scan), Some(Kind::Registry | Kind::Index { is_one_list: true, .. }))
             || table.downcast_ref::<CteWorkTable>().is_some_and(|rows| !self.unordered.contains(rows.name())))
     }
 }

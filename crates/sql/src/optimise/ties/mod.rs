@@ -7,9 +7,11 @@
 mod lists;
 mod unions;
 
-use super::{correlated::is_correlated, lineage::is_scan_of, names::hidden, repeats::ALL_ROWS};
+use super::{correlated::is_correlated, repeats::ALL_ROWS};
+use crate::bind::names::hidden;
 use crate::error::invalid;
-use crate::tables::{chain::ChainTable, index::IndexTable, registries::Lazy, series::Series};
+use crate::lower::lineage::is_scan_of;
+use crate::tables::{Kind, series::Series};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr::WindowFunction;
@@ -23,7 +25,7 @@ use std::sync::Arc;
 const POSITION: [&str; 3] = ["block", "tx_index", "event_index"];
 
 /// `plan` must have its final types, and must not be optimised yet: each use of a CTE then gets the same keys.
-pub(crate) fn broken(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn broken(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut ties = Ties { lists: Lists::of(&plan)?, added_columns: 0, settled: Vec::new() };
     Ok(plan.transform_up_with_subqueries(|step| ties.break_in(step))?.data)
 }
@@ -133,14 +135,16 @@ impl Ties {
             plan.clone().map_children(next)?.data.recompute_schema()
         };
         Ok(match plan {
-            LogicalPlan::TableScan(_) if is_scan_of::<ChainTable>(plan) => {
+            LogicalPlan::TableScan(scan) if Kind::of(scan) == Some(Kind::Chain) => {
                 let count = plan.schema().fields().iter().zip(POSITION).take_while(|(it, name)| it.name() == name);
                 Keyed::by_columns(plan, count.count(), true)
             }
-            LogicalPlan::TableScan(_) if is_scan_of::<IndexTable>(plan) => Keyed::of_index(plan),
+            LogicalPlan::TableScan(scan) if matches!(Kind::of(scan), Some(Kind::Index { .. })) => Keyed::of_index(plan),
             LogicalPlan::TableScan(scan) if is_scan_of::<Series>(plan) => Keyed::of_series(plan, scan)?,
             // To number the rows of a registry would keep filters from it.
-            LogicalPlan::TableScan(_) if is_scan_of::<Lazy>(plan) => Keyed::by_columns(plan, width, false),
+            LogicalPlan::TableScan(scan) if Kind::of(scan) == Some(Kind::Registry) => {
+                Keyed::by_columns(plan, width, false)
+            }
             LogicalPlan::Unnest(step) if lists::is_flat(step) => self.keyed_items(step)?,
             LogicalPlan::Aggregate(step) => Keyed::by_columns(plan, width - step.aggr_expr.len(), true),
             LogicalPlan::Distinct(Distinct::On(step)) => {

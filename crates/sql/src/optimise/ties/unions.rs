@@ -1,7 +1,7 @@
 //! The order of a `UNION ALL`: one branch after another, as in PostgreSQL, and each in its own order.
 
 use super::{Keyed, Ties, columns_of, projected};
-use crate::plan::repeats::ALL_ROWS;
+use crate::optimise::repeats::ALL_ROWS;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::normalize_cols;

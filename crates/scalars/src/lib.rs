@@ -1,0 +1,4 @@
+//! Addresses and whole numbers, as both storage and SQL read them.
+
+pub mod address;
+pub mod whole;
