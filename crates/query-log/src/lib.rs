@@ -22,6 +22,7 @@ mod round;
 mod scan;
 mod spool;
 mod stream;
+mod timeouts;
 mod write;
 
 pub use entry::Entry;
@@ -31,6 +32,7 @@ pub use read::Reading;
 pub use request::{Outcome, Request};
 pub use round::take_over;
 pub use scan::Filter;
+pub use timeouts::Timeouts;
 
 use anyhow::Result;
 use archive::Archive;
@@ -60,14 +62,13 @@ pub struct Config {
     pub gauge: room::Gauge,
     /// The compressed entries that one reader may hold while they cannot be archived.
     pub held_bytes: usize,
-    /// How long other nodes wait for a round of this one, before the next of them steps in.
-    pub turn: Duration,
+    pub timeouts: Timeouts,
 }
 
 impl Config {
     pub fn new(dir: PathBuf, archive: Archive) -> Self {
-        let (held_bytes, turn) = (256 << 20, Duration::from_secs(15));
-        Self { dir, archive, clock: Timestamp::now, gauge: store::Space::of, held_bytes, turn }
+        let (held_bytes, timeouts) = (256 << 20, Timeouts::USUAL);
+        Self { dir, archive, clock: Timestamp::now, gauge: store::Space::of, held_bytes, timeouts }
     }
 }
 
@@ -85,11 +86,11 @@ pub struct QueryLog {
 
 impl QueryLog {
     pub fn open(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> Result<Arc<Self>> {
-        let Config { dir, archive, clock, gauge, held_bytes, turn } = config;
-        let (spool, clock) = (Spool::open(dir, gauge)?, clock::Clock::new(clock, routes));
-        let links = Arc::new(Links { ledger, archive, peers, home: Handle::current(), spool, clock });
+        let Config { dir, archive, clock, gauge, held_bytes, timeouts } = config;
+        let (spool, clock) = (Spool::open(dir, gauge, timeouts.write)?, clock::Clock::new(clock, routes));
+        let links = Arc::new(Links { ledger, archive, peers, home: Handle::current(), spool, clock, timeouts });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
-        let ((is_full, was_collected), turns) = (Default::default(), collect::Turns::new(turn));
+        let ((is_full, was_collected), turns) = (Default::default(), collect::Turns::new(timeouts.turn));
         let log = Arc::new(Self { links, writers, held_bytes, is_full, was_collected, turns });
         log.serve(routes);
         Ok(log)

@@ -1,5 +1,6 @@
 //! What the log's parts share: this node's spool and clock, and its ways to other nodes and to the archive.
 
+use crate::Timeouts;
 use crate::clock::Clock;
 use crate::spool::Spool;
 use archive::Archive;
@@ -17,6 +18,7 @@ pub(crate) struct Links {
     pub home: Handle,
     pub spool: Arc<Spool>,
     pub clock: Clock,
+    pub timeouts: Timeouts,
 }
 
 impl Links {

@@ -12,8 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
-/// How long a reader waits for a round, for the archive alone, and for the log of an earlier version to be moved.
-const PATIENCE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Times that the spools are read while other nodes' rounds empty them.
 const ATTEMPTS: usize = 3;
@@ -34,8 +33,8 @@ impl QueryLog {
     /// If they cannot be, they are read from there. If the archive cannot be read either, that is one of the losses.
     pub async fn read(self: &Arc<Self>, filter: Filter, limit: Option<usize>) -> Result<Reading> {
         let (began, mut collected) = (Instant::now(), self.collect_for(&filter).await?);
-        while began.elapsed() < PATIENCE && legacy::is_under_way(&self.links, &collected) {
-            sleep(PATIENCE / 50).await;
+        while began.elapsed() < self.links.timeouts.read && legacy::is_under_way(&self.links, &collected) {
+            sleep(POLL_INTERVAL).await;
             collected = self.collect_for(&filter).await?;
         }
         let (round, now) = (&collected.round, self.links.clock.now());
@@ -63,15 +62,15 @@ impl QueryLog {
         // In a task, so that a round which is too slow for this reader goes on.
         let log = self.clone();
         let archived = self.links.home.spawn(async move { log.archive_spools().await });
-        if let Ok(Ok(Ok(collected))) = timeout(PATIENCE, archived).await {
+        if let Ok(Ok(Ok(collected))) = timeout(self.links.timeouts.read, archived).await {
             return Ok(collected);
         }
         let (archive, mut failure) = (&self.links.archive, anyhow!("other nodes keep collecting the query log"));
         for _ in 0..ATTEMPTS {
             let held = async {
-                let head = in_time(Head::load(archive, self.links.clock.now())).await?;
+                let head = self.in_time(Head::load(archive, self.links.clock.now())).await?;
                 let held = self.hold_spools(Ok(&head), filter).await?;
-                anyhow::Ok(in_time(head.is_newest(archive)).await?.then_some(held))
+                anyhow::Ok(self.in_time(head.is_newest(archive)).await?.then_some(held))
             };
             match held.await {
                 Ok(Some(held)) => return Ok(held),
@@ -83,6 +82,10 @@ impl QueryLog {
             }
         }
         self.hold_spools(Err(format!("the archive has them, and cannot be read now: {failure}")), filter).await
+    }
+
+    async fn in_time<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        timeout(self.links.timeouts.read, call).await.context("it is too slow")?
     }
 
     /// Logs that `user` takes a backup, brings the archive up to date, and returns all that it may lack.
@@ -98,10 +101,6 @@ impl QueryLog {
         }
         Ok(self.read(Filter::default(), Some(0)).await?.losses())
     }
-}
-
-async fn in_time<T>(call: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(PATIENCE, call).await.context("it is too slow")?
 }
 
 impl Reading {

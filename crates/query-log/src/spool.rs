@@ -2,9 +2,9 @@
 //!
 //! Only the process that made a file adds to it, and only until a collector lists it. So a listed length is final.
 
+use crate::line;
 use crate::room::{self, Gauge};
 use crate::stream::{Header, Mark, StreamId};
-use crate::{WRITE_TIMEOUT, line};
 use bytes::Bytes;
 use jiff::Timestamp;
 use net::durable;
@@ -83,6 +83,8 @@ struct OpenCopy {
 pub(crate) struct Spool {
     pub dir: PathBuf,
     gauge: Gauge,
+    /// A disk hangs if one job has taken so long.
+    timeout: Duration,
     /// A copy is taken out of its slot when it is sealed.
     open: Mutex<HashMap<StreamId, Arc<Mutex<Option<OpenCopy>>>>>,
     /// When each job that is under way began.
@@ -94,10 +96,10 @@ pub(crate) struct Spool {
 }
 
 impl Spool {
-    pub fn open(dir: PathBuf, gauge: Gauge) -> io::Result<Arc<Self>> {
+    pub fn open(dir: PathBuf, gauge: Gauge, timeout: Duration) -> io::Result<Arc<Self>> {
         durable::create_dir(&dir)?;
         let (open, jobs, has_failed_sync, was_full) = Default::default();
-        Ok(Arc::new(Self { dir, gauge, open, jobs, has_failed_sync, was_full }))
+        Ok(Arc::new(Self { dir, gauge, timeout, open, jobs, has_failed_sync, was_full }))
     }
 
     /// Runs `job`, which may call the methods below: they all block. A disk that hangs is given no more jobs.
@@ -105,7 +107,7 @@ impl Spool {
         self: Arc<Self>,
         job: impl FnOnce(&Self) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
-        if self.stall() >= WRITE_TIMEOUT {
+        if self.stall() >= self.timeout {
             return Err(io::Error::other("the disk hangs").into());
         }
         store::blocking(move || {

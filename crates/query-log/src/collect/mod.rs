@@ -19,11 +19,9 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledger::NodeName;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 use survey::Survey;
 use tokio::task::block_in_place;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_BYTES: u64 = 1 << 20;
 
 /// A round begins no further stream once it has read so much.
@@ -217,7 +215,7 @@ impl<'a> Pass<'a> {
             let read = Read(stream, offset..length.min(offset + READ_BYTES));
             let reply = match self.failed.contains(node) {
                 true => Err(String::new()),
-                false => self.log.links.call(node, &read, CALL_TIMEOUT).await,
+                false => self.log.links.call(node, &read, self.log.links.timeouts.collect).await,
             };
             self.failed.extend(reply.is_err().then(|| node.clone()));
             let Ok(Ok(bytes)) = reply else { return Ok(End::Unread) };
@@ -263,7 +261,7 @@ impl<'a> Pass<'a> {
         let releases = self.survey.answering.iter().map(|node| {
             let round = self.survey.listings.contains_key(node).then_some(round);
             let release = Release { round, copies: self.spent.remove(node).unwrap_or_default(), marks: marks.clone() };
-            async move { links.call(node, &release, CALL_TIMEOUT).await }
+            async move { links.call(node, &release, links.timeouts.collect).await }
         });
         join_all(Vec::from_iter(releases)).await;
         let archive = links.archive.clone();

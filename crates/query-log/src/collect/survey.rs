@@ -2,7 +2,6 @@
 //!
 //! They are asked in that order. So whatever is known to have counted was on its holders before they were listed.
 
-use super::CALL_TIMEOUT;
 use crate::account::{Accounts, Finding};
 use crate::calls::{List, NextStreams, Seal, Witnessed};
 use crate::links::{Links, has_spool};
@@ -45,7 +44,7 @@ impl Survey {
         let asked = Vec::from_iter(asked.map(|node| (node.info.name.clone(), node.health.up)));
         drop(view);
         let seals = asked.iter().map(|(node, is_up)| async move {
-            let timeout = if *is_up { CALL_TIMEOUT } else { DOWN_TIMEOUT };
+            let timeout = if *is_up { links.timeouts.collect } else { DOWN_TIMEOUT };
             let (reports, kept) = tokio::join!(links.call(node, &Seal, timeout), links.call(node, &Witnessed, timeout));
             Some((node, reports.ok()?, kept.flatten().unwrap_or_default()))
         });
@@ -72,7 +71,7 @@ impl Survey {
 
         let list = &List(next);
         let lists = answering.iter().map(|node| async move {
-            Some((node.clone(), links.call(node, list, CALL_TIMEOUT).await.flatten().ok()?))
+            Some((node.clone(), links.call(node, list, links.timeouts.collect).await.flatten().ok()?))
         });
         let listings = BTreeMap::from_iter(join_all(Vec::from_iter(lists)).await.into_iter().flatten());
         Ok(Self { nodes, silent: asked.len() - listings.len(), answering, listings, marks, marked })

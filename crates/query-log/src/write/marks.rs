@@ -133,7 +133,7 @@ impl Marks {
         let mut put = std::pin::pin!(links.archive.put(&name, text.into()));
         let prompt = tokio::select! {
             result = &mut put => Some(result),
-            () = sleep(PATIENCE) => None,
+            () = sleep(links.timeouts.mark) => None,
         };
         let is_late = !matches!(prompt, Some(Ok(())));
         self.is_late.store(is_late, Relaxed);

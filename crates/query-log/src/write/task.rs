@@ -4,7 +4,6 @@ use super::holders::{self, HOLDERS, SHUNNED, Troubles};
 use super::marks::Marks;
 use super::outgoing::Outgoing;
 use super::{Message, Report, Waiter};
-use crate::WRITE_TIMEOUT;
 use crate::links::Links;
 use crate::spool::{Append, Refusal};
 use crate::stream::{Header, Holder, StreamId};
@@ -22,17 +21,8 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 /// How soon a line that nobody waits for is synced, and how often the times below are looked at.
 const TICK: Duration = Duration::from_millis(50);
 
-/// A holder that takes longer over one call is replaced, if another is to be had.
-const SLOW_CALL: Duration = Duration::from_millis(200);
-
 /// How soon holders that have failed are tried again, if no others will do.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-
-/// A stream ends after so long without a line. Its last mark then shows exactly what it had.
-const QUIET_SPELL: Duration = Duration::from_secs(3);
-
-/// How long a collector waits for the lines that are on their way. The rest go in the next stream.
-const SEAL_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A stream ends at this length, so that a backlog can be archived and removed in parts.
 const STREAM_BYTES: u64 = 64 << 20;
@@ -137,7 +127,7 @@ impl Task {
     }
 
     fn is_quiet(&self) -> bool {
-        self.last_line.is_none_or(|last| last.elapsed() >= QUIET_SPELL)
+        self.last_line.is_none_or(|last| last.elapsed() >= self.links.timeouts.quiet)
     }
 
     /// Starts a stream with the pending lines.
@@ -199,14 +189,15 @@ impl Task {
     }
 
     fn tick(&mut self) {
-        while let Some(line) = self.pending.pop_front_if(|line| line.since.elapsed() >= WRITE_TIMEOUT) {
+        while let Some(line) = self.pending.pop_front_if(|line| line.since.elapsed() >= self.links.timeouts.write) {
             line.waiter.map(|waiter| waiter.send(Err(anyhow!("fewer than two nodes wrote the query log in time"))));
         }
         self.current.iter_mut().for_each(Outgoing::sync);
         self.review_holders();
         // Without the archive nothing is gained by an end, and each stream is a file on every node.
         let is_idle = self.is_quiet() && self.pending.is_empty() && !self.marks.is_late();
-        if let Some(stream) = self.current.take_if(|_| is_idle) {
+        // A slow third holder still gets its whole copy.
+        if let Some(stream) = self.current.take_if(|it| is_idle && it.links.iter().all(|link| link.call.is_none())) {
             self.end(stream, true);
         } else if self.current.as_ref().is_some_and(|stream| stream.length >= STREAM_BYTES && stream.mark.counted() > 0)
         {
@@ -218,7 +209,7 @@ impl Task {
     fn review_holders(&mut self) {
         let Some(stream) = &self.current else { return };
         for (nth, link) in stream.links.iter().enumerate() {
-            if link.call.as_ref().is_some_and(|call| call.time.elapsed() >= SLOW_CALL) {
+            if link.call.as_ref().is_some_and(|call| call.time.elapsed() >= self.links.timeouts.slow_holder) {
                 self.troubles.note(stream.holder(nth), false);
             }
         }
@@ -252,8 +243,8 @@ impl Task {
     }
 
     fn finish_sealings(&mut self) {
-        let first = self.first_pending();
-        let is_due = |sealing: &mut Sealing| sealing.before <= first || sealing.since.elapsed() >= SEAL_PATIENCE;
+        let (first, patience) = (self.first_pending(), self.links.timeouts.seal);
+        let is_due = |sealing: &mut Sealing| sealing.before <= first || sealing.since.elapsed() >= patience;
         while let Some(sealing) = self.sealings.pop_front_if(is_due) {
             let streams = std::mem::take(&mut self.earlier).into_iter().chain(self.current.take());
             streams.for_each(|stream| self.end(stream, false));
@@ -273,8 +264,8 @@ impl Task {
 
 async fn append_to(links: &Links, node: &ledger::NodeName, append: Append) -> Result<Result<(), Refusal>, String> {
     if node != links.name() {
-        return links.call(node, &append, WRITE_TIMEOUT).await;
+        return links.call(node, &append, links.timeouts.write).await;
     }
     let appended = links.spool.clone().run(move |spool| spool.append(&append));
-    timeout(WRITE_TIMEOUT, appended).await.map_err(|_| "its disk hangs".into())
+    timeout(links.timeouts.write, appended).await.map_err(|_| "its disk hangs".into())
 }

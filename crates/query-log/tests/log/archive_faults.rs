@@ -1,10 +1,12 @@
 //! An archive that is slow, gone, damaged or rolled back, and what it is asked to keep.
 
-use crate::rig::{BACK_TO_IMAGE, Cluster, HELD_BYTES, KEEP, ROUNDS, WIPE, covers, eventually, noise, of};
+use crate::rig::{
+    BACK_TO_IMAGE, Cluster, HANGS, HELD_BYTES, KEEP, PATIENT, ROUNDS, USUAL_MARKS, WIPE, covers, eventually, noise, of,
+};
 use anyhow::Result;
 use archive::Fault;
 use jiff::Timestamp;
-use query_log::Filter;
+use query_log::{Filter, Timeouts};
 use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -13,10 +15,11 @@ async fn entries_reach_the_archive_unasked_in_one_object_though_the_first_node_d
     (1..5).for_each(|nth| cluster.maintain(nth));
     // Each node's start has asked for a round, so the second question waits for the interval.
     for (rounds, question) in [(1, "first"), (2, "second")] {
-        cluster.ask(0, question).await?;
+        // One line, which no round can part.
+        cluster.log(0).request("ana", question.into()).record(Ok(None)).await?;
         eventually("a round", async || cluster.rounds().await == rounds && cluster.holders(question).is_empty()).await;
     }
-    eventually("no marks", async || cluster.marks().await.is_empty()).await;
+    cluster.archive_all().await;
     assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
     assert_eq!(cluster.rounds().await, 2, "an idle log writes nothing");
     assert_eq!(cluster.archive.archive().list("query-log").await?, ["rounds"]);
@@ -25,8 +28,9 @@ async fn entries_reach_the_archive_unasked_in_one_object_though_the_first_node_d
 
 #[tokio::test(flavor = "multi_thread")]
 async fn while_it_is_gone_questions_are_logged_and_read_and_the_rest_is_named() -> Result<()> {
-    for fault in [Fault::Gone, Fault::Slow(Duration::from_secs(3600))] {
-        let (cluster, before) = (Cluster::new().await?, Timestamp::now());
+    for (fault, timeouts) in [(Fault::Gone, PATIENT), (HANGS, Timeouts { read: Duration::from_secs(1), ..USUAL_MARKS })]
+    {
+        let (cluster, before) = (Cluster::with(timeouts, "     ").await?, Timestamp::now());
         cluster.ask(0, "before").await?;
         cluster.reader().collect().await?;
         cluster.archive.set(fault);
@@ -66,7 +70,7 @@ async fn writes_whose_replies_are_lost_neither_drop_nor_repeat_an_entry() -> Res
     assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
     cluster.archive.set(Fault::None);
     assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
-    assert!(cluster.holders("second").is_empty());
+    cluster.archive_all().await;
     Ok(())
 }
 
@@ -107,8 +111,7 @@ async fn a_backlog_beyond_a_readers_memory_shows_its_newest_part_and_any_short_p
 async fn an_archive_that_goes_back_is_noticed_for_good() -> Result<()> {
     let mut cluster = Cluster::new().await?;
     cluster.ask(0, "kept").await?;
-    cluster.reader().collect().await?;
-    eventually("no marks", async || cluster.marks().await.is_empty()).await;
+    cluster.archive_all().await;
     let (image, asked) = (cluster.archive.image(), Timestamp::now());
     cluster.ask(0, "gone").await?;
     cluster.reader().collect().await?;
@@ -128,8 +131,7 @@ async fn an_archive_that_goes_back_is_noticed_after_it_has_used_the_lost_numbers
         let mut cluster = Cluster::new().await?;
         let ask_and_archive = async |cluster: &Cluster, question| {
             cluster.ask(0, question).await?;
-            cluster.reader().collect().await?;
-            eventually("no marks", async || cluster.marks().await.is_empty()).await;
+            cluster.archive_all().await;
             anyhow::Ok(())
         };
         ask_and_archive(&cluster, "kept").await?;

@@ -1,9 +1,10 @@
 //! Which faults lose entries, and that the log names just those.
 
-use crate::rig::{BACK_TO_IMAGE, Cluster, KEEP, WIPE, covers, eventually, name, of};
+use crate::rig::{BACK_TO_IMAGE, Cluster, HANGS, KEEP, PATIENT, USUAL_MARKS, WIPE, covers, eventually, name, of};
 use anyhow::Result;
 use archive::{Fault, Key, Memory};
 use jiff::Timestamp;
+use query_log::Timeouts;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_one_disk_may_be_lost_or_go_back_while_every_node_restarts() -> Result<()> {
@@ -35,7 +36,7 @@ async fn an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_b
         let mut cluster = Cluster::new().await?;
         cluster.ask_and_mark(0, "earlier").await?;
         if !has_stream_begun {
-            cluster.reader().collect().await?;
+            cluster.archive_all().await;
         }
         cluster.take_images(0..5)?;
         let asked = Timestamp::now();
@@ -55,8 +56,8 @@ async fn an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_b
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_answer_after_a_quiet_spell_waits_for_its_mark() -> Result<()> {
-    let cluster = Cluster::new().await?;
-    cluster.archive.set(archive::Fault::Slow(std::time::Duration::from_secs(3600)));
+    let cluster = Cluster::with(USUAL_MARKS, "     ").await?;
+    cluster.archive.set(HANGS);
     let asked = std::time::Instant::now();
     cluster.ask(0, "lone").await?;
     assert!(asked.elapsed().as_millis() >= 250);
@@ -67,14 +68,14 @@ async fn the_first_answer_after_a_quiet_spell_waits_for_its_mark() -> Result<()>
 async fn a_stream_that_replaces_another_waits_for_its_mark_too() -> Result<()> {
     for follows_round in [false, true] {
         // From the start, since a busy machine may make an earlier mark late, and then nothing waits again.
-        let (cluster, began) = (Cluster::new().await?, std::time::Instant::now());
+        let (cluster, began) = (Cluster::with(USUAL_MARKS, "     ").await?, std::time::Instant::now());
         if follows_round {
             cluster.ask(0, "earlier").await?;
             cluster.reader().collect().await?;
         } else {
             cluster.cut(0, &[1, 2]);
         }
-        cluster.archive.set(archive::Fault::Slow(std::time::Duration::from_secs(3600)));
+        cluster.archive.set(HANGS);
         cluster.ask(0, "in another stream").await?;
         assert!(began.elapsed().as_millis() >= 250);
     }
@@ -83,11 +84,12 @@ async fn a_stream_that_replaces_another_waits_for_its_mark_too() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_lost_disks_are_no_loss_if_the_writer_or_its_last_mark_shows_that_the_third_has_all() -> Result<()> {
-    let mut cluster = Cluster::new().await?;
+    let mut cluster = Cluster::with(Timeouts { quiet: Timeouts::USUAL.quiet, ..PATIENT }, "     ").await?;
     cluster.ask_and_mark(0, "its writer runs").await?;
     cluster.restart(1..3, WIPE).await?;
     assert_eq!(cluster.summary().await?, of(&["its writer runs"], &[]));
 
+    cluster.archive_all().await;
     cluster.ask_and_mark(0, "its stream has ended").await?;
     eventually("a last mark", async || cluster.marks().await.iter().any(|mark| mark["is_final"] == true)).await;
     cluster.restart(0..2, WIPE).await?;
@@ -102,7 +104,7 @@ async fn disks_that_held_nothing_new_may_all_go_back_and_all_but_one_be_lost() -
         cluster.ask(0, "first").await?;
         cluster.take_images(0..5)?;
         cluster.ask(0, "second").await?;
-        cluster.reader().collect().await?;
+        cluster.archive_all().await;
         cluster.reader().collect().await?;
         cluster.restart(0..nodes, fault).await?;
         assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
@@ -162,7 +164,7 @@ async fn a_collector_that_misses_a_writer_stops_neither_it_nor_its_entries() -> 
     cluster.log(3).collect().await?;
     cluster.ask(0, "after").await?;
     assert_eq!(cluster.summary().await?, of(&["before", "after"], &[]));
-    assert!((0..5).all(|nth| cluster.copies(nth).is_empty()));
+    cluster.archive_all().await;
     Ok(())
 }
 
@@ -188,8 +190,7 @@ async fn a_cluster_that_is_lost_while_the_archive_is_gone_leaves_a_named_loss_ho
         let old = Cluster::on(Memory::with_key(KEY), "   ").await?;
         if has_round {
             old.ask(0, "archived").await?;
-            old.reader().collect().await?;
-            eventually("no marks", async || old.marks().await.is_empty()).await;
+            old.archive_all().await;
         }
         let (archive, image, asked) = (old.archive.clone(), old.archive.image(), Timestamp::now());
         archive.set(Fault::Gone);

@@ -7,11 +7,12 @@ use futures::StreamExt;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{Command, Genesis, Health, Ledger, LocalLedger, NodeInfo, NodeName, Revision, Roles};
 use net::{Credentials, Peers, Routes, Server};
-use query_log::{Config, Entry, Filter, Loss, QueryLog, json};
+use query_log::{Config, Entry, Filter, Loss, QueryLog, Timeouts, json};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use store::{MemoryStore, Space};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -19,6 +20,26 @@ use tokio::task::JoinSet;
 pub const HELD_BYTES: usize = 256 << 10;
 pub const RESERVE_BYTES: u64 = 1 << 20;
 const ROOMY_BYTES: u64 = 1 << 40;
+
+/// Only a test that fails waits so long.
+pub const LONG: Duration = Duration::from_secs(180);
+
+/// No stall of the machine passes for a fault. A test that needs a timeout to pass sets that one.
+pub const PATIENT: Timeouts = Timeouts {
+    write: LONG,
+    slow_holder: LONG,
+    mark: LONG,
+    quiet: LONG,
+    seal: LONG,
+    collect: LONG,
+    turn: LONG,
+    read: LONG,
+};
+
+/// For tests in which the archive hangs.
+pub const USUAL_MARKS: Timeouts = Timeouts { mark: Timeouts::USUAL.mark, ..PATIENT };
+
+pub const HANGS: archive::Fault = archive::Fault::Slow(Duration::from_secs(3600));
 
 /// What becomes of a spool's folder while its node is stopped.
 pub type Fault = fn(PathBuf) -> std::io::Result<()>;
@@ -30,6 +51,8 @@ pub struct Node {
     /// Its own way to the archive, which may have a fault of its own.
     pub archive: Memory,
     background: JoinSet<()>,
+    /// The link by which it reaches its folder. It goes with the node, so that no late job touches the folder.
+    mount: tempfile::TempDir,
 }
 
 pub struct Cluster {
@@ -41,8 +64,8 @@ pub struct Cluster {
     /// A letter for each node, or a space if it has none.
     zones: Vec<char>,
     pub nodes: BTreeMap<usize, Node>,
-    /// For the nodes that start from now on, in place of the usual length.
-    pub turn: Option<std::time::Duration>,
+    /// For the nodes that start from now on.
+    pub timeouts: Timeouts,
 }
 
 pub fn name(nth: usize) -> NodeName {
@@ -64,19 +87,27 @@ impl Cluster {
     }
 
     pub async fn in_zones(zones: &str) -> Result<Self> {
-        let cluster = Self::on(Memory::new(), zones).await?;
+        Self::with(PATIENT, zones).await
+    }
+
+    pub async fn with(timeouts: Timeouts, zones: &str) -> Result<Self> {
+        let cluster = Self::found(Memory::new(), zones, timeouts).await?;
         cluster.log(0).collect().await.map(|()| cluster)
     }
 
-    /// No node does anything in the background until [`Self::maintain`].
     pub async fn on(archive: Memory, zones: &str) -> Result<Self> {
+        Self::found(archive, zones, PATIENT).await
+    }
+
+    /// No node does anything in the background until [`Self::maintain`].
+    async fn found(archive: Memory, zones: &str, timeouts: Timeouts) -> Result<Self> {
         let ledger =
             LocalLedger::new(info("store", String::new(), Roles { query: false, ledger: false, ..Roles::ALL }));
         ledger.apply(Command::Found(Genesis::default().into()))?;
         let (store, dir, zones) =
             (MemoryStore::new(ledger.clone()), tempfile::tempdir()?, Vec::from_iter(zones.chars()));
         let (credentials, nodes) = (net::testing::credentials(), BTreeMap::new());
-        let mut cluster = Self { dir, credentials, ledger, store, archive, zones, nodes, turn: None };
+        let mut cluster = Self { dir, credentials, ledger, store, archive, zones, nodes, timeouts };
         for nth in 0..cluster.zones.len() {
             cluster.start(nth).await?;
         }
@@ -100,11 +131,13 @@ impl Cluster {
         let ((listener, address), mut routes) = (net::testing::listener().await, Routes::of(&format!("n{nth}")));
         let ledger = Lens::new(self.ledger.join(self.info(nth, address)));
         let archive = self.archive.view();
-        let usual = Config::new(self.spool(nth), archive.archive());
-        let config = Config { clock, gauge, held_bytes: HELD_BYTES, turn: self.turn.unwrap_or(usual.turn), ..usual };
+        let mount = tempfile::tempdir()?;
+        std::os::unix::fs::symlink(self.dir.path(), mount.path().join("disk"))?;
+        let usual = Config::new(mount.path().join(format!("disk/{nth}")), archive.archive());
+        let config = Config { clock, gauge, held_bytes: HELD_BYTES, timeouts: self.timeouts, ..usual };
         let log = QueryLog::open(config, ledger.clone(), Peers::new(&self.credentials)?, &mut routes)?;
         let server = routes.serve(listener, &self.credentials)?;
-        self.nodes.insert(nth, Node { log, server, ledger, archive, background: JoinSet::new() });
+        self.nodes.insert(nth, Node { log, server, ledger, archive, background: JoinSet::new(), mount });
         Ok(())
     }
 
@@ -117,6 +150,9 @@ impl Cluster {
         let mut node = self.nodes.remove(&nth).expect("it runs");
         node.background.shutdown().await;
         node.server.stop().await;
+        node.archive.set(archive::Fault::Gone);
+        drop(node.mount);
+        eventually("its last writes", async || node.log.disk_stall().is_zero()).await;
     }
 
     /// Stops the nodes, applies `fault` to each one's folder, and starts them again.
@@ -187,6 +223,15 @@ impl Cluster {
         };
         eventually("a mark", is_marked).await;
         Ok(())
+    }
+
+    /// Collects until no copy or mark is left. One that was still on its way during a round is left to the next.
+    pub async fn archive_all(&self) {
+        let is_done = async || {
+            self.reader().collect().await.unwrap();
+            self.marks().await.is_empty() && self.nodes.keys().all(|&nth| self.copies(nth).is_empty())
+        };
+        eventually("no copy or mark", is_done).await;
     }
 
     pub async fn marks(&self) -> Vec<serde_json::Value> {
@@ -274,10 +319,10 @@ fn gauge(dir: &Path) -> std::io::Result<Space> {
 pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
     let wait = async {
         while !holds().await {
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(std::time::Duration::from_secs(60), wait).await.expect(what);
+    tokio::time::timeout(LONG, wait).await.expect(what);
 }
 
 pub const KEEP: Fault = |_| Ok(());

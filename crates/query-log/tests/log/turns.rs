@@ -1,10 +1,11 @@
 //! One node collects at a time, and one that cannot finish holds up no other.
 
-use crate::rig::{Cluster, eventually, info, of};
+use crate::rig::{Cluster, LONG, PATIENT, eventually, info, of};
 use anyhow::Result;
 use archive::Fault;
 use ledger::Roles;
 use net::{Call, Routes, Server};
+use query_log::Timeouts;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -21,7 +22,7 @@ impl Call for Seal {
     type Reply = ();
 }
 
-/// Adds a node that runs `on_pass` for each pass and never replies, so each lasts until the next node is due.
+/// Adds a node that runs `on_pass` for each pass and is slow to reply, so each lasts until the next node is due.
 async fn watch_passes<F: Future<Output = ()> + Send + 'static>(
     cluster: &Cluster,
     on_pass: impl Fn() -> F + Send + Sync + 'static,
@@ -31,7 +32,7 @@ async fn watch_passes<F: Future<Output = ()> + Send + 'static>(
         let noted = on_pass();
         async {
             noted.await;
-            std::future::pending().await
+            tokio::time::sleep(Timeouts::USUAL.collect).await;
         }
     });
     cluster.ledger.join(info("watcher", address, Roles::ALL));
@@ -39,9 +40,7 @@ async fn watch_passes<F: Future<Output = ()> + Send + 'static>(
 }
 
 async fn with_turns_of(turn: Duration) -> Result<Cluster> {
-    let mut cluster = Cluster::of(4).await?;
-    cluster.turn = Some(turn);
-    cluster.restart(0..4, crate::rig::KEEP).await?;
+    let cluster = Cluster::with(Timeouts { turn, ..PATIENT }, "    ").await?;
     cluster.ask(1, "waits").await?;
     Ok(cluster)
 }
@@ -85,7 +84,7 @@ async fn with_a_stuck_collector(turn: Duration) -> Result<Cluster> {
 }
 
 async fn another_collects(cluster: &Cluster) -> Result<()> {
-    tokio::time::timeout(Duration::from_secs(60), cluster.log(1).collect()).await??;
+    tokio::time::timeout(LONG, cluster.log(1).collect()).await??;
     assert_eq!(cluster.rounds().await, 1);
     Ok(())
 }

@@ -1,11 +1,10 @@
 //! Disks that are lost or go back before the archive has a mark, and what is left to show it.
 
-use crate::rig::{BACK_TO_IMAGE, Cluster, KEEP, WIPE, covers, eventually, of};
+use crate::rig::{BACK_TO_IMAGE, Cluster, HANGS, KEEP, USUAL_MARKS, WIPE, covers, eventually, of};
 use anyhow::Result;
 use archive::Fault;
 use jiff::Timestamp;
 use std::fs;
-use std::time::Duration;
 
 fn witnessed(cluster: &Cluster, nth: usize) -> Vec<String> {
     let paths = fs::read_dir(cluster.spool(nth)).into_iter().flatten().flatten().map(|file| file.path());
@@ -27,9 +26,8 @@ async fn ask_and_witness(cluster: &Cluster, question: &str) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn other_nodes_show_that_all_holders_went_back_while_the_archive_was_out_of_reach() -> Result<()> {
-    let hangs = Fault::Slow(Duration::from_secs(3600));
-    for (fault, has_stream_begun) in [(Fault::Gone, false), (Fault::Gone, true), (hangs, false), (hangs, true)] {
-        let mut cluster = Cluster::new().await?;
+    for (fault, has_stream_begun) in [(Fault::Gone, false), (Fault::Gone, true), (HANGS, false), (HANGS, true)] {
+        let mut cluster = Cluster::with(USUAL_MARKS, "     ").await?;
         cluster.ask_and_mark(0, "earlier").await?;
         if !has_stream_begun {
             cluster.reader().collect().await?;

@@ -1,7 +1,8 @@
 //! Which nodes hold an entry, while zones are up, frozen or lost.
 
-use crate::rig::{Cluster, WIPE, eventually, name, of};
+use crate::rig::{Cluster, PATIENT, WIPE, eventually, name, of};
 use anyhow::Result;
+use query_log::Timeouts;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_loss_of_any_zone_with_its_disks_loses_no_entry_and_names_none() -> Result<()> {
@@ -47,7 +48,7 @@ async fn answers_go_on_in_two_zones_beside_a_frozen_one_that_the_ledger_has_not_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_two_other_holders_are_frozen_finds_others() -> Result<()> {
-    let mut cluster = Cluster::new().await?;
+    let mut cluster = Cluster::with(Timeouts { slow_holder: Timeouts::USUAL.slow_holder, ..PATIENT }, "     ").await?;
     let _frozen = (cluster.freeze(1).await, cluster.freeze(2).await);
     cluster.ask(0, "past them").await?;
     assert!(cluster.holders("past them").iter().any(|nth| *nth > 2));

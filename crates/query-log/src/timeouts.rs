@@ -1,0 +1,37 @@
+//! How long the log waits for disks, other nodes and the archive. No entry's safety rests on any of these.
+
+use crate::WRITE_TIMEOUT;
+use std::time::Duration;
+
+#[derive(Clone, Copy)]
+pub struct Timeouts {
+    /// How long an answer waits for the spools, and then for its stream to be announced.
+    pub write: Duration,
+    /// A holder that takes longer over one call is replaced, if another is to be had.
+    pub slow_holder: Duration,
+    /// An archive that takes longer over a mark is late.
+    pub mark: Duration,
+    /// A stream ends after so long without a line. Its last mark then shows exactly what it had.
+    pub quiet: Duration,
+    /// How long a collector waits for the lines that are on their way. The rest go in the next stream.
+    pub seal: Duration,
+    /// How long a collector waits for a node that is up.
+    pub collect: Duration,
+    /// How long other nodes wait for a round of this one, before the next of them steps in.
+    pub turn: Duration,
+    /// How long a reader waits for a round, for the archive alone, and for the log of an earlier version to be moved.
+    pub read: Duration,
+}
+
+impl Timeouts {
+    pub const USUAL: Self = Self {
+        write: WRITE_TIMEOUT,
+        slow_holder: Duration::from_millis(200),
+        mark: Duration::from_millis(250),
+        quiet: Duration::from_secs(3),
+        seal: Duration::from_millis(500),
+        collect: Duration::from_secs(3),
+        turn: Duration::from_secs(15),
+        read: Duration::from_secs(10),
+    };
+}
