@@ -83,10 +83,6 @@ impl Accounts {
         self.open.insert(stream, Account::new(mark, now));
     }
 
-    pub fn has_had_any(&self) -> bool {
-        !self.newest.is_empty()
-    }
-
     /// Whether the archive need not be told the difference.
     pub fn says_as_much_as(&self, other: &Self) -> bool {
         let doubted = |accounts: &Self| Vec::from_iter(accounts.open.clone().into_iter().filter(|it| !it.1.is_whole()));

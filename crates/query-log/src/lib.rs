@@ -18,6 +18,7 @@ mod read;
 mod readiness;
 mod request;
 mod room;
+mod roster;
 mod round;
 mod scan;
 mod spool;

@@ -39,7 +39,7 @@ impl QueryLog {
         }
         let (round, now) = (&collected.round, self.links.clock.now());
         let mut losses = legacy::losses(&self.links.ledger.view(), &collected, now);
-        losses.extend(round.books.accounts.losses(now).chain(round.books.losses.iter().cloned()));
+        losses.extend(round.books.all_losses(now));
         let scan = |order, after| Scan::new(&self.links.archive, round, &filter, order, after);
         let Some(limit) = limit else {
             return Ok(Reading { scan: scan(Order::OldestFirst, None), filter, left: usize::MAX, found: None, losses });

@@ -7,6 +7,7 @@ use crate::Loss;
 use crate::account::Accounts;
 use crate::legacy::Migration;
 use crate::piece::{Content, Extent, Piece};
+use crate::roster::Roster;
 use crate::spool::LastRound;
 use anyhow::{Result, bail};
 use archive::{Appended, Archive, Error, Position};
@@ -49,12 +50,20 @@ pub(crate) struct Books {
     pub migration: Migration,
     /// What a restore may have lost, until the new cluster's first round.
     pub gap: Option<Loss>,
+    pub roster: Roster,
 }
 
 impl Books {
     /// The old cluster may have gone on answering after `restore` had run, so the gap lasts until the new one has started.
     pub fn close_gap(&mut self, now: Timestamp) {
-        self.losses.extend(self.gap.take().map(|gap| Loss { until: gap.until.max(now), ..gap }));
+        if let Some(gap) = self.gap.take() {
+            self.losses.insert(Loss { until: gap.until.max(now), ..gap });
+            self.roster = Roster::default();
+        }
+    }
+
+    pub fn all_losses(&self, now: Timestamp) -> impl Iterator<Item = Loss> {
+        self.accounts.losses(now).chain(self.roster.loss(now)).chain(self.losses.iter().cloned())
     }
 }
 
@@ -81,7 +90,8 @@ impl Round {
 
     /// The time from which later rounds may have entries.
     pub fn whole_until(&self) -> Option<Timestamp> {
-        self.time.checked_sub(MARGIN).ok().filter(|_| self.number > 0)
+        let listed = self.time.checked_sub(MARGIN).ok().filter(|_| self.number > 0);
+        self.books.roster.loss(self.time).map_or(listed, |doubt| doubt.since)
     }
 
     /// Spans for this round and all before it.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use net::durable;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind};
@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 
 const STREAM_SUFFIX: &str = ".stream";
 const MARK_SUFFIX: &str = ".mark";
+const MADE_FILE: &str = "made";
 const LAST_ROUND_FILE: &str = "last-round";
 
 /// A file that is given nothing for so long is sealed, so that dead writers' files do not stay open.
@@ -60,7 +61,8 @@ pub(crate) struct LastRound {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Listing {
     pub copies: BTreeMap<StreamId, StreamCopy>,
-    /// `None` on a new disk.
+    /// When the folder was made, which tells it from any other that the node has had.
+    pub made: Timestamp,
     pub last_round: Option<LastRound>,
     pub has_legacy_files: bool,
 }
@@ -85,6 +87,8 @@ pub(crate) struct Spool {
     gauge: Gauge,
     /// A disk hangs if one job has taken so long.
     timeout: Duration,
+    /// When the folder was made, while that cannot be written there.
+    unsaved: Mutex<Option<Timestamp>>,
     /// A copy is taken out of its slot when it is sealed.
     open: Mutex<HashMap<StreamId, Arc<Mutex<Option<OpenCopy>>>>>,
     /// When each job that is under way began.
@@ -98,8 +102,26 @@ pub(crate) struct Spool {
 impl Spool {
     pub fn open(dir: PathBuf, gauge: Gauge, timeout: Duration) -> io::Result<Arc<Self>> {
         durable::create_dir(&dir)?;
-        let (open, jobs, has_failed_sync, was_full) = Default::default();
-        Ok(Arc::new(Self { dir, gauge, timeout, open, jobs, has_failed_sync, was_full }))
+        let (unsaved, open, jobs, has_failed_sync, was_full) = Default::default();
+        let spool = Self { dir, gauge, timeout, unsaved, open, jobs, has_failed_sync, was_full };
+        spool.made().ok();
+        Ok(Arc::new(spool))
+    }
+
+    /// A folder that does not say is new. A full disk can still be listed, and saves the time once it has room.
+    fn made(&self) -> io::Result<Timestamp> {
+        let mut unsaved = self.unsaved.lock();
+        if let Some(made) = self.read_note(MADE_FILE)? {
+            return Ok(made);
+        }
+        let made = unsaved.unwrap_or_else(Timestamp::now);
+        *unsaved = durable::write(&self.dir.join(MADE_FILE), &line::encode(&made)).is_err().then_some(made);
+        Ok(made)
+    }
+
+    /// `None` if the file is absent or damaged.
+    fn read_note<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        Ok(unless_absent(fs::read(self.dir.join(name)))?.and_then(|text| line::parse(text.get(1..)?)))
     }
 
     /// Runs `job`, which may call the methods below: they all block. A disk that hangs is given no more jobs.
@@ -214,8 +236,9 @@ impl Spool {
 
     /// A damaged mark says nothing.
     pub fn marks(&self) -> io::Result<Vec<(StreamId, Mark)>> {
-        let read = |stream| Some((stream, line::parse(fs::read(self.mark_path(stream)).ok()?.get(1..)?)?));
-        Ok(self.streams_with(MARK_SUFFIX)?.into_iter().filter_map(read).collect())
+        self.keep_folder()?;
+        let read = |stream| Ok(self.read_note(&format!("{stream}{MARK_SUFFIX}"))?.map(|mark| (stream, mark)));
+        self.streams_with(MARK_SUFFIX)?.into_iter().map(read).filter_map(Result::transpose).collect()
     }
 
     /// Seals and lists the copies of the streams that `is_wanted` picks.
@@ -228,9 +251,8 @@ impl Spool {
             let Some(file) = unless_absent(File::open(self.path(stream)))? else { continue };
             copies.insert(stream, StreamCopy { length: file.metadata()?.len(), header: read_header(file) });
         }
-        let last_round = unless_absent(fs::read(self.dir.join(LAST_ROUND_FILE)))?;
-        let last_round = last_round.and_then(|text| line::parse(text.get(1..)?));
-        Ok(Listing { copies, last_round, has_legacy_files: !crate::legacy::spool_files(&self.dir)?.is_empty() })
+        let (made, last_round) = (self.made()?, self.read_note(LAST_ROUND_FILE)?);
+        Ok(Listing { copies, made, last_round, has_legacy_files: !crate::legacy::spool_files(&self.dir)?.is_empty() })
     }
 
     pub fn read(&self, stream: StreamId, range: Range<u64>) -> io::Result<Bytes> {

@@ -42,12 +42,6 @@ pub(crate) struct Header {
     pub holders: Vec<Holder>,
 }
 
-impl Header {
-    pub fn is_held_by(&self, node: &NodeName) -> bool {
-        self.holders.iter().any(|holder| holder.node == *node)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Holder {
     pub node: NodeName,
@@ -80,6 +74,11 @@ impl Mark {
     pub fn merge(&mut self, other: &Self) {
         self.synced.iter_mut().zip(&other.synced).for_each(|(known, &new)| *known = new.max(*known));
         self.is_final |= other.is_final;
+    }
+
+    /// Whether `node` has synced any of the stream, and so its header.
+    pub fn is_on(&self, node: &NodeName) -> bool {
+        self.header.holders.iter().zip(&self.synced).any(|(holder, &synced)| holder.node == *node && synced > 0)
     }
 
     /// The length up to which lines count.

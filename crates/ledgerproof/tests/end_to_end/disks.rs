@@ -31,7 +31,7 @@ async fn the_log_outlasts_the_disks_and_the_chain_comes_back_with_them_though_no
     cluster.start()?;
     let log = until("the log", || cli(admin, &["log"])).await?;
     let losses = &log["losses"];
-    assert!(losses[0]["error"].to_string().contains("every disk is new") && losses[1].is_null(), "{log}");
+    assert!(losses[0]["error"].to_string().contains("most voters lost") && losses[1].is_null(), "{log}");
     assert!(has_question(&log), "{log}");
     assert!(events().await.is_err());
 

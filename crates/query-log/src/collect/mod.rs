@@ -10,6 +10,7 @@ use crate::account::{Account, Finding};
 use crate::calls::{Read, Release};
 use crate::line::Splitter;
 use crate::piece::{Packer, Piece};
+use crate::roster::Roster;
 use crate::round::{self, Books, Head, Round};
 use crate::spool::LastRound;
 use crate::stream::StreamId;
@@ -31,7 +32,6 @@ const ROUND_BYTES: u64 = 256 << 20;
 const ATTEMPTS: usize = 10;
 
 const GONE_BACK: &str = "the archive has gone back, and lacks rounds of the query log that it once had";
-const ALL_NEW: &str = "every disk is new, and the old ones may have had some that they could not archive";
 const NOT_SHOWN: &str =
     "too many entries wait for the archive to be shown at once: ask for a shorter period or one user";
 
@@ -47,6 +47,8 @@ struct Pass<'a> {
     log: &'a QueryLog,
     survey: Survey,
     books: Books,
+    /// As it was before this pass.
+    roster: Roster,
     packer: Packer,
     /// Set if the pieces are only for a reader, and stay in memory.
     filter: Option<&'a Filter>,
@@ -83,6 +85,7 @@ impl QueryLog {
             let is_new = !pieces.is_empty()
                 || head.is_damaged()
                 || old.losses != new.losses
+                || old.roster != new.roster
                 || !old.accounts.says_as_much_as(&new.accounts);
             let round =
                 if is_new { head.successor(pieces, new.clone(), self.links.clock.now()) } else { head.round.clone() };
@@ -113,8 +116,8 @@ impl QueryLog {
         let mut pass = Pass::run(self, base, survey, Some(filter)).await?;
         let now = self.links.clock.now();
         if let Err(error) = &head {
-            // Without marks, the streams of two silent nodes may be unknown.
-            let last = pass.survey.last_rounds().pop_last().filter(|_| pass.survey.silent < 2);
+            // Without marks, the streams of two nodes that are silent or have other disks may be unknown.
+            let last = pass.survey.last_rounds().pop_last().filter(|&last| pass.survey.count_unaware_of(last) < 2);
             pass.books.losses.retain(|loss| loss.error != GONE_BACK);
             let until = last.map_or(now, |round| round.time);
             pass.books.losses.insert(Loss { since: None, until, node: None, error: error.clone() });
@@ -128,16 +131,8 @@ impl<'a> Pass<'a> {
     async fn run(log: &'a QueryLog, head: &Head, survey: Survey, filter: Option<&'a Filter>) -> Result<Self> {
         let (mut books, now) = (head.round.books.clone(), log.links.clock.now());
         let (streams, packer) = (survey.streams(), Packer::new(Some(&log.links.archive).filter(|_| filter.is_none())));
-        // Nodes that were cut off from the archive have left no marks. A restore has named that period already.
-        if books.gap.is_none() && survey.finds_only_new_disks(&books.accounts) {
-            books.losses.insert(Loss {
-                since: head.round.whole_until(),
-                until: now,
-                node: None,
-                error: ALL_NEW.into(),
-            });
-        }
         books.close_gap(now);
+        books.losses.extend(books.roster.update(&survey.voters, &survey.disks(), head.round.whole_until(), now));
         books.accounts.open.retain(|stream, account| streams.contains_key(stream) || !account.is_whole());
         for (&stream, mark) in &streams {
             mark.iter().for_each(|mark| books.accounts.note(stream, mark.clone(), now));
@@ -152,8 +147,8 @@ impl<'a> Pass<'a> {
             }
         }
         let all = BTreeSet::from_iter(streams.into_keys().chain(books.accounts.open.keys().copied()));
-        let (spent, failed) = Default::default();
-        let mut pass = Self { log, survey, books, packer, filter, bytes_read: 0, spent, failed };
+        let ((spent, failed), roster) = (Default::default(), head.round.books.roster.clone());
+        let mut pass = Self { log, survey, books, roster, packer, filter, bytes_read: 0, spent, failed };
         for stream in all {
             if filter.is_some() || pass.bytes_read < ROUND_BYTES {
                 pass.take(stream).await?;
@@ -191,7 +186,7 @@ impl<'a> Pass<'a> {
             let finding = match copies.iter().find(|(node, _)| *node == holder.node) {
                 Some((node, _)) if ends[node] == End::Unread => Finding::Nothing,
                 Some(&(_, length)) => Finding::Read { length },
-                None => self.survey.absence(&holder.node),
+                None => self.survey.absence(&holder.node, account.mark.header.opened, &self.roster),
             };
             account.note_copy(nth, finding);
         }

@@ -5,12 +5,14 @@
 use crate::account::{Accounts, Finding};
 use crate::calls::{List, NextStreams, Seal, Witnessed};
 use crate::links::{Links, has_spool};
+use crate::roster::{self, Disks, Roster};
 use crate::spool::{LastRound, Listing};
 use crate::stream::{MARKS, Mark, StreamId};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::NodeName;
+use jiff::Timestamp;
+use ledger::{NodeName, Voters};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,7 +26,8 @@ const DOWN_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Survey {
     nodes: BTreeSet<NodeName>,
     /// How many of those with a spool gave no listing.
-    pub silent: usize,
+    silent: usize,
+    pub voters: Voters,
     /// Those that have sealed their streams.
     pub answering: Vec<NodeName>,
     pub listings: BTreeMap<NodeName, Listing>,
@@ -42,17 +45,18 @@ impl Survey {
         let is_holder = |node: &NodeName| accounts.open.values().any(|account| account.awaits(node));
         let asked = view.nodes.iter().filter(|node| has_spool(node) || is_holder(&node.info.name));
         let asked = Vec::from_iter(asked.map(|node| (node.info.name.clone(), node.health.up)));
+        let voters = roster::voters(&view);
         drop(view);
         let seals = asked.iter().map(|(node, is_up)| async move {
             let timeout = if *is_up { links.timeouts.collect } else { DOWN_TIMEOUT };
             let (reports, kept) = tokio::join!(links.call(node, &Seal, timeout), links.call(node, &Witnessed, timeout));
-            Some((node, reports.ok()?, kept.flatten().unwrap_or_default()))
+            Some((node, reports.ok()?, kept.flatten().ok()))
         });
-        let mut witnessed = Vec::new();
+        let mut witnessed = BTreeMap::new();
         let (mut answering, mut next, mut marks) = (Vec::new(), NextStreams::default(), BTreeMap::new());
         for (node, reports, kept) in join_all(Vec::from_iter(seals)).await.into_iter().flatten() {
             answering.push(node.clone());
-            witnessed.extend(kept);
+            witnessed.extend(kept.map(|kept| (node, kept)));
             for report in reports {
                 next.0.insert(report.next.writer, report.next.number);
                 marks.extend(report.marks);
@@ -65,16 +69,17 @@ impl Survey {
         let found = stream::iter(unreported).map(|stream| read_mark(links, stream)).buffer_unordered(CONCURRENT_CALLS);
         marks.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
 
-        for (stream, mark) in witnessed.into_iter().filter(|(stream, _)| next.follow(stream)) {
-            marks.entry(stream).and_modify(|known| known.merge(&mark)).or_insert(mark);
+        for (stream, mark) in witnessed.values().flatten().filter(|(stream, _)| next.follow(stream)) {
+            marks.entry(*stream).and_modify(|known| known.merge(mark)).or_insert_with(|| mark.clone());
         }
 
         let list = &List(next);
-        let lists = answering.iter().map(|node| async move {
+        // A spool that has not given its marks counts as silent.
+        let lists = witnessed.into_keys().map(|node| async move {
             Some((node.clone(), links.call(node, list, links.timeouts.collect).await.flatten().ok()?))
         });
         let listings = BTreeMap::from_iter(join_all(Vec::from_iter(lists)).await.into_iter().flatten());
-        Ok(Self { nodes, silent: asked.len() - listings.len(), answering, listings, marks, marked })
+        Ok(Self { nodes, silent: asked.len() - listings.len(), voters, answering, listings, marks, marked })
     }
 
     /// Every stream of which there is a trace, with the most that is known of it.
@@ -95,10 +100,10 @@ impl Survey {
         copies
     }
 
-    /// What it means that a holder is not among those.
-    pub fn absence(&self, node: &NodeName) -> Finding {
+    /// What it means that a holder of a stream that was `opened` then is not among those.
+    pub fn absence(&self, node: &NodeName, opened: Timestamp, roster: &Roster) -> Finding {
         match self.listings.get(node) {
-            Some(listing) => Finding::Absent { is_new_disk: listing.last_round.is_none() },
+            Some(it) => Finding::Absent { is_new_disk: it.made >= opened || roster.differs(node, it.made) },
             None if self.nodes.contains(node) => Finding::Nothing,
             None => Finding::Removed,
         }
@@ -109,14 +114,13 @@ impl Survey {
         self.listings.values().filter_map(|listing| listing.last_round).collect()
     }
 
-    /// Whether earlier rounds have read spools, and no node that answers has one of those.
-    ///
-    /// Silent nodes cannot be waited for, since no disk looks new after this round.
-    pub fn finds_only_new_disks(&self, accounts: &Accounts) -> bool {
-        // A spool that has not been told of its first round still has that round's copies.
-        let is_new =
-            |it: &Listing| it.last_round.is_none() && !it.copies.keys().any(|id| accounts.open.contains_key(id));
-        accounts.has_had_any() && !self.listings.is_empty() && self.listings.values().all(is_new)
+    /// How many spools are silent, or do not remember `round`.
+    pub fn count_unaware_of(&self, round: LastRound) -> usize {
+        self.silent + self.listings.values().filter(|listing| listing.last_round != Some(round)).count()
+    }
+
+    pub fn disks(&self) -> Disks {
+        self.nodes.iter().map(|node| (node.clone(), self.listings.get(node).map(|listing| listing.made))).collect()
     }
 
     pub fn migrating(&self) -> Vec<NodeName> {

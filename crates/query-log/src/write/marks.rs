@@ -1,58 +1,69 @@
 //! Tells the archive how far a writer's streams have come, so that their loss is noticed whatever becomes of the disks.
+//!
+//! No answer rests on a stream until it is *announced*: the archive or a quorum of the voters knows of it.
 
 use crate::calls::Witness;
 use crate::links::{Links, running};
-use crate::spool::Append;
-use crate::stream::{Header, Mark, StreamId};
-use crate::{WRITE_TIMEOUT, line};
-use futures::future::join_all;
+use crate::roster::{is_quorum, voters};
+use crate::stream::{Mark, StreamId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledger::NodeName;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
-
-/// How long a stream's first answers wait for its mark. An archive that takes longer is late.
-const PATIENCE: Duration = Duration::from_millis(250);
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// A stream is marked again after this time for each node, so a busy cluster of any size writes four marks a second.
 const INTERVAL_PER_NODE: Duration = Duration::from_millis(250);
-
-/// A witness that takes longer is told again with the next marks.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The marks of one writer's streams that no round has taken over.
 #[derive(Default)]
 pub(crate) struct Marks {
     kept: Mutex<BTreeMap<StreamId, Kept>>,
     changed: Notify,
-    /// Told of a stream that has not been announced.
+    /// Told of a stream that the archive has not been sent.
     opened: Notify,
-    /// The highest number of a stream that is known beyond its holders.
-    announced: watch::Sender<u64>,
+    /// Told that answers may be waiting for witnesses.
+    needs_witnesses: Notify,
     is_late: AtomicBool,
 }
 
 struct Kept {
     mark: Mark,
     is_due: bool,
-    is_announced: bool,
+    was_sent: bool,
+    is_announced: watch::Sender<bool>,
+    /// The mark that each witness has synced.
+    witnesses: BTreeMap<NodeName, Mark>,
+}
+
+impl Kept {
+    fn is_new(&self) -> bool {
+        self.is_due && !self.was_sent
+    }
 }
 
 impl Marks {
     /// The archive is told only if `is_due`. A stream in which no line counts has nothing to lose.
     pub(super) fn update(&self, stream: StreamId, mark: &Mark, is_due: bool) {
         let (mut kept, is_due) = (self.kept.lock(), is_due && mark.counted() > 0);
-        let kept = kept.entry(stream).or_insert_with(|| Kept { mark: mark.clone(), is_due, is_announced: false });
+        let kept = kept.entry(stream).or_insert_with(|| {
+            let (was_sent, is_announced, witnesses) = Default::default();
+            Kept { mark: mark.clone(), is_due, was_sent, is_announced, witnesses }
+        });
         kept.mark.synced.clone_from(&mark.synced);
         (kept.mark.is_final, kept.is_due) = (mark.is_final, kept.is_due || is_due);
         if is_due {
             self.changed.notify_one();
         }
-        if is_due && !kept.is_announced {
+        if kept.is_new() {
             self.opened.notify_waiters();
+        }
+        if self.is_late() && !*kept.is_announced.borrow() {
+            self.needs_witnesses.notify_one();
         }
     }
 
@@ -70,24 +81,24 @@ impl Marks {
 
     /// Whether the archive failed or was slow to take the last mark.
     pub(super) fn is_late(&self) -> bool {
-        self.is_late.load(Relaxed)
+        self.is_late.load(SeqCst)
     }
 
+    /// A stream that has been forgotten is in a round, which announces it too.
     pub(super) async fn await_announcement(&self, stream: StreamId) {
-        if !self.is_late() {
-            let mut announced = self.announced.subscribe();
-            timeout(PATIENCE, announced.wait_for(|&number| number >= stream.number)).await.map(drop).ok();
-        }
+        let Some(mut news) = self.kept.lock().get(&stream).map(|kept| kept.is_announced.subscribe()) else { return };
+        news.wait_for(|&is_announced| is_announced).await.ok();
     }
 
     /// It never returns.
-    pub(super) async fn send(&self, links: &Arc<Links>) {
+    pub(super) async fn send(&self, links: &Links) {
         loop {
             self.changed.notified().await;
             let opened = self.opened.notified();
             let due = Vec::from_iter(self.kept.lock().iter().filter(|(_, it)| it.is_due).map(|(&stream, _)| stream));
             for stream in due.into_iter().rev() {
-                if !self.send_one(links, stream).await {
+                // Answers wait for a new stream's mark, so it does not queue behind a backlog.
+                if !self.send_one(links, stream).await || self.kept.lock().range(stream..).any(|(_, it)| it.is_new()) {
                     self.changed.notify_one();
                     break;
                 }
@@ -96,68 +107,87 @@ impl Marks {
         }
     }
 
-    /// While the archive is late, the nodes that do not hold a stream keep its marks. It never returns.
+    /// While the archive is late, the nodes that have none of a stream keep its marks. It never returns.
     ///
     /// It runs beside [`Self::send`], which an archive that hangs holds up.
     pub(super) async fn tell_witnesses(&self, links: &Links) {
-        let mut told = BTreeMap::new();
+        let (mut calls, mut under_way, mut next) = (FuturesUnordered::new(), BTreeSet::new(), Instant::now());
+        let tell = async |node: NodeName, witness: Witness| {
+            (links.call(&node, &witness, links.timeouts.write).await.flatten(), node, witness)
+        };
         loop {
-            sleep(interval(links)).await;
-            let marks = if self.is_late() { self.all() } else { Vec::new() };
-            let (others, mut calls) = (links.others(), Vec::new());
-            for (stream, mark) in marks.iter().filter(|(_, mark)| mark.counted() > 0) {
-                let news = (mark.synced.clone(), mark.is_final);
-                for node in others.iter().filter(|node| !mark.header.is_held_by(node)) {
-                    if told.get(&(*stream, node.clone())) != Some(&news) {
-                        let (witness, news) = (Witness(*stream, mark.clone()), news.clone());
-                        calls.push(async move {
-                            links.call(node, &witness, WITNESS_TIMEOUT).await.flatten().ok()?;
-                            Some(((witness.0, node.clone()), news))
-                        });
+            let news = tokio::select! {
+                Some((reply, node, Witness(stream, mark))) = calls.next() => {
+                    under_way.remove(&(stream, NodeName::clone(&node)));
+                    if let (Ok(()), Some(kept)) = (reply, self.kept.lock().get_mut(&stream)) {
+                        kept.witnesses.insert(node, mark);
                     }
+                    Vec::new()
                 }
+                () = self.needs_witnesses.notified() => self.news(links, |kept| !*kept.is_announced.borrow()),
+                () = sleep_until(next) => {
+                    next = Instant::now() + interval(links);
+                    self.news(links, |_| true)
+                }
+            };
+            let news = news.into_iter().filter(|(node, witness)| under_way.insert((witness.0, node.clone())));
+            calls.extend(news.map(|(node, witness)| tell(node, witness)));
+            self.count_witnesses(links);
+        }
+    }
+
+    /// What the witnesses lack of the streams that `is_wanted` picks.
+    fn news(&self, links: &Links, is_wanted: impl Fn(&Kept) -> bool) -> Vec<(NodeName, Witness)> {
+        let (view, mut news) = (links.ledger.view(), Vec::new());
+        for (&stream, kept) in self.kept.lock().iter().filter(|(_, kept)| self.is_witnessed(kept) && is_wanted(kept)) {
+            let lacks = |node: &&NodeName| !kept.mark.is_on(node) && kept.witnesses.get(*node) != Some(&kept.mark);
+            let nodes = running(&view).map(|node| &node.info.name).filter(lacks);
+            news.extend(nodes.map(|node| (node.clone(), Witness(stream, kept.mark.clone()))));
+        }
+        news
+    }
+
+    fn is_witnessed(&self, kept: &Kept) -> bool {
+        self.is_late() && kept.mark.counted() > 0
+    }
+
+    fn count_witnesses(&self, links: &Links) {
+        let view = links.ledger.view();
+        for kept in self.kept.lock().values().filter(|kept| self.is_witnessed(kept) && !*kept.is_announced.borrow()) {
+            if is_quorum(&voters(&view), |node| kept.mark.is_on(node) || kept.witnesses.contains_key(node)) {
+                kept.is_announced.send_replace(true);
             }
-            told.extend(join_all(calls).await.into_iter().flatten());
-            told.retain(|(stream, _), _| self.kept.lock().contains_key(stream));
         }
     }
 
     /// Returns whether the archive took it.
-    async fn send_one(&self, links: &Arc<Links>, stream: StreamId) -> bool {
+    async fn send_one(&self, links: &Links, stream: StreamId) -> bool {
         let take = |kept: &mut Kept| {
-            kept.is_due = false;
-            (kept.mark.clone(), !std::mem::replace(&mut kept.is_announced, true))
+            (kept.is_due, kept.was_sent) = (false, true);
+            serde_json::to_vec(&kept.mark).expect("it is plain data")
         };
-        let Some((mark, is_first)) = self.kept.lock().get_mut(&stream).map(take) else { return true };
-        let (name, text) = (stream.mark_name(), serde_json::to_vec(&mark).expect("it is plain data"));
+        let Some(text) = self.kept.lock().get_mut(&stream).map(take) else { return true };
+        let name = stream.mark_name();
         let mut put = std::pin::pin!(links.archive.put(&name, text.into()));
         let prompt = tokio::select! {
             result = &mut put => Some(result),
             () = sleep(links.timeouts.mark) => None,
         };
-        let is_late = !matches!(prompt, Some(Ok(())));
-        self.is_late.store(is_late, Relaxed);
-        if is_late && is_first {
-            links.home.spawn(tell_all_nodes(links.clone(), stream, mark.header));
-        }
-        self.announced.send_modify(|number| *number = stream.number.max(*number));
+        self.is_late.store(!matches!(prompt, Some(Ok(()))), SeqCst);
+        self.needs_witnesses.notify_one();
         let is_taken = match prompt {
             Some(result) => result.is_ok(),
             None => put.await.is_ok(),
         };
-        self.kept.lock().entry(stream).and_modify(|kept| kept.is_due |= !is_taken);
+        match self.kept.lock().get_mut(&stream) {
+            Some(kept) if is_taken => _ = kept.is_announced.send_replace(true),
+            Some(kept) => kept.is_due = true,
+            None => {}
+        }
         is_taken
     }
 }
 
 fn interval(links: &Links) -> Duration {
     INTERVAL_PER_NODE * running(&links.ledger.view()).count().max(2) as u32
-}
-
-/// Gives a stream's header to the nodes that do not hold it. If all its holders are lost, they show that it existed.
-async fn tell_all_nodes(links: Arc<Links>, stream: StreamId, header: Header) {
-    let append = Append { stream, offset: 0, bytes: line::encode(&header).into(), syncs: true, has_long_lines: false };
-    let mut others = links.others();
-    others.retain(|node| !header.is_held_by(node));
-    join_all(others.iter().map(|node| links.call(node, &append, WRITE_TIMEOUT))).await;
 }

@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) struct Writer {
     queue: mpsc::UnboundedSender<Message>,
     pub marks: Arc<Marks>,
+    links: Arc<Links>,
 }
 
 enum Message {
@@ -42,15 +43,16 @@ pub(crate) struct Report {
 impl Writer {
     pub fn start(links: Arc<Links>, has_long_lines: bool) -> Self {
         let ((queue, queued), marks) = (mpsc::unbounded_channel(), Arc::<Marks>::default());
-        let (task, sent, home) = (Task::new(links.clone(), marks.clone(), has_long_lines), marks.clone(), &links.home);
-        home.clone().spawn(net::supervisor::vital("writing the query log", async move {
+        let task = Task::new(links.clone(), marks.clone(), has_long_lines);
+        let writer = Self { queue, marks: marks.clone(), links: links.clone() };
+        writer.links.home.spawn(net::supervisor::vital("writing the query log", async move {
             tokio::select! {
                 () = task.run(queued) => {}
-                () = sent.send(&links) => {}
-                () = sent.tell_witnesses(&links) => {}
+                () = marks.send(&links) => {}
+                () = marks.tell_witnesses(&links) => {}
             }
         }));
-        Self { queue, marks }
+        writer
     }
 
     /// The holders are given `line` at once, and sync it with the next line that is waited for, or soon.
@@ -58,13 +60,13 @@ impl Writer {
         self.queue.send(Message::Line(line, None)).ok();
     }
 
-    /// Returns once `line` counts, and its stream is known beyond its holders or the archive is late.
+    /// Returns once `line` counts, and its stream is announced.
     pub async fn write(&self, line: Bytes) -> Result<()> {
         let (waiter, counted) = oneshot::channel();
         self.queue.send(Message::Line(line, Some(waiter))).ok();
         let stream = counted.await.context("the node is stopping")??;
-        self.marks.await_announcement(stream).await;
-        Ok(())
+        let announced = tokio::time::timeout(self.links.timeouts.write, self.marks.await_announcement(stream));
+        announced.await.context("the query log reaches neither the archive nor most of the voters")
     }
 
     /// Ends its streams, once they have the lines that it has been given so far.

@@ -14,14 +14,14 @@ async fn entries_reach_the_archive_unasked_in_one_object_though_the_first_node_d
     let mut cluster = Cluster::new().await?;
     (1..5).for_each(|nth| cluster.maintain(nth));
     // Each node's start has asked for a round, so the second question waits for the interval.
-    for (rounds, question) in [(1, "first"), (2, "second")] {
+    for (rounds, question) in [(2, "first"), (3, "second")] {
         // One line, which no round can part.
         cluster.log(0).request("ana", question.into()).record(Ok(None)).await?;
         eventually("a round", async || cluster.rounds().await == rounds && cluster.holders(question).is_empty()).await;
     }
     cluster.archive_all().await;
     assert_eq!(cluster.summary().await?, of(&["first", "second"], &[]));
-    assert_eq!(cluster.rounds().await, 2, "an idle log writes nothing");
+    assert_eq!(cluster.rounds().await, 3, "an idle log writes nothing");
     assert_eq!(cluster.archive.archive().list("query-log").await?, ["rounds"]);
     Ok(())
 }
@@ -76,12 +76,11 @@ async fn writes_whose_replies_are_lost_neither_drop_nor_repeat_an_entry() -> Res
 
 #[tokio::test(flavor = "multi_thread")]
 async fn other_nodes_show_the_loss_of_all_holders_while_it_was_gone() -> Result<()> {
-    let mut cluster = Cluster::new().await?;
+    let mut cluster = Cluster::of(7).await?;
     cluster.archive.set(Fault::Gone);
     cluster.ask(0, "unmarked").await?;
-    eventually("the header", async || cluster.holders("holders").len() == 5).await;
     cluster.restart(0..3, WIPE).await?;
-    cluster.restart(3..5, KEEP).await?;
+    cluster.restart(3..7, KEEP).await?;
     cluster.archive.set(Fault::None);
     assert_eq!(cluster.summary().await?, of(&[], &["n0"]));
     Ok(())
@@ -160,9 +159,9 @@ async fn an_archive_that_goes_back_is_noticed_after_it_has_used_the_lost_numbers
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_round_may_be_damaged_and_costs_only_its_own_entries() -> Result<()> {
-    for damaged in [1, 3, 8, 9, 10] {
+    for damaged in [2, 3, 9, 10, 11] {
         let (cluster, mut kept, mut lost) = (Cluster::of(2).await?, Vec::new(), Timestamp::MIN);
-        for round in 1..=10 {
+        for round in 2..=11 {
             cluster.ask(0, &round.to_string()).await?;
             let time = cluster.read(Filter::default(), Some(1)).await?.0[0].time;
             if round == damaged { lost = time } else { kept.push(round.to_string()) }
@@ -183,7 +182,7 @@ async fn it_has_no_question_in_the_clear() -> Result<()> {
     let cluster = Cluster::of(2).await?;
     cluster.ask(0, "a secret question").await?;
     cluster.reader().collect().await?;
-    let raw = cluster.archive.raw(&cluster.archive.archive().log(ROUNDS).name(1));
+    let raw = cluster.archive.raw(&cluster.archive.archive().log(ROUNDS).name(2));
     let has = |part: &[u8]| raw.windows(part.len()).any(|window| window == part);
     assert!(!has(b"secret") && !has(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()));
     Ok(())

@@ -58,12 +58,13 @@ async fn entries_that_a_mount_hides_are_named_until_they_are_back_and_later_ones
     let aside = |nth| cluster.spool(nth).with_extension("aside");
     (0..2).try_for_each(|nth| fs::rename(cluster.spool(nth), aside(nth)))?;
     cluster.ask(0, "above").await?;
-    assert_eq!(cluster.summary().await?, of(&["above"], &["n0"]));
+    assert_eq!(cluster.summary().await?, of(&["above"], &["any", "n0"]));
 
     for nth in 0..2 {
         fs::remove_dir_all(cluster.spool(nth)).and_then(|()| fs::rename(aside(nth), cluster.spool(nth)))?;
     }
-    assert_eq!(cluster.summary().await?, of(&["hidden", "above"], &[]));
+    // Every voter has now lost the volume above.
+    assert_eq!(cluster.summary().await?, of(&["hidden", "above"], &["any"]));
     Ok(())
 }
 

@@ -27,7 +27,7 @@ async fn any_one_disk_may_be_lost_or_go_back_while_every_node_restarts() -> Resu
 #[tokio::test(flavor = "multi_thread")]
 async fn an_entry_is_named_as_lost_for_good_if_all_its_holders_are_wiped_or_go_back() -> Result<()> {
     let cases: [(_, _, _, &[_]); _] = [
-        (WIPE, 4, false, &["n0"]),
+        (WIPE, 3, false, &["any", "n0"]),
         (WIPE, 5, false, &["any", "n0"]),
         (BACK_TO_IMAGE, 5, false, &["n0"]),
         (BACK_TO_IMAGE, 5, true, &["n0"]),
@@ -98,8 +98,8 @@ async fn two_lost_disks_are_no_loss_if_the_writer_or_its_last_mark_shows_that_th
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn disks_that_held_nothing_new_may_all_go_back_and_all_but_one_be_lost() -> Result<()> {
-    for (fault, nodes) in [(WIPE, 4), (BACK_TO_IMAGE, 5)] {
+async fn disks_that_held_nothing_new_may_all_go_back_and_a_minority_be_lost() -> Result<()> {
+    for (fault, nodes) in [(WIPE, 2), (BACK_TO_IMAGE, 5)] {
         let mut cluster = Cluster::new().await?;
         cluster.ask(0, "first").await?;
         cluster.take_images(0..5)?;
@@ -113,9 +113,9 @@ async fn disks_that_held_nothing_new_may_all_go_back_and_all_but_one_be_lost() -
     Ok(())
 }
 
-/// `n0` and `n1` alone have a question, and both stop.
+/// `n0` and `n1` alone have a question, and both stop. No round has listed the other spools, yet they are not new.
 async fn with_two_silent_holders() -> Result<(Cluster, Timestamp)> {
-    let (mut cluster, asked) = (Cluster::new().await?, Timestamp::now());
+    let (mut cluster, asked) = (Cluster::on(Memory::new(), "     ").await?, Timestamp::now());
     cluster.cut(0, &[2, 3, 4]);
     cluster.ask(0, "on two").await?;
     cluster.stop(0).await;
@@ -146,7 +146,7 @@ async fn the_log_depends_on_the_last_of_them_and_its_removal_is_a_loss() -> Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_loss_is_withdrawn_when_a_disk_that_seemed_lost_comes_back() -> Result<()> {
-    let mut cluster = Cluster::new().await?;
+    let mut cluster = Cluster::of(7).await?;
     cluster.ask_and_mark(0, "found again").await?;
     cluster.take_images(0..3)?;
     cluster.restart(0..3, WIPE).await?;

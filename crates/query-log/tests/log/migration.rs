@@ -79,6 +79,11 @@ async fn pieces_and_spools_arrive_whole_and_leave_nothing_though_a_node_is_late(
 #[tokio::test(flavor = "multi_thread")]
 async fn what_has_not_been_moved_is_named_also_after_a_restore() -> Result<()> {
     let (mut cluster, piece) = upgraded(Vec::new()).await?;
+    // That most voters are away is named too.
+    let summary = async |reader: &Cluster| reader.summary_of(|loss| !loss.error.contains("most voters")).await.unwrap();
+    // A reader waits so long for the piece.
+    cluster.timeouts.read = std::time::Duration::from_secs(1);
+    cluster.restart([2], crate::rig::KEEP).await?;
     cluster.store.lose(piece);
     for nth in 0..2 {
         cluster.stop(nth).await;
@@ -87,11 +92,11 @@ async fn what_has_not_been_moved_is_named_also_after_a_restore() -> Result<()> {
     cluster.maintain(2);
     let restored = Cluster::on(cluster.archive.clone(), "  ").await?;
     for reader in [&restored, &cluster] {
-        eventually("three losses", async || reader.summary().await.unwrap() == of(&[], &["any", "n0", "n1"])).await;
+        eventually("three losses", async || summary(reader).await == of(&[], &["any", "n0", "n1"])).await;
     }
     cluster.start(1).await?;
     cluster.maintain(1);
-    eventually("the spooled entry", async || cluster.summary().await.unwrap() == of(&["spooled"], &["any"])).await;
+    eventually("the spooled entry", async || summary(&cluster).await == of(&["spooled"], &["any"])).await;
     Ok(())
 }
 

@@ -108,6 +108,6 @@ async fn rounds_on_every_node_at_once_drop_and_repeat_no_question() -> Result<()
     let (entries, losses) = cluster.read(Filter::default(), None).await?;
     let distinct = std::collections::BTreeSet::from_iter(entries.iter().map(|entry| &entry.request));
     assert_eq!((entries.len(), distinct.len(), losses), (1000, 1000, Vec::new()));
-    assert!(entries.iter().all(|entry| entry.error.is_none()) && cluster.rounds().await > 1);
+    assert!(entries.iter().all(|entry| entry.error.is_none()) && cluster.rounds().await > 2);
     Ok(())
 }

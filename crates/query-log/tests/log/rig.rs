@@ -90,6 +90,7 @@ impl Cluster {
         Self::with(PATIENT, zones).await
     }
 
+    /// Its first round has noted the disks.
     pub async fn with(timeouts: Timeouts, zones: &str) -> Result<Self> {
         let cluster = Self::found(Memory::new(), zones, timeouts).await?;
         cluster.log(0).collect().await.map(|()| cluster)
@@ -262,9 +263,13 @@ impl Cluster {
 
     /// Every request, and the node of every loss.
     pub async fn summary(&self) -> Result<(Vec<String>, Vec<String>)> {
+        self.summary_of(|_| true).await
+    }
+
+    pub async fn summary_of(&self, counts: fn(&Loss) -> bool) -> Result<(Vec<String>, Vec<String>)> {
         let (entries, losses) = self.read(Filter::default(), None).await?;
         let node = |loss: Loss| loss.node.map_or("any".into(), |node| node.to_string());
-        let mut nodes = Vec::from_iter(losses.into_iter().map(node));
+        let mut nodes = Vec::from_iter(losses.into_iter().filter(counts).map(node));
         nodes.sort();
         Ok((entries.into_iter().map(|entry| entry.request).collect(), nodes))
     }

@@ -53,7 +53,7 @@ async fn a_slow_round_is_made_once_however_many_nodes_are_due_or_asked() -> Resu
     let count = move || {
         let (counted, archive) = (counted.clone(), archive.clone());
         async move {
-            let is_first_round = archive.log(crate::rig::ROUNDS).last_number().await.unwrap() == 0;
+            let is_first_round = archive.log(crate::rig::ROUNDS).last_number().await.unwrap() == 1;
             counted.fetch_add(is_first_round.into(), SeqCst);
         }
     };
@@ -85,7 +85,7 @@ async fn with_a_stuck_collector(turn: Duration) -> Result<Cluster> {
 
 async fn another_collects(cluster: &Cluster) -> Result<()> {
     tokio::time::timeout(LONG, cluster.log(1).collect()).await??;
-    assert_eq!(cluster.rounds().await, 1);
+    assert_eq!(cluster.rounds().await, 2);
     Ok(())
 }
 
@@ -101,6 +101,8 @@ async fn a_collector_that_dies_or_freezes_is_passed_over_before_that() -> Result
     another_collects(&cluster).await?;
 
     let mut cluster = with_a_stuck_collector(Duration::from_secs(90)).await?;
+    cluster.timeouts.collect = Timeouts::USUAL.collect;
+    cluster.restart([1], crate::rig::KEEP).await?;
     let _frozen = cluster.freeze(0).await;
     another_collects(&cluster).await
 }

@@ -4,7 +4,9 @@ use crate::rig::{BACK_TO_IMAGE, Cluster, HANGS, KEEP, USUAL_MARKS, WIPE, covers,
 use anyhow::Result;
 use archive::Fault;
 use jiff::Timestamp;
+use query_log::Timeouts;
 use std::fs;
+use std::time::Duration;
 
 fn witnessed(cluster: &Cluster, nth: usize) -> Vec<String> {
     let paths = fs::read_dir(cluster.spool(nth)).into_iter().flatten().flatten().map(|file| file.path());
@@ -60,6 +62,40 @@ async fn witnesses_name_no_loss_after_a_restart_or_with_one_older_disk_and_then_
             async || cluster.reader().collect().await.is_ok() && (0..5).all(|nth| witnessed(&cluster, nth).is_empty());
         eventually("no witnessed marks", is_forgotten).await;
         assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_answer_rests_on_a_stream_that_only_a_minority_knows_of() -> Result<()> {
+    for fault in [Fault::Gone, HANGS] {
+        let mut cluster = Cluster::new().await?;
+        cluster.timeouts = Timeouts { write: Duration::from_secs(1), ..USUAL_MARKS };
+        cluster.restart([0], KEEP).await?;
+        cluster.nodes[&0].archive.set(fault);
+        cluster.cut(0, &[2, 3, 4]);
+        // If both holders stopped now, nothing would show the others that an entry is missing.
+        assert!(cluster.ask(0, "on two").await.is_err());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_majority_that_may_hide_a_stream_is_named_until_one_of_its_disks_is_back() -> Result<()> {
+    for (last, requests, named) in [(KEEP, &["on two"][..], &[][..]), (WIPE, &[], &["any"])] {
+        let (mut cluster, asked) = (Cluster::of(3).await?, Timestamp::now());
+        cluster.nodes[&0].archive.set(Fault::Gone);
+        cluster.cut(0, &[2]);
+        cluster.ask(0, "on two").await?;
+        cluster.stop(0).await;
+        cluster.stop(1).await;
+        for (nth, fault) in [(0, WIPE), (1, last)] {
+            assert_eq!(cluster.summary().await?, of(&[], &["any"]));
+            fault(cluster.spool(nth))?;
+            cluster.start(nth).await?;
+        }
+        assert_eq!(cluster.summary().await?, of(requests, named));
+        assert!(cluster.losses().await?.iter().all(|loss| covers(loss, asked)));
     }
     Ok(())
 }

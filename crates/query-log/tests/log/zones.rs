@@ -83,6 +83,6 @@ async fn entries_that_only_one_zone_could_take_are_named_when_it_is_lost() -> Re
     eventually("a mark", async || !cluster.marks().await.is_empty()).await;
     cluster.start(2).await?;
     cluster.restart(0..2, WIPE).await?;
-    assert_eq!(cluster.summary().await?, of(&[], &["n0"]));
+    assert_eq!(cluster.summary().await?, of(&[], &["any", "n0"]));
     Ok(())
 }
