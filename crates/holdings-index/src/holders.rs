@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
 use ledger::{COPIES, File, State};
 use serde::{Deserialize, Serialize};
-use store::{Errand, Patience, Remote};
+use store::{Patience, Remote, RemoteTask};
 
 /// Files that are read at once for one caller.
 const READS_AT_ONCE: usize = 32;
@@ -67,7 +67,7 @@ pub struct Holders {
 /// A [`Read`] whose files are being dealt out.
 struct Reading<'a>(&'a Holders, Read);
 
-impl Errand for Reading<'_> {
+impl RemoteTask for Reading<'_> {
     type Item = (File, Share, Vec<Slot>);
     type Result = (Slot, Bytes);
     type Error = HoldingsError;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{convert::Infallible, num::NonZero, sync::Arc, time::Duration};
-use store::{Cache, Errand, Patience, Remote, Store, blocking, cache, in_background};
+use store::{Cache, Patience, Remote, RemoteTask, Store, blocking, cache, in_background};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 /// The events in a page, roughly. Scans are weighed in pages.
@@ -292,7 +292,7 @@ impl Scanning<'_> {
     }
 }
 
-impl Errand for Scanning<'_> {
+impl RemoteTask for Scanning<'_> {
     type Item = Job;
     type Result = (Slot, Bytes);
     type Error = HoldingsError;

@@ -11,7 +11,7 @@ use jiff::Timestamp;
 use ledger::{File, FileId, Revision, State};
 use segment::{Reader, WholeTransfer};
 use serde::{Deserialize, Serialize};
-use store::{Errand, Patience, Remote, Store};
+use store::{Patience, Remote, RemoteTask, Store};
 use tokio::sync::Semaphore;
 
 /// Segments that are read at once for one caller. Most have a single row.
@@ -93,7 +93,7 @@ impl Picking<'_> {
     }
 }
 
-impl Errand for Picking<'_> {
+impl RemoteTask for Picking<'_> {
     type Item = Item;
     type Result = Row;
     type Error = HoldingsError;

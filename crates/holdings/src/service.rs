@@ -17,7 +17,7 @@ use locator::Locator;
 use net::supervisor::restarting;
 use std::{sync::Arc, time::Duration};
 use store::Remote;
-use store::{Errand, Store, blocking};
+use store::{RemoteTask, Store, blocking};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -37,7 +37,7 @@ fn collected_until(spools: &Spools) -> Option<Timestamp> {
 }
 
 impl AcceptedLosses {
-    pub(crate) fn note_round(&mut self, before: &Spools, after: &Spools) {
+    fn note_round(&mut self, before: &Spools, after: &Spools) {
         let (mut has_restart, mut doubted) = (false, Vec::new());
         for (node, earlier) in before.by_node.iter().filter(|(_, spool)| spool.position.is_some()) {
             let collected = after.by_node.get(node).filter(|spool| spool.round == after.round);
@@ -63,6 +63,13 @@ impl AcceptedLosses {
 }
 
 impl State {
+    /// Takes the spools as they are after a round of the query log.
+    pub(crate) fn note_round(&mut self, after: Option<&Spools>) {
+        if let Some(after) = after.filter(|_| self.rules.notes_outages()) {
+            self.accepted_losses.note_round(&self.query_log.spools, after);
+        }
+    }
+
     pub(crate) fn accept_loss(&mut self, millisecond: u64) {
         if self.accepted_losses.times.insert(millisecond).is_some() {
             return;

@@ -103,7 +103,7 @@ pub enum Command {
         span: Span,
         file: Option<FileId>,
     },
-    /// How an admin's command is submitted: it is applied only if it passes [the fence](crate::AdminChange).
+    /// How an admin's command is submitted: it is applied only if no other change has overtaken it.
     Admin(Box<AdminChange>),
     /// An operator has taken the ledger back. If true, nothing is answered until W is at the chain's newest checkpoint.
     AwaitSettledTip(bool),
@@ -113,7 +113,7 @@ pub enum Command {
     AcceptLoss(u64),
     /// How the ledger and its record in the archive keep step.
     Record(crate::RecordStep),
-    /// An admin's change that alters nothing. It passes the fence and is recorded like any other.
+    /// An admin's change that alters nothing. It is checked and recorded like any other.
     Noop,
 }
 

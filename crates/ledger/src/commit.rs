@@ -3,7 +3,6 @@
 use crate::command::require;
 use crate::merkle::CompactRange;
 use crate::segment::files_of;
-use crate::stored::Rules;
 use crate::{
     COPIES, DecoderVersion, Decoding, Epoch, File, FileCopy, FileId, Gap, Lease, NodeName, Refusal, Segment, State,
     Task, Work,
@@ -63,9 +62,7 @@ impl State {
                 Vec::new()
             }
             (Task::Archive, Work::QueryLog(change)) => {
-                if let Some(spools) = change.spools.as_ref().filter(|_| self.rules >= Rules::V0_4) {
-                    self.accepted_losses.note_round(&self.query_log.spools, spools);
-                }
+                self.note_round(change.spools.as_ref());
                 self.query_log.commit(*change)?
             }
             (task, _) => return Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),
@@ -184,12 +181,8 @@ impl State {
 
     /// Where segments must not be merged, since W only stands between two: at W, and where it is about to go.
     pub fn watermark_borders(&self) -> impl Iterator<Item = Height> {
-        let awaited = self.issued.filter(|_| self.rules >= Rules::V0_4 && self.is_below_issued());
-        awaited
-            .map(|issued| issued.end())
-            .into_iter()
-            .chain([self.log.watermark_end()])
-            .chain(self.record.coming_watermark_ends())
+        let (reached, issued) = (self.log.watermark_end(), self.issued_end());
+        (issued > reached).then_some(issued).into_iter().chain([reached]).chain(self.record.coming_watermark_ends())
     }
 
     /// Each keeps its borders, so that a fork can still drop it alone.

@@ -61,6 +61,11 @@ impl State {
         self.needed_files(segment).filter_map(|id| self.file_loss(id)).max()
     }
 
+    /// Whether W may pass it, as far as its files go.
+    pub(crate) fn is_certifiable(&self, segment: &Segment) -> bool {
+        !self.rules.stops_at_lost_files() || self.segment_loss(segment).is_none()
+    }
+
     /// The blocks of each lost segment that overlaps `span`, in order. It looks at none while no file is lost.
     pub fn losses_in(&self, span: Span) -> impl Iterator<Item = (Span, Loss)> {
         let lost = self.inventory().lost;

@@ -176,7 +176,8 @@ impl State {
     /// The first state of a cluster that is restored from this one's record. Its counters go on from here.
     pub fn successor(&self, id: u128, entry: u64, genesis: Genesis) -> Result<Self, Refusal> {
         let mut next = Self::default();
-        (next.revision, next.lineage, next.fence) = (self.revision.next(), self.lineage, self.fence.clone());
+        (next.revision, next.lineage) = (self.revision.next(), self.lineage);
+        next.last_changes = self.last_changes.clone();
         (next.leases.last_epoch, next.nodes.last_incarnation) = (self.leases.last_epoch, self.nodes.last_incarnation);
         next.record.generation = Generation { number: self.record.generation.number + 1, id };
         next.record.head = Mark { number: entry, revision: next.revision, lineage: next.lineage };
@@ -201,7 +202,7 @@ impl State {
             return Some(command);
         }
         // No view shows it yet, so no change can have been checked against it.
-        self.fence.set(&subjects, Revision(u64::MAX));
+        self.last_changes.set(&subjects, Revision(u64::MAX));
         self.record.waiting.push_back(Waiting { revision: self.revision, id, held: Some((command.into(), subjects)) });
         None
     }
@@ -251,7 +252,7 @@ impl State {
             let Some(Waiting { id, held: Some((command, subjects)), .. }) = self.record.waiting.pop_front() else {
                 continue;
             };
-            self.fence.set(&subjects, self.revision);
+            self.last_changes.set(&subjects, self.revision);
             let mut next = self.clone();
             let result = guarded(|| next.execute(id, Arc::unwrap_or_clone(command)));
             if result.is_ok() {

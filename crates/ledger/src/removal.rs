@@ -1,7 +1,6 @@
 //! Taking a node out of the cluster, unless that would strand files or the ledger itself.
 
 use crate::command::require;
-use crate::stored::Rules;
 use crate::{File, FileId, Loss, Node, NodeName, Refusal, Roles, State};
 use corvid::{Height, Span};
 use imbl::{OrdMap, OrdSet};
@@ -27,7 +26,7 @@ pub(crate) struct FormerHolders(OrdMap<FileId, OrdSet<NodeName>>);
 
 impl State {
     pub(crate) fn note_former_holder(&mut self, node: &NodeName, files: impl Iterator<Item = FileId>) {
-        if self.rules == Rules::V0_3 {
+        if !self.rules.guards_removals() {
             return;
         }
         let (holders, pieces) = (&mut self.former_holders.0, &self.query_log.pieces);
@@ -41,7 +40,7 @@ impl State {
 
     pub(crate) fn remove_node(&mut self, name: &NodeName, force: bool) -> Result<(), Refusal> {
         let mut objections = Vec::from_iter(self.only_copy_on(name));
-        if let Some(node) = self.nodes.get(name).filter(|_| self.rules != Rules::V0_3) {
+        if let Some(node) = self.nodes.get(name).filter(|_| self.rules.guards_removals()) {
             require!(
                 !node.info.roles.ledger || self.others(node, |roles| roles.ledger).count() >= FEWEST_MEMBERS,
                 "the ledger cannot do without {name}: first add a node with the ledger role"
@@ -68,7 +67,7 @@ impl State {
         let mut held = self.files.all().values().filter(|file| file.copy_on(node).is_some());
         let file =
             held.find(|file| file.copies.iter().all(|copy| copy.node == *node || !self.nodes.is_up(&copy.node)))?;
-        let is_down = !self.nodes.is_up(node) && self.rules != Rules::V0_3;
+        let is_down = !self.nodes.is_up(node) && self.rules.guards_removals();
         let advice = if is_down { "start it, or wait if the file can be made again" } else { "drain it" };
         Some(format!("{node} holds the only copy of file {} that may be read: {advice}", file.id))
     }

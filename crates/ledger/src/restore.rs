@@ -39,6 +39,11 @@ impl State {
         self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
     }
 
+    /// The end of the blocks that a restored cluster's W must be able to get back to.
+    pub(crate) fn issued_end(&self) -> Height {
+        self.issued.filter(|_| self.rules.returns_to_issued()).map_or(0, |issued| issued.end())
+    }
+
     pub(crate) fn await_settled_tip(&mut self, awaits: bool) {
         self.awaited = if awaits { Awaited::SettledTip } else { Awaited::Nothing };
         // What the nodes said of their endpoints is as old as the ledger.

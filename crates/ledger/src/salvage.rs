@@ -4,7 +4,6 @@
 //! their files stay listed until backfill has stored those blocks, and it reads there what a checkpoint turns out to sign.
 
 use crate::segment::files_of;
-use crate::stored::Rules;
 use crate::{Segment, State};
 use corvid::{Height, Span};
 use imbl::OrdMap;
@@ -25,7 +24,7 @@ impl Salvage {
 impl State {
     /// Takes what a handover has removed from the log. What lay above the new frontier is known to be orphaned.
     pub(crate) fn set_aside(&mut self, removed: Vec<Arc<Segment>>) {
-        let may_be_signed = |it: &Arc<Segment>| self.rules != Rules::V0_3 && it.span().end <= self.log.frontier;
+        let may_be_signed = |it: &Arc<Segment>| self.rules.salvages_the_tip() && it.span().end <= self.log.frontier;
         let (kept, orphans): (Vec<_>, Vec<_>) = removed.into_iter().partition(may_be_signed);
         self.salvage.0.extend(kept.into_iter().map(|segment| (segment.span().start, segment)));
         self.files.unlist(files_of(&orphans), self.revision);

@@ -1,7 +1,7 @@
 //! The whole replicated state, and the dispatch of commands to its parts.
 
+use crate::admin_change::LastChanges;
 use crate::command::{GenesisPart, require};
-use crate::fence::Fence;
 use crate::index::{Index, LeftOut};
 use crate::locator::Runs;
 use crate::query_log::{Loss, QueryLog};
@@ -11,7 +11,7 @@ use crate::stored::Rules;
 use crate::{
     AcceptedLosses, Access, Command, DecoderVersion, Decoders, Epoch, File, FileCopy, FileId, Files, Forks, Funds,
     Genesis, IndexGeneration, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Recording,
-    Refusal, Request, Revision, Salvage, Segment, Task, Tokens, Watermark, Work,
+    Refusal, Request, Revision, Salvage, Task, Tokens, Watermark, Work,
 };
 use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
@@ -58,8 +58,8 @@ pub struct State {
     pub index_generation: IndexGeneration,
     /// No segment below this block has outcomes of a version before the active one.
     pub(crate) outcomes_collected_to: Height,
-    // The fields from here on are not in a snapshot of 0.3.0: see `stored::added_to_state`.
-    pub(crate) fence: Fence,
+    // The fields from here on are not in a snapshot of 0.3.0: see `stored::migrations`.
+    pub(crate) last_changes: LastChanges,
     pub(crate) former_holders: FormerHolders,
     pub salvage: Salvage,
     /// See [`Genesis::restored`].
@@ -70,7 +70,7 @@ pub struct State {
     pub accepted_losses: AcceptedLosses,
     /// Those of the request that is being applied, or else of the last one.
     pub(crate) rules: Rules,
-    // The fields from here on are not in a snapshot of 0.4.0: see `stored::added_to_state_since_0_4`.
+    // The fields from here on are not in a snapshot of 0.4.0: see `stored::migrations`.
     pub record: Recording,
 }
 
@@ -142,7 +142,7 @@ impl State {
         if self.log.conflict.is_none() {
             return Height::MAX;
         }
-        let issued_end = self.issued.filter(|_| self.rules >= Rules::V0_4).map_or(0, |issued| issued.end());
+        let issued_end = self.issued_end();
         if issued_end <= self.log.undisputed_end() { issued_end } else { 0 }
     }
 
@@ -271,8 +271,7 @@ impl State {
 
     /// The W above this one that the stored blocks allow under `decoder`, if there is one.
     pub(crate) fn next_watermark(&self, decoder: DecoderVersion) -> Option<Watermark> {
-        let is_readable = |segment: &Segment| self.rules == Rules::V0_3 || self.segment_loss(segment).is_none();
-        self.log.next_watermark(decoder, self.watermark_limit(), is_readable)
+        self.log.next_watermark(decoder, self.watermark_limit(), |segment| self.is_certifiable(segment))
     }
 
     /// Moves the decoder and W to where a cut found that they may go, unless a dispute has come between.

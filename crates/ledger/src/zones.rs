@@ -1,6 +1,5 @@
 //! Which nodes fail together, and whether a file's holders are far enough apart.
 
-use crate::stored::Rules;
 use crate::{FileCopy, Node, NodeInfo, NodeName, Nodes, State};
 use std::collections::BTreeSet;
 
@@ -41,7 +40,7 @@ impl Nodes {
 
 impl State {
     pub(crate) fn are_apart_enough<'a>(&self, copies: impl IntoIterator<Item = &'a FileCopy>) -> bool {
-        self.rules < Rules::Current || self.nodes.are_apart_enough(copies.into_iter().map(|copy| &copy.node))
+        !self.rules.spreads_over_zones() || self.nodes.are_apart_enough(copies.into_iter().map(|copy| &copy.node))
     }
 }
 

@@ -12,7 +12,7 @@ use ledger::{File, FileId, Segment, State, View};
 use segment::Key;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use store::{Cache, Errand, Patience};
+use store::{Cache, Patience, RemoteTask};
 use tokio::task::JoinSet;
 
 /// A run's blocks are scanned if the keys are on more than one page in this many.
@@ -106,7 +106,7 @@ struct Probing<'a> {
     keys: &'a [Entry],
 }
 
-impl Errand for Probing<'_> {
+impl RemoteTask for Probing<'_> {
     type Item = Item;
     type Result = (usize, Option<Hits>);
     type Error = Error;

@@ -12,7 +12,7 @@ use ledger::locator::{Checksum, LocatorTask, LocatorWork, MergeId};
 use ledger::{File, FileId, Grant, State, Task};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use store::{Errand, Patience};
+use store::{Patience, RemoteTask};
 
 /// The entries that are sorted together. With many inputs there are more, so that few rows are decoded twice.
 const TILE_ENTRIES: u64 = 16 << 10;
@@ -44,7 +44,7 @@ impl net::Call for Fetch {
 
 struct Fetching<'a>(&'a Locator, &'a State);
 
-impl Errand for Fetching<'_> {
+impl RemoteTask for Fetching<'_> {
     type Item = Item;
     type Result = (usize, Rows);
     type Error = Error;

@@ -15,7 +15,7 @@ use crate::rule::Activity;
 use crate::storage::log::Log;
 use crate::storage::machine::{Machine, SnapshotFile};
 use crate::types::{AppliedState, MemberId, MemberInfo, Membership, Types};
-use ledger::{Generation, Incarnation, Mark, NodeInfo, NodeName, Overseer, Vitals};
+use ledger::{FailureDetector, Generation, Incarnation, Mark, NodeInfo, NodeName, Vitals};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -80,7 +80,7 @@ pub struct LocalMember {
 /// What a leader has heard since it took over from another.
 pub struct LeaderState {
     pub began: Instant,
-    pub overseer: Overseer,
+    pub detector: FailureDetector,
     /// When each node was last heard.
     pub heard: BTreeMap<NodeName, Instant>,
     pub claims: Claims,

@@ -6,7 +6,7 @@ use crate::node::{Claims, LeaderState, LocalMember, LocalNode, Raft};
 use crate::raft::membership;
 use crate::rule;
 use crate::types::{Ballot, LogId, MemberId, MemberInfo, Metrics, NOBODY, Types, Vote, encode, seats};
-use ledger::{Generation, HEARTBEAT_INTERVAL, NodeName, Overseer, Voters};
+use ledger::{FailureDetector, Generation, HEARTBEAT_INTERVAL, NodeName, Voters};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, ReadPolicy, errors::Fatal, raft::VoteRequest};
 use std::collections::BTreeMap;
@@ -83,13 +83,13 @@ impl LocalNode {
                 let leading = leading.as_mut()?;
                 leading.heard.insert(heartbeat.node.clone(), Instant::now());
                 leading.claims.extend(id.map(|id| (heartbeat.node.clone(), (heartbeat.incarnation, id))));
-                leading.overseer.hear(heartbeat, leading.began.elapsed());
+                leading.detector.hear(heartbeat, leading.began.elapsed());
                 member.is_in_touch().then_some(Answer::Heard)
             }
             Ask::ForwardedBeat(heartbeat) => {
                 let mut leading = member.leader_state.lock();
                 let leading = leading.as_mut()?;
-                leading.overseer.hear(heartbeat, leading.began.elapsed());
+                leading.detector.hear(heartbeat, leading.began.elapsed());
                 member.is_in_touch().then_some(Answer::Heard)
             }
             Ask::WhoLeads | Ask::Position | Ask::Problem | Ask::Forward(..) => None,
@@ -120,11 +120,11 @@ impl LocalNode {
     }
 
     fn new_leader_state(&self) -> LeaderState {
-        let mut overseer = Overseer::new(Duration::ZERO);
+        let mut detector = FailureDetector::new(Duration::ZERO);
         if let Some(predecessor) = self.leader.newest() {
-            overseer.suspect(predecessor.info.name);
+            detector.suspect(predecessor.info.name);
         }
-        LeaderState { began: Instant::now(), overseer, heard: BTreeMap::new(), claims: Claims::new() }
+        LeaderState { began: Instant::now(), detector, heard: BTreeMap::new(), claims: Claims::new() }
     }
 
     async fn lead(&self, member: &LocalMember, raft: &Raft, ballot: Option<Ballot>) {
@@ -164,7 +164,7 @@ impl LocalNode {
                 let (is_heard, listening) = (|name: &_| leading.hears(name), awake_since.elapsed());
                 let change = membership::next_change(&metrics, &state.nodes, &leading.claims, is_heard, listening);
                 let change = change.filter(|change| may_follow_record(change, &metrics, &state.record.voters));
-                (leading.overseer.decide(&state, leading.began.elapsed()), change)
+                (leading.detector.decide(&state, leading.began.elapsed()), change)
             };
             while changes.try_join_next().is_some() {}
             if let Some(change) = change.filter(|_| changes.is_empty()) {

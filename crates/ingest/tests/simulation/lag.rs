@@ -5,7 +5,7 @@ use crate::dice::Dice;
 use crate::node::Node;
 use crate::on_virtual_time;
 use crate::world::World;
-use ledger::Overseer;
+use ledger::FailureDetector;
 use rayon::prelude::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +33,7 @@ enum Fault {
     Restart,
     Pause,
     CutOff,
-    /// The node was the leader too, so an overseer that knows nothing takes over.
+    /// The node was the leader too, so a failure detector that knows nothing takes over.
     KillLeader,
 }
 
@@ -62,7 +62,7 @@ async fn strike(fault: Fault, world: &Arc<World>, nodes: &[Arc<Node>], replicas:
         Fault::CutOff => node.cut_off_until(Instant::now() + FAULT_TIME),
         Fault::KillLeader => {
             node.kill();
-            *world.overseer.lock() = Overseer::new(world.started.elapsed());
+            *world.detector.lock() = FailureDetector::new(world.started.elapsed());
         }
     }
 }

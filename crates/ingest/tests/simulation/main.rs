@@ -1,4 +1,4 @@
-//! Seeded simulation of the real ledger, overseer, watcher, workers, tip owner and upkeep, on virtual time.
+//! Seeded simulation of the real ledger, failure detector, watcher, workers, tip owner and upkeep, on virtual time.
 //!
 //! `SIMULATION_SEEDS=5000` runs that many seeds, from `SIMULATION_FIRST` or 0. `SIMULATION_SEED=17` replays one and prints
 //! every command.
@@ -15,7 +15,7 @@ mod world;
 use chain::{BLOCK_TIME, Canon, Fork, Lie, Mood, Replica};
 use dice::Dice;
 use ingest::SourceError;
-use ledger::{Abi, Command, EventRun, GapKind, Overseer, State};
+use ledger::{Abi, Command, EventRun, FailureDetector, GapKind, State};
 use node::Node;
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -82,7 +82,7 @@ impl Cluster {
             }
             6 => node.cut_off_until(Instant::now() + dice.millis(100..10_000)),
             7 | 8 => world.loss.store([0, 0, 10, 40][dice.index(4)], Ordering::Relaxed),
-            9 => *world.overseer.lock() = Overseer::new(world.started.elapsed()),
+            9 => *world.detector.lock() = FailureDetector::new(world.started.elapsed()),
             10 => self.lose_file(&state),
             _ => {
                 let name = format!("Event{}", state.decoders.newest());

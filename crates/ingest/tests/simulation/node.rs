@@ -140,7 +140,7 @@ impl Node {
         loop {
             if !self.loses_message() {
                 let heartbeat = self.vitals.heartbeat(self.view().revision);
-                self.world.overseer.lock().hear(heartbeat, self.world.started.elapsed());
+                self.world.detector.lock().hear(heartbeat, self.world.started.elapsed());
             }
             sleep(HEARTBEAT_INTERVAL).await;
         }

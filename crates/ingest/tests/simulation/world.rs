@@ -1,10 +1,10 @@
-//! The real ledger and overseer, and the files of all stores. Every command is followed by a check of the invariants.
+//! The real ledger and failure detector, and the files of all stores. Every command is followed by a check of the invariants.
 
 use crate::chain::{Canon, Replica};
 use crate::dice::Dice;
 use crate::invariants;
 use bytes::Bytes;
-use ledger::{Command, FileId, Genesis, HEARTBEAT_INTERVAL, Outcome, Overseer, Refusal, Request, State, View};
+use ledger::{Command, FailureDetector, FileId, Genesis, HEARTBEAT_INTERVAL, Outcome, Refusal, Request, State, View};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -18,7 +18,7 @@ pub struct World {
     pub dice: Dice,
     pub canon: Arc<Canon>,
     pub started: Instant,
-    pub overseer: Mutex<Overseer>,
+    pub detector: Mutex<FailureDetector>,
     pub files: Mutex<BTreeMap<FileId, Bytes>>,
     /// Of a hundred messages, how many are lost.
     pub loss: AtomicU64,
@@ -36,7 +36,7 @@ impl World {
             dice,
             canon,
             started: Instant::now(),
-            overseer: Mutex::new(Overseer::new(Default::default())),
+            detector: Mutex::new(FailureDetector::new(Default::default())),
             files: Mutex::default(),
             loss: AtomicU64::new(0),
             changed: Notify::new(),
@@ -115,7 +115,7 @@ impl World {
     async fn lead(self: Arc<Self>) {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
-            let commands = self.overseer.lock().decide(&self.state(), self.started.elapsed());
+            let commands = self.detector.lock().decide(&self.state(), self.started.elapsed());
             commands.into_iter().for_each(|command| drop(self.command(command)));
             let state = self.state();
             self.files.lock().retain(|&id, _| state.files.get(id).is_some() || state.leases.can_publish(id));

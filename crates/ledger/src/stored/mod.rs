@@ -6,22 +6,17 @@
 //! 0.1.0 and 0.2.0 had other types. Their state is converted at the first later request, which is the same place in the
 //! log for all.
 //!
-//! The types of 0.3.0 and 0.4.0 have only been extended, so their bytes are read as the live ones:
-//! - An enum gets new variants at its end, and no released variant or inner struct gets a field.
-//! - [`State`] gets new fields at its end, which [`added_to_state_since_0_4`] lists. No earlier request may change them,
-//!   since members replay an old log from different snapshots.
-//! - Where a command's effect has changed, the code compares `State::rules`, and keeps the old effect for older [`Rules`].
-//!
-//! An earlier release's holdings index is dropped at the first later request, since it counts events by another rule.
+//! Later releases have the live types, and `migrations` lists how each differs.
 
 mod convert;
+mod migrations;
 mod released;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use migrations::Rules;
+
 use crate::{Command, Genesis, IndexGeneration, Mark, Outcome, RecordStep, Refusal, Request, Revision, State};
-use corvid::{Height, Span};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -34,69 +29,12 @@ const FORMAT: u8 = 5;
 const FORMAT_OF_0_4: u8 = 4;
 const FORMAT_OF_0_3: u8 = 3;
 
-/// Which release's effects a command has. It is stored, so a new one goes at the end.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Rules {
-    V0_3,
-    V0_4,
-    #[default]
-    Current,
-}
-
-/// Decodes a value whose last fields its writer did not have, and gives those the values in `added`.
-fn decode_with<T: DeserializeOwned>(bytes: &[u8], added: impl Serialize) -> postcard::Result<T> {
-    postcard::from_bytes(&postcard::to_extend(&added, bytes.to_vec())?)
-}
-
-impl Rules {
-    fn decode_state(self, bytes: &[u8]) -> postcard::Result<State> {
-        match self {
-            Self::V0_3 => decode_with(bytes, added_to_state()),
-            Self::V0_4 => decode_with(bytes, added_to_state_since_0_4()),
-            Self::Current => postcard::from_bytes(bytes),
-        }
-    }
-
-    /// Decodes a [`Genesis`], or a request, which may end with one.
-    pub(crate) fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> postcard::Result<T> {
-        if self == Self::V0_3 { decode_with(bytes, added_to_genesis()) } else { postcard::from_bytes(bytes) }
-    }
-}
-
-/// The last fields of a [`State`], in their order, as they are after an upgrade from 0.4.0.
-fn added_to_state_since_0_4() -> impl Serialize {
-    let State { record, .. } = State::default();
-    (record,)
-}
-
-/// The same from 0.3.0.
-fn added_to_state() -> impl Serialize {
-    let State { fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, .. } =
-        State::default();
-    let of_0_4 =
-        (fence, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, Rules::V0_3);
-    (of_0_4, added_to_state_since_0_4())
-}
-
-/// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
-fn added_to_genesis() -> impl Serialize {
-    let Genesis { conflict, restored, awaits_settled_tip, numberings, .. } = Genesis::default();
-    (conflict, restored, awaits_settled_tip, numberings)
-}
-
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
     #[error("the ledger has format {0}, and this version reads formats up to {FORMAT}")]
     Unknown(u8),
     #[error("the ledger cannot be decoded: {0}")]
     Malformed(#[from] postcard::Error),
-}
-
-impl State {
-    /// Whether this version has made it. Until then it lists what the upgrade drops, and nothing may be answered from it.
-    pub fn is_upgraded(&self) -> bool {
-        self.rules == Rules::Current
-    }
 }
 
 impl Request {
@@ -195,15 +133,7 @@ impl Versioned {
     pub fn apply(&mut self, request: &[u8]) -> Result<Result<Outcome, Refusal>, FormatError> {
         let outdated = || Refusal::Invalid("the request is an earlier version's".into());
         Ok(match (&mut self.0, current_part(request)?) {
-            (Version::Current(state), Some((rules, bytes))) => {
-                let request = rules.decode(bytes)?;
-                let last = std::mem::replace(&mut state.rules, rules);
-                let result = guarded(|| state.apply(request));
-                if last < rules {
-                    state.discard_index(Span::new(0, Height::MAX), |_| true);
-                }
-                result
-            }
+            (Version::Current(state), Some((rules, bytes))) => state.apply_under(rules, rules.decode(bytes)?),
             (Version::Released(state), Some(_)) => {
                 *self = convert::state(std::mem::take(state)).into();
                 self.apply(request)?

@@ -1,3 +1,4 @@
+use super::migrations::{added_to_genesis, added_to_state};
 use super::released::{self as old, Command::*};
 use super::*;
 use crate::{Command, CopyName, DecoderVersion, Epoch, FundsVersion, Incarnation, TokensVersion};

@@ -1,9 +1,10 @@
 //! The pure state machine, driven by commands over a small made-up chain.
 
+mod admin_changes;
 mod backfill;
 mod conflicts;
 mod decoders;
-mod fence;
+mod failure_detector;
 mod files;
 mod fixture;
 mod index;
@@ -11,7 +12,6 @@ mod leases;
 mod locator;
 mod merkle;
 mod numbering;
-mod overseer;
 mod random;
 mod record;
 mod registries;

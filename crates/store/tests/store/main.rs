@@ -3,11 +3,11 @@
 mod cluster;
 mod collection;
 mod contract;
-mod errands;
 mod faults;
 mod healing;
 mod placement;
 mod refilling;
 mod regaining;
 mod remote;
+mod remote_tasks;
 mod standstills;

@@ -1,7 +1,7 @@
 //! One store of three that takes no copies, whatever its own heartbeats say.
 
 use crate::cluster::{Cluster, noise, until};
-use ledger::{HEARTBEAT_INTERVAL, Heartbeat, Ledger, Overseer};
+use ledger::{FailureDetector, HEARTBEAT_INTERVAL, Heartbeat, Ledger};
 use std::fs;
 use std::time::Duration;
 use store::Priority;
@@ -27,11 +27,11 @@ async fn three_stores() -> Cluster {
 /// clock. `third` gives what it hears from n3 at each beat.
 async fn writes_go_on(cluster: &Cluster, mut third: impl FnMut(u32) -> Option<Heartbeat>) -> bool {
     write(cluster).await;
-    let mut overseer = Overseer::new(Duration::ZERO);
+    let mut detector = FailureDetector::new(Duration::ZERO);
     for beat in 0..240 {
         let (now, others) = (beat * HEARTBEAT_INTERVAL, ["n1", "n2"].map(|name| cluster.heartbeat(name)));
-        others.into_iter().chain(third(beat)).for_each(|heartbeat| overseer.hear(heartbeat, now));
-        overseer.decide(&cluster.view(), now).into_iter().for_each(|command| _ = cluster.ledger.apply(command));
+        others.into_iter().chain(third(beat)).for_each(|heartbeat| detector.hear(heartbeat, now));
+        detector.decide(&cluster.view(), now).into_iter().for_each(|command| _ = cluster.ledger.apply(command));
     }
     write(cluster).await.is_some()
 }

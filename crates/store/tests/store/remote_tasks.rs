@@ -5,7 +5,7 @@ use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use ledger::{Command, CopyName, Epoch, File, FileCopy, Ledger, LocalLedger};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use store::{Errand, Patience, Remote, RemoteError};
+use store::{Patience, Remote, RemoteError, RemoteTask};
 
 #[derive(Serialize, Deserialize)]
 struct Scan;
@@ -28,7 +28,7 @@ impl net::Call for Scan {
 /// Its result says who scanned the file.
 struct ScanOf(File);
 
-impl Errand for ScanOf {
+impl RemoteTask for ScanOf {
     type Item = ();
     type Result = String;
     type Error = Failed;

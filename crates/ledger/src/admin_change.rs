@@ -1,4 +1,4 @@
-//! The fence of admins' changes.
+//! Optimistic concurrency for admins' changes.
 //!
 //! A change is checked against one state and committed to a later one, and it may arrive long after its sender has given
 //! up. So it names the revision that it was checked against, and is refused if another change has had its subject since.
@@ -48,9 +48,9 @@ pub struct AdminChange {
 
 /// The revision of the last change of each subject.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Fence(OrdMap<Subject, Revision>);
+pub(crate) struct LastChanges(OrdMap<Subject, Revision>);
 
-impl Fence {
+impl LastChanges {
     /// Notes a change of `subjects` at `revision`. A later note stays.
     pub fn raise(&mut self, subjects: &[Subject], revision: Revision) {
         for subject in subjects {
@@ -73,7 +73,7 @@ impl Command {
 impl State {
     /// Whether a command could replace or undo an earlier change. One that only adds what never was there cannot.
     ///
-    /// The fence does not know what was founded, restored or stored by an earlier release, so the registries are asked too.
+    /// No change is noted for what was founded, restored or stored by an earlier release, so the registries are asked too.
     pub fn could_replace(&self, subjects: &[Subject], command: &Command) -> bool {
         let is_new = match command {
             Command::ImportFunds(funds) => {
@@ -84,22 +84,22 @@ impl State {
             Command::PutUser(user) => !self.access.users.contains_key(&user.name),
             _ => false,
         };
-        !is_new || subjects.iter().any(|subject| self.fence.0.contains_key(subject))
+        !is_new || subjects.iter().any(|subject| self.last_changes.0.contains_key(subject))
     }
 
-    /// Lets an admin's command through the fence, and shuts out all others on its subjects that were checked before.
+    /// Admits an admin's command unless it was overtaken, and shuts out all others on its subjects that were checked before.
     ///
     /// It does so whatever then becomes of the command. An admin who was told that a user does not exist, or that an
     /// import changed nothing, relies on that as much as on any other reply.
     pub(crate) fn admit(&mut self, command: Command) -> Result<Command, Refusal> {
         let Command::Admin(change) = command else { return Ok(command) };
         let AdminChange { admin, checked_at, subjects, command } = *change;
-        let is_newer = |subject: &&Subject| self.fence.0.get(*subject).is_some_and(|&last| last > checked_at);
+        let is_newer = |subject: &&Subject| self.last_changes.0.get(*subject).is_some_and(|&last| last > checked_at);
         let overtaken = subjects.iter().find(is_newer).filter(|_| !self.is_in_force(&command));
         if let Some(subject) = overtaken.or(Some(&Subject::User(admin)).filter(is_newer)) {
             return Err(Refusal::Overtaken(subject.clone()));
         }
-        self.fence.raise(&subjects, self.revision);
+        self.last_changes.raise(&subjects, self.revision);
         Ok(command)
     }
 

@@ -6,7 +6,7 @@ use corvid::Height;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How often nodes send heartbeats, and the leader calls [`Overseer::decide`].
+/// How often nodes send heartbeats, and the leader calls [`FailureDetector::decide`].
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Silence after which any lease but the tip's ends. It is longer than [`NODE_TIMEOUT`], because ending one throws work away.
@@ -27,7 +27,7 @@ const FLOOR_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Make a new one whenever the leader changes: it gives everyone a full timeout from then. `now` is monotonic.
 #[derive(Debug)]
-pub struct Overseer {
+pub struct FailureDetector {
     hearing: Hearing,
     last_decision: Duration,
     last_floor: Duration,
@@ -44,7 +44,7 @@ struct Watched {
     progressed: Duration,
 }
 
-impl Overseer {
+impl FailureDetector {
     pub fn new(now: Duration) -> Self {
         let (leases, takeovers, tip_awaited) = Default::default();
         Self { hearing: Hearing::new(now), last_decision: now, last_floor: now, leases, takeovers, tip_awaited }

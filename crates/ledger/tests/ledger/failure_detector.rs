@@ -1,19 +1,19 @@
 //! The leader's judgement, on a clock that the test moves.
 
 use crate::fixture::{Fixture, NODES, span};
-use ledger::{Command, HEARTBEAT_INTERVAL, Heartbeat, Overseer, Revision, Task, Work};
+use ledger::{Command, FailureDetector, HEARTBEAT_INTERVAL, Heartbeat, Revision, Task, Work};
 use std::time::Duration;
 
 struct Leader {
     ledger: Fixture,
-    overseer: Overseer,
+    detector: FailureDetector,
     now: Duration,
     edit: fn(&mut Heartbeat),
 }
 
 impl Leader {
     fn new(ledger: Fixture) -> Self {
-        Self { ledger, overseer: Overseer::new(Duration::ZERO), now: Duration::ZERO, edit: |_| {} }
+        Self { ledger, detector: FailureDetector::new(Duration::ZERO), now: Duration::ZERO, edit: |_| {} }
     }
 
     /// Lets time pass with heartbeats from `live`, and applies the decisions. Returns how many there were.
@@ -35,9 +35,9 @@ impl Leader {
                     oldest_view: state.revision,
                 };
                 (self.edit)(&mut heartbeat);
-                self.overseer.hear(heartbeat, self.now);
+                self.detector.hear(heartbeat, self.now);
             }
-            for command in self.overseer.decide(&self.ledger.state, self.now) {
+            for command in self.detector.decide(&self.ledger.state, self.now) {
                 self.ledger.run(command).unwrap();
                 decisions += 1;
             }
@@ -108,7 +108,7 @@ fn a_leader_that_stood_still_blames_nobody() {
 #[test]
 fn the_last_leader_gets_less_time_but_only_for_its_first_heartbeat() {
     let (mut silent, mut heard) = (busy(), busy());
-    [&mut silent, &mut heard].into_iter().for_each(|leader| leader.overseer.suspect("a".into()));
+    [&mut silent, &mut heard].into_iter().for_each(|leader| leader.detector.suspect("a".into()));
     silent.pass(1.0, &["b", "c"]);
     assert_eq!((silent.is_up("a"), silent.tasks()), (false, vec![RANGE]));
     assert_eq!(heard.pass(0.25, &NODES) + heard.pass(1.5, &["b", "c"]), 0);
@@ -168,7 +168,7 @@ fn a_node_that_exits_at_every_start_stays_down_under_any_leader_until_a_process_
     }
     leader.restart("c");
     leader.pass(0.75, &NODES);
-    leader.overseer = Overseer::new(leader.now);
+    leader.detector = FailureDetector::new(leader.now);
     for _ in 0..20 {
         leader.restart("c");
         assert!(!leader.is_up("c"));

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use ledger::{File, State};
 use std::time::Duration;
 
-/// The most calls that one errand has under way. It bounds the replies that wait in memory.
+/// The most calls that one task has under way. It bounds the replies that wait in memory.
 const CALLS_AT_ONCE: usize = 256;
 
 /// The most pages of events that one call reads: about 32 segments. It bounds a reply, and the work lost with a node.
@@ -18,10 +18,10 @@ const PAGES_PER_CALL: u64 = 4096;
 /// begins only once each has failed, or has been silent for so long that the view may name the wrong ones.
 const LAST_RESORT_SILENCE: Duration = Duration::from_secs(5);
 
-type Results<E> = Result<Vec<<E as Errand>::Result>, <E as Errand>::Error>;
+type Results<T> = Result<Vec<<T as RemoteTask>::Result>, <T as RemoteTask>::Error>;
 
 /// Work that comes in items, each best done on a node that has its file.
-pub trait Errand: Sync {
+pub trait RemoteTask: Sync {
     type Item: Clone + Send + Sync;
     type Result: Send;
     type Error: RemoteError + Send;
@@ -40,55 +40,55 @@ pub trait Errand: Sync {
 }
 
 /// The results, a call's worth at a time and in no order. Only the holders of the items' files are called.
-pub fn on_holders<'a, E: Errand>(
+pub fn on_holders<'a, T: RemoteTask>(
     remote: &'a Remote,
     view: &'a State,
-    errand: &'a E,
-    items: Vec<E::Item>,
-) -> BoxStream<'a, Results<E>> {
-    on_untried(remote, view, errand, items, Attempts::default())
+    task: &'a T,
+    items: Vec<T::Item>,
+) -> BoxStream<'a, Results<T>> {
+    on_untried(remote, view, task, items, Attempts::default())
 }
 
 /// Asks each file's next holder, leaving those that have stalled to the last. What none gives is done here.
-fn on_untried<'a, E: Errand>(
+fn on_untried<'a, T: RemoteTask>(
     remote: &'a Remote,
     view: &'a State,
-    errand: &'a E,
-    items: Vec<E::Item>,
+    task: &'a T,
+    items: Vec<T::Item>,
     attempts: Attempts<'a>,
-) -> BoxStream<'a, Results<E>> {
-    let holder = |item: &E::Item| {
-        let (file, first) = errand.file(item)?;
+) -> BoxStream<'a, Results<T>> {
+    let holder = |item: &T::Item| {
+        let (file, first) = task.file(item)?;
         let holders = holders(&view.nodes, file);
         let in_turn = (0..holders.len()).map(|rank| holders[(first + rank) % holders.len()]);
         let untried = in_turn.filter(|holder| !attempts.have_tried(holder)).map(|holder| &holder.info.name);
-        untried.min_by_key(|holder| remote.is_stalled(holder, errand.patience()))
+        untried.min_by_key(|holder| remote.is_stalled(holder, task.patience()))
     };
     let shares = items.into_iter().into_group_map_by(holder);
     let (width, mut calls) = (shares.len().clamp(1, CALLS_AT_ONCE), Vec::new());
     for (holder, items) in shares {
         let mut pages = 0;
-        let round_of = |item: &E::Item| {
+        let round_of = |item: &T::Item| {
             let round = pages / PAGES_PER_CALL;
-            pages += errand.pages(item);
+            pages += task.pages(item);
             round
         };
         calls.extend(items.into_iter().chunk_by(round_of).into_iter().map(|(at, it)| (at, holder, it.collect_vec())));
     }
     calls.sort_by_key(|&(round, ..)| round);
-    let call = move |(_, holder, items): (u64, Option<&'a _>, Vec<E::Item>)| {
+    let call = move |(_, holder, items): (u64, Option<&'a _>, Vec<T::Item>)| {
         let attempts = attempts.clone();
         match holder.and_then(|holder| view.nodes.get(holder)) {
-            Some(holder) if holder.info.name == *remote.here() => errand.here(items),
+            Some(holder) if holder.info.name == *remote.here() => task.here(items),
             Some(holder) => async move {
-                let (attempts, call) = (attempts.and(holder), errand.call(items.clone()));
-                let next = async { on_untried(remote, view, errand, items, attempts.clone()).try_concat().await };
-                remote.race(&attempts, call, errand.patience(), next).await
+                let (attempts, call) = (attempts.and(holder), task.call(items.clone()));
+                let next = async { on_untried(remote, view, task, items, attempts.clone()).try_concat().await };
+                remote.race(&attempts, call, task.patience(), next).await
             }
             .boxed(),
             None => async move {
                 attempts.until_silent_for(LAST_RESORT_SILENCE).await;
-                errand.here(items).await
+                task.here(items).await
             }
             .boxed(),
         }

@@ -1,0 +1,115 @@
+//! How the ledgers of 0.3.0 and 0.4.0 differ from this version's.
+//!
+//! Their types have only been extended, so their bytes are read as the live ones:
+//! - An enum gets new variants at its end, and no released variant or inner struct gets a field.
+//! - [`State`] gets new fields at its end, which [`added_to_state_since_0_4`] lists. No earlier request may change them,
+//!   since members replay an old log from different snapshots.
+//! - Where a command's effect has changed, [`Rules`] gets a method that names the change, and older rules keep the old effect.
+//!
+//! An earlier release's holdings index is dropped at the first later request, since it counts events by another rule.
+
+use super::guarded;
+use crate::{Genesis, Outcome, Refusal, Request, State};
+use corvid::{Height, Span};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Which release's effects a command has. It is stored, so a new one goes at the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rules {
+    V0_3,
+    V0_4,
+    #[default]
+    Current,
+}
+
+/// What each release changed in the effect of commands.
+impl Rules {
+    /// W does not pass a segment that cannot be read.
+    pub(crate) fn stops_at_lost_files(self) -> bool {
+        self >= Self::V0_4
+    }
+
+    /// A restored cluster's W can get back to exactly where its predecessor's was, even under a dispute.
+    pub(crate) fn returns_to_issued(self) -> bool {
+        self >= Self::V0_4
+    }
+
+    /// Periods in which the ledger may have gone back unnoticed are remembered.
+    pub(crate) fn notes_outages(self) -> bool {
+        self >= Self::V0_4
+    }
+
+    /// A node is not removed while the ledger, a role or a file's second copy needs it.
+    pub(crate) fn guards_removals(self) -> bool {
+        self >= Self::V0_4
+    }
+
+    /// The tip's segments outlive a handover to backfill.
+    pub(crate) fn salvages_the_tip(self) -> bool {
+        self >= Self::V0_4
+    }
+
+    /// A file's copies must be in two zones.
+    pub(crate) fn spreads_over_zones(self) -> bool {
+        self >= Self::Current
+    }
+}
+
+/// Decodes a value whose last fields its writer did not have, and gives those the values in `added`.
+fn decode_with<T: DeserializeOwned>(bytes: &[u8], added: impl Serialize) -> postcard::Result<T> {
+    postcard::from_bytes(&postcard::to_extend(&added, bytes.to_vec())?)
+}
+
+impl Rules {
+    pub(super) fn decode_state(self, bytes: &[u8]) -> postcard::Result<State> {
+        match self {
+            Self::V0_3 => decode_with(bytes, added_to_state()),
+            Self::V0_4 => decode_with(bytes, added_to_state_since_0_4()),
+            Self::Current => postcard::from_bytes(bytes),
+        }
+    }
+
+    /// Decodes a [`Genesis`], or a request, which may end with one.
+    pub(crate) fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> postcard::Result<T> {
+        if self == Self::V0_3 { decode_with(bytes, added_to_genesis()) } else { postcard::from_bytes(bytes) }
+    }
+}
+
+/// The last fields of a [`State`], in their order, as they are after an upgrade from 0.4.0.
+fn added_to_state_since_0_4() -> impl Serialize {
+    let State { record, .. } = State::default();
+    (record,)
+}
+
+/// The same from 0.3.0.
+pub(super) fn added_to_state() -> impl Serialize {
+    let State {
+        last_changes, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, ..
+    } = State::default();
+    let of_0_4 =
+        (last_changes, former_holders, salvage, restored, awaited, left_out, numberings, accepted_losses, Rules::V0_3);
+    (of_0_4, added_to_state_since_0_4())
+}
+
+/// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
+pub(super) fn added_to_genesis() -> impl Serialize {
+    let Genesis { conflict, restored, awaits_settled_tip, numberings, .. } = Genesis::default();
+    (conflict, restored, awaits_settled_tip, numberings)
+}
+
+impl State {
+    /// Whether this version has made it. Until then it lists what the upgrade drops, and nothing may be answered from it.
+    pub fn is_upgraded(&self) -> bool {
+        self.rules == Rules::Current
+    }
+
+    pub(super) fn apply_under(&mut self, rules: Rules, request: Request) -> Result<Outcome, Refusal> {
+        let last = std::mem::replace(&mut self.rules, rules);
+        let result = guarded(|| self.apply(request));
+        if last < rules {
+            self.discard_index(Span::new(0, Height::MAX), |_| true);
+        }
+        result
+    }
+}
