@@ -4,6 +4,7 @@ It shares no code with LedgerProof. Exits 0 if every file is accepted, 1 if one 
 """
 
 import argparse
+import contextlib
 import hashlib
 import io
 import json
@@ -15,6 +16,10 @@ from itertools import pairwise
 from operator import itemgetter
 from pathlib import Path
 from typing import Any, NamedTuple
+
+# Corvid's files need only this one.
+with contextlib.suppress(ImportError):
+    import ethereum_formats
 
 try:
     from blake3 import blake3
@@ -107,7 +112,7 @@ BOUND = record(
     time_ms=NUMBER,
     block_hash=HASH,
     checkpoint=CHECKPOINT,
-    headers=array(hexadecimal(160)),
+    headers=array(HEX),
     inclusion=array(HASH),
 )
 PARTS = {
@@ -144,7 +149,7 @@ PARTS = {
     ),
 }
 FILE = record(
-    PARTS,
+    PARTS | {"finality": record(ethereum=record(quorum=below(256), signature=SIGNATURE))},
     format=text(FORMAT),
     chain_id=lambda value: AMOUNT(value) and 0 <= int(value) < 2**64,
     chain_key=HASH,
@@ -244,7 +249,10 @@ class Header(NamedTuple):
     hash: bytes
 
 
-def read_header(leaf: bytes) -> Header:
+def read_header(leaf: bytes, document: Json) -> Header:
+    if "finality" in document:
+        return Header(int(document["chain_id"]), *ethereum_formats.header(leaf))
+    require(len(leaf) == 160, "a header is not in its chain's format")
     return Header._make((*struct.unpack("<QQ32sQ40x32s32x", leaf), sha256(leaf)))
 
 
@@ -253,6 +261,13 @@ def check_checkpoint(checkpoint: Json, document: Json) -> None:
     place = struct.pack("<QQ", int(document["chain_id"]), checkpoint["height"])
     message = b"corvid-checkpoint-v1" + place + raw(checkpoint["hash"])
     check_signature(document["chain_key"], checkpoint["signature"], message, "chain")
+
+
+def check_finality_rule(rule: Json, document: Json) -> None:
+    if "ethereum_formats" not in sys.modules:
+        raise FileNotFoundError("ethereum_formats.py must be beside this program")
+    message = b"ledgerproof-finality-rule-v1" + struct.pack("<QB", int(document["chain_id"]), rule["quorum"])
+    check_signature(document["chain_key"], rule["signature"], message, "finality rule")
 
 
 def check_dispute(lower: Json, other: Json, document: Json) -> None:
@@ -265,7 +280,7 @@ def check_dispute(lower: Json, other: Json, document: Json) -> None:
 def check_bound(bound: Json, document: Json) -> Header:
     chain_id, log, checkpoint = int(document["chain_id"]), document["log"], bound["checkpoint"]
     leaves = [raw(header) for header in bound["headers"]]
-    headers = list(map(read_header, leaves))
+    headers = [read_header(leaf, document) for leaf in leaves]
     require(bool(headers), "there are no headers")
     first, last = headers[0], headers[-1]
     require((first.hash, first.time) == (raw(bound["block_hash"]), bound["time_ms"]), "the first header is another")
@@ -276,7 +291,9 @@ def check_bound(bound: Json, document: Json) -> Header:
     check_checkpoint(checkpoint, document)
     cut_off = bound.get("cut_off_ms", first.time)
     require(first.time <= cut_off, "the block is later than its cut-off")
-    is_last = first.time == cut_off or (len(headers) > 1 and headers[1].time > cut_off)
+    # Only Corvid's times rise strictly.
+    may_share_time = "finality" in document and "cut_off_ms" in bound
+    is_last = (first.time == cut_off and not may_share_time) or (len(headers) > 1 and headers[1].time > cut_off)
     require(is_last, "nothing shows that the block is the last by its cut-off")
     require(first.height < log["size"], "the block is past the log")
     proof = steps(path(first.height, (0, log["size"])), bound["inclusion"])
@@ -308,6 +325,13 @@ def check_event(event: Json, header: Header) -> None:
     position = event["tx_index"], event["event_index"]
     found = next((other[2:] for other in events(body) if other[:2] == position), None)
     require(found == fields, "the block has no such event")
+
+
+def check_log(event: Json, header: Header) -> None:
+    body, position = raw(event["block_body"]), (event["tx_index"], event["event_index"])
+    require(ethereum_formats.receipts_root(body) == header.content_hash, "the receipts are not the block's")
+    log = raw(event["contract"]), list(map(raw, event["topics"])), raw(event["data"])
+    require(ethereum_formats.has_log(body, position, *log), "the block has no such event")
 
 
 def rises(entries: list[Json], *names: str) -> bool:
@@ -357,10 +381,12 @@ def verify(file: bytes, chain_key: bytes, cluster_keys: list[bytes]) -> Json:
     document = parse(file)
     require(raw(document["chain_key"]) == chain_key, "the file is for another chain key")
     require(raw(document["cluster_key"]) in cluster_keys, "the file is signed with another cluster key")
+    if "finality" in document:
+        check_finality_rule(document["finality"]["ethereum"], document)
     if "bound" in document:
         header = check_bound(document["bound"], document)
         if "event" in document:
-            check_event(document["event"], header)
+            (check_log if "finality" in document else check_event)(document["event"], header)
         else:
             check_report(document["report"], header.height)
     if "opening" in document:
@@ -389,7 +415,8 @@ def hashes(document: Json) -> Iterator[tuple[Span | int, bytes]]:
         yield from steps(path(bound["block"], whole), bound["inclusion"])
         for height, leaf in enumerate(map(raw, bound["headers"]), bound["block"]):
             yield (height, height + 1), sha256(b"\0", leaf)
-            yield from [(height, sha256(leaf)), (height - 1, read_header(leaf).parent)][: height + 1]
+            header = read_header(leaf, document)
+            yield from [(height, header.hash), (height - 1, header.parent)][: height + 1]
     if since := document.get("since"):
         yield (0, since["size"]), raw(since["root"])
         yield from steps(path(since["size"] - 1, whole, to_edge=True), since["proof"])
@@ -439,6 +466,8 @@ def claims(document: Json) -> str:
         proved.append("that the chain signed both checkpoints")
         is_proved = dispute["lower"]["height"] == dispute["other"]["height"]
         (proved if is_proved else attested).append("that no one history has both")
+    if "event" in document and "finality" in document:
+        attested.append("the hash of the event's transaction")
     if "report" in document:
         attested.append("the whole report: its rows, wallets, tokens' rules, books, versions and counts")
     report = document.get("report", {})
@@ -452,7 +481,17 @@ def claims(document: Json) -> str:
         "tokens that have emitted events which no rule counts": report.get("unexplained", {}).get("tokens"),
     }
     warnings = "".join(f"  WARNING: {what}: {count}.\n" for what, count in counts.items() if count)
-    return f"{warnings}  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}."
+    return f"{warnings}  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}.{trust(document)}"
+
+
+def trust(document: Json) -> str:
+    if "finality" not in document or "bound" not in document:
+        return ""
+    checkpoint, quorum = document["bound"]["checkpoint"], document["finality"]["ethereum"]["quorum"]
+    return (
+        f"\n  It trusts the finality signer that block {checkpoint['height']} is finalized with the hash "
+        f"{checkpoint['hash']}. The signer takes the word of its endpoints, of which at least {quorum} must agree."
+    )
 
 
 def key(argument: str) -> bytes:
@@ -480,7 +519,7 @@ def main() -> int:
         except (OSError, MemoryError, UnicodeEncodeError) as error:
             print(f"error: cannot check {name}: {error}", file=sys.stderr)
             status = status or 2
-        except Rejected as reason:
+        except (Rejected, ValueError) as reason:
             lines.append(f"REJECTED: {name}: {reason}")
             status = status or 1
     if status == 0:

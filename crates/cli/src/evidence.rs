@@ -107,7 +107,7 @@ pub struct Verify {
     /// The cluster's public key. If it has had several, repeat this or put commas between
     #[arg(long = "cluster-key", value_name = "KEY", required = true, value_delimiter = ',')]
     cluster_keys: Vec<B256>,
-    /// Also recomputes each report from a Corvid endpoint, which need not be trusted. The chain is read once
+    /// Also recomputes each report from an endpoint of its chain, which need not be trusted. The chain is read once
     #[arg(long, value_name = "URL")]
     replay: Option<Url>,
     /// Also checks that all the files belong to one append-only log
@@ -273,9 +273,12 @@ impl Verify {
         });
         let (places, certificates): (Vec<_>, Vec<_>) = certificates.unzip();
         let blocks = certificates.iter().map(|(bound, _)| bound.block + 1).max().unwrap_or(0);
+        let kind = files[places.first().copied().unwrap_or(0)].document().finality;
         let bar = indicatif::ProgressBar::new(blocks).with_finish(indicatif::ProgressFinish::AndClear);
-        match evidence::replay(&certificates, url.as_str(), runtime::cores(), |done| bar.set_position(done.blocks))
-            .await
+        match evidence::replay(&certificates, (kind, url.as_str()), runtime::cores(), |done| {
+            bar.set_position(done.blocks)
+        })
+        .await
         {
             Ok(replayed) => Ok(places.into_iter().zip(replayed).collect()),
             Err(ReplayError::Rejected(nth, reason)) => Err(Failure::of(&self.files[places[nth]], reason)),
@@ -285,9 +288,14 @@ impl Verify {
 
     fn print(&self, verdicts: &[Verdict], log: Option<Head>) -> std::io::Result<()> {
         let mut out = std::io::stdout().lock();
-        for (path, verdict @ Verdict { title, proved, attested, .. }) in self.files.iter().zip(verdicts) {
+        for (path, verdict @ Verdict { title, proved, attested, trusted, .. }) in self.files.iter().zip(verdicts) {
             write!(out, "ACCEPTED: {}: {title}\n{}", path.display(), warning_lines(verdict))?;
-            for (heading, lines) in [("It proves", proved), ("It only attests, on the cluster's word", attested)] {
+            let sections = [
+                ("It proves", proved),
+                ("It only attests, on the cluster's word", attested),
+                ("For finality it trusts", trusted),
+            ];
+            for (heading, lines) in sections.into_iter().filter(|(_, lines)| !lines.is_empty()) {
                 writeln!(out, "{heading}:\n  - {}", lines.join("\n  - "))?;
             }
         }

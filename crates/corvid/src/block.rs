@@ -57,6 +57,10 @@ impl VerifiedBlock {
     pub fn hash(&self) -> B256 {
         self.hash
     }
+
+    pub fn into_block(self) -> Block {
+        self.block
+    }
 }
 
 impl std::ops::Deref for VerifiedBlock {

@@ -19,6 +19,13 @@ pub struct Chain {
     pub key: B256,
 }
 
+impl Chain {
+    pub(crate) fn has_signed(&self, message: &[u8], signature: B512) -> bool {
+        let key = VerifyingKey::from_bytes(&self.key.0);
+        key.and_then(|key| key.verify_strict(message, &Signature::from_bytes(&signature.0))).is_ok()
+    }
+}
+
 /// The chain's signed word that no fork will replace a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -36,10 +43,7 @@ impl Checkpoint {
     /// Whether this stands at a checkpoint height and bears `chain`'s signature.
     pub fn is_signed_by(&self, chain: &Chain) -> bool {
         let message = message(chain.id, self.height, self.hash);
-        self.height.checked_add(1).is_some_and(ends_on_checkpoint)
-            && VerifyingKey::from_bytes(&chain.key.0)
-                .and_then(|key| key.verify_strict(&message, &Signature::from_bytes(&self.signature.0)))
-                .is_ok()
+        self.height.checked_add(1).is_some_and(ends_on_checkpoint) && chain.has_signed(&message, self.signature)
     }
 
     /// The exclusive end of the blocks that this settles.

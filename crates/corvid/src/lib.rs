@@ -3,6 +3,7 @@
 mod block;
 pub mod body;
 mod checkpoint;
+mod finality;
 pub mod fingerprint;
 mod hashes;
 mod header;
@@ -16,6 +17,7 @@ pub mod word;
 pub use alloy_primitives::{Address, B256, B512, U256};
 pub use block::{Block, BlockError, VerifiedBlock};
 pub use checkpoint::{CHECKPOINT_INTERVAL, Chain, Checkpoint, ends_on_checkpoint};
+pub use finality::{ChainKind, FinalityRule};
 pub use hashes::Hashes;
 pub use header::Header;
 pub use scalars::address;

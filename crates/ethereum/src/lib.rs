@@ -1,1 +1,15 @@
-//! Ethereum's formats, and their verification against a header.
+//! Ethereum's headers and receipts, and their hashes. `docs/internals/ethereum.md` says what each one proves.
+//!
+//! Logs are kept as a [`corvid::body`], so everything that reads events is the same for both chains.
+
+mod bloom;
+mod header;
+mod receipts;
+mod trie;
+
+pub use header::{HEADER_FIELDS, Header, LEAST_HEADER_FIELDS, MalformedHeader};
+pub use receipts::{Outcome, Receipt, encode_receipts, log_in};
+pub use trie::List;
+
+/// The highest type of transaction, and so of receipt, whose encoding is known: EIP-7702's.
+pub const LAST_TYPE: u8 = 4;

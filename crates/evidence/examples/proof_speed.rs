@@ -31,7 +31,8 @@ fn main() {
     }
     println!("{} segments, made from their headers in {:.1?}", log.segments.len(), started.elapsed());
     let prove = |prover: &Prover, page: &[Header]| {
-        let (headers, header, started) = ([page, &last].concat(), page[page.len() / 3], Instant::now());
+        let (headers, header, started) =
+            (Vec::from_iter(page.iter().chain(&last).map(|&it| it.into())), page[page.len() / 3], Instant::now());
         let tree = prover.tree(&log, BLOCKS, &headers).unwrap();
         let (head, inclusion) = (tree.head().unwrap(), tree.inclusion(header.height).unwrap());
         tree.since(header.height + 1).unwrap();

@@ -3,8 +3,9 @@
 use crate::canonical::Members;
 use crate::rejection::Rejection;
 use crate::{Report, canonical};
-use alloy_primitives::{Bytes, FixedBytes};
-use corvid::{Address, B256, B512, CHECKPOINT_INTERVAL, Checkpoint, Header, Height, Millis, body};
+use alloy_primitives::Bytes;
+use chain::{Block, Header};
+use corvid::{Address, B256, B512, CHECKPOINT_INTERVAL, ChainKind, Checkpoint, Height, Millis, body};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub struct Document {
     /// In decimal. It may be too large for a JSON number.
     pub chain_id: String,
     pub chain_key: B256,
+    /// Absent for Corvid.
+    #[serde(default, skip_serializing_if = "ChainKind::is_corvid")]
+    pub finality: ChainKind,
     pub cluster_key: B256,
     pub log: Head,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -82,8 +86,8 @@ pub struct Bound {
     pub cut_off_ms: Option<Millis>,
     #[serde(with = "StrictCheckpoint")]
     pub checkpoint: Checkpoint,
-    /// From the block through the checkpoint's.
-    pub headers: Vec<FixedBytes<{ Header::BYTES }>>,
+    /// From the block through the checkpoint's, each as its chain encodes it.
+    pub headers: Vec<Bytes>,
     pub inclusion: Vec<B256>,
 }
 
@@ -97,8 +101,9 @@ struct StrictCheckpoint {
 
 impl Bound {
     /// The bound at the first of `headers`, of which there must be one.
-    pub fn new(headers: &[Header], checkpoint: Checkpoint, inclusion: Vec<B256>) -> Self {
-        let (first, headers) = (headers[0], headers.iter().map(|header| header.to_bytes().into()).collect());
+    pub fn new(headers: &[impl Clone + Into<Header>], checkpoint: Checkpoint, inclusion: Vec<B256>) -> Self {
+        let first: Header = headers[0].clone().into();
+        let headers = headers.iter().map(|header| header.clone().into().with_bytes(Bytes::copy_from_slice)).collect();
         Self {
             block: first.height,
             block_hash: first.hash(),
@@ -108,6 +113,15 @@ impl Bound {
             headers,
             inclusion,
         }
+    }
+
+    pub(crate) fn decode_headers(&self, kind: ChainKind) -> Result<Vec<Header>, Rejection> {
+        let decode = |bytes: &Bytes| match kind {
+            ChainKind::Corvid => Some(corvid::Header::from_bytes(bytes[..].try_into().ok()?).into()),
+            ChainKind::Ethereum(_) => Some(ethereum::Header::decode(bytes).ok()?.into()),
+        };
+        let headers: Option<_> = self.headers.iter().map(decode).collect();
+        headers.ok_or_else(|| Rejection("a header is not in its chain's format".into()))
     }
 }
 
@@ -121,12 +135,22 @@ pub struct Event {
     pub contract: Address,
     pub topics: Vec<B256>,
     pub data: Bytes,
-    /// All of it, because the chain commits to a body with one flat hash.
+    /// All that the header's commitment to events covers: Corvid's body, or Ethereum's receipts, end to end.
     pub block_body: Bytes,
 }
 
 impl Event {
-    /// The event at a position in a block's body, if there is one.
+    /// The event at a position in a block, if there is one.
+    pub fn of(block: &Block, tx_index: u32, event_index: u32) -> Option<Self> {
+        let event = Self::find(block.body.clone().into(), tx_index, event_index)?;
+        if block.header.corvid().is_some() {
+            return Some(event);
+        }
+        let receipts = ethereum::encode_receipts(&block.receipts, &block.counts, &block.body)?;
+        Some(Self { block_body: receipts.into_bytes().into(), ..event })
+    }
+
+    /// The same in a Corvid block's body.
     pub fn find(block_body: Bytes, tx_index: u32, event_index: u32) -> Option<Self> {
         let mut events = body::events(&block_body).map_while(Result::ok);
         let event = events.find(|event| (event.tx_index, event.event_index) == (tx_index, event_index))?;

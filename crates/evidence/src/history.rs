@@ -3,8 +3,8 @@
 use crate::proof::{consistency_nodes, halves, inclusion_nodes};
 use crate::rejection::{Rejection, require};
 use crate::{Bound, Claim, Document, Head, Signed};
-use corvid::{B256, Header, Height, Span};
-use ledger::merkle::{hash_children, leaf};
+use corvid::{B256, Height, Span};
+use ledger::merkle::{hash_children, hash_leaf};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -58,12 +58,12 @@ impl History {
     fn add(&mut self, document: &Document, file: usize) -> Result<(), Conflict> {
         let (size, mut nodes) = (document.log.size, vec![(Span::new(0, document.log.size), document.log.root)]);
         for bound in bounds(document) {
-            for header in bound.headers.iter().map(|bytes| Header::from_bytes(&bytes.0)) {
+            for header in bound.decode_headers(document.finality).expect("verification has decoded them") {
                 let parent = header.height.checked_sub(1).map(|height| (height, header.parent));
                 for (height, hash) in parent.into_iter().chain([(header.height, header.hash())]) {
                     agree(Span::single(height), *self.blocks.entry(height).or_insert((hash, file)), (hash, file))?;
                 }
-                nodes.push((Span::single(header.height), leaf(&header)));
+                nodes.push((Span::single(header.height), header.with_bytes(hash_leaf)));
             }
             nodes.extend(inclusion_nodes(bound.block, size).into_iter().flatten().zip(bound.inclusion.clone()));
         }

@@ -2,13 +2,14 @@
 
 use crate::document::{Format, digest, message};
 use crate::{Bound, Dispute, Document, Event, Head, MAX_FILE_BYTES, Rejection, Report, Signed, Since, canonical};
-use corvid::{B256, B512, Chain};
+use corvid::{B256, B512, Chain, ChainKind};
 use ed25519_dalek::{Signer, SigningKey};
 
 /// A file to be.
 #[derive(Clone, Debug)]
 pub struct Draft {
     pub chain: Chain,
+    pub kind: ChainKind,
     pub log: Head,
     pub since: Option<Since>,
     pub bound: Option<Bound>,
@@ -28,18 +29,30 @@ pub enum IssueError {
 }
 
 impl Draft {
-    /// One that claims nothing yet.
+    /// One of Corvid that claims nothing yet.
     pub fn new(chain: Chain, log: Head) -> Self {
-        Self { chain, log, since: None, bound: None, opening: None, report: None, event: None, dispute: None }
+        Self {
+            chain,
+            kind: ChainKind::Corvid,
+            log,
+            since: None,
+            bound: None,
+            opening: None,
+            report: None,
+            event: None,
+            dispute: None,
+        }
     }
 
     fn unsigned(self, key: &SigningKey) -> Document {
-        let Self { chain: Chain { id, key: chain_key }, log, since, bound, opening, report, event, dispute } = self;
+        let Self { chain: Chain { id, key: chain_key }, kind, log, since, bound, opening, report, event, dispute } =
+            self;
         let (format, chain_id, cluster_key) = (Format::V1, id.to_string(), key.verifying_key().to_bytes().into());
         Document {
             format,
             chain_id,
             chain_key,
+            finality: kind,
             cluster_key,
             log,
             since,

@@ -44,6 +44,10 @@ impl Signed {
                     ul { @for line in &verdict.proved { li { (line) } } }
                     h2 { "Only attested by the cluster" }
                     ul { @for line in &verdict.attested { li { (line) } } }
+                    @if !verdict.trusted.is_empty() {
+                        h2 { "Trusted for finality" }
+                        ul { @for line in &verdict.trusted { li { (line) } } }
+                    }
                     @if let Claim::Certificate(_, report) = self.claim() { (lists(report)) }
                     h2 { "The rest of the file" }
                     dl.rest { (members("", &rest(document))) }
@@ -139,6 +143,7 @@ fn rest(document: &Document) -> Value {
         format,
         chain_id,
         chain_key,
+        finality,
         cluster_key,
         log,
         since,
@@ -153,6 +158,7 @@ fn rest(document: &Document) -> Value {
         "format": format, "chain_id": chain_id, "chain_key": chain_key, "cluster_key": cluster_key, "log": log,
         "since": since, "report": report.as_ref().map(rest_of_report), "event": event, "bound": bound,
         "opening": opening, "dispute": dispute, "signature": signature,
+        "finality": (!finality.is_corvid()).then_some(finality),
     })
 }
 

@@ -5,10 +5,11 @@
 
 use crate::proof::{consistency_nodes, halves, inclusion_nodes};
 use crate::{Head, Since};
-use corvid::{B256, Header, Height, Span};
+use chain::Header;
+use corvid::{B256, Height, Span};
 use foldhash::HashMap;
 use ledger::IngestLog;
-use ledger::merkle::{hash_children, leaf};
+use ledger::merkle::{hash_children, hash_leaf};
 use parking_lot::Mutex;
 
 /// Perfect subtrees of at least this many blocks are remembered: about 5,500 hashes for 45 million blocks.
@@ -80,7 +81,9 @@ impl Tree<'_> {
         }
         if node.len() == 1 {
             let found = self.headers.binary_search_by_key(&node.start, |header| header.height);
-            return found.map(|nth| leaf(&self.headers[nth])).map_err(|_| ProofError::NoRecord(node.start));
+            return found
+                .map(|nth| self.headers[nth].with_bytes(hash_leaf))
+                .map_err(|_| ProofError::NoRecord(node.start));
         }
         let (left, right) = halves(node);
         let hash = hash_children(&self.hash(left)?, &self.hash(right)?);

@@ -5,8 +5,9 @@
 
 use crate::tally::{Rules, Tally};
 use crate::{Bound, Rejection, Report};
+use chain::Block;
 use corvid::wire::{Compression, Decoder, Frame, Request};
-use corvid::{B256, Block, Span};
+use corvid::{B256, ChainKind, Span};
 use futures::{StreamExt, stream};
 use std::collections::BTreeSet;
 use std::error::Error;
@@ -46,6 +47,8 @@ pub struct Replayed {
     pub events: u64,
     /// Standard token events that name the report's wallets and are in no balance, once for each fund.
     pub unexplained: u64,
+    /// Whether the endpoint is Ethereum's, and had finalized the certified block before the replay began.
+    pub is_finalized: bool,
 }
 
 /// Consecutive, linked blocks.
@@ -78,14 +81,34 @@ impl Run {
         for event in block.events() {
             rules.count(height, &event?, &mut self.tally);
         }
-        let read = Replayed { blocks: 1, events: block.header.event_count.into(), ..Replayed::default() };
+        let read = Replayed { blocks: 1, events: block.event_count(), ..Replayed::default() };
         self.link(block.header.parent, block.hash(), read)
     }
 }
 
+enum Endpoint {
+    Corvid { http: reqwest::Client, url: String },
+    Ethereum(Box<ethereum_rpc::Client>),
+}
+
+impl Endpoint {
+    fn new(kind: ChainKind, url: &str) -> Result<Self, Trouble> {
+        if !kind.is_corvid() {
+            return Ok(Self::Ethereum(ethereum_rpc::Client::new(reqwest::Url::parse(url)?).into()));
+        }
+        let http = reqwest::Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build()?;
+        Ok(Self::Corvid { http, url: url.trim_end_matches('/').into() })
+    }
+
+    /// The last block that an Ethereum endpoint calls finalized.
+    async fn finalized(&self) -> Option<u64> {
+        let Self::Ethereum(client) = self else { return None };
+        Some(client.head("finalized").await.ok()?.number.to())
+    }
+}
+
 struct Source {
-    http: reqwest::Client,
-    url: String,
+    endpoint: Endpoint,
     rules: Rules,
 }
 
@@ -101,14 +124,38 @@ impl Source {
     }
 
     async fn attempt(&self, span: Span) -> Result<Run, Trouble> {
+        match &self.endpoint {
+            Endpoint::Corvid { http, url } => self.read_corvid(http, url, span).await,
+            Endpoint::Ethereum(client) => self.read_ethereum(client, span).await,
+        }
+    }
+
+    async fn read_ethereum(&self, client: &ethereum_rpc::Client, span: Span) -> Result<Run, Trouble> {
+        let mut run = Run::default();
+        while let start = span.start + run.read.blocks
+            && start < span.end
+        {
+            let blocks = client.blocks(Span::new(start, span.end.min(start + client.batch_blocks()))).await;
+            let blocks = blocks.map_err(|error| format!("{} {error}", client.name()))?;
+            if blocks.is_empty() {
+                return Err(format!("it lacks block {start} or its receipts").into());
+            }
+            for block in blocks {
+                run.push(block.map_err(|it| format!("in block {}, {}", it.height, it.flaw))?, span, &self.rules)?;
+            }
+        }
+        Ok(run)
+    }
+
+    async fn read_corvid(&self, http: &reqwest::Client, url: &str, span: Span) -> Result<Run, Trouble> {
         let path = Request::Blocks { span, compression: Compression::Packed }.path();
-        let mut reply = self.http.get(format!("{}{path}", self.url)).send().await?.error_for_status()?;
+        let mut reply = http.get(format!("{url}{path}")).send().await?.error_for_status()?;
         let (mut decoder, mut run) = (Decoder::default(), Run::default());
         while run.read.blocks < span.len() {
             let mut bytes = reply.chunk().await?.ok_or("the reply stopped early")?;
             while let Some(frame) = decoder.read(&mut bytes)? {
                 if let Frame::Block(block) = frame {
-                    run.push(block, span, &self.rules)?;
+                    run.push(block.into(), span, &self.rules)?;
                 }
             }
         }
@@ -123,16 +170,16 @@ impl Source {
 /// so give it its own.
 pub async fn replay(
     certificates: &[(&Bound, &Report)],
-    url: &str,
+    (kind, url): (ChainKind, &str),
     streams: usize,
     mut progress: impl FnMut(Replayed),
 ) -> Result<Vec<Replayed>, ReplayError> {
     let mut ends: BTreeSet<_> = certificates.iter().map(|(bound, _)| bound.block + 1).collect();
     let (all, streams) = (Span::new(0, ends.last().copied().unwrap_or(0)), streams.max(1));
-    let http = reqwest::Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build();
-    let (http, mut rules) = (http.map_err(|error| ReplayError::Source(all, error.into()))?, Rules::default());
+    let endpoint = Endpoint::new(kind, url).map_err(|trouble| ReplayError::Source(all, trouble))?;
+    let (finalized, mut rules) = (endpoint.finalized().await, Rules::default());
     certificates.iter().for_each(|(bound, report)| rules.add(report, bound.block));
-    let source = Arc::new(Source { http, url: url.trim_end_matches('/').into(), rules });
+    let source = Arc::new(Source { endpoint, rules });
     let step = (all.len() / (streams as u64 * RANGES_PER_STREAM)).clamp(1, MAX_RANGE_BLOCKS);
     ends.extend(all.heights().step_by(step as usize));
     let spans = ends.iter().zip(ends.iter().skip(1)).map(|(&start, &end)| Span::new(start, end));
@@ -158,7 +205,7 @@ pub async fn replay(
                 ));
             }
             let unexplained = whole.tally.check(nth, report).map_err(|reason| ReplayError::Rejected(nth, reason))?;
-            replayed[nth] = Replayed { unexplained, ..whole.read };
+            replayed[nth] = Replayed { unexplained, is_finalized: Some(bound.block) <= finalized, ..whole.read };
         }
     }
     Ok(replayed)

@@ -1,7 +1,7 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
 use crate::{Answer, Bound, Claim, Dispute, Replayed, Report, RuledToken, Signed, Unexplained};
-use corvid::{B256, Millis};
+use corvid::{B256, ChainKind, Millis};
 use ledger::TokenRule;
 use serde::Serialize;
 
@@ -17,6 +17,9 @@ pub struct Verdict {
     pub proved: Vec<String>,
     /// The cluster's signed word.
     pub attested: Vec<String>,
+    /// What ties the file's blocks to Ethereum. Empty for Corvid, which signs its own.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted: Vec<String>,
 }
 
 impl Signed {
@@ -46,7 +49,7 @@ impl Signed {
             Claim::Certificate(bound, report) => {
                 let complete = claim_of_rows(report);
                 match replayed {
-                    Some(Replayed { blocks, events, unexplained }) => proved.extend([
+                    Some(Replayed { blocks, events, unexplained, .. }) => proved.extend([
                         format!(
                             "{complete}: they were recomputed from all {events} events of {blocks} blocks, each \
                              checked against the chain's commitments."
@@ -70,10 +73,14 @@ impl Signed {
             Claim::Event(bound, event) => {
                 let place =
                     format!("Event {} of transaction {} in block {}", event.event_index, event.tx_index, bound.block);
-                proved.push(format!(
-                    "{place} is as given: contract {:#x} emitted it in {}.",
-                    event.contract, event.tx_hash
-                ));
+                let (emitted, tx_hash) =
+                    (format!("{place} is as given: contract {:#x} emitted it", event.contract), event.tx_hash);
+                if self.document.finality.is_corvid() {
+                    proved.push(format!("{emitted} in {tx_hash}."));
+                } else {
+                    proved.push(emitted + ".");
+                    attested.push(format!("That transaction's hash is {tx_hash}. No receipt holds it."));
+                }
                 place
             }
             Claim::Link(since) => format!("Link from the log of {} blocks to that of {}", since.size, log.size),
@@ -86,7 +93,7 @@ impl Signed {
                 lines.push("No one history has both.".into());
                 let title = format!("Dispute of the blocks from {} on", dispute.first_block());
                 attested.push("The cluster had stopped certifying those blocks.".into());
-                return Verdict { title, warnings: Vec::new(), proved, attested };
+                return Verdict { title, warnings: Vec::new(), proved, attested, trusted: Vec::new() };
             }
         };
         // A proof leads to the same root for several sizes.
@@ -105,7 +112,34 @@ impl Signed {
             warnings: self.document.report.iter().flat_map(|it| warnings(it, replayed)).collect(),
             proved,
             attested,
+            trusted: self.trusted(replayed),
         }
+    }
+
+    fn trusted(&self, replayed: Option<&Replayed>) -> Vec<String> {
+        let (ChainKind::Ethereum(rule), Some(bound)) = (self.document.finality, &self.document.bound) else {
+            return Vec::new();
+        };
+        let (chain, height, hash) = (&self.document.chain_id, bound.checkpoint.height, bound.checkpoint.hash);
+        vec![
+            format!(
+                "The chain key is that of a finality signer, not Ethereum's. Its holder vouches that block {height} of \
+                 chain {chain} is finalized with the hash {hash}. No validator's signature was checked."
+            ),
+            format!(
+                "The signer takes the word of its JSON-RPC endpoints. By its signed rule, at least {} and more than half \
+                 of them must agree.",
+                rule.quorum
+            ),
+            match replayed {
+                Some(replayed) if replayed.is_finalized => format!(
+                    "The replay's endpoint has the same block {} finalized. If you trust that endpoint, you need not \
+                     trust the signer.",
+                    bound.block
+                ),
+                _ => "To do without the signer, look that hash up on a node that you trust.".into(),
+            },
+        ]
     }
 }
 

@@ -4,7 +4,8 @@ use crate::document::{digest, message};
 use crate::proof::{root_from_consistency, root_from_inclusion};
 use crate::rejection::{Rejection, require};
 use crate::{Answer, Bound, Claim, Dispute, Document, Event, Head, canonical};
-use corvid::{B256, Chain, Header};
+use chain::Header;
+use corvid::{B256, Chain, ChainKind};
 use ed25519_dalek::{Signature, VerifyingKey};
 
 /// The public keys that the reader trusts. They must not come from the file.
@@ -54,14 +55,19 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
     require!(keys.cluster.contains(&cluster_key), "the file is signed with another cluster key, {cluster_key}");
     let id = document.chain_id.parse().ok().filter(|id: &u64| id.to_string() == document.chain_id);
     let chain = Chain { id: id.ok_or_else(|| Rejection("chain_id is not a 64-bit number".into()))?, key: chain_key };
+    let kind = document.finality;
+    if let ChainKind::Ethereum(rule) = kind {
+        require!(rule.is_signed_by(&chain), "the finality rule is not signed with the chain key");
+    }
+    let check_bound = |bound| check_bound(bound, &chain, kind, log);
     match document.claim()? {
-        Claim::Certificate(bound, report) => check_bound(bound, &chain, log).and_then(|_| report.check(bound.block))?,
-        Claim::Event(bound, event) => check_event(event, &check_bound(bound, &chain, log)?)?,
+        Claim::Certificate(bound, report) => check_bound(bound).and_then(|_| report.check(bound.block))?,
+        Claim::Event(bound, event) => check_event(event, &check_bound(bound)?)?,
         Claim::Link(_) => {}
         Claim::Dispute(dispute) => check_dispute(dispute, &chain, log)?,
     }
     if let Some(opening) = &document.opening {
-        check_bound(opening, &chain, log)?;
+        check_bound(opening)?;
         let answer = document.report.as_ref().map(|report| &report.answer);
         let precedes = matches!(answer, Some(&Answer::Statement { from_block, .. }) if from_block == opening.block + 1);
         require!(
@@ -81,9 +87,9 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
 }
 
 /// Gives the bound's header once it is known to be in the chain and in the log.
-fn check_bound(bound: &Bound, chain: &Chain, log: Head) -> Result<Header, Rejection> {
+fn check_bound(bound: &Bound, chain: &Chain, kind: ChainKind, log: Head) -> Result<Header, Rejection> {
     let Bound { block, checkpoint, .. } = *bound;
-    let headers: Vec<Header> = bound.headers.iter().map(|bytes| Header::from_bytes(&bytes.0)).collect();
+    let headers = bound.decode_headers(kind)?;
     let (Some(first), Some(last)) = (headers.first(), headers.last()) else {
         return Err(Rejection("the bound has no headers".into()));
     };
@@ -91,7 +97,8 @@ fn check_bound(bound: &Bound, chain: &Chain, log: Head) -> Result<Header, Reject
     require!(first.hash() == bound.block_hash, "block_hash is not the hash of block {block}'s header");
     require!(first.time == bound.time_ms, "time_ms is not the time of block {block}");
     for (height, header) in (block..).zip(&headers) {
-        require!((header.chain_id, header.height) == (chain.id, height), "block {height}'s header is another block's");
+        let is_of_chain = header.corvid().is_none_or(|header| header.chain_id == chain.id);
+        require!(is_of_chain && header.height == height, "block {height}'s header is another block's");
     }
     for pair in headers.windows(2) {
         require!(pair[1].parent == pair[0].hash(), "block {} does not link to its parent", pair[1].height);
@@ -103,13 +110,14 @@ fn check_bound(bound: &Bound, chain: &Chain, log: Head) -> Result<Header, Reject
     require!(checkpoint.is_signed_by(chain), "the checkpoint is not signed with the chain key");
     if let Some(cut_off) = bound.cut_off_ms {
         require!(first.time <= cut_off, "block {block} is later than its cut-off");
-        // The chain's times rise strictly.
-        let is_last = first.time == cut_off || headers.get(1).is_some_and(|next| next.time > cut_off);
+        // Only Corvid's times rise strictly.
+        let is_last =
+            (kind.is_corvid() && first.time == cut_off) || headers.get(1).is_some_and(|next| next.time > cut_off);
         require!(is_last, "nothing shows that block {block} is the last by its cut-off");
     }
-    let root = root_from_inclusion(block, log.size, ledger::merkle::leaf(first), &bound.inclusion);
+    let root = root_from_inclusion(block, log.size, first.with_bytes(ledger::merkle::hash_leaf), &bound.inclusion);
     require!(root == Some(log.root), "block {block} is not in the log with this size and root");
-    Ok(*first)
+    Ok(first.clone())
 }
 
 fn check_dispute(dispute: &Dispute, chain: &Chain, log: Head) -> Result<(), Rejection> {
@@ -122,12 +130,16 @@ fn check_dispute(dispute: &Dispute, chain: &Chain, log: Head) -> Result<(), Reje
 
 fn check_event(event: &Event, header: &Header) -> Result<(), Rejection> {
     let Event { tx_index, event_index, block_body, .. } = event;
-    require!(
-        Header::hash_content(block_body) == header.content_hash,
-        "the body is not that of block {}",
-        header.height
-    );
-    let is_there = Event::find(block_body.clone(), *tx_index, *event_index).as_ref() == Some(event);
+    let (commitment, is_there) = if header.corvid().is_some() {
+        let found = Event::find(block_body.clone(), *tx_index, *event_index);
+        (corvid::Header::hash_content(block_body), found.as_ref() == Some(event))
+    } else {
+        let receipts = ethereum::List::from_bytes(block_body).unwrap_or_default();
+        let log = receipts.items().nth(*tx_index as usize).and_then(|it| ethereum::log_in(it, *event_index as usize));
+        let claimed = alloy_primitives::Log::new_unchecked(event.contract, event.topics.clone(), event.data.clone());
+        (receipts.root(), log == Some(claimed))
+    };
+    require!(commitment == *header.commitment(), "the body is not that of block {}", header.height);
     require!(is_there, "the block has no such event at transaction {tx_index}, event {event_index}");
     Ok(())
 }

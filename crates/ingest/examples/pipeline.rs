@@ -114,7 +114,7 @@ async fn main() -> anyhow::Result<()> {
     ledger.join(NodeInfo { roles: Roles { worker: false, ..Roles::ALL }, ..node("store") });
     ledger.apply(Command::Found(Box::new(Genesis { chain: sim.chain(), ..Genesis::default() })))?;
     let sources = vec![format!("http://{address}").parse()?];
-    let config = Config { sources, workers, watch_checkpoints: true, compress: Some(compress), range_blocks: None };
+    let config = Config { sources, workers, watch_checkpoints: true, compress: Some(compress), ..Config::default() };
     let parts = Parts::new(config, ledger.clone(), store::MemoryStore::new(ledger.clone()))?;
     let meter = Arc::<Mutex<Spent>>::default();
     let sizes = Sizes { range_events, least_range_events, range_blocks, ..parts.sizes };

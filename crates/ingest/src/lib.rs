@@ -26,7 +26,7 @@ use futures::future::BoxFuture;
 use ledger::{DecoderVersion, Decoders, Grant, Incarnation, Ledger, LedgerError, NodeName, Refusal, State, Task, View};
 use locator::Locator;
 use segment::{AbiError, Decode, Decoder};
-use source::Source;
+use source::{EthereumEndpoint, Source};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,8 +41,10 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
-    /// The chain's native endpoints. None of them is trusted.
+    /// The chain's endpoints. None of them is trusted.
     pub sources: Vec<Url>,
+    /// The finality signers. If there are any, the sources are Ethereum's, and else Corvid's.
+    pub signers: Vec<Url>,
     /// The cores that this node gives to ingest. 0 for a node without the worker role.
     pub workers: usize,
     /// Whether this node reports new checkpoints to the ledger. Set it on every node with the ledger role.
@@ -102,11 +104,14 @@ pub struct Parts {
 impl Parts {
     /// The parts of a real node.
     pub fn new(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> io::Result<Self> {
-        let endpoint = |url| Arc::new(HttpEndpoint::new(url, config.compress)) as _;
+        let endpoints = match &config.signers[..] {
+            [] => config.sources.iter().map(|url| Arc::new(HttpEndpoint::new(url, config.compress)) as _).collect(),
+            signers => EthereumEndpoint::all(&config.sources, signers).map(|it| Arc::new(it) as _).collect(),
+        };
         Ok(Self {
             ledger,
             store,
-            endpoints: config.sources.iter().map(endpoint).collect(),
+            endpoints,
             cpu: Arc::new(Threads::new(config.workers)?),
             decoders: Arc::new(|decoders, version| Ok(Decoder::of(decoders, version)?)),
             sizes: config

@@ -3,7 +3,8 @@
 use crate::reports::{self, Named};
 use crate::{Class, Ingest};
 use bytes::Bytes;
-use corvid::{Block, Checkpoint, Span, VerifiedBlock};
+use chain::{Block, VerifiedBlock};
+use corvid::{Checkpoint, Span};
 use holdings_index::{FirstBlocks, Indexer};
 use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Segment, State, Summary, Work};
 use segment::{Decode, Outcomes, SealError, Sealed};

@@ -54,6 +54,9 @@ pub enum GapReason {
     /// On the last report of a block that has more.
     Abridged,
     Unsigned,
+    NoReceipts,
+    /// With what was wrong, which is only shown.
+    Unreadable(String),
 }
 
 impl std::fmt::Display for GapReason {
@@ -69,6 +72,8 @@ impl std::fmt::Display for GapReason {
             Self::Unsealed(error) => return write!(f, "the block was served whole, but could not be stored: {error}"),
             Self::Abridged => "this block has more faults than are listed",
             Self::Unsigned => "many of its events are faulty, and are listed once a checkpoint signs the block",
+            Self::NoReceipts => "no endpoint gave receipts that match the header's receipts root",
+            Self::Unreadable(flaw) => return write!(f, "the block cannot be checked: {flaw}"),
         })
     }
 }

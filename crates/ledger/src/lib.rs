@@ -70,7 +70,7 @@ pub use nodes::{Health, Node, NodeInfo, Nodes, Roles, SourceState};
 pub use numbering::Numberings;
 pub use record::{COUNTS_PER_GENERATION, Generation, Mark, RecordStep, Recording, Urgency, Voters};
 pub use salvage::Salvage;
-pub use segment::{Decoding, Segment, Summary};
+pub use segment::{BlockSummary, Decoding, Segment, Summary};
 pub use stamp::Stamp;
 pub use state::State;
 pub use tokens::{Token, TokenRule, Tokens};

@@ -1,7 +1,7 @@
 //! What the ledger knows of a stored span of blocks.
 
 use crate::{DecoderVersion, FileId, index::SegmentIndex, merkle, merkle::CompactRange};
-use corvid::{B256, Header, Millis, Span};
+use corvid::{B256, Header, Height, Millis, Span};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
@@ -63,27 +63,49 @@ pub struct Summary {
     pub stored_content: B256,
 }
 
+/// What a [`Summary`] takes from one block of either chain.
+#[derive(Clone, Copy)]
+pub struct BlockSummary {
+    pub height: Height,
+    pub parent: B256,
+    pub hash: B256,
+    pub time: Millis,
+    /// The hash of its leaf in the log, whose data is its encoded header.
+    pub leaf: B256,
+    /// Its event count and a hash of its events, as the chain gives them.
+    pub committed: (u32, B256),
+    /// The same, measured from the stored bytes.
+    pub stored: (u32, B256),
+}
+
+/// From a Corvid header, with the event count and content hash that were measured.
+impl From<(&Header, u32, B256)> for BlockSummary {
+    fn from((header, events, content_hash): (&Header, u32, B256)) -> Self {
+        let Header { height, parent, time, .. } = *header;
+        let (committed, stored) = ((header.event_count, header.content_hash), (events, content_hash));
+        Self { height, parent, hash: header.hash(), time, leaf: merkle::leaf(header), committed, stored }
+    }
+}
+
 impl Summary {
-    /// Summarises headers, each with the event count and content hash measured from its stored events.
-    ///
-    /// Gives `None` unless there is a header and each links to the one before.
-    pub fn of<'a>(records: impl IntoIterator<Item = (&'a Header, u32, B256)>) -> Option<Self> {
-        let mut records = records.into_iter().peekable();
-        let first = *records.peek()?.0;
+    /// Gives `None` unless there is a block and each links to the one before.
+    pub fn of(blocks: impl IntoIterator<Item: Into<BlockSummary>>) -> Option<Self> {
+        let mut blocks = blocks.into_iter().map(Into::into).peekable();
+        let first: BlockSummary = *blocks.peek()?;
         let mut leaves = CompactRange::empty_at(first.height);
         let (mut last_hash, mut last_time) = (first.parent, first.time);
         let (mut committed_events, mut stored_events) = (0, 0);
         let (mut committed, mut stored) = (Sha256::new(), Sha256::new());
-        for (header, events, content_hash) in records {
-            if header.height != leaves.span().end || header.parent != last_hash {
+        for block in blocks {
+            if block.height != leaves.span().end || block.parent != last_hash {
                 return None;
             }
-            leaves.push_leaf(merkle::leaf(header));
-            (last_hash, last_time) = (header.hash(), header.time);
-            committed_events += u64::from(header.event_count);
-            stored_events += u64::from(events);
-            committed = committed.chain_update(header.event_count.to_le_bytes()).chain_update(header.content_hash);
-            stored = stored.chain_update(events.to_le_bytes()).chain_update(content_hash);
+            leaves.push_leaf(block.leaf);
+            (last_hash, last_time) = (block.hash, block.time);
+            committed_events += u64::from(block.committed.0);
+            stored_events += u64::from(block.stored.0);
+            committed = committed.chain_update(block.committed.0.to_le_bytes()).chain_update(block.committed.1);
+            stored = stored.chain_update(block.stored.0.to_le_bytes()).chain_update(block.stored.1);
         }
         Some(Self {
             leaves,

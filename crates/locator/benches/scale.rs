@@ -147,7 +147,7 @@ async fn main() {
         let mut offers = Vec::new();
         for span in (run * segments..(run + 1) * segments).map(|nth| Span::new(nth * PAGES, (nth + 1) * PAGES)) {
             let grant = Grant::acquire(&(ledger.clone() as Arc<dyn Ledger>), None).await.unwrap();
-            let blocks: Vec<_> = sim.blocks(span).map(Box::new).collect();
+            let blocks: Vec<_> = sim.blocks(span).collect();
             let sealed = segment::seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
             let names @ [records, events, outcomes] = [(); 3].map(|()| grant.next_name());
             let disk = Disk(files.clone(), ledger.clone());

@@ -6,7 +6,8 @@
 use crate::format::{self, Entry, key_of, page_of};
 use crate::read::{Shard, by_shard};
 use crate::{AuditError, Error, Locator, Spans, overlap};
-use corvid::{Span, VerifiedBlock};
+use chain::VerifiedBlock;
+use corvid::Span;
 use ledger::locator::{Run, RunId};
 use ledger::{Segment, State};
 use segment::{Decoder, PageKeys, Reader};

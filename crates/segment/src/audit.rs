@@ -2,15 +2,11 @@
 
 use crate::antijoin::Judge;
 use crate::decode::Code;
-use crate::error::bad;
 use crate::events::{Page, Unpacked};
 use crate::extract::Extract;
 use crate::outcomes::Decoding;
-use crate::pages::Scope;
-use crate::{Decode, Outcome, Record, SealError, records};
-use bytes::Bytes;
+use crate::{Decode, Outcome, SealError};
 use corvid::{B256, Hashes, Span};
-use ledger::Summary;
 
 /// The events that are unpacked at once, whatever their blocks. They stay in the nearest cache.
 const BATCH_EVENTS: u32 = 256;
@@ -80,22 +76,4 @@ impl Audit {
         }
         Ok(outcomes)
     }
-}
-
-/// Reads a records file, checks it against what was measured from the events, and summarises both.
-pub fn summarise(claimed: Scope, file: &Bytes, measured: &[(u32, B256)]) -> Result<(Summary, Vec<Record>), SealError> {
-    let records = records::read_all(file, claimed)?;
-    let counts_hashes = records::hash_counts(records.iter().map(|record| &record.counts[..]));
-    let measured_hashes = measured.iter().zip(counts_hashes);
-    for (Record { header, stored_events, .. }, (&(events, content_hash), counts_hash)) in
-        records.iter().zip(measured_hashes)
-    {
-        let committed = (header.event_count, header.event_count, header.content_hash, header.counts_hash);
-        if (events, *stored_events, content_hash, counts_hash) != committed {
-            return Err(SealError::ReadBack(header.height));
-        }
-    }
-    let summary =
-        Summary::of(records.iter().zip(measured).map(|(record, &(events, hash))| (&record.header, events, hash)));
-    Ok((summary.ok_or_else(|| bad("links"))?, records))
 }

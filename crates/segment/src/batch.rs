@@ -146,9 +146,9 @@ fn record_hash<'a>(source: &Source, record: &'a Record) -> Option<&'a Word> {
     let hash = match source {
         Source::Record(Fact::Hash) => &record.hash,
         Source::Record(Fact::ParentHash) => &record.header.parent,
-        Source::Record(Fact::CountsHash) => &record.header.counts_hash,
-        Source::Record(Fact::ContentHash) => &record.header.content_hash,
-        Source::Record(Fact::FingerprintsHash) => &record.header.fingerprints_hash,
+        Source::Record(Fact::CountsHash) => &record.header.corvid()?.counts_hash,
+        Source::Record(Fact::ContentHash) => record.header.commitment(),
+        Source::Record(Fact::FingerprintsHash) => &record.header.corvid()?.fingerprints_hash,
         _ => return None,
     };
     Some(&hash.0)
@@ -162,8 +162,8 @@ fn record_column(column: &Column, rows: &[RecordRow<'_>]) -> Option<ArrayRef> {
         Source::Block => numbers(|record, _| record.header.height),
         Source::TxIndex => numbers(|_, tx| tx as u64),
         Source::Record(Fact::TxEvents) => numbers(|record, tx| record.counts[tx].into()),
-        Source::Record(Fact::TxCount) => numbers(|record, _| record.header.tx_count.into()),
-        Source::Record(Fact::CommittedEvents) => numbers(|record, _| record.header.event_count.into()),
+        Source::Record(Fact::TxCount) => numbers(|record, _| record.counts.len() as u64),
+        Source::Record(Fact::CommittedEvents) => numbers(|record, _| record.event_count().into()),
         Source::Record(Fact::StoredEvents) => numbers(|record, _| record.stored_events.into()),
         Source::Record(Fact::Time) => {
             arrow::compute::cast(&numbers(|record, _| record.header.time)?, &Kind::Time.data_type()).ok()
@@ -172,8 +172,9 @@ fn record_column(column: &Column, rows: &[RecordRow<'_>]) -> Option<ArrayRef> {
             binary(rows.iter().map(|(record, _)| Some(record.checkpoint.as_ref()?.signature.as_slice())))
         }
         source => {
-            let values = rows.iter().map(|(record, _)| record_hash(source, record).copied()).collect::<Option<_>>()?;
-            fixed(Cells { values, absent: Vec::new() })
+            let hashes = rows.iter().map(|(record, _)| record_hash(source, record).copied());
+            let absent = (0..).zip(hashes.clone()).filter_map(|(row, hash)| hash.is_none().then_some(row)).collect();
+            fixed(Cells { values: hashes.map(Option::unwrap_or_default).collect(), absent })
         }
     }
 }

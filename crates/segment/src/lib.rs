@@ -18,6 +18,7 @@ mod recheck;
 mod records;
 mod released;
 mod seal;
+mod summary;
 mod table;
 mod transfers;
 mod watch;

@@ -37,7 +37,7 @@ pub fn convert(file: &Bytes, content: Content, scope: Scope) -> Result<Bytes, Da
             writer.close_page(true);
             writer.finish(scope)
         }
-        Content::Outcomes => Err(bad("outcomes")),
+        Content::Outcomes | Content::EthereumRecords => Err(bad("outcomes")),
     }
 }
 
@@ -99,7 +99,7 @@ impl<'a> Row<'a> {
         let checkpoint = signature.map(|signature| Checkpoint { height, hash, signature: signature.into() });
         let (counts, stored_events) =
             (self.numbers("tx_counts")?.collect(), self.number::<Int32Type>("stored_events")? as u32);
-        (header.hash() == hash).then_some(Record { header, hash, counts, stored_events, checkpoint })
+        Some(Record { stored_events, checkpoint, ..Record::of_corvid(header, counts) }).filter(|it| it.hash == hash)
     }
 
     /// Replaces `counts` with the block's, up to its last emitting transaction, and `out` with its body.

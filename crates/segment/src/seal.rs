@@ -1,14 +1,16 @@
 //! From blocks to files that are proven complete, and back. Everything here is pure CPU, on the caller's thread.
 
-use crate::audit::{Audit, summarise};
+use crate::audit::Audit;
 use crate::error::bad;
 use crate::events::{EventsWriter, Needs, Page, Unpacked};
 use crate::extract::Extract;
 use crate::outcomes::{self, OutcomesWriter};
 use crate::pages::{Buffers, Chunks, Content, File, Scope, Tail};
+use crate::summary::summarise;
 use crate::{Damage, Decode, Decoder, PageKeys, Record, SealError, Transfers, Watch, recheck, records};
 use bytes::Bytes;
-use corvid::{Block, Checkpoint, Header, Span, VerifiedBlock};
+use chain::{Block, VerifiedBlock};
+use corvid::{Checkpoint, Header, Span};
 use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -110,8 +112,9 @@ impl<D: Decode + ?Sized> Sealer<D> {
     ///
     /// If the block fills a page, it reads that back: it hashes each block's stored events, and anti-joins them with their
     /// outcomes.
-    pub fn push(&mut self, block: &Block) -> Result<(), SealError> {
-        let (header, height) = (block.header, block.header.height);
+    pub fn push(&mut self, block: impl Into<Block>) -> Result<(), SealError> {
+        let block = block.into();
+        let (header, height) = (&block.header, block.header.height);
         if self
             .records
             .last()
@@ -123,13 +126,9 @@ impl<D: Decode + ?Sized> Sealer<D> {
         if self.bytes > MAX_BYTES {
             return Err(SealError::TooLarge);
         }
-        let sum: u64 = block.counts.iter().map(|&count| u64::from(count)).sum();
-        if (block.counts.len(), sum) != (header.tx_count as usize, header.event_count.into()) {
-            return Err(SealError::Malformed(height));
-        }
-        self.events.push(height, &block.counts, &block.body).ok_or(SealError::Malformed(height))?;
-        let counts = block.counts.clone();
-        self.records.push(Record { header, hash: header.hash(), counts, stored_events: 0, checkpoint: None });
+        let (body, record) = (block.body.clone(), Record::of(block).ok_or(SealError::Malformed(height))?);
+        self.events.push(height, &record.counts, &body).ok_or(SealError::Malformed(height))?;
+        self.records.push(record);
         self.events.close_page(false).map_or(Ok(()), |page| self.read_back.page(&page))
     }
 
@@ -141,7 +140,7 @@ impl<D: Decode + ?Sized> Sealer<D> {
         let claimed = Scope {
             span: Span::new(first.header.height, last.header.height + 1),
             last_hash: last.hash,
-            events: self.records.iter().map(|record| u64::from(record.header.event_count)).sum(),
+            events: self.records.iter().map(|record| u64::from(record.event_count())).sum(),
         };
         self.events.close_page(true).map_or(Ok(()), |page| self.read_back.page(&page))?;
         let events = self.events.finish(claimed)?;
@@ -155,10 +154,12 @@ impl<D: Decode + ?Sized> Sealer<D> {
         let records = records::write(&self.records, claimed)?;
         // The hash of a few counts is not stored, so a header that has a wrong one reads back as a broken link.
         let blame = |error| {
-            let forged = self.records.iter().find(|it| it.header.counts_hash != Header::hash_counts(&it.counts));
+            let is_forged =
+                |it: &&Record| it.header.corvid().is_some_and(|own| own.counts_hash != Header::hash_counts(&it.counts));
+            let forged = self.records.iter().find(is_forged);
             forged.map_or(error, |it| SealError::ReadBack(it.header.height))
         };
-        let (summary, _) = summarise(claimed, &records, &measured).map_err(blame)?;
+        let summary = summarise(claimed, &records, &events, &measured).map_err(blame)?;
         Ok(Sealed { summary, records, events, outcomes, transfers, keys })
     }
 }
@@ -167,18 +168,19 @@ impl<D: Decode + ?Sized> Sealer<D> {
 ///
 /// They need not be verified: one that differs from its header is [`SealError::Malformed`] or [`SealError::ReadBack`].
 pub fn seal<D: Decode + ?Sized>(
-    blocks: &[impl Deref<Target = Block>],
+    blocks: &[impl Clone + Into<Block>],
     checkpoints: &[Checkpoint],
     decoders: &[Arc<D>],
 ) -> Result<Sealed, SealError> {
-    let mut sealer = Sealer::new(decoders, blocks.iter().map(|block| most_events(block)).sum());
-    blocks.iter().try_for_each(|block| sealer.push(block))?;
+    let blocks: Vec<Block> = blocks.iter().map(Block::from).collect();
+    let mut sealer = Sealer::new(decoders, blocks.iter().map(most_events).sum());
+    blocks.into_iter().try_for_each(|block| sealer.push(block))?;
     sealer.finish(checkpoints)
 }
 
 /// A forged header can claim any count, but an event takes at least 29 bytes.
 fn most_events(block: &Block) -> usize {
-    (block.header.event_count as usize).min(block.body.len() / 29)
+    (block.event_count() as usize).min(block.body.len() / 29)
 }
 
 /// Makes another decoder version's outcomes from a segment's events file.
@@ -200,7 +202,7 @@ pub fn verify(
 ) -> Result<Verified, SealError> {
     let scope = Scope::from(&segment.summary);
     let found = audit(&File::whole(events, Content::Events, scope)?, scope, outcomes)?;
-    if summarise(scope, records, &found.measured)?.0 != segment.summary {
+    if summarise(scope, records, events, &found.measured)? != segment.summary {
         return Err(bad("summary").into());
     }
     let listed =
@@ -241,16 +243,27 @@ pub fn unseal(
 ) -> Result<(Vec<VerifiedBlock>, Vec<Checkpoint>), SealError> {
     let records = linked_records(summary, records)?;
     let checkpoints = records.iter().filter_map(|record| record.checkpoint).collect();
-    let (mut records, mut blocks, mut room) = (records.into_iter(), Vec::new(), Unpacked::default());
-    for chunks in File::whole(events, Content::Events, summary.into())?.pages() {
+    let mut blocks = Vec::new();
+    each_body(summary.into(), events, records, |record, body| record.into_block(body).map(|it| blocks.push(it)))?;
+    Ok((blocks, checkpoints))
+}
+
+/// Shows `visit` each block's item and its body as an events file has it. `None` from it means that the body is wrong.
+pub(crate) fn each_body<T>(
+    scope: Scope,
+    events: &Bytes,
+    items: impl IntoIterator<Item = T>,
+    mut visit: impl FnMut(T, &[u8]) -> Option<()>,
+) -> Result<(), SealError> {
+    let (mut items, mut room) = (items.into_iter(), Unpacked::default());
+    for chunks in File::whole(events, Content::Events, scope)?.pages() {
         let page = Page::read(&chunks, Needs::ALL)?;
-        for (height, Record { header, counts, .. }) in page.cut.span.heights().zip(&mut records) {
+        for (height, item) in page.cut.span.heights().zip(&mut items) {
             page.unpack(page.events_in(Span::single(height)), &mut room)?;
-            let block = Block { header, counts, body: Bytes::copy_from_slice(room.body()) };
-            blocks.push(block.verify().map_err(|_| SealError::ReadBack(height))?);
+            visit(item, room.body()).ok_or(SealError::ReadBack(height))?;
         }
     }
-    Ok((blocks, checkpoints))
+    Ok(())
 }
 
 /// The checkpoints in a records file.

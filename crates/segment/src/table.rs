@@ -115,7 +115,9 @@ impl Table {
     pub(crate) fn new(name: String, rows: Rows, fields: Vec<Field>) -> Self {
         let column = |Field { name, kind, source }| {
             let is_raw = matches!(rows, Rows::Events | Rows::Undecoded);
-            let nullable = source == Source::Record(Fact::Signature) || (is_raw && matches!(source, Source::Topic(..)));
+            let nullable =
+                matches!(source, Source::Record(Fact::Signature | Fact::CountsHash | Fact::FingerprintsHash))
+                    || (is_raw && matches!(source, Source::Topic(..)));
             Column { name, kind, nullable, source }
         };
         let columns: Vec<_> = fields.into_iter().map(column).collect();

@@ -44,7 +44,7 @@ impl Log {
         let mut spans = [block, size - 1].map(|block| self.log.segment_at(block).unwrap().span()).to_vec();
         spans.dedup();
         let pages: Vec<_> =
-            spans.iter().flat_map(|span| span.heights()).map(|nth| self.headers[nth as usize]).collect();
+            spans.iter().flat_map(|span| span.heights()).map(|nth| self.headers[nth as usize].into()).collect();
         let tree = self.prover.tree(&self.log, size, &pages).unwrap();
         (tree.head().unwrap(), tree.inclusion(block).unwrap(), tree.since(block + 1).unwrap())
     }

@@ -3,6 +3,7 @@
 use crate::world::{
     BOUND, GOLD, LEAD, UNEXPLAINED, WORLD, amount, file, holdings, reconciliation, reconciliation_by_digest, statement,
 };
+use corvid::ChainKind;
 use corvid_sim::{Profile, Simulator};
 use evidence::{Answer, Claim, Draft, Holding, ReplayError, Replayed, RuledToken, Unexplained, verify};
 use ledger::TokenRule;
@@ -18,7 +19,7 @@ async fn serve(chain: &Simulator) -> String {
 async fn replay(answer: Answer, url: &str) -> Result<Replayed, ReplayError> {
     let signed = verify(&file(WORLD.certificate(answer)), &WORLD.keys()).expect("it passes the offline checks");
     let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-    Ok(evidence::replay(&[(bound, report)], url, 3, drop).await?[0])
+    Ok(evidence::replay(&[(bound, report)], (ChainKind::Corvid, url), 3, drop).await?[0])
 }
 
 #[tokio::test]
@@ -28,7 +29,7 @@ async fn true_reports_are_proved_from_every_event() {
     for answer in [holdings(), statement(), reconciliation(), reconciliation_by_digest()] {
         assert_eq!(
             replay(answer, &url).await.unwrap(),
-            Replayed { blocks: BOUND + 1, events, unexplained: UNEXPLAINED }
+            Replayed { blocks: BOUND + 1, events, unexplained: UNEXPLAINED, is_finalized: false }
         );
     }
 }
@@ -43,10 +44,15 @@ async fn one_reading_of_the_chain_serves_every_bound_and_names_the_false_report(
     let drafts = [at(BOUND, statement()), at(99, held("1030")), at(BOUND, reconciliation()), at(last, holdings())];
     let certificates = drafts.each_ref().map(|draft| (draft.bound.as_ref().unwrap(), draft.report.as_ref().unwrap()));
     let mut read = Vec::new();
-    let replayed = evidence::replay(&certificates[..3], &url, 3, |done| read.push(done.blocks)).await.unwrap();
+    let replayed = evidence::replay(&certificates[..3], (ChainKind::Corvid, &url), 3, |done| read.push(done.blocks))
+        .await
+        .unwrap();
     assert!(replayed.iter().map(|it| it.blocks).eq([BOUND + 1, 100, BOUND + 1]));
     assert!(read.is_sorted_by(|a, b| a < b) && read.last() == Some(&(BOUND + 1)));
-    assert!(matches!(evidence::replay(&certificates, &url, 3, drop).await, Err(ReplayError::Rejected(3, _))));
+    assert!(matches!(
+        evidence::replay(&certificates, (ChainKind::Corvid, &url), 3, drop).await,
+        Err(ReplayError::Rejected(3, _))
+    ));
 }
 
 #[tokio::test]
@@ -103,7 +109,7 @@ async fn a_replay_warns_of_standard_events_in_no_balance_and_refutes_a_count_tha
         draft.report.as_mut().unwrap().unexplained = unexplained;
         let signed = verify(&file(draft), &WORLD.keys()).unwrap();
         let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-        match evidence::replay(&[(bound, report)], &url, 3, drop).await {
+        match evidence::replay(&[(bound, report)], (ChainKind::Corvid, &url), 3, drop).await {
             Ok(read) => {
                 let warnings = signed.verdict(Some(&read[0])).warnings.concat();
                 assert!(is_sound && warnings.contains(&format!("in no balance: {UNEXPLAINED}.")), "{warnings}");
@@ -120,7 +126,8 @@ async fn the_transfers_of_an_unread_token_are_warned_of_and_counted_by_a_replay(
     draft.report.as_mut().unwrap().token_rules = Some(vec![RuledToken { token: LEAD, rule: TokenRule::Unread }]);
     let signed = verify(&file(draft), &WORLD.keys()).unwrap();
     let Claim::Certificate(bound, report) = signed.claim() else { unreachable!() };
-    let read = evidence::replay(&[(bound, report)], &serve(&WORLD.chain).await, 3, drop).await.unwrap();
+    let read =
+        evidence::replay(&[(bound, report)], (ChainKind::Corvid, &serve(&WORLD.chain).await), 3, drop).await.unwrap();
     assert_eq!(read[0].unexplained, UNEXPLAINED + 2);
     let warnings = signed.verdict(None).warnings.concat();
     assert!(warnings.contains("may be transfers of an unread token: 1."), "{warnings}");

@@ -1,7 +1,8 @@
 //! The source's estimate of where the events are. Nothing commits to it, so it decides only the sizes of ranges.
 
 use crate::Ingest;
-use corvid::wire::{self, Frame, Request};
+use chain::Frame;
+use corvid::wire::{self, Request};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
 use store::Priority;
 

@@ -128,7 +128,7 @@ impl Ingest {
     async fn window_has_changed(&self, gap: &Gap, block: Height) -> bool {
         let mut window = self.window_at(block);
         let answered = Settled::new(self).find_headers(&mut window).await;
-        let is_back = answered && gap.reason != Some(GapReason::NoSignedHeader);
+        let is_back = answered && gap.reason != Some(window.why_unsigned());
         let has_header = window.signed().iter().any(|block| gap.blocks.contains(block.height));
         is_back || has_header || window.checkpoints.len() > 1
     }

@@ -8,8 +8,8 @@ use crate::fetch::weight;
 use crate::pack::Packed;
 use crate::source::SourceError;
 use crate::{Class, Ingest};
-use corvid::wire::Frame;
-use corvid::{Block, CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
+use chain::{Block, Frame};
+use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
 use holdings_index::Indexer;
 use segment::{Buffers, Decode, Sealer};
@@ -152,7 +152,7 @@ impl Intake {
         let (sealer, _) = self.sealer.get_or_insert_with(|| {
             let view = self.ingest.ledger.view();
             let decoders: Vec<_> = view.decoders.wanted().iter().map(|&it| self.ingest.decoder(&view, it)).collect();
-            let sampled: u64 = self.held.iter().map(|block| u64::from(block.header.event_count)).sum();
+            let sampled: u64 = self.held.iter().map(Block::event_count).sum();
             let guess = |blocks: u64| sampled.saturating_mul(blocks) / self.held.len() as u64;
             // A range has a whole window, however large.
             let usual = self.ingest.sizes.range_events;
@@ -161,7 +161,7 @@ impl Intake {
             let indexer = Indexer::new(&view);
             (Sealer::watching(&decoders, events as usize * 5 / 4, indexer.watch(), Some(&self.buffers)), indexer)
         });
-        self.held.drain(..).try_for_each(|block| sealer.push(&block)).ok()
+        self.held.drain(..).try_for_each(|block| sealer.push(block)).ok()
     }
 
     /// Pure CPU. It fails unless every block links to the last one, which is signed, and matches its header.

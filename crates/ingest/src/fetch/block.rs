@@ -3,8 +3,9 @@
 use super::diagnose::{self, Finding};
 use crate::reports::Named;
 use crate::source::{Source, SourceError};
-use corvid::wire::{Compression, Frame, Request};
-use corvid::{Block, BlockError, Header, Span, VerifiedBlock};
+use chain::{Block, BlockError, Frame, VerifiedBlock};
+use corvid::Span;
+use corvid::wire::{Compression, Request};
 use ledger::{Gap, GapKind, GapReason};
 use store::Priority;
 
@@ -28,7 +29,7 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
     let mut fallback = (GapKind::Missing, GapReason::NotServed);
     let mut fingerprints = None;
     let mut least: Option<(u64, Vec<Finding>)> = None;
-    let (mut liars, mut is_lacked) = (Vec::new(), false);
+    let (mut liars, mut flaws, mut is_lacked) = (Vec::new(), Vec::new(), false);
     // A fault that is overcome shows in the status. One that is not shows as a gap.
     let blame = |liars: &[usize], block| {
         liars.iter().for_each(|&liar| source.caught_lying(liar, SourceError::BadEvents));
@@ -37,19 +38,24 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
     while let Some((endpoint, frames)) = round.ask(request, priority).await {
         let block = match frames.into_iter().next() {
             Some(Frame::Block(block)) if block.header.hash() == wanted.hash => block,
+            Some(Frame::Unreadable(served)) if served.hash == wanted.hash => {
+                source.note_flaw(endpoint, &served.flaw);
+                flaws.push(served.flaw);
+                continue;
+            }
             _ => {
                 is_lacked = true;
                 continue;
             }
         };
-        let (error, block) = match block.verify() {
+        let (error, block) = match source.verify(endpoint, block) {
             Ok(block) => return blame(&liars, block),
             Err(fault) => fault,
         };
         liars.push(endpoint);
-        if error == BlockError::Counts {
+        if error != BlockError::Corvid(corvid::BlockError::Content) {
             if fallback.1 == GapReason::NotServed {
-                fallback.1 = GapReason::NoCounts;
+                fallback.1 = if error == BlockError::Receipts { GapReason::NoReceipts } else { GapReason::NoCounts };
             }
             continue;
         }
@@ -65,6 +71,9 @@ pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -
         // A total order, so that the report does not depend on which endpoint was asked first.
         least = least.into_iter().chain((events > 0).then_some((events, found))).min();
     }
+    if let Some(flaw) = flaws.into_iter().min() {
+        fallback.1 = GapReason::Unreadable(flaw.to_string());
+    }
     let gaps = match least {
         Some((_, found)) => found.into_iter().map(|(run, kind)| wanted.gap(kind, Some(run), None)).collect(),
         None => vec![wanted.gap(fallback.0, None, Some(fallback.1))],
@@ -78,7 +87,7 @@ async fn fingerprints_of(source: &Source, block: &Block, priority: Priority) -> 
     loop {
         let (_, mut frames) = round.ask(Request::Fingerprints { block: block.header.height }, priority).await?;
         if let Some(Frame::Fingerprints(list)) = frames.pop()
-            && Header::hash_fingerprints(&list) == block.header.fingerprints_hash
+            && corvid::Header::hash_fingerprints(&list) == block.header.corvid()?.fingerprints_hash
         {
             return Some(list);
         }

@@ -1,7 +1,8 @@
 //! What is wrong with a block whose events do not match its header, position by position.
 
+use chain::{Block, VerifiedBlock};
 use corvid::body::{self, Event};
-use corvid::{Block, VerifiedBlock, fingerprint};
+use corvid::fingerprint;
 use ledger::{EventRun, GapKind};
 
 /// Neighbouring events with the same fault.
@@ -24,8 +25,7 @@ fn in_order(block: &Block) -> Vec<Event<'_>> {
 pub(crate) fn put_right(block: &Block) -> Option<VerifiedBlock> {
     let mut events = in_order(block);
     events.dedup();
-    let counts = block.counts.clone();
-    Block { header: block.header, counts, body: body::encode(&events).into() }.verify().ok()
+    Block { body: body::encode(&events).into(), ..block.clone() }.verify().ok()
 }
 
 /// Holds a block's events against its counts, and against its fingerprints if they could be had.

@@ -13,8 +13,9 @@ pub(crate) use window::{Window, window_of};
 use crate::pack::Run;
 use crate::source::{Reply, Source, SourceError};
 use crate::{Class, Ingest, reports};
-use corvid::wire::{Frame, Request};
-use corvid::{Checkpoint, Height, Span, VerifiedBlock};
+use chain::{Frame, VerifiedBlock};
+use corvid::wire::Request;
+use corvid::{Checkpoint, Height, Span};
 use futures::{StreamExt, stream};
 use ledger::{Command, Gap, GapReason};
 use std::sync::Arc;
@@ -60,7 +61,7 @@ impl Batch {
 }
 
 /// The memory that a block takes, in bytes.
-pub(crate) fn weight(block: &corvid::Block) -> usize {
+pub(crate) fn weight(block: &chain::Block) -> usize {
     size_of::<VerifiedBlock>() + 4 * block.counts.len() + block.body.len()
 }
 
@@ -165,7 +166,7 @@ impl Fetch<'_> {
         }
         let signed: Vec<_> = window.signed().into_iter().filter(|block| wanted.contains(block.height)).collect();
         let unsigned = Span::new(wanted.start, signed.first().map_or(wanted.end, |block| block.height));
-        let checkpoint = window.checkpoints.first().copied();
+        let (checkpoint, why_unsigned) = (window.checkpoints.first().copied(), window.why_unsigned());
         let obtaining = stream::iter(signed).map(|named| {
             let served = window.take(named);
             async move {
@@ -201,7 +202,7 @@ impl Fetch<'_> {
             Some(checkpoint) if gaps.is_empty() && unsigned.is_empty() => batch.add(blocks, checkpoint),
             _ => {
                 if !unsigned.is_empty() {
-                    batch.skip(unsigned.end, GapReason::NoSignedHeader);
+                    batch.skip(unsigned.end, why_unsigned);
                 }
                 batch.gaps.extend(gaps);
                 batch.through = wanted.end;

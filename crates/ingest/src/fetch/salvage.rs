@@ -3,7 +3,8 @@
 use super::{Window, obtain};
 use crate::Ingest;
 use crate::reports::Named;
-use corvid::{Span, VerifiedBlock};
+use chain::VerifiedBlock;
+use corvid::Span;
 use ledger::{FileId, Gap};
 use std::sync::Arc;
 use store::Priority;

@@ -3,8 +3,10 @@
 use super::block::TRIES;
 use crate::reports::Named;
 use crate::source::{Source, SourceError};
-use corvid::wire::{Frame, Request};
-use corvid::{B256, CHECKPOINT_INTERVAL, Checkpoint, Header, Height, Span, VerifiedBlock};
+use chain::{Flaw, Frame, Header, Unreadable, VerifiedBlock};
+use corvid::wire::Request;
+use corvid::{B256, CHECKPOINT_INTERVAL, Checkpoint, Height, Span};
+use ledger::GapReason;
 use std::collections::BTreeMap;
 use store::Priority;
 
@@ -22,12 +24,15 @@ pub(crate) struct Window {
     /// Each block's parent, by the block's height and hash.
     parents: BTreeMap<(Height, B256), B256>,
     blocks: BTreeMap<Height, VerifiedBlock>,
+    /// Why headers could not be read, by the height and hash that they were served with.
+    flaws: BTreeMap<(Height, B256), Flaw>,
 }
 
 impl Window {
     /// `known` is the ledger's checkpoint for it, if it has one.
     pub fn new(span: Span, known: Option<Checkpoint>) -> Self {
-        Self { span, checkpoints: known.into_iter().collect(), parents: BTreeMap::new(), blocks: BTreeMap::new() }
+        let (parents, blocks, flaws) = Default::default();
+        Self { span, checkpoints: known.into_iter().collect(), parents, blocks, flaws }
     }
 
     /// Takes in a frame, unless it does not belong to this window.
@@ -35,12 +40,20 @@ impl Window {
         match frame {
             Frame::Block(block) if self.span.contains(block.header.height) => {
                 self.add_header(&block.header);
-                match block.verify() {
+                match source.verify(endpoint, block) {
                     Ok(block) => drop(self.blocks.insert(block.header.height, block)),
                     Err(_) => source.caught_lying(endpoint, SourceError::BadEvents),
                 }
             }
             Frame::Header(header) if self.span.contains(header.height) => self.add_header(&header),
+            Frame::Unreadable(Unreadable { height, hash, parent, flaw }) if self.span.contains(height) => {
+                source.note_flaw(endpoint, &flaw);
+                self.parents.extend(parent.map(|parent| ((height, hash), parent)));
+                self.flaws
+                    .entry((height, hash))
+                    .and_modify(|known| *known = flaw.clone().min(known.clone()))
+                    .or_insert(flaw);
+            }
             Frame::Checkpoint(checkpoint) if checkpoint.height == self.span.last() => {
                 let is_known = self.checkpoints.contains(&checkpoint);
                 if !is_known
@@ -72,6 +85,16 @@ impl Window {
         signed
     }
 
+    /// Why the blocks below those are not signed.
+    pub fn why_unsigned(&self) -> GapReason {
+        let lacking = match self.signed().first() {
+            Some(&lowest) => lowest.height.checked_sub(1).zip(self.parent_of(lowest)),
+            None => self.checkpoints.first().map(|checkpoint| (checkpoint.height, checkpoint.hash)),
+        };
+        let flaw = lacking.and_then(|block| self.flaws.get(&block));
+        flaw.map_or(GapReason::NoSignedHeader, |flaw| GapReason::Unreadable(flaw.to_string()))
+    }
+
     pub fn parent_of(&self, block: Named) -> Option<B256> {
         self.parents.get(&(block.height, block.hash)).copied()
     }
@@ -81,7 +104,7 @@ impl Window {
         let lacks_headers = self.lacks_headers();
         if lacks_headers && served < self.span.len() {
             source.complain(endpoint, SourceError::Behind);
-        } else if lacks_headers && !self.checkpoints.is_empty() {
+        } else if lacks_headers && !self.checkpoints.is_empty() && self.why_unsigned() == GapReason::NoSignedHeader {
             source.caught_lying(endpoint, SourceError::Unlinked);
         }
         lacks_headers

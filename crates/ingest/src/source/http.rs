@@ -3,19 +3,18 @@
 use super::reply::LARGE_FRAME_BYTES;
 use super::{Endpoint, Resolver, SourceError};
 use bytes::Bytes;
-use corvid::wire::{Compression, Decoder, Frame, MAX_CHUNK_BYTES, Request};
+use chain::Frame;
+use corvid::wire::{Compression, Decoder, MAX_CHUNK_BYTES, Request};
+use ethereum_rpc::{Http, is_loopback, origin};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
-use reqwest::{Client, RequestBuilder, Response, StatusCode, Url, redirect};
-use std::collections::HashMap;
-use std::net::IpAddr;
+use reqwest::{Client, RequestBuilder, Response, StatusCode, Url};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use store::Priority;
-use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -36,8 +35,7 @@ pub struct HttpEndpoint {
     name: String,
     is_local: bool,
     compression: Compression,
-    /// One for each runtime that asks, so that a reply is read by the thread that uses it.
-    clients: Mutex<HashMap<runtime::Id, Client>>,
+    http: Http,
     latency: Arc<Mutex<Latency>>,
     /// Bytes for the large frames that are arriving, in all its replies together. Nothing can check one until it is whole.
     room: Arc<Semaphore>,
@@ -51,10 +49,8 @@ struct Latency {
     has_timed_out: bool,
 }
 
-/// Whether an endpoint is on this machine.
-pub fn is_loopback(url: &Url) -> bool {
-    let host = url.host_str().unwrap_or_default();
-    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+pub(super) fn connect(url: &Url) -> Http {
+    Http::new(url.clone(), || Client::builder().dns_resolver(Arc::new(Resolver)))
 }
 
 impl HttpEndpoint {
@@ -63,23 +59,17 @@ impl HttpEndpoint {
         let is_local = is_loopback(url);
         Self {
             base: url.as_str().trim_end_matches('/').to_owned(),
-            // The rest of a URL may hold a secret.
-            name: url.origin().ascii_serialization(),
+            name: origin(url),
             is_local,
             compression: if compress.unwrap_or(!is_local) { Compression::Packed } else { Compression::None },
-            clients: Mutex::default(),
+            http: connect(url),
             latency: Arc::default(),
             room: Arc::new(Semaphore::new(MAX_CHUNK_BYTES)),
         }
     }
 
     fn get(&self, request: Request) -> RequestBuilder {
-        let mut clients = self.clients.lock();
-        let client = clients.entry(runtime::Handle::current().id()).or_insert_with(|| {
-            let builder = Client::builder().no_proxy().dns_resolver(Arc::new(Resolver));
-            builder.redirect(redirect::Policy::none()).build().expect("the settings are fixed")
-        });
-        client.get(format!("{}{}", self.base, request.path()))
+        self.http.client().get(format!("{}{}", self.base, request.path()))
     }
 }
 
@@ -153,7 +143,7 @@ async fn next_frame(reading: Reading) -> Result<Option<(Frame, Reading)>, Source
     let (mut deadline, mut reserved) = (Instant::now() + SILENCE, None);
     loop {
         if let Some(frame) = decoder.read(&mut bytes).map_err(|_| SourceError::Malformed)? {
-            return Ok(Some((frame, (response, decoder, bytes, room))));
+            return Ok(Some((frame.into(), (response, decoder, bytes, room))));
         }
         if reserved.is_none() && decoder.awaited_bytes() > LARGE_FRAME_BYTES {
             let reserving = room.clone().acquire_many_owned(decoder.awaited_bytes() as u32);

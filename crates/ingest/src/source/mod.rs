@@ -1,20 +1,26 @@
 //! The chain's endpoints taken together: which to ask, when to ask again, and what to tell the operator.
 
+mod ethereum;
 mod http;
 mod paces;
 mod problems;
 mod reply;
 mod resolver;
 mod round;
+mod suspects;
 
-pub use http::{HttpEndpoint, is_loopback};
+pub use ethereum::EthereumEndpoint;
+pub use ethereum_rpc::is_loopback;
+pub use http::HttpEndpoint;
 pub(crate) use reply::Reply;
 pub use resolver::Resolver;
 pub(crate) use round::Round;
 
 use crate::turns;
-use corvid::wire::{Frame, Request};
+use chain::{Block, Flaw, Frame, VerifiedBlock};
+use corvid::wire::Request;
 use corvid::{Chain, Checkpoint, Span};
+use ethereum_rpc::signer::SignerError;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -73,12 +79,20 @@ pub enum SourceError {
     BadEvents,
     #[error("is behind or pruned: it lacks settled blocks")]
     Behind,
+    #[error("has a TLS certificate that this machine does not trust")]
+    Untrusted,
+    #[error("replies with JSON-RPC error {0}")]
+    Refused(i64),
+    #[error("serves blocks in a format that this version does not know")]
+    UnknownFormat,
+    #[error("cannot be used: {0}")]
+    Unsigned(#[from] SignerError),
 }
 
 impl SourceError {
     /// Whether asking again at once may help, after [`Source::blocks`] has ended with it.
     pub(crate) fn is_passing(self) -> bool {
-        !matches!(self, Self::Slow | Self::Status(_))
+        !matches!(self, Self::Slow | Self::Status(_) | Self::Refused(_))
     }
 }
 
@@ -149,6 +163,7 @@ pub(crate) struct Source {
     rotation: AtomicUsize,
     pub paces: Paces,
     problems: Problems,
+    suspects: Mutex<suspects::Suspects>,
 }
 
 impl Source {
@@ -156,8 +171,8 @@ impl Source {
         let standings = Mutex::new(vec![Standing::default(); endpoints.len()]);
         let rotation = AtomicUsize::new(turns::scatter(ledger.vitals().node().as_str()) as u32 as usize);
         let problems = Problems::new(endpoints.iter().map(|it| it.name().to_owned()).collect(), ledger.clone());
-        let paces = Paces::default();
-        Self { endpoints, ledger, standings, standings_changed: Notify::new(), rotation, paces, problems }
+        let (paces, suspects) = Default::default();
+        Self { endpoints, ledger, standings, standings_changed: Notify::new(), rotation, paces, problems, suspects }
     }
 
     pub fn endpoints(&self) -> std::ops::Range<usize> {
@@ -245,9 +260,9 @@ impl Source {
             let reply = self.checked(endpoint, Request::Tip { seen }, Priority::Tip).take(2).try_collect::<Vec<_>>();
             Some(match reply.await.as_deref() {
                 Ok([Frame::Tip(tip)]) => {
-                    let signed = Some(tip.checkpoint).filter(|checkpoint| self.is_signed(endpoint, checkpoint));
+                    let signed = tip.checkpoint.filter(|checkpoint| self.is_signed(endpoint, checkpoint));
                     signed.inspect(|_| self.problems.vouch(endpoint));
-                    (Some(Notice { signed }), (Some(tip.mark()), 0, asked + POLL_SPACING))
+                    (Some(Notice { signed }), (Some(tip.mark), 0, asked + POLL_SPACING))
                 }
                 other => {
                     self.complain(endpoint, other.err().copied().unwrap_or(SourceError::Malformed));
@@ -287,6 +302,28 @@ impl Source {
     pub fn caught_lying(&self, endpoint: usize, lie: SourceError) {
         self.complain(endpoint, lie);
         self.change(endpoint, |it| Standing { last_lie: Some(Instant::now()), ..it });
+    }
+
+    /// Notes that an endpoint has served something of which no block can be made.
+    pub fn note_flaw(&self, endpoint: usize, flaw: &Flaw) {
+        let lie = if flaw.is_unknown_format() { SourceError::UnknownFormat } else { SourceError::BadEvents };
+        self.caught_lying(endpoint, lie);
+    }
+
+    /// Checks a block that `endpoint` served. A true Ethereum block names the faults of the false copies before it.
+    pub fn verify(&self, endpoint: usize, block: Block) -> Result<VerifiedBlock, (chain::BlockError, Box<Block>)> {
+        let result = block.verify();
+        match &result {
+            Err((chain::BlockError::Receipts, block)) => self.suspects.lock().add(endpoint, block),
+            Ok(block) if block.header.ethereum().is_some() => {
+                for (liar, fault) in self.suspects.lock().resolve(block) {
+                    self.problems
+                        .explain(liar, &format!("served a copy of block {} in which {fault}", block.header.height));
+                }
+            }
+            _ => {}
+        }
+        result
     }
 
     /// Shows a problem in the cluster's status.

@@ -15,6 +15,9 @@ const LINGER: Duration = Duration::from_secs(5);
 /// How long every endpoint must fail or be behind, with no good reply between, before the status says so.
 const OUTAGE: Duration = Duration::from_secs(1);
 
+/// How long the account of a false block is shown.
+const ACCOUNT_STANDS: Duration = Duration::from_secs(60);
+
 const TENDING_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Problems {
@@ -36,6 +39,8 @@ struct Seen {
     /// The endpoints that have ever given a checkpoint.
     heard: BTreeSet<usize>,
     state: SourceState,
+    /// The account of a false block that is shown for an endpoint, and since when.
+    accounts: BTreeMap<usize, (String, Instant)>,
 }
 
 /// An endpoint's newest checkpoint, beside the ledger's.
@@ -57,7 +62,7 @@ impl Problems {
 
     pub fn raise(&self, endpoint: usize, error: SourceError) {
         let mut seen = self.seen.lock();
-        if !matches!(error, SourceError::BadEvents | SourceError::Behind) {
+        if !matches!(error, SourceError::BadEvents | SourceError::Behind | SourceError::UnknownFormat) {
             seen.failing.entry(endpoint).or_insert_with(|| (error, Instant::now()));
         }
         if seen.last.insert((endpoint, error), Instant::now()).is_none() {
@@ -65,6 +70,16 @@ impl Problems {
             tracing::warn!("{problem}");
             self.ledger.vitals().set_problem(&problem, Some(problem.clone()));
         }
+    }
+
+    /// Logs what was wrong with a block, and shows it unless an earlier one of that endpoint is still shown.
+    pub fn explain(&self, endpoint: usize, account: &str) {
+        let problem = format!("source {} {account}", self.names[endpoint]);
+        tracing::warn!("{problem}");
+        self.seen.lock().accounts.entry(endpoint).or_insert_with(|| {
+            self.ledger.vitals().set_problem(&problem, Some(problem.clone()));
+            (problem, Instant::now())
+        });
     }
 
     /// Notes a good reply.
@@ -125,6 +140,9 @@ impl Problems {
             let seen = &mut *self.seen.lock();
             for ((endpoint, error), _) in seen.last.extract_if(.., |_, seen| seen.elapsed() > LINGER) {
                 vitals.set_problem(&self.describe(endpoint, error), None);
+            }
+            for (_, (problem, _)) in seen.accounts.extract_if(.., |_, (_, since)| since.elapsed() > ACCOUNT_STANDS) {
+                vitals.set_problem(&problem, None);
             }
             seen.failing.retain(|&endpoint, &mut (error, _)| seen.last.contains_key(&(endpoint, error)));
             seen.state = self.judge(seen);

@@ -2,8 +2,9 @@
 
 use super::{Source, SourceError};
 use crate::fetch::weight;
+use chain::Frame;
 use corvid::Span;
-use corvid::wire::{Compression, Frame, Request, Tip};
+use corvid::wire::{Compression, Request};
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{Stream, StreamExt, TryStreamExt};
 use std::time::Duration;
@@ -109,22 +110,24 @@ impl Source {
     ) -> impl Stream<Item = Result<Frame, SourceError>> + use<> {
         let ours = self.chain().id;
         self.endpoints[endpoint].request(request, priority).map(move |frame| {
-            let theirs = match (request, frame.as_ref().map_err(|&error| error)?) {
-                (Request::ChainId, Frame::ChainId(id)) => *id,
-                (Request::Blocks { .. }, Frame::Block(block)) => block.header.chain_id,
-                (Request::Headers { .. }, Frame::Header(header))
-                | (Request::Tip { .. }, Frame::Tip(Tip { head: header, .. })) => header.chain_id,
-                (
-                    Request::Blocks { .. } | Request::Headers { .. } | Request::Checkpoints { .. },
-                    Frame::Checkpoint(_),
-                )
-                | (Request::Fingerprints { .. }, Frame::Fingerprints(_))
-                | (Request::Density { .. }, Frame::Density(_)) => ours,
-                _ => return Err(SourceError::Malformed),
-            };
-            if theirs == ours { frame } else { Err(SourceError::OtherChain) }
+            let frame =
+                frame.and_then(|it| if answers(&it, request) { Ok(it) } else { Err(SourceError::Malformed) })?;
+            if frame.chain_id().is_none_or(|theirs| theirs == ours) { Ok(frame) } else { Err(SourceError::OtherChain) }
         })
     }
+}
+
+fn answers(frame: &Frame, request: Request) -> bool {
+    matches!(
+        (request, frame),
+        (Request::ChainId, Frame::ChainId(_))
+            | (Request::Blocks { .. }, Frame::Block(_) | Frame::Unreadable(_) | Frame::Checkpoint(_))
+            | (Request::Headers { .. }, Frame::Header(_) | Frame::Unreadable(_) | Frame::Checkpoint(_))
+            | (Request::Checkpoints { .. }, Frame::Checkpoint(_))
+            | (Request::Tip { .. }, Frame::Tip(_))
+            | (Request::Fingerprints { .. }, Frame::Fingerprints(_))
+            | (Request::Density { .. }, Frame::Density(_))
+    )
 }
 
 fn is_large(frame: &Frame) -> bool {

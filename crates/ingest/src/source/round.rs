@@ -2,7 +2,8 @@
 
 use super::reply::LONGEST_REPLY_SECONDS;
 use super::{Source, SourceError, Standing, rest_after};
-use corvid::wire::{Frame, Request};
+use chain::Frame;
+use corvid::wire::Request;
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;

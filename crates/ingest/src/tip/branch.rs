@@ -2,7 +2,8 @@
 
 use crate::fetch::Window;
 use crate::reports::Named;
-use corvid::{B256, Header, Height, Millis, Span};
+use chain::Header;
+use corvid::{B256, Height, Millis, Span};
 use ledger::IngestLog;
 
 /// Blocks by which another branch must lead before the stored one is left. Replicas hear of a block at different
@@ -12,7 +13,7 @@ const LOYALTY: u64 = 3;
 /// The last time that every SQL function can take: nanoseconds since 1970 fit 64 bits until 2262.
 const LATEST_TIME: Millis = i64::MAX as u64 / 1_000_000;
 
-/// Hashes of blocks that link to one another and whose times rise, from a settled block up.
+/// Hashes of blocks that link to one another and whose times do not fall, from a settled block up.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Branch {
     start: Height,
@@ -73,7 +74,7 @@ impl Branch {
     /// Takes a header that is on the branch or extends it. Nothing signs it, and scans are pruned by its time.
     pub fn accept(&mut self, header: &Header) -> bool {
         let is_timely =
-            self.last_time.map_or(header.height == 0, |last| last < header.time) && header.time <= LATEST_TIME;
+            self.last_time.map_or(header.height == 0, |last| header.may_follow(last)) && header.time <= LATEST_TIME;
         if header.height == self.span().end && self.hashes.last() == Some(&header.parent) && is_timely {
             self.hashes.push(header.hash());
         }
@@ -126,14 +127,19 @@ pub(super) fn choose<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use corvid::Header;
 
     #[test]
     fn a_header_whose_time_does_not_rise_or_is_no_date_extends_no_branch() {
         let first = Header { time: 5000, ..Header::default() };
         for (time, is_taken) in [(0, false), (5000, false), (5001, true), (1 << 62, false), (u64::MAX, false)] {
             let mut branch = Branch::on_frontier(&IngestLog::default());
-            assert!(branch.accept(&first));
-            assert_eq!(branch.accept(&Header { height: 1, parent: first.hash(), time, ..first }), is_taken, "{time}");
+            assert!(branch.accept(&first.into()));
+            assert_eq!(
+                branch.accept(&Header { height: 1, parent: first.hash(), time, ..first }.into()),
+                is_taken,
+                "{time}"
+            );
         }
     }
 
@@ -142,8 +148,8 @@ mod tests {
         let settled = Header { height: 63, time: 5000, ..Header::default() };
         let next = |time| Header { height: 64, parent: settled.hash(), time, ..settled };
         let mut branch = Branch { start: 64, hashes: vec![settled.hash()], last_time: None };
-        assert!(!branch.accept(&Header { time: 0, ..settled }) && !branch.accept(&next(1)));
+        assert!(!branch.accept(&Header { time: 0, ..settled }.into()) && !branch.accept(&next(1).into()));
         assert_eq!(branch.wanted(), 63);
-        assert!(branch.accept(&settled) && !branch.accept(&next(1)) && branch.accept(&next(5001)));
+        assert!(branch.accept(&settled.into()) && !branch.accept(&next(1).into()) && branch.accept(&next(5001).into()));
     }
 }

@@ -5,7 +5,7 @@ use super::{Owner, settled_end};
 use crate::pack::Unpublished;
 use crate::reports;
 use corvid::{Height, Span};
-use ledger::{Gap, GapReason, SourceState, Work};
+use ledger::{Gap, SourceState, Work};
 use std::sync::atomic::Ordering;
 use store::Priority;
 
@@ -42,7 +42,7 @@ impl Owner {
         let is_news = |&at: &Height| log.segment_at(at).is_none() && !listed().any(|gap| gap.blocks.contains(at));
         let absent: Vec<Height> = (reached.max(log.frontier)..signed.span().start).filter(is_news).collect();
         let report =
-            |run: &[Height]| reports::unknown(Span::new(run[0], run[run.len() - 1] + 1), GapReason::NoSignedHeader);
+            |run: &[Height]| reports::unknown(Span::new(run[0], run[run.len() - 1] + 1), window.why_unsigned());
         let gaps: Vec<Gap> = absent.chunk_by(|below, above| below + 1 == *above).map(report).collect();
         if !gaps.is_empty() {
             let work = || Work::Tip { rollback_from: None, segments: Vec::new(), gaps: gaps.clone() };

@@ -7,7 +7,7 @@ use super::branch::Branch;
 use crate::Class;
 use crate::fetch::{BLOCKS_AT_ONCE, obtain, weight};
 use crate::pack::{Run, Unpublished};
-use corvid::VerifiedBlock;
+use chain::VerifiedBlock;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{LedgerError, Refusal, Segment, State, Work};
 use std::sync::Arc;

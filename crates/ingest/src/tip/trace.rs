@@ -3,7 +3,8 @@
 use super::Owner;
 use super::branch::Branch;
 use crate::source::SourceError;
-use corvid::wire::{Frame, Request};
+use chain::Frame;
+use corvid::wire::Request;
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
 use futures::StreamExt;
 use std::collections::BTreeMap;
@@ -59,7 +60,11 @@ impl Owner {
     /// Tells whether the endpoint's headers from `from` all fit the branch, unless it has none.
     async fn extend(&self, endpoint: usize, from: Height, branch: &mut Branch) -> Result<Option<bool>, SourceError> {
         let span = Span::new(from, branch.span().start + REACH);
-        let frames = self.ingest.source.ask(endpoint, Request::Headers { span }, Priority::Tip).await?;
+        let mut frames = self.ingest.source.ask(endpoint, Request::Headers { span }, Priority::Tip).await?;
+        let readable = frames.iter().take_while(|frame| !matches!(frame, Frame::Unreadable(_))).count();
+        if let Some(Frame::Unreadable(header)) = frames.drain(readable..).next() {
+            self.ingest.source.note_flaw(endpoint, &header.flaw);
+        }
         let fits = |frame: &Frame| match frame {
             Frame::Header(header) => span.contains(header.height) && branch.accept(header),
             _ => true,

@@ -148,7 +148,7 @@ fn seal_stored(parts: &[Stored], most_bytes: usize, decoders: &[Arc<dyn Decode>]
         checkpoints.extend(within.into_iter().chain(part.checkpoint));
         for block in blocks {
             bytes += weight(&block);
-            sealer.push(&block)?;
+            sealer.push(block)?;
         }
         if bytes >= most_bytes {
             break;

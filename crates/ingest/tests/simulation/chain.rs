@@ -251,8 +251,9 @@ impl Endpoint for Replica {
         &self.name
     }
 
-    fn request(&self, request: Request, _: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+    fn request(&self, request: Request, _: Priority) -> BoxStream<'static, Result<chain::Frame, SourceError>> {
         let (reply, drip) = (self.clone().reply(request).map(stream::iter).flatten_stream(), self.mood.lock().drip);
+        let reply = reply.map(|frame| frame.map(chain::Frame::from));
         if drip.is_zero() || matches!(request, Request::ChainId | Request::Tip { .. }) {
             return reply.boxed();
         }

@@ -66,10 +66,13 @@ pub fn check_contents(world: &World) {
     let (mut stored, mut signatures) = (Vec::new(), state.log.checkpoints.values().copied().collect::<Vec<_>>());
     for it in state.log.segments.values() {
         let (blocks, checkpoints) = segment::unseal(&it.summary, &files[&it.records], &files[&it.events]).unwrap();
-        stored.extend(blocks.iter().map(|block| Block::clone(block)));
+        stored.extend(blocks.iter().map(chain::Block::from));
         signatures.extend(checkpoints);
     }
-    assert!(stored == canon.blocks, "the stored blocks are not the chain's");
+    assert!(
+        stored.into_iter().eq(canon.blocks.iter().map(chain::Block::from)),
+        "the stored blocks are not the chain's"
+    );
     for (height, checkpoint) in canon.checkpoints.range(..state.log.frontier) {
         assert!(signatures.contains(checkpoint), "the checkpoint at {height} was not kept");
     }

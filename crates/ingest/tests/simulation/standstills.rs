@@ -5,7 +5,8 @@ use crate::dice::Dice;
 use crate::node::Node;
 use crate::on_virtual_time;
 use crate::world::World;
-use corvid::wire::{Frame, Request, Tip};
+use chain::{Frame, Tip};
+use corvid::wire::Request;
 use corvid::{Height, Span};
 use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
@@ -429,7 +430,7 @@ fn lost_blocks_that_settled_under_a_later_checkpoint_are_fetched_again() {
     on_virtual_time(async {
         let (world, unsigned) = (world(128), Span::new(HISTORY, HISTORY + 64));
         let spoil = move |mut frame| {
-            if let Frame::Checkpoint(checkpoint) | Frame::Tip(Tip { checkpoint, .. }) = &mut frame {
+            if let Frame::Checkpoint(checkpoint) | Frame::Tip(Tip { checkpoint: Some(checkpoint), .. }) = &mut frame {
                 checkpoint.signature[0] ^= u8::from(checkpoint.height == unsigned.last());
             }
             frame

@@ -1,8 +1,9 @@
 //! Endpoints that are behind, broken, silent, or of another chain or history.
 
 use crate::rig::{HISTORY, Rig, holes};
+use chain::Frame;
 use corvid::Span;
-use corvid::wire::{Frame, Request};
+use corvid::wire::Request;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
 use ingest::{Endpoint, SourceError};
 use ledger::{GapReason, Ledger};

@@ -1,7 +1,8 @@
 //! Endpoints whose lies are large.
 
 use crate::rig::Rig;
-use corvid::wire::{Frame, MAX_CHUNK_BYTES, Request, Tip};
+use chain::{Frame, Tip};
+use corvid::wire::{MAX_CHUNK_BYTES, Request};
 use corvid::{Block, Header, Span};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use ingest::{Endpoint, HttpEndpoint, SourceError};
@@ -43,7 +44,7 @@ async fn frames_read(is_meant: fn(Request) -> bool, bytes: usize) -> usize {
         }
         let (taken, frames) = mpsc::unbounded_channel();
         replies.send(frames).ok();
-        stream::repeat(Ok(Frame::Block(block.clone()))).take(100).inspect(move |_| _ = taken.send(())).boxed()
+        stream::repeat(Ok(Frame::Block(block.clone().into()))).take(100).inspect(move |_| _ = taken.send(())).boxed()
     });
     let first_read = async {
         loop {
@@ -102,27 +103,30 @@ async fn of_many_replies_with_the_largest_frames_one_is_taken_in_at_a_time() {
 #[tokio::test]
 async fn an_unsigned_header_that_claims_billions_of_events_makes_one_row() {
     let rig = Rig::history(1).await;
-    let honest = rig.parts(rig.ledger.clone()).endpoints[0].request(Request::Tip { seen: None }, Priority::Tip);
-    let [Frame::Tip(tip)] = honest.try_collect::<Vec<_>>().await.unwrap()[..] else { panic!("there is no tip") };
-    let (counts, height) = (vec![u32::MAX], tip.head.height + 1);
+    let honest = rig.parts(rig.ledger.clone()).endpoints.remove(0);
+    let ask = async |request| honest.request(request, Priority::Tip).try_collect::<Vec<_>>().await.unwrap();
+    let [Frame::Tip(tip)] = ask(Request::Tip { seen: None }).await[..] else { panic!("there is no tip") };
+    let span = tip.checkpoint.map(|newest| Span::new(newest.end(), newest.end() + 128)).unwrap();
+    let Some(Frame::Header(head)) = ask(Request::Headers { span }).await.pop() else { panic!("there is no head") };
+    let (counts, height) = (vec![u32::MAX], head.height + 1);
     let header = Header {
         height,
-        parent: tip.head.hash(),
-        time: tip.head.time + 1,
+        parent: head.hash(),
+        time: head.time + 1,
         tx_count: 1,
         event_count: u32::MAX,
         counts_hash: Header::hash_counts(&counts),
-        ..tip.head
+        ..*head.corvid().unwrap()
     };
     let block = Block { header, counts, body: Default::default() };
     start_with_liar(&rig, move |request, honest| {
         let invented = match request {
             Request::Tip { .. } => {
                 let later = tokio::time::sleep(Duration::from_millis(100));
-                return stream::once(later).map(move |()| Ok(Frame::Tip(Tip { head: header, ..tip }))).boxed();
+                return stream::once(later).map(move |()| Ok(Frame::Tip(Tip { mark: !tip.mark, ..tip }))).boxed();
             }
-            Request::Headers { span } if span.contains(height) => Frame::Header(header),
-            Request::Blocks { span, .. } if span.contains(height) => Frame::Block(block.clone()),
+            Request::Headers { span } if span.contains(height) => Frame::Header(header.into()),
+            Request::Blocks { span, .. } if span.contains(height) => Frame::Block(block.clone().into()),
             _ => return honest,
         };
         honest.chain(stream::iter([Ok(invented)])).boxed()

@@ -158,7 +158,7 @@ async fn a_forking_tip_is_covered_as_it_settles_and_its_runs_stay_few() {
 }
 
 fn sealed(rig: &Rig, span: Span) -> segment::Sealed {
-    let blocks: Vec<_> = rig.sim.blocks(span).map(Box::new).collect();
+    let blocks: Vec<_> = rig.sim.blocks(span).collect();
     let decoder = segment::Decoder::of(&rig.ledger.view().decoders, Default::default()).unwrap();
     segment::seal(&blocks, &[], &[decoder]).unwrap()
 }

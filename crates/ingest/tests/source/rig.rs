@@ -79,7 +79,7 @@ impl Rig {
     pub fn parts(&self, ledger: Arc<LocalLedger>) -> Parts {
         let sources = self.urls.iter().map(|url| url.parse().unwrap()).collect();
         let config =
-            Config { sources, workers: 1, watch_checkpoints: true, compress: self.compress, range_blocks: None };
+            Config { sources, workers: 1, watch_checkpoints: true, compress: self.compress, ..Config::default() };
         let parts = Parts::new(config, ledger, self.store.clone()).unwrap();
         Parts { sizes: self.sizes, decoders: self.decoders.clone().unwrap_or(parts.decoders), ..parts }
     }
@@ -167,9 +167,12 @@ impl Rig {
         let mut stored = Vec::new();
         for it in view.log.segments_in(span) {
             let (blocks, _) = segment::Reader::new(&*self.store, &view, it).blocks().await.unwrap();
-            stored.extend(blocks.iter().map(|block| Block::clone(block)));
+            stored.extend(blocks.iter().map(chain::Block::from));
         }
-        assert!(stored.into_iter().eq(self.sim.blocks(span)), "the stored blocks are not the chain's");
+        assert!(
+            stored.into_iter().eq(self.sim.blocks(span).map(chain::Block::from)),
+            "the stored blocks are not the chain's"
+        );
         assert!(view.log.gaps.range(span.heights()).next().is_none());
         view
     }

@@ -1,7 +1,8 @@
 //! The unsettled blocks.
 
 use crate::rig::{HISTORY, Rig, is_whole, reported};
-use corvid::wire::{Frame, Request};
+use chain::Frame;
+use corvid::wire::Request;
 use corvid::{Height, Span};
 use futures::stream::BoxStream;
 use ingest::{Endpoint, SourceError};

@@ -186,7 +186,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let profile = Profile::parse("history_blocks = 64\nhistory_events = 6000\n[mix]\nmalformed = 10.0").unwrap();
         let chain = Simulator::open(profile, dir.path()).unwrap();
-        let blocks: Vec<_> = chain.blocks(corvid::Span::new(0, 64)).map(Box::new).collect();
+        let blocks: Vec<_> = chain.blocks(corvid::Span::new(0, 64)).collect();
         let audit = |spoil: fn(&mut Decoder)| {
             let mut decoder = Decoder::new(Default::default(), []).unwrap();
             spoil(&mut decoder);

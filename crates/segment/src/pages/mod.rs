@@ -31,6 +31,7 @@ pub enum Content {
     Records,
     Events,
     Outcomes,
+    EthereumRecords,
 }
 
 /// A column's name and Parquet type. Every file starts with `first_block`, which is not among its fields.
@@ -44,6 +45,7 @@ impl Content {
     fn fields(self) -> &'static [Field] {
         match self {
             Content::Records => &crate::records::FIELDS,
+            Content::EthereumRecords => &crate::records::ETHEREUM_FIELDS,
             Content::Events => &crate::events::FIELDS,
             Content::Outcomes => &crate::outcomes::FIELDS,
         }
@@ -85,6 +87,11 @@ pub struct Cut {
 }
 
 impl Directory {
+    /// Which of a segment's files it belongs to, whatever the chain.
+    pub fn role(&self) -> Content {
+        if self.content == Content::EthereumRecords { Content::Records } else { self.content }
+    }
+
     /// The pages that hold any of `span`.
     pub fn pages_in(&self, span: Span) -> Range<usize> {
         let first = self.cuts.partition_point(|cut| cut.span.end <= span.start);

@@ -43,7 +43,7 @@ impl Directory {
         let follow = |at, cut: &Cut| (at == cut.span.start && at < cut.span.end).then_some(cut.span.end);
         let end = self.cuts.iter().try_fold(scope.span.start, follow);
         let events: u64 = self.cuts.iter().map(|cut| u64::from(cut.events)).sum();
-        if (self.content, self.last_hash, end, events) != (content, scope.last_hash, Some(scope.span.end), scope.events)
+        if (self.role(), self.last_hash, end, events) != (content, scope.last_hash, Some(scope.span.end), scope.events)
         {
             return Err(Damage(format!("a file is not the {content:?} of blocks {}", scope.span)));
         }

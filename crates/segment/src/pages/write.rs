@@ -88,7 +88,7 @@ impl Writer {
 }
 
 fn schema(content: Content) -> &'static SchemaDescPtr {
-    static SCHEMAS: [OnceLock<SchemaDescPtr>; 3] = [const { OnceLock::new() }; 3];
+    static SCHEMAS: [OnceLock<SchemaDescPtr>; 4] = [const { OnceLock::new() }; 4];
     let declaration = |field: &Field| {
         let leaf = |name, kind: &str| match kind {
             "millis" => format!("required int64 {name} (TIMESTAMP(MILLIS, true));"),

@@ -71,7 +71,7 @@ impl<'a> Remote<'a> {
             converted = Some(CONVERTED.get_or_insert_async(&listed.hash, convert).await?);
         }
         let head =
-            converted.map(|it| it.0).filter(|(file, checked)| (file.directory.content, *checked) == (content, scope));
+            converted.map(|it| it.0).filter(|(file, checked)| (file.directory.role(), *checked) == (content, scope));
         Ok(Self::new(store, listed, head.ok_or_else(|| bad("file in format 1"))?.0))
     }
 
@@ -79,7 +79,7 @@ impl<'a> Remote<'a> {
     pub async fn open_current(reader: Reader<'a>, id: FileId, content: Content) -> Result<Option<Self>, ReadError> {
         let (store, listed, scope) = (reader.store, reader.listed(id)?, Scope::from(&reader.segment.summary));
         if let Some(((directory, checked), _)) = DIRECTORIES.get(&listed.hash)
-            && (directory.content, checked) == (content, scope)
+            && (directory.role(), checked) == (content, scope)
         {
             return Ok(Some(Self::new(store, listed, File::new(directory))));
         }

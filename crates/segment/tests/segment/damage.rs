@@ -204,7 +204,7 @@ async fn a_scrub_finds_a_wrong_outcome_among_events_of_one_shape() {
 #[test]
 fn a_header_with_a_wrong_hash_of_its_counts_is_named() {
     for transactions in [1, 100] {
-        let mut block = Box::new((*blocks(&[vec![vec![Log::default()]; transactions]])[0]).clone());
+        let mut block = (*blocks(&[vec![vec![Log::default()]; transactions]])[0]).clone();
         block.header.counts_hash = word(1).into();
         assert_eq!(seal::<Decoder>(&[block], &[], &[]).unwrap_err(), SealError::ReadBack(crate::chain::FIRST_BLOCK));
     }
@@ -221,7 +221,7 @@ async fn a_summary_of_more_events_than_are_stored_is_an_error() {
 
 #[test]
 fn stored_events_are_hashed_not_trusted() {
-    let mut blocks: Vec<_> = small(5).iter().map(|block| Box::new((**block).clone())).collect();
+    let mut blocks: Vec<_> = small(5).iter().map(|block| (**block).clone()).collect();
     blocks[2].body = small(6)[2].body.clone();
     assert_eq!(seal(&blocks, &[], &[decoder(&[]).unwrap()]).unwrap_err(), SealError::ReadBack(blocks[2].header.height));
 }

@@ -39,7 +39,7 @@ async fn records_by_block_span_and_time() {
     for block in SIMULATED.blocks.iter().step_by(21) {
         let (height, time) = (block.header.height, block.header.time);
         let record = reader.record(height).await.unwrap();
-        assert_eq!((record.header, record.hash, &record.counts), (block.header, block.hash(), &block.counts));
+        assert_eq!((&record.header, record.hash, &record.counts), (&block.header.into(), block.hash(), &block.counts));
         assert_eq!(record.stored_events, block.header.event_count);
         assert_eq!(record.checkpoint.is_some(), height % 64 == 63);
         assert_eq!(reader.record_at(time).await.unwrap(), Some(record));

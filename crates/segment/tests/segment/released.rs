@@ -30,7 +30,8 @@ async fn released_files_give_the_same_blocks_rows_and_keys() {
         ..new.clone()
     };
     old.outcomes[0].file = Bytes::from_static(include_bytes!("../released/outcomes.parquet"));
-    assert!(unseal(&old.summary, &old.records, &old.events).unwrap() == (blocks, checkpoints));
+    let read = unseal(&old.summary, &old.records, &old.events).unwrap();
+    assert!(read.0 == blocks && read.1 == checkpoints);
     let mut decoded_again = old.clone();
     decoded_again.outcomes = vec![segment::redecode(&old.summary, &old.events, &*decoder).unwrap()];
     let expected = Stored::new(&new).await;

@@ -75,7 +75,8 @@ async fn simulated_blocks_and_checkpoints() {
     let offered = [&[orphan], &chain.checkpoints[..]].concat();
     let sealed = seal(&chain.blocks, &offered, std::slice::from_ref(&chain.decoder)).unwrap();
     let stored = Stored::new(&sealed).await;
-    assert!(stored.reader().blocks().await.unwrap() == (chain.blocks.clone(), chain.checkpoints.clone()));
+    let (blocks, checkpoints) = stored.reader().blocks().await.unwrap();
+    assert!(blocks == chain.blocks && checkpoints == chain.checkpoints);
     assert_eq!(segment::checkpoints(&sealed.summary, &sealed.records).unwrap(), chain.checkpoints);
     let outcomes = &sealed.outcomes[0];
     assert!(outcomes.decoded > 0 && outcomes.no_abi > 0 && outcomes.failed > 0);
@@ -127,7 +128,7 @@ fn blocks_that_make_no_segment_are_refused() {
 #[test]
 fn a_segment_stays_within_parquets_limit_on_a_page() {
     let linked = blocks(&[vec![vec![Log::default()]], vec![]]);
-    let mut linked: Vec<_> = linked.iter().map(|block| Box::new((**block).clone())).collect();
+    let mut linked: Vec<_> = linked.iter().map(|block| (**block).clone()).collect();
     linked[1].body = vec![0; 1536 << 20].into();
     assert_eq!(seal(&linked, &[], &[decoder(&[]).unwrap()]).unwrap_err(), SealError::TooLarge);
 }

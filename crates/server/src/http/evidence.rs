@@ -201,9 +201,9 @@ async fn prove_event(
     Params(EventOrder { block, tx_index, event_index, log_size, format }): Params<EventOrder>,
 ) -> Result<Response> {
     let bound = certified(&node, &caller, Some(block)).await?;
-    let body = issuer.body(&*node.store, &bound).await?;
+    let stored = issuer.block(&*node.store, &bound).await?;
     let absent = || ApiError::not_found(format!("block {block} has no event {event_index} in transaction {tx_index}"));
-    let event = Event::find(body.into(), tx_index, event_index).ok_or_else(absent)?;
+    let event = Event::of(&stored, tx_index, event_index).ok_or_else(absent)?;
     issuer.issue(&node, &bound, Content::Event(event), Form { log_size, since: None, format }).await
 }
 

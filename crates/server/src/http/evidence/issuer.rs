@@ -5,8 +5,8 @@ use crate::http::logging::bounded;
 use crate::node::Node;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
-use bytes::Bytes;
-use corvid::{B256, Header, Height, Millis, Span};
+use chain::{Header, VerifiedBlock};
+use corvid::{B256, Height, Millis, Span};
 use evidence::{Draft, Event, IssueError, ProofError, Prover, Report};
 use futures::future::{OptionFuture, try_join_all};
 use ledger::State;
@@ -91,7 +91,7 @@ impl Issuer {
             let (chain, log) = (view.chain.expect("a bound has a chain"), tree.head()?);
             let since = form.since.map(|size| tree.since(size)).transpose()?;
             let (file, signed) =
-                Draft { chain, log, since, bound, opening, report, event, dispute: None }.issue(&secret)?;
+                Draft { since, bound, opening, report, event, ..Draft::new(chain, log) }.issue(&secret)?;
             Ok::<_, ApiError>(match form.format {
                 Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
                 Format::Html => Html(signed.page(&signed.verdict(None))).into_response(),
@@ -100,12 +100,12 @@ impl Issuer {
         Ok(bounded(bound.stamp(), response))
     }
 
-    /// The body of the bound's block, rebuilt from the stored events.
-    pub async fn body(&self, store: &dyn Store, bound: &Bound) -> Result<Bytes> {
+    /// The bound's block, rebuilt from the stored events.
+    pub async fn block(&self, store: &dyn Store, bound: &Bound) -> Result<VerifiedBlock> {
         let _turn = self.turns.acquire().await;
         let segment = bound.view.log.segment_at(bound.block).expect("a bound is stored");
-        let (blocks, _) = Reader::new(store, &bound.view, segment).blocks().await.map_err(ApiError::unavailable)?;
-        Ok(blocks[(bound.block - segment.span().start) as usize].body.clone())
+        let (mut blocks, _) = Reader::new(store, &bound.view, segment).blocks().await.map_err(ApiError::unavailable)?;
+        Ok(blocks.swap_remove((bound.block - segment.span().start) as usize))
     }
 }
 
@@ -138,7 +138,7 @@ async fn path(store: &dyn Store, view: &State, block: Height, cut_off_ms: Option
     while start < view.log.certified_end() {
         let span = Span::new(start, (start + 1).next_multiple_of(corvid::CHECKPOINT_INTERVAL));
         let records = records(store, view, span).await?;
-        headers.extend(records.iter().map(|record| record.header));
+        headers.extend(records.iter().map(|record| record.header.clone()));
         let stored = records.last().and_then(|record| record.checkpoint);
         if headers.last().map(|header| header.time) >= cut_off_ms {
             if let Some(checkpoint) = view.log.checkpoints.get(&span.last()).copied().or(stored) {

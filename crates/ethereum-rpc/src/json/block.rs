@@ -1,0 +1,129 @@
+//! A block's header and transactions, checked against its hash and its transactions root.
+
+use super::transactions::Encoded;
+use super::{Hex, Receipts, put_list};
+use alloy_primitives::U64;
+use chain::{Block, Flaw, Unreadable};
+use corvid::{B256, Height};
+use ethereum::{HEADER_FIELDS, Header, LEAST_HEADER_FIELDS, List};
+use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
+use serde_json::value::RawValue;
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// The header's fields that are numbers. The others are strings of bytes.
+const NUMBERS: [&str; 9] = [
+    "difficulty",
+    "number",
+    "gasLimit",
+    "gasUsed",
+    "timestamp",
+    "baseFeePerGas",
+    "blobGasUsed",
+    "excessBlobGas",
+    "slotNumber",
+];
+
+/// Members of a block that are known not to be in its header.
+const BESIDE_HEADER: [&str; 5] = ["hash", "size", "totalDifficulty", "uncles", "withdrawals"];
+
+/// The most unknown fields that a report names, and the longest name.
+const NAMED_FIELDS: usize = 4;
+const NAME_BYTES: usize = 30;
+
+/// A reply to `eth_getBlockByNumber`.
+pub struct Served {
+    /// As the endpoint names it.
+    pub height: Height,
+    pub hash: B256,
+    header: Result<Header, Flaw>,
+    /// Those of the transactions that the header commits to.
+    tx_hashes: Result<Vec<B256>, Flaw>,
+}
+
+impl Served {
+    pub fn header(&self) -> Result<Header, Unreadable> {
+        self.header.clone().map_err(|flaw| self.unreadable(flaw))
+    }
+
+    pub fn tx_hashes(&self) -> &[B256] {
+        self.tx_hashes.as_deref().unwrap_or_default()
+    }
+
+    pub fn needs_receipts(&self) -> bool {
+        !self.tx_hashes().is_empty()
+    }
+
+    pub fn with(&self, receipts: Receipts) -> Result<Block, Unreadable> {
+        let (header, tx_hashes) = (self.header()?, self.tx_hashes.as_deref().map_err(Flaw::clone));
+        tx_hashes.and_then(|hashes| receipts.into_block(header, hashes)).map_err(|flaw| self.unreadable(flaw))
+    }
+
+    fn unreadable(&self, flaw: Flaw) -> Unreadable {
+        Unreadable { height: self.height, hash: self.hash, parent: self.header.as_ref().ok().map(|it| it.parent), flaw }
+    }
+}
+
+/// All but the transactions.
+#[derive(Default)]
+struct Members<'a>(BTreeMap<&'a str, &'a RawValue>);
+
+impl<'a> Members<'a> {
+    fn get<T: Deserialize<'a>>(&self, name: &str) -> Option<T> {
+        serde_json::from_str(self.0.get(name)?.get()).ok()
+    }
+
+    /// Some nodes give an old block the fields of a later fork, so the hash decides how many belong to it.
+    fn header(&self, hash: B256) -> Result<Header, Flaw> {
+        let fields = Vec::from_iter(HEADER_FIELDS.iter().filter_map(|name| Some((name, Hex(Some(self.get(name)?))))));
+        let of_first = |count: usize| {
+            let put = |name, value: Hex<'_>, out: &mut _| {
+                if NUMBERS.contains(name) { value.put_number(out) } else { value.put_bytes(out) }
+            };
+            let mut rlp = Vec::new();
+            put_list(&mut rlp, |out| fields[..count].iter().try_for_each(|&(name, value)| put(name, value, out)))?;
+            Header::decode(&rlp).ok().filter(|header| header.hash == hash)
+        };
+        (LEAST_HEADER_FIELDS..=fields.len()).rev().find_map(of_first).ok_or_else(|| self.flaw())
+    }
+
+    fn flaw(&self) -> Flaw {
+        let is_unknown = |name: &&str| !HEADER_FIELDS.contains(name) && !BESIDE_HEADER.contains(name);
+        let is_plain = |name: &&str| name.len() <= NAME_BYTES && name.bytes().all(|it| it.is_ascii_alphanumeric());
+        let names = Vec::from_iter(self.0.keys().copied().filter(is_unknown).filter(is_plain).take(NAMED_FIELDS));
+        if names.is_empty() { Flaw::Hash } else { Flaw::UnknownFields(names.join(", ")) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Served {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_map(Members::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Members<'de> {
+    type Value = Served;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a block")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<Served, A::Error> {
+        let mut transactions = Ok(List::default());
+        while let Some(name) = members.next_key()? {
+            match name {
+                "transactions" => transactions = members.next_value::<Encoded>()?.0,
+                _ => drop(self.0.insert(name, members.next_value()?)),
+            }
+        }
+        let named = self.get::<U64>("number").zip(self.get("hash"));
+        let (height, hash) =
+            named.map(|(number, hash)| (number.to(), hash)).ok_or_else(|| A::Error::custom("unnamed"))?;
+        let header = self.header(hash).and_then(|it| if it.number == height { Ok(it) } else { Err(Flaw::Hash) });
+        let tx_hashes = header.as_ref().map_err(Flaw::clone).and_then(|header| match transactions? {
+            list if list.root() == header.transactions_root => Ok(list.hashes()),
+            _ => Err(Flaw::Transactions),
+        });
+        Ok(Served { height, hash, header, tx_hashes })
+    }
+}

@@ -1,0 +1,160 @@
+//! A block's transactions, which are encoded only to get their hashes and their root.
+
+use super::{Hex, put_list};
+use chain::Flaw;
+use ethereum::{LAST_TYPE, List};
+use serde::Deserialize;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
+use std::fmt;
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase", bound = "'de: 'a")]
+struct Transaction<'a> {
+    r#type: Hex<'a>,
+    chain_id: Hex<'a>,
+    nonce: Hex<'a>,
+    gas_price: Hex<'a>,
+    max_priority_fee_per_gas: Hex<'a>,
+    max_fee_per_gas: Hex<'a>,
+    gas: Hex<'a>,
+    to: Hex<'a>,
+    value: Hex<'a>,
+    input: Hex<'a>,
+    access_list: Option<Vec<Access<'a>>>,
+    max_fee_per_blob_gas: Hex<'a>,
+    blob_versioned_hashes: Option<Vec<Hex<'a>>>,
+    authorization_list: Option<Vec<Authorization<'a>>>,
+    y_parity: Hex<'a>,
+    v: Hex<'a>,
+    r: Hex<'a>,
+    s: Hex<'a>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase", bound = "'de: 'a")]
+struct Access<'a> {
+    address: Hex<'a>,
+    storage_keys: Option<Vec<Hex<'a>>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase", bound = "'de: 'a")]
+struct Authorization<'a> {
+    chain_id: Hex<'a>,
+    address: Hex<'a>,
+    nonce: Hex<'a>,
+    y_parity: Hex<'a>,
+    v: Hex<'a>,
+    r: Hex<'a>,
+    s: Hex<'a>,
+}
+
+fn put_numbers(numbers: &[Hex<'_>], out: &mut Vec<u8>) -> Option<()> {
+    numbers.iter().try_for_each(|number| number.put_number(out))
+}
+
+fn put_each<T>(items: &Option<Vec<T>>, out: &mut Vec<u8>, put: fn(&T, &mut Vec<u8>) -> Option<()>) -> Option<()> {
+    put_list(out, |out| items.iter().flatten().try_for_each(|item| put(item, out)))
+}
+
+impl Transaction<'_> {
+    /// Appends its fields. Types 1 to 4 are those of EIP-2930, EIP-1559, EIP-4844 and EIP-7702.
+    fn put(&self, kind: u8, out: &mut Vec<u8>) -> Option<()> {
+        match kind {
+            0 => put_numbers(&[self.nonce, self.gas_price], out),
+            1 => put_numbers(&[self.chain_id, self.nonce, self.gas_price], out),
+            _ => put_numbers(&[self.chain_id, self.nonce, self.max_priority_fee_per_gas, self.max_fee_per_gas], out),
+        }?;
+        self.gas.put_number(out)?;
+        Hex(self.to.0.or(Some("0x"))).put_bytes(out)?;
+        self.value.put_number(out)?;
+        self.input.put_bytes(out)?;
+        if kind == 0 {
+            return put_numbers(&[self.v, self.r, self.s], out);
+        }
+        put_each(&self.access_list, out, |access, out| {
+            put_list(out, |out| {
+                access.address.put_bytes(out)?;
+                put_each(&access.storage_keys, out, |key, out| key.put_bytes(out))
+            })
+        })?;
+        if kind == 3 {
+            self.max_fee_per_blob_gas.put_number(out)?;
+            put_each(&self.blob_versioned_hashes, out, |hash, out| hash.put_bytes(out))?;
+        } else if kind == 4 {
+            put_each(&self.authorization_list, out, |it, out| {
+                put_list(out, |out| {
+                    it.chain_id.put_number(out)?;
+                    it.address.put_bytes(out)?;
+                    put_numbers(&[it.nonce, Hex(it.y_parity.0.or(it.v.0)), it.r, it.s], out)
+                })
+            })?;
+        }
+        put_numbers(&[Hex(self.y_parity.0.or(self.v.0)), self.r, self.s], out)
+    }
+}
+
+/// Refuses a type whose encoding is not known.
+pub fn known_type(kind: u64, tx_index: u32) -> Result<u8, Flaw> {
+    u8::try_from(kind).ok().filter(|&kind| kind <= LAST_TYPE).ok_or(Flaw::UnknownType { tx_index, kind })
+}
+
+/// A block's list of transactions. One of mere hashes, which a request for a header gets, is a flaw.
+pub struct Encoded(pub Result<List, Flaw>);
+
+impl<'de> Deserialize<'de> for Encoded {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_seq(Self(Ok(List::default())))
+    }
+}
+
+impl<'de> Visitor<'de> for Encoded {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a list of transactions")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
+        let (mut fields, mut tx_index) = (Vec::new(), 0);
+        while let Some(transaction) = items.next_element_seed(ObjectOrHash)? {
+            self.0 = self.0.and_then(|mut list| {
+                let kind = known_type(transaction.r#type.kind().ok_or(Flaw::Transactions)?, tx_index)?;
+                fields.clear();
+                transaction.put(kind, &mut fields).ok_or(Flaw::Transactions)?;
+                list.push(kind, &[&fields]);
+                Ok(list)
+            });
+            tx_index += 1;
+        }
+        Ok(self)
+    }
+}
+
+/// Reads a hash as a transaction with no fields. An untagged enum would first copy every object into a tree.
+struct ObjectOrHash;
+
+impl<'de> serde::de::DeserializeSeed<'de> for ObjectOrHash {
+    type Value = Transaction<'de>;
+
+    fn deserialize<D: Deserializer<'de>>(self, input: D) -> Result<Self::Value, D::Error> {
+        input.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for ObjectOrHash {
+    type Value = Transaction<'de>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a transaction or its hash")
+    }
+
+    fn visit_str<E>(self, _: &str) -> Result<Self::Value, E> {
+        Ok(Transaction::default())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, members: A) -> Result<Self::Value, A::Error> {
+        Transaction::deserialize(MapAccessDeserializer::new(members))
+    }
+}

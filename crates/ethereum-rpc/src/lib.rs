@@ -1,0 +1,44 @@
+//! Reads Ethereum from untrusted JSON-RPC endpoints, and signs what they call finalized. See `docs/internals/ethereum.md`.
+//!
+//! A URL may hold a key, and an endpoint's messages may repeat it. So no error or log line here has more of a URL than
+//! its origin, or more of a refusal than its code.
+
+mod blocks;
+mod client;
+mod http;
+mod json;
+pub mod signer;
+mod throttle;
+
+pub use blocks::Head;
+pub use client::{Call, Client};
+pub use http::{Http, is_loopback, origin};
+pub use reqwest::Url;
+
+/// Why an endpoint gave no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("is unreachable")]
+    Unreachable,
+    #[error("has a TLS certificate that this machine does not trust")]
+    Untrusted,
+    #[error("is silent")]
+    Silent,
+    #[error("stops in the middle of replies")]
+    CutShort,
+    #[error("is rate-limiting requests")]
+    RateLimited,
+    #[error("replies with HTTP status {0}")]
+    Status(u16),
+    #[error("replies with JSON-RPC error {0}")]
+    Refused(i64),
+    #[error("sends malformed replies")]
+    Malformed,
+}
+
+impl Error {
+    /// By the standard's code, or by EIP-1474's for a method that is not supported.
+    fn is_unknown_method(self) -> bool {
+        matches!(self, Self::Refused(-32601 | -32004))
+    }
+}

@@ -1,0 +1,121 @@
+//! Follows the endpoints' finalized blocks, and serves checkpoints over HTTP.
+
+use super::{NoQuorum, Signer};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router, routing::get};
+use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, ends_on_checkpoint};
+use futures::future::join_all;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+/// How often the newest checkpoint is put to the vote again while no newer one is due, which finds one that has changed.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The end of each endpoint's finalized blocks, or its problem. `None` until it is first heard.
+type Ends = Vec<Option<Result<Height, String>>>;
+
+/// `None` on a chain that has not finalized 64 blocks.
+type Newest = Result<Option<Checkpoint>, NoQuorum>;
+
+struct Server {
+    signer: Signer,
+    /// `None` until enough endpoints have been heard.
+    newest: watch::Sender<Option<Newest>>,
+}
+
+impl Signer {
+    pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
+        let (rule, server) = (self.key.rule(), Arc::new(Server { signer: self, newest: watch::Sender::default() }));
+        let routes = Router::new()
+            .route("/v1/rule", get(Json(rule)))
+            .route("/v1/checkpoints/newest", get(newest))
+            .route("/v1/checkpoints/{height}", get(at_height));
+        let count = server.signer.quorum.endpoints.len();
+        let ends = watch::Sender::new(vec![None; count]);
+        let following = async {
+            tokio::join!(
+                server.keep_newest(ends.subscribe()),
+                join_all((0..count).map(|nth| server.follow(nth, &ends)))
+            )
+        };
+        tokio::select! {
+            result = axum::serve(listener, routes.with_state(server.clone())) => result,
+            _ = following => Ok(()),
+        }
+    }
+}
+
+impl Server {
+    async fn follow(&self, nth: usize, ends: &watch::Sender<Ends>) {
+        let (endpoint, mut last_problem) = (&self.signer.quorum.endpoints[nth], None);
+        loop {
+            let end = self.signer.finalized(endpoint, None).await;
+            let end = end.map(|(end, _)| end).map_err(|problem| format!("{} {problem}", endpoint.name()));
+            if std::mem::replace(&mut last_problem, end.clone().err()) != last_problem {
+                last_problem.iter().for_each(|problem| tracing::warn!("{problem}"));
+            }
+            ends.send_modify(|ends| ends[nth] = Some(end));
+            sleep(endpoint.poll_interval()).await;
+        }
+    }
+
+    async fn keep_newest(&self, mut ends: watch::Receiver<Ends>) {
+        let (quorum, mut voted) = (&self.signer.quorum, None::<(Height, Instant)>);
+        while ends.changed().await.is_ok() {
+            let heard: Vec<_> = ends.borrow_and_update().iter().flatten().cloned().collect();
+            let mut known: Vec<Height> = heard.iter().flatten().copied().collect();
+            known.sort_unstable();
+            let due =
+                known.iter().nth_back(quorum.needed - 1).map(|end| (end - end % CHECKPOINT_INTERVAL).checked_sub(1));
+            let newest = match due {
+                None if heard.len() < quorum.endpoints.len() => continue,
+                None => Err(quorum.missed(heard.into_iter().filter_map(Result::err).collect())),
+                Some(None) => Ok(None),
+                Some(Some(height))
+                    if voted.is_some_and(|(last, at)| last == height && at.elapsed() < RECHECK_INTERVAL) =>
+                {
+                    continue;
+                }
+                Some(Some(height)) => self.signer.sign(height).await.map(Some),
+            };
+            voted = newest.iter().flatten().next().map(|checkpoint| (checkpoint.height, Instant::now()));
+            if self.newest.send_replace(Some(newest.clone())).as_ref() != Some(&newest) {
+                match newest {
+                    Ok(Some(Checkpoint { height, hash, .. })) => tracing::info!(height, %hash, "signed"),
+                    Ok(None) => tracing::info!("waiting until block {} is finalized", CHECKPOINT_INTERVAL - 1),
+                    Err(error) => tracing::warn!("{error}"),
+                }
+            }
+        }
+    }
+}
+
+async fn newest(State(server): State<Arc<Server>>) -> Result<Json<Option<Checkpoint>>, NoQuorum> {
+    let known = server.newest.subscribe().wait_for(Option::is_some).await.ok().and_then(|known| known.clone());
+    known.expect("the server holds the sender").map(Json)
+}
+
+async fn at_height(
+    State(server): State<Arc<Server>>,
+    Path(height): Path<Height>,
+) -> Result<Json<Option<Checkpoint>>, NoQuorum> {
+    let Json(newest) = newest(State(server.clone())).await?;
+    Ok(Json(match newest {
+        Some(newest) if height == newest.height => Some(newest),
+        Some(newest) if height < newest.height && ends_on_checkpoint(height + 1) => {
+            Some(server.signer.sign(height).await?)
+        }
+        _ => None,
+    }))
+}
+
+impl IntoResponse for NoQuorum {
+    fn into_response(self) -> Response {
+        (StatusCode::SERVICE_UNAVAILABLE, self.0).into_response()
+    }
+}

@@ -1,0 +1,80 @@
+//! What has been learnt of an endpoint's limits. Providers do not announce them, and each words its refusals differently.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Calls in one request, until the endpoint refuses that many.
+const MOST_CALLS: usize = 64;
+/// How long a lowered limit stands before twice as many calls are tried.
+const LIMIT_STANDS: Duration = Duration::from_secs(10);
+
+/// The time between calls after the first refusal for their rate. Each further one doubles it.
+const FIRST_SPACING: Duration = Duration::from_millis(1);
+const MOST_SPACING: Duration = Duration::from_secs(1);
+/// What an answered request leaves of the spacing.
+const EASING: f64 = 0.9;
+/// The least and the most that a refusal for the rate holds up all calls.
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(60)];
+
+/// How long a reply may be silent. A node reads a whole batch from its disk before it sends a byte.
+const SILENCE: Duration = Duration::from_secs(5);
+const MOST_SILENCE: Duration = Duration::from_secs(40);
+
+pub struct Throttle {
+    calls: usize,
+    calls_since: Instant,
+    spacing: Duration,
+    slowed: Instant,
+    next_start: Instant,
+    silence: Duration,
+}
+
+impl Throttle {
+    pub fn new() -> Self {
+        let (now, spacing) = (Instant::now(), Duration::ZERO);
+        Self { calls: MOST_CALLS, calls_since: now, spacing, slowed: now, next_start: now, silence: SILENCE }
+    }
+
+    pub fn silence(&self) -> Duration {
+        self.silence
+    }
+
+    /// How many of `wanted` calls may be sent in the next request, and when. `None` if that would be after `deadline`.
+    pub fn reserve(&mut self, wanted: usize, deadline: Instant) -> Option<(usize, Instant)> {
+        let now = Instant::now();
+        if now - self.calls_since > LIMIT_STANDS {
+            (self.calls, self.calls_since) = (MOST_CALLS.min(2 * self.calls), now);
+        }
+        if self.next_start > deadline.max(now) {
+            return None;
+        }
+        let (calls, start) = (wanted.min(self.calls), self.next_start.max(now));
+        self.next_start = start + (self.spacing * calls as u32).min(MOST_SPACING);
+        Some((calls, start))
+    }
+
+    pub fn note_answer(&mut self, sent: Instant) {
+        self.spacing = self.spacing.mul_f64(EASING);
+        self.silence = self.silence.mul_f64(EASING).max(2 * sent.elapsed()).clamp(SILENCE, MOST_SILENCE);
+    }
+
+    pub fn note_silence(&mut self, waited: Duration) {
+        self.silence = self.silence.max(2 * waited).min(MOST_SILENCE);
+    }
+
+    pub fn note_too_many(&mut self, calls: usize) {
+        (self.calls, self.calls_since) = (self.calls.min(calls.div_ceil(2)), Instant::now());
+    }
+
+    /// Requests that were under way together count once.
+    pub fn note_too_fast(&mut self, sent: Instant) {
+        if sent >= self.slowed {
+            (self.spacing, self.slowed) = ((2 * self.spacing).clamp(FIRST_SPACING, MOST_SPACING), Instant::now());
+            self.pause(Duration::ZERO);
+        }
+    }
+
+    pub fn pause(&mut self, asked: Duration) {
+        self.next_start = self.next_start.max(Instant::now() + asked.clamp(PAUSES[0], PAUSES[1]));
+    }
+}

@@ -1,0 +1,190 @@
+//! An Ethereum JSON-RPC endpoint. Its checkpoints come from the finality signers.
+
+use super::{Endpoint, SourceError};
+use chain::{Frame, Tip};
+use corvid::wire::{LONG_POLL, Request, density_part};
+use corvid::{CHECKPOINT_INTERVAL, Span, ends_on_checkpoint};
+use ethereum_rpc::signer::Signers;
+use ethereum_rpc::{Client, Error, Url};
+use futures::future::{OptionFuture, ready, try_join_all};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, join};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use store::Priority;
+use tokio::time::{Instant, sleep};
+
+/// Batches of one reply that are under way at once, from this machine and from another.
+const LOCAL_BATCHES: usize = 2;
+const REMOTE_BATCHES: usize = 4;
+
+/// Headers from which the density of a span is guessed, and the gas that mainnet uses for each log.
+const DENSITY_SAMPLES: u32 = 64;
+const GAS_PER_LOG: u64 = 40_000;
+
+#[derive(Clone)]
+pub struct EthereumEndpoint(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    signers: Arc<Signers>,
+    /// What it last said that its chain is. 0 until it has.
+    chain_id: AtomicU64,
+}
+
+impl EthereumEndpoint {
+    /// One for each of `urls`.
+    pub fn all(urls: &[Url], signers: &[Url]) -> impl Iterator<Item = Self> {
+        let signers = Arc::new(Signers::new(signers.iter().map(super::http::connect)));
+        urls.iter().map(move |url| {
+            let (client, signers) = (Client::new(super::http::connect(url)), signers.clone());
+            Self(Arc::new(Shared { client, signers, chain_id: AtomicU64::new(0) }))
+        })
+    }
+
+    /// The blocks or headers of `span`, batch by batch, up to the first that the endpoint lacks.
+    fn batches(
+        self,
+        span: Span,
+        is_whole: bool,
+        priority: Priority,
+    ) -> impl Stream<Item = Result<Vec<Frame>, SourceError>> {
+        let (shared, mut start) = (self.0.clone(), span.start);
+        let at_once = if self.is_local() { LOCAL_BATCHES } else { REMOTE_BATCHES };
+        let parts = std::iter::from_fn(move || {
+            let most = if is_whole { shared.client.batch_blocks() } else { CHECKPOINT_INTERVAL };
+            let end = span.end.min(start + most).min((start + 1).next_multiple_of(CHECKPOINT_INTERVAL));
+            (start < end).then(|| Span::new(std::mem::replace(&mut start, end), end))
+        });
+        let batches = stream::iter(parts).map(move |part| self.0.clone().batch(part, is_whole, priority));
+        stream::unfold(Some(batches.buffered(at_once)), |batches| async move {
+            let mut batches = batches?;
+            let batch = batches.next().await?;
+            let goes_on = matches!(batch, Ok((_, true)));
+            Some((batch.map(|(frames, _)| frames), goes_on.then_some(batches)))
+        })
+    }
+}
+
+impl Endpoint for EthereumEndpoint {
+    fn name(&self) -> &str {
+        self.0.client.name()
+    }
+
+    fn is_local(&self) -> bool {
+        self.0.client.is_local()
+    }
+
+    fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+        let this = self.clone();
+        let batches = async move {
+            let frames = match request {
+                Request::Blocks { span, .. } => return Ok(this.batches(span, true, priority).boxed()),
+                Request::Headers { mut span } => {
+                    // The tip asks far past the head, and each absent header would cost a call.
+                    if priority == Priority::Tip {
+                        span.end =
+                            span.end.min(this.0.client.head("latest").await?.number.to::<u64>().saturating_add(1));
+                    }
+                    return Ok(this.batches(span, false, priority).boxed());
+                }
+                Request::ChainId => vec![Frame::ChainId(this.0.chain_id().await?)],
+                Request::Fingerprints { .. } => Vec::new(),
+                Request::Density { span, samples } => Vec::from_iter(this.0.density(span, samples).await?),
+                Request::Checkpoints { span } => {
+                    let heights = span.heights().filter(|height| ends_on_checkpoint(height + 1));
+                    let signed = try_join_all(heights.map(|height| this.0.signers.at(height))).await?;
+                    signed.into_iter().flatten().map(Frame::Checkpoint).collect()
+                }
+                Request::Tip { seen } => vec![Frame::Tip(this.0.tip(seen).await?)],
+            };
+            Ok::<_, SourceError>(stream::once(ready(Ok(frames))).boxed())
+        };
+        batches.try_flatten_stream().map_ok(|frames| stream::iter(frames).map(Ok)).try_flatten().boxed()
+    }
+}
+
+impl Shared {
+    async fn chain_id(&self) -> Result<u64, Error> {
+        self.client.chain_id().await.inspect(|&id| self.chain_id.store(id, Relaxed))
+    }
+
+    /// The frames of `part`, which crosses no checkpoint, and whether the endpoint had them all.
+    async fn batch(
+        self: Arc<Self>,
+        part: Span,
+        is_whole: bool,
+        priority: Priority,
+    ) -> Result<(Vec<Frame>, bool), SourceError> {
+        // The tip takes its checkpoints from the ledger.
+        let signing = (ends_on_checkpoint(part.end) && priority != Priority::Tip).then(|| self.signers.at(part.last()));
+        let fetching = async { if is_whole { self.blocks(part).await } else { self.headers(part).await } };
+        let (frames, checkpoint) = join!(fetching, OptionFuture::from(signing));
+        let mut frames = frames?;
+        let has_all = frames.len() as u64 == part.len();
+        frames.extend(checkpoint.filter(|_| has_all).transpose()?.flatten().map(Frame::Checkpoint));
+        Ok((frames, has_all))
+    }
+
+    async fn headers(&self, part: Span) -> Result<Vec<Frame>, Error> {
+        let headers = self.client.headers(&Vec::from_iter(part.heights())).await?;
+        Ok(headers.into_iter().map(|it| it.map_or_else(Frame::Unreadable, |it| Frame::Header(it.into()))).collect())
+    }
+
+    async fn blocks(&self, part: Span) -> Result<Vec<Frame>, Error> {
+        let blocks = self.client.blocks(part).await?;
+        Ok(blocks.into_iter().map(|block| block.map_or_else(Frame::Unreadable, Frame::Block)).collect())
+    }
+
+    async fn density(&self, span: Span, samples: u32) -> Result<Option<Frame>, Error> {
+        let asked = samples.min(DENSITY_SAMPLES);
+        let middles = (0..asked).map(|nth| density_part(span, asked, nth)).map(|part| part.start.midpoint(part.end));
+        let headers = self.client.headers(&Vec::from_iter(middles)).await?;
+        let estimate = |nth: u32| {
+            let header = headers.get(nth as usize * asked as usize / samples as usize)?.as_ref().ok()?;
+            Some(header.gas_used.saturating_mul(density_part(span, samples, nth).len()) / GAS_PER_LOG)
+        };
+        Ok((0..samples).map(estimate).collect::<Option<_>>().map(Frame::Density))
+    }
+
+    async fn tip(&self, seen: Option<u64>) -> Result<Tip, SourceError> {
+        let deadline = Instant::now() + LONG_POLL;
+        let chain_id = match self.chain_id.load(Relaxed) {
+            known if known != 0 && seen.is_some() => known,
+            _ => self.chain_id().await?,
+        };
+        loop {
+            if seen.is_some() {
+                sleep(self.client.poll_interval()).await;
+            }
+            let (head, checkpoint) = join!(self.client.head("latest"), self.signers.newest());
+            let (head, checkpoint) = (head?, checkpoint?);
+            let mark = BuildHasherDefault::<DefaultHasher>::new().hash_one((head.hash, checkpoint.map(|it| it.hash)));
+            if seen != Some(mark) || Instant::now() >= deadline {
+                // An endpoint that lags announces only what it can serve, so that no other block is taken for a gap.
+                let end = head.number.to::<u64>().saturating_add(1);
+                let checkpoint = match (checkpoint, (end - end % CHECKPOINT_INTERVAL).checked_sub(1)) {
+                    (Some(newest), Some(reached)) if reached < newest.height => self.signers.at(reached).await?,
+                    (newest, reached) => reached.and(newest),
+                };
+                return Ok(Tip { chain_id, mark, checkpoint });
+            }
+        }
+    }
+}
+
+impl From<Error> for SourceError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unreachable => Self::Unreachable,
+            Error::Untrusted => Self::Untrusted,
+            Error::Silent => Self::Silent,
+            Error::CutShort => Self::CutShort,
+            Error::RateLimited => Self::RateLimited,
+            Error::Status(status) => Self::Status(status),
+            Error::Refused(code) => Self::Refused(code),
+            Error::Malformed => Self::Malformed,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The columns that hold Ethereum's headers, and all of its receipts but their logs and blooms. With the events file,
+//! they give each block's receipts root.
+
+use super::{HASH, OWN_FIELDS, Record, fixed};
+use crate::Damage;
+use crate::error::bad;
+use crate::pages::{Chunks, Field, Values, Writer};
+use corvid::B256;
+use ethereum::{Header, Outcome, Receipt};
+
+/// Blocks in one page, which a look-up of one block reads: about 40 KiB on mainnet.
+const PAGE_BLOCKS: usize = 16;
+
+/// Stands in `status` for the next of `state_root`.
+const HAS_STATE_ROOT: u32 = 2;
+
+pub const FIELDS: [Field; OWN_FIELDS] = [
+    Field::One("headers", "binary"),
+    Field::List("tx_type", "int32"),
+    Field::List("status", "int32"),
+    Field::List("body_hash", HASH),
+    Field::List("cumulative_gas", "int64"),
+    Field::List("state_root", HASH),
+];
+
+pub fn write(writer: &mut Writer, records: &[Record]) {
+    for page in records.chunks(PAGE_BLOCKS) {
+        let headers = Vec::from_iter(page.iter().filter_map(|it| Some(&it.header.ethereum()?.rlp[..]))).concat();
+        let (mut kinds, mut statuses, mut gas, mut state_roots) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for receipt in page.iter().flat_map(|record| &record.receipts) {
+            kinds.push(receipt.kind.into());
+            gas.extend(receipt.cumulative_gas.to_le_bytes());
+            statuses.push(match receipt.outcome {
+                Outcome::Status(succeeded) => succeeded.into(),
+                Outcome::StateRoot(root) => {
+                    state_roots.extend(root);
+                    HAS_STATE_ROOT
+                }
+            });
+        }
+        let own = [
+            Values::Blob(&headers),
+            Values::Small(&kinds),
+            Values::Small(&statuses),
+            Values::Fixed(32, &fixed(page, |it| Some(it.body_hash.0))),
+            Values::Fixed(8, &gas),
+            Values::Fixed(32, &state_roots),
+        ];
+        super::write_page(writer, page, own);
+    }
+}
+
+/// Appends a record for each of a page's lists of `counts`.
+pub fn read(page: &Chunks<'_>, counts: &[&[u32]], records: &mut Vec<Record>) -> Result<(), Damage> {
+    let (mut headers, mut state_roots) = (page.blob(0)?, page.fixed(6)?);
+    let columns = page.numbers(1)?.into_iter().zip(page.numbers(2)?).zip(page.fixed(5)?);
+    let mut receipts = columns.map_while(|((kind, status), &gas)| {
+        let outcome = match status {
+            HAS_STATE_ROOT => Outcome::StateRoot(B256::new(*state_roots.split_off_first()?)),
+            _ => Outcome::Status(status == 1),
+        };
+        Some(Receipt { kind: kind.try_into().ok()?, outcome, cumulative_gas: u64::from_le_bytes(gas) })
+    });
+    for (counts, body_hash) in counts.iter().zip(page.fixed::<32>(4)?) {
+        let header = Header::take(&mut headers).map_err(|_| bad("headers"))?;
+        let own: Option<_> = counts.iter().map(|_| receipts.next()).collect();
+        let own = own.ok_or_else(|| bad("receipts"))?;
+        records.push(Record::new(header.into(), counts.to_vec(), own, body_hash.into()));
+    }
+    Ok(())
+}

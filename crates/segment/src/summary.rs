@@ -1,0 +1,57 @@
+//! Holds what a segment's files were found to contain against what its chain committed to.
+
+use crate::error::bad;
+use crate::pages::Scope;
+use crate::seal::each_body;
+use crate::{Record, SealError, records};
+use bytes::Bytes;
+use corvid::{B256, Header};
+use ledger::{BlockSummary, Summary, merkle};
+
+/// Reads a records file, checks it against the events, and summarises both.
+///
+/// `measured` has each block's event count and the hash of its body, as they were read from `events`.
+pub fn summarise(
+    claimed: Scope,
+    records: &Bytes,
+    events: &Bytes,
+    measured: &[(u32, B256)],
+) -> Result<Summary, SealError> {
+    let records = records::read_all(records, claimed)?;
+    let mut blocks = Vec::with_capacity(records.len());
+    for ((record, &stored), found) in records.iter().zip(measured).zip(recompute(claimed, &records, events)?) {
+        let (header, committed) = (&record.header, (record.event_count(), record.body_hash));
+        let due = header.corvid().map_or(*header.commitment(), |it| it.counts_hash);
+        if (stored, record.stored_events, found) != (committed, committed.0, due) {
+            return Err(SealError::ReadBack(header.height));
+        }
+        // The hash of the body is the commitment on Corvid. On Ethereum it only adds the transactions' hashes to the root.
+        let content = |(events, body_hash): (u32, B256), root: B256| match header.corvid() {
+            Some(_) => (events, body_hash),
+            None => (events, Header::hash_content(&[root.0, body_hash.0].concat())),
+        };
+        blocks.push(BlockSummary {
+            height: header.height,
+            parent: header.parent,
+            hash: record.hash,
+            time: header.time,
+            leaf: header.with_bytes(merkle::hash_leaf),
+            committed: content(committed, due),
+            stored: content(stored, found),
+        });
+    }
+    Ok(Summary::of(blocks).ok_or_else(|| bad("links"))?)
+}
+
+/// For each block, the commitment that the hash of its body does not give: Corvid's counts hash, or the receipts root.
+fn recompute(scope: Scope, records: &[Record], events: &Bytes) -> Result<Vec<B256>, SealError> {
+    if records.iter().all(|record| record.header.corvid().is_some()) {
+        return Ok(records::hash_counts(records.iter().map(|record| &record.counts[..])));
+    }
+    let mut roots = Vec::with_capacity(records.len());
+    each_body(scope, events, records, |record, body| {
+        let receipts = ethereum::encode_receipts(&record.receipts, &record.counts, body);
+        receipts.map(|list| roots.push(list.root()))
+    })?;
+    Ok(roots)
+}
