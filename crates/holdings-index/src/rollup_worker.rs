@@ -11,10 +11,9 @@ use crate::shard::Shard;
 use crate::{HoldingsError, Indexer, NotIndexed, file, marks, patching, scan};
 use bytes::Bytes;
 use corvid::{Height, Span};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use imbl::OrdMap;
 use itertools::Itertools;
-use ledger::index::{Cohort, Index, IndexTask, IndexWork, Part};
+use ledger::index::{Cohort, Index, IndexWork, Part};
 use ledger::{DecoderVersion, File, FundsVersion, Grant, Ledger, LedgerError, Refusal, Segment, Task, View, Work};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -42,7 +41,7 @@ const MAX_REST: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum JobError {
+pub enum JobError {
     #[error(transparent)]
     Ledger(#[from] LedgerError),
     #[error(transparent)]
@@ -64,34 +63,43 @@ pub struct RollupWorker {
     pub batch_bytes: u64,
 }
 
+impl jobs::Worker for RollupWorker {
+    type Job = Job;
+    type Error = JobError;
+
+    fn has_room(&self, job: &Job, running: &[Job]) -> bool {
+        let strips = running.iter().filter(|it| it.is_strip()).count();
+        running.len() < JOBS_AT_ONCE && (strips < STRIPS_AT_ONCE || !job.is_strip())
+    }
+
+    async fn perform(&self, job: Job) -> Result<(), JobError> {
+        jobs::leased(&self.ledger, Task::Index(job.task()), async |grant| self.perform_under(grant, job).await).await
+    }
+
+    fn back_off(&self, job: &Job, error: &JobError, _: u32) -> Duration {
+        if !matches!(error, JobError::Ledger(LedgerError::Refused(Refusal::Taken | Refusal::Fenced(_)))) {
+            tracing::warn!(?job, %error, "the holdings index will try this job again");
+        }
+        RETRY_INTERVAL
+    }
+
+    fn is_same(a: &Job, b: &Job) -> bool {
+        a.task() == b.task()
+    }
+}
+
 impl RollupWorker {
     pub async fn run(self) {
-        let (mut running, mut waiting, mut strips) = (FuturesUnordered::new(), Vec::<Job>::new(), 0);
-        // Each task that is under way, or has failed and is not to be tried before some time.
-        let mut taken = Vec::<(IndexTask, Option<Instant>)>::new();
-        let mut next_look = self.look_after(None).boxed();
-        loop {
-            waiting.retain(|job| {
-                let has_room = running.len() < JOBS_AT_ONCE && (strips < STRIPS_AT_ONCE || !job.is_strip());
-                if has_room && taken.iter().all(|(task, _)| *task != job.task()) {
-                    strips += usize::from(job.is_strip());
-                    taken.push((job.task(), None));
-                    running.push(self.attempt(job.clone()));
-                }
-                !has_room
-            });
-            tokio::select! {
-                (jobs, look) = &mut next_look => {
-                    taken.retain(|(_, until)| until.is_none_or(|until| Instant::now() < until));
-                    (waiting, next_look) = (jobs, self.look_after(Some(look)).boxed());
-                }
-                Some((done, is_failed)) = running.next() => {
-                    strips -= usize::from(done.is_strip());
-                    taken.retain(|(task, _)| *task != done.task());
-                    taken.extend(is_failed.then(|| (done.task(), Some(Instant::now() + RETRY_INTERVAL))));
-                }
+        let runner = jobs::Runner::new(&self);
+        let planner = async {
+            let mut last = None;
+            loop {
+                let (jobs, look) = self.look_after(last).await;
+                runner.offer(jobs);
+                last = Some(look);
             }
-        }
+        };
+        runner.run(planner).await
     }
 
     /// Waits until there may be new work, and gives this node's share of all that is ready, lowest level first.
@@ -125,24 +133,8 @@ impl RollupWorker {
         tokio::time::timeout(limit, until_met).await.ok();
     }
 
-    /// Gives the job back, and whether it failed.
-    async fn attempt(&self, job: Job) -> (Job, bool) {
-        let result = async {
-            let grant = Grant::acquire(&self.ledger, Some(Task::Index(job.task()))).await?;
-            let result = self.perform(&grant, job.clone()).await;
-            grant.release().await;
-            result
-        };
-        match result.await {
-            Ok(()) => return (job, false),
-            Err(JobError::Ledger(LedgerError::Refused(Refusal::Taken | Refusal::Fenced(_)))) => {}
-            Err(error) => tracing::warn!(?job, %error, "the holdings index will try this job again"),
-        }
-        (job, true)
-    }
-
     /// Decides again what is needed, since the view that chose the job may have been behind.
-    async fn perform(&self, grant: &Grant, job: Job) -> Result<(), JobError> {
+    async fn perform_under(&self, grant: &Grant, job: Job) -> Result<(), JobError> {
         let view = self.ledger.view();
         let (agenda, newest) = (self.agenda.clone(), view.clone());
         let scheduled = blocking(move || agenda.outlook(&newest)).await;

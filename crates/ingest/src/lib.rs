@@ -11,7 +11,6 @@ mod pack;
 mod reports;
 mod source;
 mod tip;
-mod turns;
 mod upkeep;
 mod watcher;
 

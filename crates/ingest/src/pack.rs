@@ -6,17 +6,12 @@ use bytes::Bytes;
 use chain::{Block, VerifiedBlock};
 use corvid::{Checkpoint, Span};
 use holdings_index::{FirstBlocks, Indexer};
-use ledger::{DecoderVersion, File, Gap, Grant, LedgerError, Segment, State, Summary, Work};
+use ledger::{DecoderVersion, File, Gap, Grant, Segment, State, Summary, Work};
 use segment::{Decode, Outcomes, SealError, Sealed};
 use std::sync::Arc;
-use std::time::Duration;
-use store::{Priority, StoreError};
-use tokio::time::sleep;
+use store::{NewFiles, Priority};
 
-/// Attempts at storing and at committing before finished work is thrown away. They outlast a node's time-out.
-const ATTEMPTS: u32 = 6;
-/// The pause after the first failed attempt. It doubles.
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
+pub(crate) use store::Unpublished;
 
 /// Blocks that follow one another, linked by hash, with the checkpoints among them.
 #[derive(Default)]
@@ -60,7 +55,7 @@ impl Packed {
     }
 
     /// Adds its files to `files` under new names.
-    pub fn name(&self, files: &mut Files<'_>) -> Segment {
+    pub fn name(&self, files: &mut NewFiles<'_>) -> Segment {
         Segment {
             summary: self.summary.clone(),
             records: files.add(&self.records),
@@ -69,29 +64,6 @@ impl Packed {
             index: self.index.as_ref().map(|index| index.entry(files.add(&index.bytes))),
         }
     }
-}
-
-/// The files of one write.
-pub(crate) struct Files<'a> {
-    grant: &'a Grant,
-    named: Vec<(ledger::CopyName, Bytes)>,
-}
-
-impl Files<'_> {
-    pub fn add(&mut self, bytes: &Bytes) -> ledger::FileId {
-        let name = self.grant.next_name();
-        self.named.push((name, bytes.clone()));
-        name
-    }
-}
-
-/// Why work was not committed. Its lease is to be given up, and the work is then anyone's.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Unpublished {
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error(transparent)]
-    Ledger(#[from] LedgerError),
 }
 
 impl Ingest {
@@ -180,64 +152,16 @@ impl Ingest {
         self.cpu.computed(class, job).await
     }
 
-    /// Stores the files that `name` adds, under new names at each attempt.
-    pub(crate) async fn put<T>(
-        &self,
-        grant: &Grant,
-        priority: Priority,
-        name: impl Fn(&mut Files<'_>) -> T,
-    ) -> Result<(T, Vec<File>), StoreError> {
-        let mut attempt = 0;
-        loop {
-            let mut files = Files { grant, named: Vec::new() };
-            let named = name(&mut files);
-            if files.named.is_empty() {
-                return Ok((named, Vec::new()));
-            }
-            match self.store.put(files.named, priority).await {
-                Ok(files) => return Ok((named, files)),
-                Err(error) if !pause(&mut attempt).await => return Err(error),
-                Err(_) => {}
-            }
-        }
-    }
-
     /// Stores the files that `work` adds, and commits it with those and `stored_before`.
-    ///
-    /// It never looks whether the lease still stands: only the ledger's answer to the commit can tell.
     pub(crate) async fn publish(
         &self,
         grant: &Grant,
         priority: Priority,
         stored_before: &[File],
-        work: impl Fn(&mut Files<'_>) -> Work,
+        work: impl Fn(&mut NewFiles<'_>) -> Work,
     ) -> Result<(), Unpublished> {
-        let mut attempt = 0;
-        loop {
-            let (work, mut files) = self.put(grant, priority, &work).await?;
-            tracing::debug!(lease = grant.lease().epoch.0, "stored");
-            files.extend_from_slice(stored_before);
-            let mut result = grant.commit(files.clone(), work.clone()).await;
-            // Of two equal commits at most one lists its files, so one whose fate is unknown can be sent again.
-            while matches!(result, Err(LedgerError::Unavailable(_))) && pause(&mut attempt).await {
-                result = grant.commit(files.clone(), work.clone()).await;
-            }
-            tracing::debug!(lease = grant.lease().epoch.0, ?result, "committed");
-            let needs_new_copies = matches!(&result, Err(LedgerError::Refused(refusal)) if refusal.needs_new_copies());
-            if !needs_new_copies || !pause(&mut attempt).await {
-                return Ok(result?);
-            }
-        }
+        self.store.publish(grant, priority, stored_before, work).await.map(drop)
     }
-}
-
-/// Waits before the next attempt, unless there is to be none.
-async fn pause(attempt: &mut u32) -> bool {
-    *attempt += 1;
-    if *attempt < ATTEMPTS {
-        sleep(FIRST_PAUSE * (1 << (*attempt - 1))).await;
-    }
-    *attempt < ATTEMPTS
 }
 
 /// The block that an error is about, or else the first.

@@ -76,5 +76,4 @@ pub use state::State;
 pub use tokens::{Token, TokenRule, Tokens};
 pub use vitals::{Heartbeat, Vitals};
 pub use waiting::{Awaited, Standstills};
-pub use workers::falls_to;
 pub use zones::{FailureDomain, are_spread};

@@ -5,21 +5,16 @@ use crate::{Error, Locator, schedule};
 use bytes::Bytes;
 use corvid::{B256, Span};
 use ledger::locator::{LocatorTask, LocatorWork, Run, is_settled};
-use ledger::{FileId, Grant, LedgerError, State, Summary, Task, Work};
+use ledger::{File, FileId, Grant, State, Summary, Task, Work};
 use parking_lot::Mutex;
 use segment::PageKeys;
 use std::time::Duration;
-use store::Priority;
+use store::{NewFiles, Priority};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 /// How often a node that holds keys looks whether it is time to write them.
 pub(crate) const POLL: Duration = Duration::from_millis(10);
-
-/// Attempts at storing and committing a file. They outlast the time-out of a node that has died.
-const ATTEMPTS: u32 = 6;
-/// The pause after the first failed attempt. It doubles.
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Intake {
@@ -136,43 +131,23 @@ impl Locator {
     async fn write_run(&self, batches: Vec<Batch>) -> Result<(), Error> {
         let Built { cover, shape, checksum, bytes } = self.compute(move || batch::build(batches)).await?;
         let run = |file| LocatorWork::Run(Run { cover: cover.0.clone(), shape, shards: vec![file], checksum });
-        let grant = Grant::acquire(&self.ledger, Some(Task::Locate(LocatorTask::Build))).await?;
-        let result = self.publish(&grant, bytes.clone(), run).await;
-        let view = self.ledger.view();
-        let file = result.as_ref().ok().and_then(|&id| view.files.get(id));
-        if let Some(file) = file.filter(|file| file.copy_on(self.remote.here()).is_some()) {
+        let publish = async |grant: &Grant| self.publish(grant, &bytes, run).await;
+        let file = jobs::leased(&self.ledger, Task::Locate(LocatorTask::Build), publish).await?;
+        if file.copy_on(self.remote.here()).is_some() {
             self.files.keep(file.id, bytes, self.config.unmerged_bytes);
         }
-        drop(view);
-        grant.release().await;
-        result.map(drop)
+        Ok(())
     }
 
-    /// Stores a file and commits it, under a new name at each attempt.
+    /// Stores a file and commits it.
     pub(crate) async fn publish(
         &self,
         grant: &Grant,
-        bytes: Bytes,
+        bytes: &Bytes,
         work: impl Fn(FileId) -> LocatorWork,
-    ) -> Result<FileId, Error> {
-        let mut attempt = 0;
-        loop {
-            let name = grant.next_name();
-            let error = match self.files.store.put(vec![(name, bytes.clone())], Priority::Bulk).await {
-                Ok(files) => match grant.commit(files, Work::Locate(work(name))).await {
-                    Err(LedgerError::Refused(refusal)) if refusal.needs_new_copies() => {
-                        LedgerError::from(refusal).into()
-                    }
-                    result => return Ok(result.map(|()| name)?),
-                },
-                Err(error) => error.into(),
-            };
-            attempt += 1;
-            if attempt == ATTEMPTS {
-                return Err(error);
-            }
-            sleep(FIRST_PAUSE * (1 << (attempt - 1))).await;
-        }
+    ) -> Result<File, Error> {
+        let work = |files: &mut NewFiles<'_>| Work::Locate(work(files.add(bytes)));
+        Ok(self.files.store.publish(grant, Priority::Bulk, &[], work).await?.remove(0))
     }
 }
 

@@ -102,6 +102,15 @@ impl From<store::StoreError> for Error {
     }
 }
 
+impl From<store::Unpublished> for Error {
+    fn from(error: store::Unpublished) -> Self {
+        match error {
+            store::Unpublished::Store(error) => error.into(),
+            store::Unpublished::Ledger(error) => error.into(),
+        }
+    }
+}
+
 impl From<LedgerError> for Error {
     fn from(error: LedgerError) -> Self {
         match error {

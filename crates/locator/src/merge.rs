@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
 use ledger::locator::{Checksum, LocatorTask, LocatorWork, MergeId};
-use ledger::{File, FileId, Grant, State, Task};
+use ledger::{File, FileId, State, Task};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use store::{Patience, RemoteTask};
@@ -77,22 +77,19 @@ impl Locator {
     }
 
     pub(crate) async fn write_shard(&self, merge: MergeId, shard: u32) -> Result<(), Error> {
-        let grant = Grant::acquire(&self.ledger, Some(Task::Locate(LocatorTask::Shard(merge, shard)))).await?;
-        let result = async {
+        let writing = jobs::leased(&self.ledger, Task::Locate(LocatorTask::Shard(merge, shard)), async |grant| {
             let view = self.ledger.view();
             let input = view.locator.merges.get(&merge).ok_or(Error::Taken)?.inputs[0];
             let first = view.locator.by_id[&input].cover[0];
             let (bytes, checksum) = self.merged(&view, merge, shard).await?;
             drop(view);
-            self.publish(&grant, bytes, |file| LocatorWork::Shard(file, checksum)).await?;
+            self.publish(grant, &bytes, |file| LocatorWork::Shard(file, checksum)).await?;
             // The ledger discards a merge that does not add up to its inputs.
             let view = self.ledger.view();
             let is_kept = view.locator.merges.contains_key(&merge) || !view.locator.is_uncovered(first);
             if is_kept { Ok(()) } else { Err(Error::ReadBack) }
-        };
-        let result = result.await;
-        grant.release().await;
-        result
+        });
+        writing.await
     }
 
     async fn merged(&self, view: &State, merge: MergeId, shard: u32) -> Result<(Bytes, Checksum), Error> {

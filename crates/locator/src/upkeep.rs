@@ -6,6 +6,7 @@ use crate::{Error, Locator, intake};
 use corvid::Span;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
+use jobs::Runner;
 use ledger::locator::{LocatorChange, LocatorTask, MergeId, RunId};
 use ledger::{Command, IngestLog, Loss, Segment, State, Task};
 use segment::Reader;
@@ -169,24 +170,15 @@ impl Locator {
         lost
     }
 
-    /// Each shard of a merge falls to one worker, in turn.
     async fn write_shards(&self) {
-        loop {
-            let Some((merge, shard)) = self.next_shard(&self.ledger.view()) else {
+        let runner = Runner::new(self);
+        let planner = async {
+            loop {
+                runner.offer(self.own_shards(&self.ledger.view()));
                 self.rest(Duration::ZERO).await;
-                continue;
-            };
-            let started = Instant::now();
-            match store::in_background(self.write_shard(merge, shard)).await {
-                // An input would never be read. It is made again from the stored events.
-                Err(Error::Malformed) => self.abandon(merge).await,
-                result if !self.report("merge runs", result.clone()) => sleep(LONGEST_REST).await,
-                _ if self.ledger.view().locator.merges.contains_key(&merge) => {
-                    sleep(started.elapsed() * MERGE_REST_FACTOR).await
-                }
-                _ => {}
             }
-        }
+        };
+        runner.run(planner).await
     }
 
     /// Frees the memory of the runs that are merged, and of all once no more are coming and they are few.
@@ -203,26 +195,54 @@ impl Locator {
     }
 
     async fn abandon(&self, merge: MergeId) {
-        self.report("merge runs", Err(Error::Malformed));
         let view = self.ledger.view();
         for input in view.locator.merges.get(&merge).iter().flat_map(|merge| merge.inputs.iter()) {
             for &span in view.locator.by_id[input].cover.iter().take(1) {
                 self.ledger.submit(Command::Locator(LocatorChange::Discard(span))).await.ok();
             }
         }
-        sleep(LONGEST_REST).await;
     }
 
-    /// The newest merges go first: they are the small ones, which keep the tip's runs few.
-    fn next_shard(&self, view: &State) -> Option<(MergeId, u32)> {
-        view.locator.merges.iter().rev().find_map(|(&id, merge)| {
-            let workers = Vec::from_iter(view.workers());
-            let place = workers.iter().position(|&name| name == self.remote.here())?;
+    /// Shards are dealt round the workers. The newest merges go first: they are small, and keep the tip's runs few.
+    fn own_shards(&self, view: &State) -> Vec<(MergeId, u32)> {
+        let workers = Vec::from_iter(view.workers());
+        let Some(place) = workers.iter().position(|&name| name == self.remote.here()) else { return Vec::new() };
+        let open = view.locator.merges.iter().rev().flat_map(|(&id, merge)| {
             let first = (place + id.0 as usize) % workers.len();
-            let is_open = |&shard: &u32| {
-                !merge.shards.contains_key(&shard) && view.leases.is_free(&Task::Locate(LocatorTask::Shard(id, shard)))
-            };
-            Some((id, (first as u32..merge.shape.shards()).step_by(workers.len()).find(is_open)?))
-        })
+            let own = (first as u32..merge.shape.shards()).step_by(workers.len());
+            own.filter(|shard| !merge.shards.contains_key(shard)).map(move |shard| (id, shard))
+        });
+        open.filter(|&(id, shard)| view.leases.is_free(&Task::Locate(LocatorTask::Shard(id, shard)))).collect()
+    }
+}
+
+/// A job writes one shard of a merge.
+impl jobs::Worker for Locator {
+    type Job = (MergeId, u32);
+    type Error = Error;
+
+    fn has_room(&self, _: &Self::Job, running: &[Self::Job]) -> bool {
+        running.is_empty()
+    }
+
+    async fn perform(&self, (merge, shard): Self::Job) -> Result<(), Error> {
+        let started = Instant::now();
+        let result = store::in_background(self.write_shard(merge, shard)).await;
+        if result == Err(Error::Malformed) {
+            // An input would never be read. It is made again from the stored events.
+            self.abandon(merge).await;
+        }
+        if result.is_err() {
+            // The merge's other shards have the same inputs, and would fail too.
+            sleep(LONGEST_REST).await;
+        } else if self.ledger.view().locator.merges.contains_key(&merge) {
+            sleep(started.elapsed() * MERGE_REST_FACTOR).await;
+        }
+        result
+    }
+
+    fn back_off(&self, _: &Self::Job, error: &Error, _: u32) -> Duration {
+        self.report("merge runs", Err(error.clone()));
+        LONGEST_REST
     }
 }

@@ -3,6 +3,7 @@
 //! The stores form fixed sets of three, and a file's copies go to one set. Nodes that fail together take a file with them
 //! only if they include a whole set, so the sets are as few as can be: most stores are in one.
 
+use jobs::rendezvous_hash;
 use ledger::{COPIES, File, Node, NodeName, Nodes};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,7 +40,7 @@ pub(crate) fn copy_sets<'a>(nodes: &'a Nodes, gone: &BTreeSet<NodeName>) -> Vec<
             sets.push(group.clone());
         } else {
             let mut lenders: Vec<&Node> = groups.values().flatten().copied().collect();
-            lenders.sort_by_cached_key(|node| lot(number as u64, &node.info.name));
+            lenders.sort_by_cached_key(|node| rendezvous_hash(number as u64, &node.info.name));
             sets.extend((0..COMPLETIONS).map(|_| complete(group.clone(), &mut lenders)));
         }
     }
@@ -72,11 +73,11 @@ pub(crate) fn includes(set: &[&Node], node: &NodeName) -> bool {
 ///
 /// All writers find the same stand-ins for a set, so a store that stalls adds few sets of holders.
 pub(crate) fn write_order<'a>(set: &[NodeName], writer: &NodeName, nodes: &'a Nodes) -> Vec<&'a Node> {
-    let seed = set.iter().fold(0, |seed, name| seed ^ lot(0, name));
+    let seed = set.iter().fold(0, |seed, name| seed ^ rendezvous_hash(0, name));
     let mut stores: Vec<&Node> = nodes.iter().filter(|node| node.takes_writes()).collect();
     stores.sort_by_cached_key(|store| match &store.info.name {
         name if set.contains(name) => (false, u64::from(name != writer)),
-        name => (true, lot(seed, name)),
+        name => (true, rendezvous_hash(seed, name)),
     });
     stores
 }
@@ -84,10 +85,4 @@ pub(crate) fn write_order<'a>(set: &[NodeName], writer: &NodeName, nodes: &'a No
 /// How many of `others` would fail with `node`'s zone.
 pub(crate) fn zone_mates<'a>(node: &Node, others: impl IntoIterator<Item = &'a Node>) -> usize {
     others.into_iter().filter(|other| node.info.shares_zone_with(&other.info)).count()
-}
-
-/// An evenly spread number that every node agrees on.
-pub(crate) fn lot(seed: u64, node: &NodeName) -> u64 {
-    let hash = blake3::Hasher::new().update(&seed.to_le_bytes()).update(node.as_str().as_bytes()).finalize();
-    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -2,8 +2,8 @@
 
 use crate::disk::{Disk, ReadError, Stored};
 use crate::node::Local;
-use crate::placement::lot;
 use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
+use jobs::rendezvous_hash;
 use ledger::{COPIES, FileId, Ledger, LedgerError, Node, NodeName};
 use net::{Call, Peers};
 use serde::{Deserialize, Serialize};
@@ -145,7 +145,7 @@ pub(crate) fn check_here(node: Arc<Local>, _: Check) -> impl Stream<Item = <Chec
 
 pub(crate) async fn run(node: &Arc<Local>, disk: &Arc<Disk>) {
     // Each run of the process starts at another copy, so that frequent restarts leave none out for ever.
-    let mut draw = lot(node.ledger.vitals().incarnation().0, node.name()) as usize;
+    let mut draw = rendezvous_hash(node.ledger.vitals().incarnation().0, node.name()) as usize;
     loop {
         sleep(SCRUB_REST).await;
         let copies = node.listed.lock().clone();

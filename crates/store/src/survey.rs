@@ -4,9 +4,10 @@ use crate::calls::AskLoad;
 use crate::disk::Disk;
 use crate::load::Load;
 use crate::node::Local;
-use crate::placement::{CopySet, copy_sets, includes, lot, names};
+use crate::placement::{CopySet, copy_sets, includes, names};
 use crate::put::BULK_PATIENCE;
 use futures::future::join_all;
+use jobs::rendezvous_hash;
 use ledger::{Command, Epoch, Node, NodeName, Nodes};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -94,8 +95,8 @@ impl Local {
         let mut sets: Vec<_> = sets.drain(..).map(|set| (set.iter().filter(is_in_trouble).count(), set)).collect();
         let fewest = sets.iter().map(|(troubled, _)| *troubled).min();
         sets.retain(|(troubled, _)| Some(*troubled) == fewest);
-        let seed = lot(seed, self.name());
-        sets.sort_by_cached_key(|(_, set)| (!includes(set, self.name()), names(set).fold(seed, lot)));
+        let seed = rendezvous_hash(seed, self.name());
+        sets.sort_by_cached_key(|(_, set)| (!includes(set, self.name()), names(set).fold(seed, rendezvous_hash)));
         sets.into_iter().map(|(_, set)| set).collect()
     }
 

@@ -12,7 +12,7 @@ pub(crate) mod taper;
 
 use crate::fetch::{Batch, window_of};
 use crate::pack::{Packed, Unpublished};
-use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
+use crate::{Class, Ingest, PAUSE_AFTER_FAILURE};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use findings::Findings;
 use futures::FutureExt;
@@ -150,9 +150,9 @@ impl Backfill {
     /// How long to leave the fresh ranges to other nodes, unless there is none to ask for.
     fn wait_for_turn(&self, view: &State) -> Option<Duration> {
         let span = view.log.fresh_ranges().next().filter(|_| can_commit(view))?;
-        let place = turns::place(view, self.ingest.name(), span.start);
+        let place = jobs::place(view, self.ingest.name(), span.start);
         let spare = view.log.fresh_ranges().skip(self.asking.load(Ordering::Relaxed)).take(place + 1).count();
-        place.checked_div(spare).map(turns::wait)
+        place.checked_div(spare).map(jobs::head_start)
     }
 
     /// Fetches and seals the first part of `span`: streamed while the source has been faultless, and else buffered.
@@ -230,8 +230,9 @@ struct Pieces {
 
 impl Pieces {
     async fn add(&mut self, ingest: &Ingest, grant: &Grant, packed: &[Packed]) -> Result<(), Unpublished> {
-        let putting =
-            ingest.put(grant, Priority::Bulk, |files| packed.iter().map(|it| it.name(files)).collect::<Vec<_>>());
+        let putting = ingest
+            .store
+            .put_named(grant, Priority::Bulk, |files| packed.iter().map(|it| it.name(files)).collect::<Vec<_>>());
         let (segments, files) = putting.await?;
         self.segments.extend(segments);
         self.files.extend(files);

@@ -4,11 +4,11 @@ use super::Backfill;
 use crate::fetch::{BLOCKS_AT_ONCE, Settled, window_of};
 use crate::pack::Run;
 use crate::reports::{self, Named};
-use crate::{Class, Ingest, turns};
+use crate::{Class, Ingest};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use ledger::{Gap, GapReason, State, falls_to};
+use ledger::{Gap, GapReason, State};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -59,8 +59,8 @@ impl Backfill {
         let Some(lowest) = faulty(0).next().filter(|_| !view.is_frozen()) else { return Vec::new() };
         let (count, ring) = (view.workers().count(), Vec::from_iter(view.workers().chain(view.workers())));
         let is_mine = |span: &Span| {
-            let first = turns::scatter(span.start).checked_rem(count as u64).unwrap_or(0) as usize;
-            falls_to(self.ingest.name(), &ring[first..first + count], running, TURN)
+            let first = jobs::scatter(span.start).checked_rem(count as u64).unwrap_or(0) as usize;
+            jobs::falls_to(self.ingest.name(), &ring[first..first + count], running, TURN)
         };
         let retryable = self.retryable.lock();
         let spans = [lowest].into_iter().chain(faulty(std::mem::take(cursor).max(lowest.end)));
@@ -120,7 +120,7 @@ impl Ingest {
         }
         let inner = (first.end..last.start).step_by(CHECKPOINT_INTERVAL as usize);
         let stride = inner.clone().count().div_ceil(INNER_PROBES).max(1);
-        let inner = inner.skip(turns::scatter(round) as usize % stride).step_by(stride);
+        let inner = inner.skip(jobs::scatter(round) as usize % stride).step_by(stride);
         let probes = inner.chain((last != first).then_some(last.start)).map(|at| self.window_has_changed(gap, at));
         probes.collect::<FuturesUnordered<_>>().any(std::future::ready).await
     }

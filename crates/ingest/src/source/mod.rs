@@ -16,7 +16,6 @@ pub(crate) use reply::Reply;
 pub use resolver::Resolver;
 pub(crate) use round::Round;
 
-use crate::turns;
 use chain::{Block, Flaw, Frame, VerifiedBlock};
 use corvid::wire::Request;
 use corvid::{Chain, Checkpoint, Span};
@@ -169,7 +168,7 @@ pub(crate) struct Source {
 impl Source {
     pub fn new(endpoints: Vec<Arc<dyn Endpoint>>, ledger: Arc<dyn Ledger>) -> Self {
         let standings = Mutex::new(vec![Standing::default(); endpoints.len()]);
-        let rotation = AtomicUsize::new(turns::scatter(ledger.vitals().node().as_str()) as u32 as usize);
+        let rotation = AtomicUsize::new(jobs::scatter(ledger.vitals().node().as_str()) as u32 as usize);
         let problems = Problems::new(endpoints.iter().map(|it| it.name().to_owned()).collect(), ledger.clone());
         let (paces, suspects) = Default::default();
         Self { endpoints, ledger, standings, standings_changed: Notify::new(), rotation, paces, problems, suspects }

@@ -42,7 +42,7 @@ impl Owner {
         let packed = self.ingest.cpu.computed(Class::Tip, packing).await;
         for run in packed.chunk_by(|below, above| below.summary.span().end == above.summary.span().start) {
             let rewrite =
-                |files: &mut crate::pack::Files<'_>| Work::Rewrite(run.iter().map(|it| it.name(files)).collect());
+                |files: &mut store::NewFiles<'_>| Work::Rewrite(run.iter().map(|it| it.name(files)).collect());
             match self.ingest.publish(&self.grant, Priority::Tip, &[], rewrite).await {
                 // They have settled meanwhile, and are upkeep's to mend.
                 Err(Unpublished::Ledger(LedgerError::Refused(Refusal::Taken))) => {}

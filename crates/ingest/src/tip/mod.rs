@@ -12,7 +12,7 @@ mod trace;
 
 use crate::backfill::can_commit;
 use crate::pack::Unpublished;
-use crate::{Class, Ingest, PAUSE_AFTER_FAILURE, turns};
+use crate::{Class, Ingest, PAUSE_AFTER_FAILURE};
 use branch::Branch;
 use corvid::{Checkpoint, Height};
 use faults::{Awaited, GRACE};
@@ -60,7 +60,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         let view = ingest.view_where(is_free).await;
         let exit = gave_up.filter(|(at, _)| at.elapsed() < FALLBACK_TIME).map(|(_, exit)| exit);
         let is_fallback = ingest.source.is_tardy() || exit.is_some();
-        let wait = turns::wait(turns::place(&view, ingest.name(), view.log.frontier));
+        let wait = jobs::head_start(jobs::place(&view, ingest.name(), view.log.frontier));
         drop(view);
         // One that was behind lets even the other fallbacks go first, since it would not list a hole.
         let pauses = u32::from(is_fallback) + u32::from(exit == Some(Exit::Behind));

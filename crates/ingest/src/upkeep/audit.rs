@@ -1,10 +1,9 @@
 //! A second node's check of each segment: records, anti-joins, index and rollups are recomputed from the stored bytes.
 
 use super::Undone;
-use super::plan::{Chore, owner};
+use super::plan::{Job, owner};
 use crate::backfill::is_busy;
-use crate::pack::Unpublished;
-use crate::{Class, Ingest, turns};
+use crate::{Class, Ingest};
 use corvid::Span;
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryFutureExt, stream};
@@ -142,7 +141,7 @@ fn auditor<'a>(view: &'a State, segment: &Segment) -> Option<&'a NodeName> {
 /// Goes round this node's share of the segments, slowly, and not at all during backfill.
 pub(crate) async fn run(ingest: Arc<Ingest>) {
     // A node that restarts often still gets round to every segment.
-    let mut cursor = turns::scatter(ingest.ledger.vitals().incarnation());
+    let mut cursor = jobs::scatter(ingest.ledger.vitals().incarnation());
     let mut rest = LEAST_REST;
     loop {
         sleep(rest).await;
@@ -198,13 +197,13 @@ impl Ingest {
         let Err(error) = self.check(view, segment, listed, depth).await else {
             return AuditReport { segments: 1, events, findings: Vec::new() };
         };
-        let restore = || self.perform(Chore::Restore(span));
+        let restore = || self.perform(Job::Restore(span));
         let discard_runs = async || {
-            self.ledger.submit(Command::Locator(LocatorChange::Discard(span))).await.map_err(Unpublished::from)?;
+            self.ledger.submit(Command::Locator(LocatorChange::Discard(span))).await?;
             Ok(())
         };
         let discard = async || {
-            self.ledger.submit(Command::DiscardIndex { span, file }).await.map_err(Unpublished::from)?;
+            self.ledger.submit(Command::DiscardIndex { span, file }).await?;
             Ok(())
         };
         let rewriting = match error {
@@ -221,7 +220,7 @@ impl Ingest {
 
     /// The holdings index reads only the located pages for a new fund, so a wrong run may have made it wrong.
     async fn discard_sums(&self, span: Span) -> Result<(), Undone> {
-        self.ledger.submit(Command::DiscardIndex { span, file: None }).await.map_err(Unpublished::from)?;
+        self.ledger.submit(Command::DiscardIndex { span, file: None }).await?;
         Ok(())
     }
 

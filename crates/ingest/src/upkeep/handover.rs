@@ -1,53 +1,52 @@
-//! Which chores a node does: its own, and in its turn those of a worker that makes no progress with them.
+//! Which jobs a node does: its own, and in its turn those of a worker that makes no progress with them.
 
-use super::plan::Chore;
-use crate::turns;
+use super::plan::Job;
 use corvid::Height;
-use ledger::{NodeName, State, falls_to};
+use ledger::{NodeName, State};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// How long a worker may leave its first chore of a kind undone: one that answers may wait for, and any other.
+/// How long a worker may leave its first job of a kind undone: one that answers may wait for, and any other.
 const PATIENCE_SHORT: Duration = Duration::from_secs(5);
 const PATIENCE_LONG: Duration = Duration::from_secs(60);
 
-/// For each worker and kind of chore, where its first one begins, and since when.
-///
-/// The age of a chore would not do: a worker that is well takes hours to decode its share of history.
+/// For each worker and kind of job, the block at which its first one begins.
 #[derive(Default)]
-pub(super) struct Queues(BTreeMap<(NodeName, u8), (Height, Instant)>);
+pub(super) struct Queues(jobs::Stalls<(NodeName, u8), Height>);
 
 impl Queues {
     /// Those of `all` that fall to `node`, its own first among equals. `all` are sorted, and each has its owner.
-    pub fn share(&mut self, view: &State, node: &NodeName, all: &[(Chore, NodeName)], now: Instant) -> Vec<Chore> {
-        let (before, mut is_mine) = (std::mem::take(&mut self.0), BTreeMap::new());
-        let mut chores = Vec::new();
-        for (chore, owner) in all {
-            let (kind, patience) = kind_of(*chore);
+    pub fn share(&mut self, view: &State, node: &NodeName, all: &[(Job, NodeName)], now: Instant) -> Vec<Job> {
+        self.0.observe(all.iter().map(|(job, owner)| ((owner.clone(), kind_of(*job).0), job.span().start)), now);
+        let (mut is_mine, mut jobs) = (BTreeMap::new(), Vec::new());
+        for (job, owner) in all {
+            let (kind, patience) = kind_of(*job);
             let judge = || {
-                let (queue, start) = ((owner.clone(), kind), chore.span().start);
-                let since = before.get(&queue).filter(|(first, _)| *first == start).map_or(now, |(_, since)| *since);
-                self.0.insert(queue, (start, since));
-                let others = turns::line(view, start).into_iter().filter(|other| *other != owner);
-                falls_to(node, &Vec::from_iter([owner].into_iter().chain(others)), now - since, patience)
+                let others = jobs::worker_order(view, job.span().start).into_iter().filter(|other| *other != owner);
+                jobs::falls_to(
+                    node,
+                    &Vec::from_iter([owner].into_iter().chain(others)),
+                    self.0.of(&(owner.clone(), kind), now),
+                    patience,
+                )
             };
             if *is_mine.entry((owner, kind)).or_insert_with(judge) {
-                chores.push((kind, owner != node, *chore));
+                jobs.push((kind, owner != node, *job));
             }
         }
-        chores.sort_unstable();
-        chores.into_iter().map(|(.., chore)| chore).collect()
+        jobs.sort_unstable();
+        jobs.into_iter().map(|(.., job)| job).collect()
     }
 }
 
 /// In order of urgency, each with its patience.
-fn kind_of(chore: Chore) -> (u8, Duration) {
-    match chore {
-        Chore::Restore(_) => (0, PATIENCE_SHORT),
-        Chore::Compact(_) => (1, PATIENCE_LONG),
-        Chore::Decode(..) => (2, PATIENCE_SHORT),
-        Chore::Convert(_) => (3, PATIENCE_LONG),
+fn kind_of(job: Job) -> (u8, Duration) {
+    match job {
+        Job::Restore(_) => (0, PATIENCE_SHORT),
+        Job::Compact(_) => (1, PATIENCE_LONG),
+        Job::Decode(..) => (2, PATIENCE_SHORT),
+        Job::Convert(_) => (3, PATIENCE_LONG),
     }
 }
 
@@ -61,8 +60,8 @@ mod tests {
     fn decoding_is_handed_on_only_while_its_owner_gets_no_further() {
         let node = |name: &str| NodeInfo { name: name.into(), address: String::new(), zone: None, roles: Roles::ALL };
         let view = LocalLedger::new(node("a")).join(node("b")).view();
-        let chore = |nth: u64| Chore::Decode(DecoderVersion(1), Span::new(64 * nth, 64 * (nth + 1)));
-        let all = Vec::from_iter((0..100).map(|nth| (chore(nth), NodeName::from("a"))));
+        let job = |nth: u64| Job::Decode(DecoderVersion(1), Span::new(64 * nth, 64 * (nth + 1)));
+        let all = Vec::from_iter((0..100).map(|nth| (job(nth), NodeName::from("a"))));
         let (mut queues, began) = (Queues::default(), Instant::now());
         let mut share_of_b = |done: usize, seconds| {
             queues.share(&view, &"b".into(), &all[done..], began + Duration::from_secs(seconds)).len()

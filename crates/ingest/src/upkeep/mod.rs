@@ -1,6 +1,6 @@
 //! Keeping settled segments few, whole and decoded.
 //!
-//! A chore is prepared before its lease is taken, so one that cannot be done writes nothing to the ledger.
+//! A job is prepared before its lease is taken, so one that cannot be done writes nothing to the ledger.
 
 pub(crate) mod audit;
 mod handover;
@@ -8,36 +8,37 @@ mod plan;
 
 use crate::backfill::{can_commit, is_busy};
 use crate::fetch::{BLOCKS_AT_ONCE, Window, obtain, weight, window_of};
-use crate::pack::{Files, Packed, Run, Unpublished};
+use crate::pack::{Packed, Run, Unpublished};
 use crate::{Class, Ingest};
 use bytes::Bytes;
 use corvid::{Checkpoint, Span};
 use futures::{StreamExt, TryStreamExt, stream};
 use handover::Queues;
-use ledger::{DecoderVersion, FileId, Grant, LostSince, Segment, State, View, Work};
-use plan::{Chore, Progress, UpkeepPlanner, most_ranges};
+use jobs::Runner;
+use ledger::{DecoderVersion, FileId, LostSince, Segment, State, View, Work};
+use plan::{Job, Progress, UpkeepPlanner, most_ranges};
 use segment::{Decode, SealError, Sealed, Sealer};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use store::{Priority, StoreError};
+use store::{NewFiles, Priority, StoreError};
 use tokio::time::{Instant, timeout};
 
 /// The pause between plans for each [`SEGMENTS_PER_PAUSE`] segments that one looks at, which bounds their cost.
 const PAUSE: Duration = Duration::from_secs(1);
 const SEGMENTS_PER_PAUSE: usize = 4096;
 
-/// A plan is left after this many pauses' time, so that urgent chores do not wait for the end of a long one.
+/// A plan is left after this many pauses' time, so that urgent jobs do not wait for the end of a long one.
 const PAUSES_PER_PLAN: u32 = 5;
 
 /// How long backfill must have been over before its smallest segments are merged, so that the first answers go first.
 const QUIET: Duration = Duration::from_secs(30);
 
-/// The longest pause before a chore that keeps failing is tried again: one that answers wait for, and any other.
+/// The longest pause before a job that keeps failing is tried again: one that answers wait for, and any other.
 const RETRY_SOON: Duration = Duration::from_secs(4);
 const RETRY_LATE: Duration = Duration::from_secs(600);
 
-/// Why a chore was left undone.
+/// Why a job was left undone.
 #[derive(Debug, thiserror::Error)]
 enum Undone {
     #[error("its segments have changed")]
@@ -58,6 +59,8 @@ enum Undone {
     Mislocated(#[from] locator::AuditError),
     #[error(transparent)]
     Unpublished(#[from] Unpublished),
+    #[error(transparent)]
+    Ledger(#[from] ledger::LedgerError),
 }
 
 /// A segment that has been read to be packed again.
@@ -68,30 +71,46 @@ struct Stored {
     checkpoint: Option<Checkpoint>,
 }
 
-/// A chore's failures in a row.
-struct Failure {
-    count: u32,
-    retry: Instant,
+impl Undone {
     /// What the operator should know.
-    problem: Option<String>,
+    fn problem(&self, job: Job) -> Option<String> {
+        match self {
+            Undone::Unsound(error) => Some(error.to_string()),
+            Undone::Unserved => Some(format!("blocks {} cannot be restored: {self}", job.span())),
+            _ => None,
+        }
+    }
 }
 
-impl Failure {
-    fn new(chore: Chore, error: &Undone, count: u32) -> Self {
-        let (longest, problem) = match error {
-            Undone::TooLarge => (RETRY_LATE, None),
-            Undone::Unsound(error) => (RETRY_LATE, Some(error.to_string())),
-            Undone::Unserved => (RETRY_SOON, Some(format!("blocks {} cannot be restored: {error}", chore.span()))),
-            _ => (RETRY_SOON, None),
-        };
-        let pause = (PAUSE / 8).saturating_mul(2u32.saturating_pow(count)).min(longest);
-        Self { count, retry: Instant::now() + pause, problem }
+struct Upkeep(Arc<Ingest>);
+
+impl jobs::Worker for Upkeep {
+    type Job = Job;
+    type Error = Undone;
+
+    fn has_room(&self, _: &Job, running: &[Job]) -> bool {
+        running.len() < 2 * self.0.workers
+    }
+
+    async fn perform(&self, job: Job) -> Result<(), Undone> {
+        self.0.perform(job).await
+    }
+
+    fn back_off(&self, job: &Job, error: &Undone, count: u32) -> Duration {
+        tracing::info!(?job, %error, "a maintenance job was left undone");
+        let longest = if matches!(error, Undone::TooLarge | Undone::Unsound(_)) { RETRY_LATE } else { RETRY_SOON };
+        (PAUSE / 8).saturating_mul(2u32.saturating_pow(count)).min(longest)
     }
 }
 
 pub(crate) async fn run(ingest: Arc<Ingest>) {
+    let upkeep = Upkeep(ingest);
+    let runner = Runner::new(&upkeep);
+    runner.run(keep_planning(&upkeep.0, &runner)).await
+}
+
+async fn keep_planning(ingest: &Arc<Ingest>, runner: &Runner<'_, Upkeep>) {
     let (mut stranded, mut progress, mut queues) = (LostSince::default(), Progress::default(), Queues::default());
-    let mut failed = BTreeMap::<Chore, Failure>::new();
     let mut last_busy = Instant::now();
     loop {
         let view = ingest.view_where(|view| can_commit(view) && !view.is_frozen()).await;
@@ -105,14 +124,11 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         let planning = move || {
             let (view, is_quiet) = (&*planned_view, now - last_busy > QUIET);
             let lost = stranded.given_up(view, now, ledger::STRANDED);
-            let all = UpkeepPlanner { view, sizes: &this.sizes, lost: &lost, is_quiet }.owned_chores(&mut progress);
-            // A failure is remembered between this node's turns.
-            failed.retain(|chore, _| all.binary_search_by_key(chore, |(chore, _)| *chore).is_ok());
-            (queues.share(view, this.name(), &all, now), stranded, progress, queues, failed)
+            let all = UpkeepPlanner { view, sizes: &this.sizes, lost: &lost, is_quiet }.owned_jobs(&mut progress);
+            (queues.share(view, this.name(), &all, now), all, stranded, progress, queues)
         };
-        let mut chores;
-        (chores, stranded, progress, queues, failed) = ingest.cpu.computed(Class::Upkeep, planning).await;
-        chores.retain(|chore| failed.get(chore).is_none_or(|failure| failure.retry <= Instant::now()));
+        let (share, all);
+        (share, all, stranded, progress, queues) = ingest.cpu.computed(Class::Upkeep, planning).await;
         let pause = PAUSE * (1 + progress.examined / SEGMENTS_PER_PAUSE) as u32;
         // Backfill moves the frontier with most commits, and a plan then looks at all that is above W.
         let frontier = |view: &State| (!is_backfilling).then_some(view.log.frontier);
@@ -120,21 +136,9 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         let (seen, planned) = (news(&view), Instant::now());
         drop(view);
 
-        let in_time =
-            stream::iter(chores).take_while(|_| std::future::ready(planned.elapsed() < PAUSES_PER_PLAN * pause));
-        let doing = in_time.map(|chore| {
-            let ingest = ingest.clone();
-            async move { (chore, ingest.perform(chore).await) }
-        });
-        let mut doing = doing.buffer_unordered(2 * ingest.workers);
-        while let Some((chore, result)) = doing.next().await {
-            if let Err(error) = result {
-                tracing::info!(?chore, %error, "a chore was left undone");
-                let count = failed.get(&chore).map_or(0, |failure| failure.count);
-                failed.insert(chore, Failure::new(chore, &error, count + 1));
-            }
-        }
-        ingest.ledger.vitals().set_problem("upkeep", failed.values().find_map(|failure| failure.problem.clone()));
+        runner.offer_share(share, |job| all.binary_search_by_key(job, |(job, _)| *job).is_ok());
+        runner.drain(PAUSES_PER_PLAN * pause).await;
+        ingest.ledger.vitals().set_problem("upkeep", runner.find_failure(|&job, error| error.problem(job)));
         timeout(pause.saturating_sub(planned.elapsed()), ingest.view_where(|view| news(view) != seen)).await.ok();
     }
 }
@@ -158,43 +162,43 @@ fn seal_stored(parts: &[Stored], most_bytes: usize, decoders: &[Arc<dyn Decode>]
 }
 
 impl Ingest {
-    async fn perform(self: &Arc<Self>, mut chore: Chore) -> Result<(), Undone> {
-        let (view, span) = (self.ledger.view(), chore.span());
+    async fn perform(self: &Arc<Self>, mut job: Job) -> Result<(), Undone> {
+        let (view, span) = (self.ledger.view(), job.span());
         if !view.log.is_settled_run(span) {
             return Err(Undone::Overtaken);
         }
-        if let Chore::Decode(version, _) = chore {
+        if let Job::Decode(version, _) = job {
             match self.decode(view.clone(), version, span).await {
-                Err(Undone::Unsound(SealError::Damaged(_))) => chore = Chore::Restore(span),
+                Err(Undone::Unsound(SealError::Damaged(_))) => job = Job::Restore(span),
                 result => return result,
             }
         }
         let versions: BTreeSet<_> = view.log.segments_in(span).flat_map(|it| it.decodings.keys().copied()).collect();
         let versions: Arc<[DecoderVersion]> = versions.into_iter().collect();
-        let packed = match (self.repack(&view, span, &versions).await, chore) {
-            (Err(Undone::Unsound(SealError::Damaged(_))), _) | (Err(_), Chore::Restore(_)) => {
+        let packed = match (self.repack(&view, span, &versions).await, job) {
+            (Err(Undone::Unsound(SealError::Damaged(_))), _) | (Err(_), Job::Restore(_)) => {
                 self.refetch(span, &versions).await?
             }
             (result, _) => result?,
         };
-        if matches!(chore, Chore::Compact(_)) && packed.len() >= view.log.segments_in(span).count() {
+        if matches!(job, Job::Compact(_)) && packed.len() >= view.log.segments_in(span).count() {
             return Err(Undone::TooLarge);
         }
-        self.replace(view, chore, |files| Work::Rewrite(packed.iter().map(|it| it.name(files)).collect())).await
+        self.replace(view, job, |files| Work::Rewrite(packed.iter().map(|it| it.name(files)).collect())).await
     }
 
-    /// Commits `work`, if the chore's segments still have the events files that they have in `before`.
-    async fn replace(&self, before: View, chore: Chore, work: impl Fn(&mut Files<'_>) -> Work) -> Result<(), Undone> {
-        let files = |view: &State| view.log.segments_in(chore.span()).map(|it| it.events).collect::<Vec<_>>();
+    /// Commits `work`, if the job's segments still have the events files that they have in `before`.
+    async fn replace(&self, before: View, job: Job, work: impl Fn(&mut NewFiles<'_>) -> Work) -> Result<(), Undone> {
+        let files = |view: &State| view.log.segments_in(job.span()).map(|it| it.events).collect::<Vec<_>>();
         let expected = files(&before);
         drop(before);
-        let grant = Grant::acquire(&self.ledger, Some(chore.task())).await.map_err(Unpublished::from)?;
-        let result = match files(&self.ledger.view()) == expected {
-            true => self.publish(&grant, Priority::Bulk, &[], work).await.map_err(Undone::from),
-            false => Err(Undone::Overtaken),
-        };
-        grant.release().await;
-        result
+        let replacing = jobs::leased(&self.ledger, job.task(), async |grant| {
+            if files(&self.ledger.view()) != expected {
+                return Err(Undone::Overtaken);
+            }
+            Ok(self.publish(grant, Priority::Bulk, &[], work).await?)
+        });
+        replacing.await
     }
 
     async fn read(&self, view: &State, file: FileId) -> Result<Bytes, StoreError> {
@@ -280,7 +284,7 @@ impl Ingest {
                 self.cpu.computed(Class::Upkeep, move || segment::redecode(&segment.summary, &events, &*decoder));
             decoded.push((start, decoding.await?));
         }
-        self.replace(view, Chore::Decode(version, span), |files| {
+        self.replace(view, Job::Decode(version, span), |files| {
             Work::Decode(decoded.iter().map(|(start, it)| (*start, it.decoding(files.add(&it.file)))).collect())
         })
         .await

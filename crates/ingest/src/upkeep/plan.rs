@@ -1,7 +1,7 @@
 //! What the settled segments need, worked out from one view.
 
+use crate::Sizes;
 use crate::fetch::window_of;
-use crate::{Sizes, turns};
 use corvid::{Height, Span, ends_on_checkpoint};
 use imbl::{OrdMap, ordmap::DiffItem};
 use ledger::{DecoderVersion, FileId, Node, NodeName, Segment, State, Task};
@@ -20,7 +20,7 @@ const DECODED_AT_ONCE: usize = 64;
 
 /// In order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Chore {
+pub(super) enum Job {
     /// Store a segment anew, from the source if its own files will not do.
     Restore(Span),
     Compact(Span),
@@ -29,16 +29,16 @@ pub(super) enum Chore {
     Convert(Span),
 }
 
-impl Chore {
+impl Job {
     pub fn span(self) -> Span {
-        let (Chore::Restore(span) | Chore::Compact(span) | Chore::Decode(_, span) | Chore::Convert(span)) = self;
+        let (Job::Restore(span) | Job::Compact(span) | Job::Decode(_, span) | Job::Convert(span)) = self;
         span
     }
 
     pub fn task(self) -> Task {
         match self {
-            Chore::Restore(span) | Chore::Compact(span) | Chore::Convert(span) => Task::Rewrite(span),
-            Chore::Decode(version, span) => Task::Decode(version, span),
+            Job::Restore(span) | Job::Compact(span) | Job::Convert(span) => Task::Rewrite(span),
+            Job::Decode(version, span) => Task::Decode(version, span),
         }
     }
 }
@@ -49,7 +49,7 @@ pub(super) struct Progress {
     segments: OrdMap<Height, Arc<Segment>>,
     /// What else the plan went by: the lost files, the active and newest decoders, and whether it was quiet.
     terms: (BTreeSet<FileId>, [DecoderVersion; 2], bool),
-    /// No chore of any node began below this, and neither W nor the frontier was below it.
+    /// No job of any node began below this, and neither W nor the frontier was below it.
     idle_end: Height,
     /// How many segments the plan looked at.
     pub examined: usize,
@@ -65,49 +65,49 @@ pub(super) struct UpkeepPlanner<'a> {
 }
 
 impl UpkeepPlanner<'_> {
-    /// Every chore with its owner, in order of urgency. No two overlap.
-    pub fn owned_chores(&self, progress: &mut Progress) -> Vec<(Chore, NodeName)> {
-        let with_owner = |(chore, first)| Some((chore, owner(self.view, first, None)?.clone()));
-        let mut chores = Vec::from_iter(self.chores(progress).into_iter().filter_map(with_owner));
-        chores.sort_unstable();
-        chores
+    /// Every job with its owner, in order of urgency. No two overlap.
+    pub fn owned_jobs(&self, progress: &mut Progress) -> Vec<(Job, NodeName)> {
+        let with_owner = |(job, first)| Some((job, owner(self.view, first, None)?.clone()));
+        let mut jobs = Vec::from_iter(self.jobs(progress).into_iter().filter_map(with_owner));
+        jobs.sort_unstable();
+        jobs
     }
 
-    /// Every node's chores, each with its first segment.
-    fn chores(&self, progress: &mut Progress) -> Vec<(Chore, &Segment)> {
+    /// Every node's jobs, each with its first segment.
+    fn jobs(&self, progress: &mut Progress) -> Vec<(Job, &Segment)> {
         let (log, decoders) = (&self.view.log, &self.view.decoders);
         let terms = (self.lost.clone(), [decoders.active, decoders.newest()], self.is_quiet);
         let from = if terms == progress.terms { self.first_in_doubt(progress) } else { 0 };
         let settled: Vec<&Segment> = log.segments.range(from..log.frontier).map(|(_, segment)| &**segment).collect();
         let (segments, idle_end) = (log.segments.clone(), log.watermark_end());
         *progress = Progress { segments, terms, idle_end, examined: settled.len() };
-        let (mut rest, mut chores) = (&settled[..], Vec::new());
+        let (mut rest, mut jobs) = (&settled[..], Vec::new());
         while let Some(first) = rest.first() {
             let span = |count: usize| Span::new(first.span().start, rest[count - 1].span().end);
-            let (count, chore) = if self.needs_source(first) {
-                (1, Some(Chore::Restore(first.span())))
+            let (count, job) = if self.needs_source(first) {
+                (1, Some(Job::Restore(first.span())))
             } else if let Some(version) = self.lacking(first) {
                 let count = self.run(rest, DECODED_AT_ONCE, 1).len();
-                (count, Some(Chore::Decode(version, span(count))))
+                (count, Some(Job::Decode(version, span(count))))
             } else if let Some(count) = self.mergeable(rest) {
-                (count, Some(Chore::Compact(span(count))))
+                (count, Some(Job::Compact(span(count))))
             } else {
-                (1, log.is_in_released_format(first).then(|| Chore::Convert(first.span())))
+                (1, log.is_in_released_format(first).then(|| Job::Convert(first.span())))
             };
-            chore.inspect(|_| progress.idle_end = progress.idle_end.min(first.span().start));
-            chores.extend(chore.map(|chore| (chore, *first)));
+            job.inspect(|_| progress.idle_end = progress.idle_end.min(first.span().start));
+            jobs.extend(job.map(|job| (job, *first)));
             rest = &rest[count..];
         }
-        chores
+        jobs
     }
 
-    /// The first block at which a chore may begin, given that none began below the last plan's `idle_end`.
+    /// The first block at which a job may begin, given that none began below the last plan's `idle_end`.
     fn first_in_doubt(&self, progress: &Progress) -> Height {
         let segments = &self.view.log.segments;
         let changed = progress.segments.diff(segments).next().map_or(Height::MAX, |item| match item {
             DiffItem::Add(&start, _) | DiffItem::Remove(&start, _) | DiffItem::Update { new: (&start, _), .. } => start,
         });
-        // Whether a chore begins at a segment depends on no more than a window's worth of those after it.
+        // Whether a job begins at a segment depends on no more than a window's worth of those after it.
         let before = segments.range(..changed.min(progress.idle_end)).nth_back(DECODED_AT_ONCE);
         before.map_or(0, |(&start, _)| start)
     }
@@ -170,7 +170,7 @@ pub(super) fn most_ranges(view: &State, start: Height) -> u64 {
 /// The worker that looks after a segment: one that has a copy if there is one, and `but` only if it is alone.
 pub(super) fn owner<'a>(view: &'a State, segment: &Segment, but: Option<&'a NodeName>) -> Option<&'a NodeName> {
     let holder = view.workers_with(view.files.get(segment.events)?.id).find(|&node| Some(node) != but);
-    let anyone = || turns::line(view, segment.span().start).into_iter().find(|&node| Some(node) != but);
+    let anyone = || jobs::worker_order(view, segment.span().start).into_iter().find(|&node| Some(node) != but);
     holder.or_else(anyone).or(but.filter(|node| view.nodes.get(node).is_some_and(Node::works)))
 }
 

@@ -61,7 +61,7 @@ pub(crate) async fn migrate(links: Arc<Links>, store: Arc<dyn Store>) {
                 progressed = Instant::now();
             }
             let line = Vec::from_iter(running(&view).map(|node| &node.info.name));
-            let is_ours = remaining > 0 && ledger::falls_to(links.name(), &line, progressed.elapsed(), PATIENCE);
+            let is_ours = remaining > 0 && jobs::falls_to(links.name(), &line, progressed.elapsed(), PATIENCE);
             drop(view);
             if is_ours { pieces::move_some(&links, &*store).await } else { Ok(false) }
         };

@@ -1,7 +1,8 @@
 //! Moving files in quiet times: those whose holders are no copy set into one, and others from fuller sets to emptier.
 
 use super::plan::{QUIET, RepairPlanner, Round, Step};
-use crate::placement::{CopySet, holders, includes, lot, names, zone_mates};
+use crate::placement::{CopySet, holders, includes, names, zone_mates};
+use jobs::rendezvous_hash;
 use ledger::{COPIES, File, FileId, Node, NodeName, State};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -49,7 +50,8 @@ impl RepairPlanner {
         let mut round = Round::of(ROUND_BYTES);
         let due = self.strays.iter().filter(|(_, since)| now - **since >= QUIET).map(|(id, _)| *id);
         let steps = self.movable(state, due).filter_map(|file| {
-            let rank = |set: &&CopySet| (newcomers(file, set).count(), names(set).fold(file.id.epoch.0, lot));
+            let rank =
+                |set: &&CopySet| (newcomers(file, set).count(), names(set).fold(file.id.epoch.0, rendezvous_hash));
             Some(move_to(file, sets.iter().filter(|set| self.may_move(file, set)).min_by_key(rank)?))
         });
         steps.take_while(|step| round.takes(step)).collect()
@@ -82,7 +84,7 @@ impl RepairPlanner {
 
     fn pay(&self, state: &State, sets: &[CopySet], mut excess: Amounts, mut debts: Amounts) -> Vec<Step> {
         // In a large cluster each node owes less than a lease's files, and moves them with that probability.
-        let rounding = share_of(lot(self.draws, &self.node));
+        let rounding = share_of(rendezvous_hash(self.draws, &self.node));
         let files: Vec<&File> = self.movable(state, self.own_files.iter().copied()).collect();
         let (mut steps, mut round) = (Vec::new(), Round::of(ROUND_BYTES));
         let bounds: Amounts = excess.iter().map(|(&store, &it)| (store, self.tolerance(store, it))).collect();
@@ -110,8 +112,9 @@ impl RepairPlanner {
             let takers = sets.iter().filter(|set| !includes(set, &self.node) && due(set) > 0.0);
             let takers = takers.filter(|set| gain(set) > 0.0 || rescues(set));
             // A draw by what each is owed, so that the heavy stores do not all choose the lightest.
-            let seed = lot(self.draws ^ file.id.epoch.0.rotate_left(32), &self.node);
-            let draw = |set: &&CopySet| (-share_of(names(set).fold(seed, lot)).ln() / due(set)).abs().to_bits();
+            let seed = rendezvous_hash(self.draws ^ file.id.epoch.0.rotate_left(32), &self.node);
+            let draw =
+                |set: &&CopySet| (-share_of(names(set).fold(seed, rendezvous_hash)).ln() / due(set)).abs().to_bits();
             let Some(set) = takers.filter(|set| self.may_move(file, set)).min_by_key(draw) else { continue };
             if bytes * newcomers(file, set).count() as f64 * rounding >= owed {
                 continue;
@@ -143,9 +146,9 @@ impl RepairPlanner {
     }
 }
 
-/// A lot as a number from 0 to 1.
-pub(super) fn share_of(lot: u64) -> f64 {
-    lot as f64 / u64::MAX as f64
+/// A hash as a number from 0 to 1.
+pub(super) fn share_of(hash: u64) -> f64 {
+    hash as f64 / u64::MAX as f64
 }
 
 fn newcomers<'a>(file: &File, set: &[&'a Node]) -> impl Iterator<Item = &'a NodeName> {

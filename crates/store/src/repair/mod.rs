@@ -60,7 +60,8 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
         let rest = if steps.is_empty() {
             IDLE_REST
         } else {
-            match round(node, disk, &mut planner, &steps).await {
+            let work = async |grant: &Grant| round(node, disk, grant, &mut planner, &steps).await;
+            match jobs::leased(&node.ledger, Task::Copy, work).await {
                 Ok(done) if done >= steps.len() => continue,
                 Ok(_) => FAILED_REST,
                 Err(error) => {
@@ -78,12 +79,12 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
 async fn round(
     node: &Local,
     disk: &Arc<Disk>,
+    grant: &Grant,
     planner: &mut RepairPlanner,
     steps: &[Step],
 ) -> Result<usize, LedgerError> {
     let nodes = node.ledger.view().nodes.clone();
-    let grant = Grant::acquire(&node.ledger, Some(Task::Copy)).await?;
-    let (added, failed) = add_copies(node, disk, &nodes, &grant, steps).await;
+    let (added, failed) = add_copies(node, disk, &nodes, grant, steps).await;
     failed.into_iter().for_each(|store| planner.shun(store, Instant::now()));
     let is_added = |step: &&Step| step.add.iter().all(|store| added.contains_key(&(step.file.id, store.clone())));
     let ready: Vec<&Step> = steps.iter().filter(is_added).collect();
@@ -92,13 +93,7 @@ async fn round(
     let done = ready.iter().filter(is_done).count();
     tracing::info!(added = added.len(), dropped = dropped.len(), "moving copies");
     let added = added.into_iter().map(|((file, _), receipt)| (file, receipt)).collect();
-    match grant.commit(Vec::new(), Work::Copy { added, dropped }).await {
-        Ok(()) => Ok(done),
-        Err(error) => {
-            grant.release().await;
-            Err(error)
-        }
-    }
+    grant.commit(Vec::new(), Work::Copy { added, dropped }).await.map(|()| done)
 }
 
 /// Returns the receipts, and the stores that failed.

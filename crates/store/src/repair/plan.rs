@@ -1,15 +1,16 @@
 //! Deciding which copies to add and drop. It is pure: the time comes in as an argument.
 //!
-//! No node coordinates. Among a file's holders that are up, the one with the lowest lot looks after it, and all agree
-//! on the lots. If it gets no further, as when its link to the target is cut, the others take turns beside it. Where two
+//! No node coordinates. Among a file's holders that are up, the one with the lowest rendezvous hash looks after it.
+//! If it gets no further, as when its link to the target is cut, the others take turns beside it. Where two
 //! nodes act on one file, the worst outcome is a surplus copy, which is dropped later.
 
 use super::balance::share_of;
 use super::handover::{Awaited, PATIENCE};
 use super::space::Space;
 use crate::changes::Seen;
-use crate::placement::{copy_sets, holders, lot, names, zone_mates};
-use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task, falls_to};
+use crate::placement::{copy_sets, holders, names, zone_mates};
+use jobs::rendezvous_hash;
+use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -156,7 +157,8 @@ impl RepairPlanner {
         let mut round = Round::of(ROUND_BYTES);
         let overdue = self.awaited.overdue(now).filter(|(id, _)| !self.unsettled.contains(id));
         let steps = overdue.filter_map(|(id, standstill)| {
-            let file = state.files.get(id).filter(|file| falls_to(&self.node, &self.line(file), standstill, PATIENCE));
+            let file =
+                state.files.get(id).filter(|file| jobs::falls_to(&self.node, &self.line(file), standstill, PATIENCE));
             self.mend(file?).ok()
         });
         steps.take_while(|step| round.takes(step)).collect()
@@ -259,10 +261,10 @@ impl RepairPlanner {
         self.line(file).first() == Some(&&self.node)
     }
 
-    /// The holders that are up, in the order of their turns. The files of one lease draw the same lots, and so stay together.
+    /// The holders that are up, in the order of their turns. The files of one lease have the same order, and so stay together.
     fn line(&self, file: &File) -> Vec<&NodeName> {
         let mut line = holders(&self.nodes, file);
-        line.sort_by_key(|node| (!node.health.writable, lot(file.id.epoch.0, &node.info.name)));
+        line.sort_by_key(|node| (!node.health.writable, rendezvous_hash(file.id.epoch.0, &node.info.name)));
         line.into_iter().map(|node| &node.info.name).collect()
     }
 
@@ -283,7 +285,7 @@ impl RepairPlanner {
             let capacity = store.capacity_bytes.or_else(|| self.nodes.get(&self.node)?.capacity_bytes);
             let weight = capacity.map_or(0.0, |all| (self.space.free(name, all) as f64).min(all as f64 * ROOMY));
             let seed = if completes { file.id.epoch.0 } else { company };
-            let draw = -share_of(lot(seed, name)).ln() / (weight + 1.0);
+            let draw = -share_of(rendezvous_hash(seed, name)).ln() / (weight + 1.0);
             (self.is_shunned(store), zone_mates(store, beside.iter().copied()), !completes, draw.abs().to_bits())
         };
         roomy.into_iter().min_by_key(|store| rank(store)).ok_or(Idle::Settled)
@@ -291,7 +293,7 @@ impl RepairPlanner {
 
     /// This node's seed for the files that have these holders. They move together, so that sets of holders stay few.
     fn company(&self, file: &File) -> u64 {
-        lot(file.copies.iter().fold(0, |seed, copy| seed ^ lot(0, &copy.node)), &self.node)
+        rendezvous_hash(file.copies.iter().fold(0, |seed, copy| seed ^ rendezvous_hash(0, &copy.node)), &self.node)
     }
 
     pub fn has_room(&self, store: &Node, file: &File) -> bool {

@@ -57,9 +57,9 @@ impl Catalogue {
     fn merge(&mut self) {
         let planner =
             UpkeepPlanner { view: &self.state, sizes: &Sizes::default(), lost: &BTreeSet::new(), is_quiet: true };
-        let chores: Vec<Chore> = planner.chores(&mut self.progress).into_iter().map(|(chore, _)| chore).collect();
-        assert!(planner.chores(&mut Progress::default()).iter().map(|(chore, _)| chore).eq(&chores));
-        for span in chores.into_iter().map(Chore::span) {
+        let jobs: Vec<Job> = planner.jobs(&mut self.progress).into_iter().map(|(job, _)| job).collect();
+        assert!(planner.jobs(&mut Progress::default()).iter().map(|(job, _)| job).eq(&jobs));
+        for span in jobs.into_iter().map(Job::span) {
             let parts: Vec<_> = self.state.log.segments_in(span).cloned().collect();
             parts.iter().for_each(|part| drop(self.state.log.segments.remove(&part.span().start)));
             let events = parts.iter().map(|part| part.summary.stored_events).sum();

@@ -1,0 +1,96 @@
+//! Storing a job's files and committing them, with the retries that every writer needs.
+
+use crate::{Priority, Store, StoreError};
+use bytes::Bytes;
+use ledger::{File, Grant, LedgerError, Work};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Attempts at storing and at committing before finished work is thrown away. They outlast a node's time-out.
+const ATTEMPTS: u32 = 6;
+/// The pause after the first failed attempt. It doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+
+/// The files of one write.
+pub struct NewFiles<'a> {
+    grant: &'a Grant,
+    named: Vec<(ledger::CopyName, Bytes)>,
+}
+
+impl NewFiles<'_> {
+    pub fn add(&mut self, bytes: &Bytes) -> ledger::FileId {
+        let name = self.grant.next_name();
+        self.named.push((name, bytes.clone()));
+        name
+    }
+}
+
+/// Why work was not committed. Its lease is to be given up, and the work is then anyone's.
+#[derive(Debug, thiserror::Error)]
+pub enum Unpublished {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+}
+
+impl dyn Store {
+    /// Stores the files that `name` adds, under new names at each attempt.
+    pub async fn put_named<T>(
+        &self,
+        grant: &Grant,
+        priority: Priority,
+        name: impl Fn(&mut NewFiles<'_>) -> T,
+    ) -> Result<(T, Vec<File>), StoreError> {
+        let mut attempt = 0;
+        loop {
+            let mut files = NewFiles { grant, named: Vec::new() };
+            let named = name(&mut files);
+            if files.named.is_empty() {
+                return Ok((named, Vec::new()));
+            }
+            match self.put(files.named, priority).await {
+                Ok(files) => return Ok((named, files)),
+                Err(error) if !pause(&mut attempt).await => return Err(error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Stores the files that `work` adds, and commits it with those and `stored_before`. Returns them all, in that order.
+    ///
+    /// It never looks whether the lease still stands: only the ledger's answer to the commit can tell.
+    pub async fn publish(
+        &self,
+        grant: &Grant,
+        priority: Priority,
+        stored_before: &[File],
+        work: impl Fn(&mut NewFiles<'_>) -> Work,
+    ) -> Result<Vec<File>, Unpublished> {
+        let mut attempt = 0;
+        loop {
+            let (work, mut files) = self.put_named(grant, priority, &work).await?;
+            tracing::debug!(lease = grant.lease().epoch.0, "stored");
+            files.extend_from_slice(stored_before);
+            let mut result = grant.commit(files.clone(), work.clone()).await;
+            // Of two equal commits at most one lists its files, so one whose fate is unknown can be sent again.
+            while matches!(result, Err(LedgerError::Unavailable(_))) && pause(&mut attempt).await {
+                result = grant.commit(files.clone(), work.clone()).await;
+            }
+            tracing::debug!(lease = grant.lease().epoch.0, ?result, "committed");
+            let needs_new_copies = matches!(&result, Err(LedgerError::Refused(refusal)) if refusal.needs_new_copies());
+            if !needs_new_copies || !pause(&mut attempt).await {
+                return Ok(result.map(|()| files)?);
+            }
+        }
+    }
+}
+
+/// Waits before the next attempt, unless there is to be none.
+async fn pause(attempt: &mut u32) -> bool {
+    *attempt += 1;
+    if *attempt < ATTEMPTS {
+        sleep(FIRST_PAUSE * (1 << (*attempt - 1))).await;
+    }
+    *attempt < ATTEMPTS
+}
