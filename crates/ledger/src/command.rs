@@ -115,6 +115,8 @@ pub enum Command {
     Record(crate::RecordStep),
     /// An admin's change that alters nothing. It is checked and recorded like any other.
     Noop,
+    /// Gives the next IDs to those of these contracts that have none, as far as the dictionary has room.
+    AddContracts(Vec<Address>),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

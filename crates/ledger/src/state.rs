@@ -72,6 +72,7 @@ pub struct State {
     pub(crate) rules: Rules,
     // The fields from here on are not in a snapshot of 0.4.0: see `stored::migrations`.
     pub record: Recording,
+    pub contracts: crate::Contracts,
 }
 
 impl Serialize for State {
@@ -221,6 +222,7 @@ impl State {
             Command::Settle { checkpoints, cuts } => self.settle(&checkpoints, &cuts)?,
             Command::Split(borders) => borders.into_iter().for_each(|border| self.log.split_pending(border)),
             Command::Acquire { node, task } => return self.acquire(node, task).map(Outcome::Granted),
+            Command::AddContracts(addresses) => self.add_contracts(addresses),
             Command::Revoke(epoch) => self.revoke(epoch),
             Command::Commit { epoch, files, work } => {
                 let is_range = matches!(work, Work::Range { .. });
