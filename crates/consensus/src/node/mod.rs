@@ -14,7 +14,7 @@ use crate::replica::Replica;
 use crate::rule::Activity;
 use crate::storage::log::Log;
 use crate::storage::machine::{Machine, SnapshotFile};
-use crate::types::{AppliedState, MemberId, MemberInfo, Membership, Types};
+use crate::types::{AppliedState, Ballot, MemberId, MemberInfo, Membership, Types};
 use ledger::{FailureDetector, Generation, Incarnation, Mark, NodeInfo, NodeName, Vitals};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,8 +73,19 @@ pub struct LocalMember {
     pub raft: OnceLock<Raft>,
     pub leader_state: Mutex<Option<LeaderState>>,
     pub looks: Mutex<Looks>,
+    pub doubts: Mutex<Doubts>,
     /// When it last heard from a leader, or else was opened or began to run, and whether it was the first.
     contact: Mutex<(Instant, bool)>,
+}
+
+/// What a following voter holds against its leaders.
+#[derive(Default)]
+pub struct Doubts {
+    pub suspected: Option<Ballot>,
+    /// The last that it found slow, and when.
+    pub last_slow: Option<(Ballot, Instant)>,
+    /// The leader may be busy with a large entry until then.
+    pub excused_until: Option<Instant>,
 }
 
 /// What a leader has heard since it took over from another.
@@ -101,6 +112,7 @@ impl LocalMember {
             raft: OnceLock::new(),
             leader_state: Mutex::default(),
             looks: Mutex::default(),
+            doubts: Mutex::default(),
             contact: Mutex::new((Instant::now(), false)),
         }
     }

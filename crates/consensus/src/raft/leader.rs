@@ -111,7 +111,9 @@ impl LocalNode {
                 member.note_contact();
             }
             let ballot = lead.as_ref().map(|lead| lead.ballot);
+            let watching = async { Some(self.watch_leader(member, raft, ballot.filter(|_| !is_mine)?).await) };
             tokio::select! {
+                Some(never) = watching => match never {},
                 changed = until_changed(raft, &lead, member.generation) => if let Err(fatal) = changed { return fatal },
                 () = self.lead(member, raft, ballot), if is_mine => {}
                 never = self.keep_recording(member, raft), if is_mine => match never {},

@@ -3,4 +3,6 @@
 pub mod leader;
 pub mod membership;
 mod recorder;
+mod succession;
+mod suspicion;
 pub mod transport;

@@ -3,7 +3,7 @@
 use crate::messages::{BASE_TIMEOUT, timeout_for};
 use crate::node::{LocalMember, LocalNode, Raft};
 use crate::storage::machine::{Contents, Snapshot, check_snapshot};
-use crate::types::{LogId, MemberId, MemberInfo, Types, Vote};
+use crate::types::{Ballot, LogId, MemberId, MemberInfo, Types, Vote};
 use bytes::Bytes;
 use ledger::Generation;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -20,21 +20,24 @@ use tokio::task::spawn_blocking;
 /// The wait for a vote, which comes only after a sync. Nothing else waits on it.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Sending entries of this size may keep a leader from answering promptly.
+const LARGE_BYTES: usize = 256 << 10;
+
 /// A follower whose sync has taken longer than this is falling behind.
 const MAX_STALL: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
-struct Envelope<M> {
-    to: MemberId,
-    generation: Generation,
-    message: M,
+pub struct Envelope<M> {
+    pub to: MemberId,
+    pub generation: Generation,
+    pub message: M,
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 #[error("that member is not running there")]
 pub struct Absent;
 
-trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
     const NAME: &'static str;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
@@ -52,7 +55,7 @@ impl<M: Message> net::Call for Envelope<M> {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Rejection(#[serde(with = "AppendErrorFields")] AppendError<Types>);
+pub struct Rejection(#[serde(with = "AppendErrorFields")] AppendError<Types>);
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "AppendError<Types>")]
@@ -70,6 +73,9 @@ impl Message for AppendEntriesRequest<Types> {
     type Reply = Result<Option<LogId>, Rejection>;
 
     async fn deliver(self, to: &LocalMember, raft: &Raft, _: net::Upload) -> Result<Self::Reply, Absent> {
+        if let bytes @ LARGE_BYTES.. = self.entries.iter().map(crate::storage::log::size).sum() {
+            to.doubts.lock().excused_until = Some(tokio::time::Instant::now() + timeout_for(bytes));
+        }
         let result = raft.append_entries(self).await.or(Err(Absent))?;
         // Heartbeats go on while a disk hangs, but entries do not.
         if to.log.disk().stall() < MAX_STALL {
@@ -117,6 +123,26 @@ impl Message for Probe {
     }
 }
 
+/// Asks which leader a voter suspects, and where its log ends.
+#[derive(Serialize, Deserialize)]
+pub struct AskOpinion;
+
+#[derive(Serialize, Deserialize)]
+pub struct Opinion {
+    pub suspects: Option<Ballot>,
+    pub last: Option<LogId>,
+}
+
+impl Message for AskOpinion {
+    const NAME: &'static str = "raft.opinion";
+    type Reply = Opinion;
+
+    async fn deliver(self, to: &LocalMember, _: &Raft, _: net::Upload) -> Result<Opinion, Absent> {
+        let suspects = to.doubts.lock().suspected;
+        Ok(Opinion { suspects, last: to.log.last() })
+    }
+}
+
 /// The snapshot follows as an upload.
 #[derive(Serialize, Deserialize)]
 struct Install {
@@ -139,6 +165,7 @@ pub fn serve(local: &Arc<LocalNode>, routes: &mut net::Routes) {
     route::<AppendEntriesRequest<Types>>(local.clone(), routes);
     route::<Poll>(local.clone(), routes);
     route::<TransferLeaderRequest<Types>>(local.clone(), routes);
+    route::<AskOpinion>(local.clone(), routes);
     route::<Probe>(local.clone(), routes);
     route::<Install>(local.clone(), routes);
 }

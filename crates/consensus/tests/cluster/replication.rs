@@ -250,3 +250,17 @@ fn mirrors_pass_a_large_request_on_and_get_past_one_that_is_gone() {
         .iter()
         .for_each(|&n| eventually("equal states", || (cluster.read(n) == cluster.read(0)).then_some(())));
 }
+
+#[test]
+fn a_leader_that_runs_only_now_and_then_is_replaced() {
+    let cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    let (slow, mark) = (cluster.leader(), cluster.write(0));
+    let other = (slow + 1) % 3;
+    // No pause is near Raft's own timeout.
+    eventually("another leader", || {
+        cluster.while_paused(slow, || std::thread::sleep(std::time::Duration::from_millis(90)));
+        cluster.node(other).ledger.leader().filter(|leader| *leader != cluster.name(slow))
+    });
+    cluster.assert_holds(slow, &[mark, cluster.write(other)]);
+}

@@ -19,7 +19,7 @@ const FIRST_MARK: u64 = 7_000_000_000_000;
 
 pub struct Running {
     pub ledger: Arc<Consensus>,
-    runtime: Runtime,
+    pub runtime: Runtime,
     server: Option<net::Server>,
 }
 
