@@ -3,6 +3,7 @@
 use crate::links::Links;
 use futures::future::join_all;
 use jiff::{SignedDuration, Timestamp};
+use ledger::NodeName;
 use net::{Call, Routes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,9 @@ const TOLERANCE: SignedDuration = SignedDuration::from_secs(2);
 
 /// A slower reply says too little of the other clock.
 const REPLY_TIME: Duration = Duration::from_secs(1);
+
+/// A node that has no comparison yet tries so often, since a stall spoils one.
+const FIRST_ATTEMPTS: usize = 3;
 
 const ASKED_NODES: usize = 4;
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
@@ -82,6 +86,17 @@ impl Links {
         if others.is_empty() || clock.comparison().is_some_and(will_do) {
             return;
         }
+        for _ in 0..if clock.comparison().is_none() { FIRST_ATTEMPTS } else { 1 } {
+            let comparison = self.compare_clocks(&others).await;
+            *clock.last.lock() = Some(comparison);
+            if comparison.had_majority || comparison.made.elapsed() < REPLY_TIME {
+                break;
+            }
+        }
+    }
+
+    async fn compare_clocks(self: &Arc<Self>, others: &[NodeName]) -> Comparison {
+        let clock = &self.clock;
         let (made, shown) = (Instant::now(), (clock.own)());
         let lead = |node| {
             let links = self.clone();
@@ -91,10 +106,10 @@ impl Links {
                 Some(theirs.duration_since(shown.checked_add(taken / 2).ok()?))
             })
         };
-        let leads = join_all(Vec::from_iter(others.into_iter().map(lead))).await;
+        let leads = join_all(Vec::from_iter(others.iter().cloned().map(lead))).await;
         let agreed = agreed_correction(leads.into_iter().flatten().flatten().collect());
         let correction = agreed.or(clock.comparison().map(|last| last.correction)).unwrap_or_default();
-        *clock.last.lock() = Some(Comparison { made, shown, correction, had_majority: agreed.is_some() });
+        Comparison { made, shown, correction, had_majority: agreed.is_some() }
     }
 }
 
