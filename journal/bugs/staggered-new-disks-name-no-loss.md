@@ -1,5 +1,7 @@
 # Empty disks that started in stages named no loss
 
+This rule has been replaced by [the roster](unknown-stream-names-no-loss.md).
+
 **Found by** an independent test of the last fixes, run by a model. No release had it.
 
 **How it showed.** The archive was away, ten questions were answered, and every disk was wiped. Two voters of five nodes then started 15 s before the rest.
