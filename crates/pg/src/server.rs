@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
 use query::Engine;
 use query_log::QueryLog;
+use socket2::{SockRef, TcpKeepalive};
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,6 +77,16 @@ pub async fn serve(
     let accepting = runtime.spawn(server.accept(listener, MAX_HANDSHAKES.min(descriptors / 4)));
     std::thread::Builder::new().spawn(move || runtime.block_on(stopped))?;
     accepting.await?
+}
+
+/// After so long a silence the kernel probes a connection, and then at each interval, until so many probes are unanswered.
+/// A client whose machine has vanished thus gives back its connection and its cursors within two minutes.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10)).with_retries(6);
+
+fn prepare(socket: &TcpStream) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
 }
 
 trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -181,7 +192,7 @@ impl Server {
 
     /// Reads no byte ahead, so that nothing sent in the clear can pass for encrypted.
     async fn negotiate(&self, socket: TcpStream) -> Result<(Box<dyn Socket>, Startup)> {
-        socket.set_nodelay(true)?;
+        prepare(&socket)?;
         let (mut socket, mut is_encrypted): (Box<dyn Socket>, _) = (Box::new(socket), false);
         loop {
             let mut body = match wire::body_size(socket.read_u32().await?, MAX_STARTUP_BYTES) {
@@ -256,5 +267,20 @@ impl Server {
         let view = self.home.spawn(async move { ledger.confirmed_view().await }).await??;
         let early = || query::QueryError::Unavailable("this node has not reached the ledger yet".into()).into();
         view.chain.map(|_| view).ok_or_else(early)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_client_is_probed_within_minutes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, _) = listener.accept().await.unwrap();
+        prepare(&socket).unwrap();
+        let socket = SockRef::from(&socket);
+        assert!(socket.keepalive().unwrap() && socket.tcp_keepalive_time().unwrap() <= Duration::from_secs(120));
     }
 }
