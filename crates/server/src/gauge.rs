@@ -7,13 +7,14 @@ use std::path::PathBuf;
 /// Where one version of control groups keeps a group's limit, and its names for what the kernel cannot drop.
 struct Layout {
     controller: &'static str,
-    limit: &'static str,
+    /// Past `memory.high` the kernel ends no process, but slows it until it is as good as gone.
+    limits: &'static [&'static str],
     used: [&'static str; 2],
 }
 
 const LAYOUTS: [Layout; 2] = [
-    Layout { controller: "", limit: "memory.max", used: ["anon", "shmem"] },
-    Layout { controller: "memory", limit: "memory.limit_in_bytes", used: ["total_rss", "total_shmem"] },
+    Layout { controller: "", limits: &["memory.max", "memory.high"], used: ["anon", "shmem"] },
+    Layout { controller: "memory", limits: &["memory.limit_in_bytes"], used: ["total_rss", "total_shmem"] },
 ];
 
 /// It has the folder in which `proc` and `sys` are mounted.
@@ -42,7 +43,8 @@ impl Kernel {
         let free = |group: &std::path::Path| {
             let read = |file| read_to_string(mount.join(group).join(file)).ok();
             // No limit is written as `max` or as a vast number, and the statistics are costly to read.
-            let limit = read(layout.limit)?.trim().parse::<usize>().ok().filter(|limit| limit >> 10 < in_machine)?;
+            let limits = layout.limits.iter().filter_map(|&file| read(file)?.trim().parse::<usize>().ok());
+            let limit = limits.min().filter(|limit| limit >> 10 < in_machine)?;
             let statistics = read("memory.stat")?;
             Some(limit.saturating_sub(layout.used.iter().filter_map(|key| number(&statistics, key)).sum()))
         };
@@ -78,6 +80,8 @@ mod tests {
         assert_eq!(free("0::/a", &[("a/memory.max", "max\n")]), 8192);
         let own = [("a/b/memory.max", "5000\n"), ("a/b/memory.stat", "anon_thp 7\nanon 1000\nfile 3900\nshmem 100\n")];
         assert_eq!(free("0::/a/b", &own), 3900);
+        let high = [("a/b/memory.high", "4000\n"), ("a/memory.high", "max\n")];
+        assert_eq!(free("0::/a/b", &[own, high].concat()), 2900);
         let parent = [("a/memory.max", "6000\n"), ("a/memory.stat", "anon 4000\n")];
         assert_eq!(free("0::/a/b", &[own, parent].concat()), 2000);
         let container = [("memory/memory.limit_in_bytes", "3000\n"), ("memory/memory.stat", "rss 1\ntotal_rss 1000\n")];
