@@ -6,7 +6,7 @@ use super::{NUMERIC, WHOLE, is_whole, numbers};
 use crate::{QueryError, error::invalid};
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, Zero};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, LargeBinaryArray, PrimitiveArray};
 use datafusion::arrow::compute::try_binary;
 use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Int64Type};
 use datafusion::arrow::error::ArrowError;
@@ -81,9 +81,13 @@ impl Operation {
         }
         let (left, right) = (convert(left, &NUMERIC)?, convert(right, &NUMERIC)?);
         let (left, right) = (left.as_binary::<i64>(), right.as_binary::<i64>());
+        let mut shorts = short_operands(left).zip(short_operands(right));
         numbers(rows, |row, out| {
-            let (a, b) = (row.min(left.len() - 1), row.min(right.len() - 1));
+            let (a, b, shorts) = (row.min(left.len() - 1), row.min(right.len() - 1), shorts.next());
             if left.is_null(a) || right.is_null(b) {
+                return Ok(());
+            } else if let Some(whole) = shorts.and_then(|(a, b)| self.on_whole(a?, b?)) {
+                number::write_i128(whole, out);
                 return Ok(());
             }
             let (a, b) = (Number::read(left.value(a))?, Number::read(right.value(b))?);
@@ -139,6 +143,7 @@ impl Operation {
         (places < POWERS_OF_TEN.len()).then_some(Small { digits, places })
     }
 
+    #[inline]
     fn on_whole(self, a: i128, b: i128) -> Option<i128> {
         match self {
             Self::Add => a.checked_add(b),
@@ -174,6 +179,12 @@ impl Operation {
             Self::Fit => invalid!(OutOfRange: "numeric field overflow: this numeric(p, s) holds less than 10^{b}"),
         }
     }
+}
+
+/// As [`number::shorts`], and then over and over the one value that stands for all rows.
+fn short_operands(values: &LargeBinaryArray) -> impl Iterator<Item = Option<i128>> {
+    let constant = (values.len() == 1).then(|| Number::read(values.value(0)).ok()?.to_i128()).flatten();
+    number::shorts(values).chain(std::iter::repeat(constant))
 }
 
 pub(super) fn check_bits(integers: &ArrayRef, bits: u8) -> Result<(), QueryError> {

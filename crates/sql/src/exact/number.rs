@@ -123,16 +123,39 @@ impl Small {
     }
 }
 
-/// The value in a row that is not NULL, if it is whole and has at most 120 bits, as nearly every amount is.
-#[inline]
-pub(crate) fn short_at(numbers: &LargeBinaryArray, row: usize) -> Option<i128> {
-    let (bytes, &[start, end]) = (numbers.value_data(), numbers.value_offsets()[row..].first_chunk()?);
-    let head = *bytes.get(start as usize)?;
-    let sign = -i128::from(head < ZERO);
-    let len = (head ^ sign as u8).wrapping_sub(ZERO);
-    // One load of a fixed size, which takes in the rows before.
-    let window = i128::from_be_bytes(*bytes[..end as usize].last_chunk()?);
-    (len < 16 && end.wrapping_sub(start) == i64::from(len) + 1).then(|| (window ^ sign) & !(-1 << (8 * len)) ^ sign)
+/// What follows from the first byte of a number that is whole and has at most 120 bits.
+#[derive(Clone, Copy)]
+struct Short {
+    /// The bits that are stored, and the others.
+    stored: i128,
+    padding: i128,
+    /// With that first byte.
+    bytes: i64,
+}
+
+/// From the first byte `ZERO - 16` on.
+static SHORTS: [Short; 32] = {
+    let (mut shorts, mut len) = ([Short { stored: 0, padding: 0, bytes: 0 }; 32], 0);
+    while len < 16 {
+        let (stored, bytes) = (!(-1 << (8 * len)), len as i64 + 1);
+        shorts[16 + len] = Short { stored, padding: 0, bytes };
+        shorts[15 - len] = Short { stored, padding: !stored, bytes };
+        len += 1;
+    }
+    shorts
+};
+
+/// Each row's value, if it is whole and has at most 120 bits, as nearly every amount is. The first few rows give `None`
+/// too, and a NULL may give anything.
+#[inline(always)]
+pub(crate) fn shorts(numbers: &LargeBinaryArray) -> impl Iterator<Item = Option<i128>> {
+    let (bytes, offsets) = (numbers.value_data(), numbers.value_offsets());
+    offsets.iter().zip(&offsets[1..]).map(move |(&start, &end)| {
+        let short = SHORTS.get(usize::from(bytes.get(start as usize)?.wrapping_sub(ZERO - 16)))?;
+        // One load of a fixed size, which takes in the rows before.
+        let window = i128::from_be_bytes(*bytes.get(..end as usize)?.last_chunk()?);
+        (end.wrapping_sub(start) == short.bytes).then_some(window & short.stored | short.padding)
+    })
 }
 
 pub(crate) fn write_decimal(value: &BigDecimal, out: &mut Vec<u8>) -> Result<(), QueryError> {
@@ -204,7 +227,7 @@ mod tests {
             quick
         };
         let numbers = LargeBinaryArray::from_iter_values(words.iter().zip([true, false].repeat(2500)).map(encode));
-        let shorts: Vec<_> = (0..words.len()).filter_map(|row| Some((row, short_at(&numbers, row)?))).collect();
+        let shorts: Vec<_> = shorts(&numbers).enumerate().filter_map(|(row, short)| Some((row, short?))).collect();
         assert!(shorts.len() > 1000 && shorts.iter().any(|&(_, short)| short < 0));
         assert!(shorts.iter().all(|&(row, short)| I256::try_from(short) == Ok(words[row])));
     }

@@ -49,7 +49,7 @@ impl Moments {
         let values = as_terms(values)?;
         let squares = Operation::Multiply.apply(&values, &values, values.len())?;
         for (total, terms) in self.totals.iter_mut().zip([values, squares]) {
-            (0..terms.len()).try_for_each(|row| total.add_row(terms.as_binary(), row, step))?;
+            total.add_all(terms.as_binary(), step)?;
         }
         Ok(())
     }

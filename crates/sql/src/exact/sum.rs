@@ -24,6 +24,8 @@ type Wide = Uint<320, 5>;
 
 /// What an amount in whole tokens has. No count of such fractions that fits an `i64` can overflow an `i128`.
 const PLACES: usize = 18;
+/// So many totals fit in a core's own cache.
+const CACHED_TOTALS: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Summing {
@@ -201,19 +203,28 @@ impl Long {
 
 impl Total {
     /// Adds the value in one row, which stands for `count` rows, or takes it away if `count` is negative.
-    pub fn add_row(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> Result<(), QueryError> {
-        if self.add_short(values, row, count) { Ok(()) } else { self.add(values.value(row), count) }
+    fn add_row(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> Result<(), QueryError> {
+        if values.is_null(row) { Ok(()) } else { self.add(values.value(row), count) }
     }
 
-    /// Whether the row needed no more than this.
-    #[inline(always)]
-    fn add_short(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> bool {
-        match number::short_at(values, row).and_then(|short| self.short.checked_add(short)) {
-            _ if values.is_null(row) => {}
-            Some(sum) if count > 0 => (self.short, self.count) = (sum, self.count + count),
-            _ => return false,
+    /// Adds all values if `step` is 1, and takes them away if it is -1.
+    pub fn add_all(&mut self, values: &LargeBinaryArray, step: i64) -> Result<(), QueryError> {
+        let (nulls, mut sum, mut count) = (values.nulls(), 0i128, values.len() as i64);
+        for (row, short) in number::shorts(values).enumerate() {
+            match short.filter(|_| nulls.is_none_or(|it| it.is_valid(row))).and_then(|short| sum.checked_add(short)) {
+                Some(more) => sum = more,
+                None => self.add_row(values, row, step).map(|()| count -= 1)?,
+            }
         }
-        true
+        self.count += step * count;
+        match sum.checked_mul(step.into()).and_then(|sum| self.short.checked_add(sum)) {
+            Some(total) => self.short = total,
+            None => {
+                let number = Number { negative: sum < 0, floor: &sum.to_be_bytes(), fraction: &[] };
+                self.long.get_or_insert_default().add(number, step < 0);
+            }
+        }
+        Ok(())
     }
 
     #[inline(never)]
@@ -286,14 +297,20 @@ struct Grouped {
 
 impl Grouped {
     fn add(&mut self, values: &LargeBinaryArray, groups: &[usize], count: impl Fn(usize) -> i64) -> Result<()> {
-        // In a loop so short, many totals are on their way from memory at once.
-        std::hint::black_box(groups.iter().fold(0, |all, &group| all ^ self.totals[group].count));
-        for (row, &group) in groups.iter().enumerate() {
-            let total = &mut self.totals[group];
-            if !total.add_short(values, row, count(row)) {
-                let was_short = total.long.is_none();
-                total.add(values.value(row), count(row))?;
-                self.longs += usize::from(was_short && total.long.is_some());
+        let (nulls, totals) = (values.nulls(), &mut self.totals[..]);
+        if totals.len() > CACHED_TOTALS {
+            // In a loop so short, many totals are on their way from memory at once.
+            std::hint::black_box(groups.iter().fold(0, |all, &group| all ^ totals[group].count));
+        }
+        for (row, (short, &group)) in number::shorts(values).zip(groups).enumerate() {
+            let total = &mut totals[group];
+            match short.filter(|_| nulls.is_none_or(|it| it.is_valid(row))).and_then(|it| total.short.checked_add(it)) {
+                Some(sum) => (total.short, total.count) = (sum, total.count + count(row)),
+                None => {
+                    let was_short = total.long.is_none();
+                    total.add_row(values, row, count(row))?;
+                    self.longs += usize::from(was_short && total.long.is_some());
+                }
             }
         }
         Ok(())
@@ -356,7 +373,7 @@ impl Running {
         let values = as_terms(values)?;
         let values = values.as_binary();
         let Some(seen) = &mut self.seen else {
-            return Ok((0..values.len()).try_for_each(|row| self.total.add_row(values, row, step))?);
+            return Ok(self.total.add_all(values, step)?);
         };
         for value in values.iter().flatten() {
             let times = seen.entry(value.to_vec()).or_default();

@@ -191,7 +191,14 @@ impl<const N: usize> Numbering for Table<N> {
             if self.slots.len() < slots as usize {
                 self.grow((slots as usize).next_power_of_two());
             }
-            self.number_some(keys, groups);
+            // Rows come in the chain's order, so a day or a range of blocks has them in long runs.
+            if keys.iter().rev().all(|key| are_equal(key, &keys[0])) {
+                self.number_some(&keys[..1], groups);
+                let group = groups[0];
+                groups.fill(group);
+            } else {
+                self.number_some(keys, groups);
+            }
         }
         Ok(())
     }
