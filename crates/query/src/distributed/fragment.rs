@@ -1,7 +1,7 @@
 //! Makes a fragment runnable on the node that got it: once for its task, and then for each part.
 
 use super::input::{InputExec, Origin, guessed_bytes};
-use super::shuffle::{ALL_HASHES, Fetch, Hashes, within};
+use super::shuffle::{ALL_HASHES, Fetch, Hashes, is_served_exactly, within};
 use super::{Batches, Cluster, Plan, codec, frames::Header, shares::Part, stage::MOST_PATIENCE, task::Location};
 use crate::QueryError;
 use crate::exec::barriers;
@@ -14,7 +14,7 @@ use datafusion::common::{DataFusionError, Result, config::ConfigOptions};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
 use datafusion::physical_plan::spill::get_record_batch_memory_size;
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use futures::{StreamExt, TryStreamExt, future::Either, future::ready, stream};
 use ledger::NodeName;
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
@@ -56,6 +56,8 @@ pub(super) struct Runnable {
     /// The inputs that differ between parts are still [`Origin::Nth`].
     plan: Plan,
     may_halve: bool,
+    /// Each part reads it while it runs, and one that must run alone writes it.
+    running: tokio::sync::RwLock<()>,
 }
 
 struct Fetcher {
@@ -89,7 +91,7 @@ impl Fetcher {
         };
         let frames = stream::iter(locations).flat_map_unordered(FETCHES_AT_ONCE, from);
         let frames = produce_on(&self.cluster.node.home, |sender| forward(frames, sender));
-        header.batches(frames)
+        header.exchanged(frames)
     }
 
     /// Fetches a whole exchange once, for all parts.
@@ -133,7 +135,7 @@ impl Runnable {
             plan = rules.iter().try_fold(plan, |plan, rule| rule.optimize(plan, &config))?;
         }
         // Only a fragment that was optimised elsewhere can promise an order.
-        Ok(Self { fetcher, source, inputs, plan, may_halve: !is_optimized })
+        Ok(Self { fetcher, source, inputs, plan, may_halve: !is_optimized, running: Default::default() })
     }
 
     pub fn schema(&self) -> SchemaRef {
@@ -141,24 +143,33 @@ impl Runnable {
     }
 
     /// Hands each of a part's batches to `take`, in one of the user's turns. A part that runs out of room before its
-    /// first row, as a join does, is run in halves.
+    /// first row, as a join does, is run in halves. The least of those is tried once more with no other part beside it,
+    /// so that it does not fail for what the others happen to hold.
     pub async fn run(
         &self,
         part: Part,
         mut take: impl FnMut(RecordBatch) -> Result<(), QueryError>,
     ) -> Result<(), QueryError> {
         let cluster = &self.fetcher.cluster;
-        let _turn = cluster.node.turns.wait(&cluster.user).await;
-        let mut left = vec![(part, if self.may_halve { MAX_HALVINGS } else { 0 })];
-        while let Some((part, halvings)) = left.pop() {
+        let mut left = vec![(part, if self.may_halve { MAX_HALVINGS } else { 0 }, false)];
+        while let Some((part, halvings, is_alone)) = left.pop() {
+            let _running = if is_alone {
+                Either::Left(self.running.write().await)
+            } else {
+                Either::Right(self.running.read().await)
+            };
+            let _turn = cluster.node.turns.wait(&cluster.user).await;
             let batches = barriers::execute(self.for_part(&self.plan, &part)?, cluster.context.clone())?;
             let mut batches = batches.try_filter(|batch| ready(batch.num_rows() > 0));
             let mut next = batches.next().await;
             if let Some(Err(error)) = &next
                 && lacks_room(error)
-                && let Some(halves) = part.halves().filter(|_| halvings > 0)
+                && !is_alone
             {
-                left.extend(halves.map(|half| (half, halvings - 1)));
+                match part.halves().filter(|_| halvings > 0) {
+                    Some(halves) => left.extend(halves.map(|half| (half, halvings - 1, false))),
+                    None => left.push((part, 0, true)),
+                }
                 continue;
             }
             while let Some(batch) = next {
@@ -191,11 +202,15 @@ impl Runnable {
             }
             (Reads::Exchange { nth, keys: Some(keys) }, Part::Hashes(hashes)) => {
                 let (fetcher, nth, header) = (self.fetcher.clone(), *nth, header.clone());
-                let (keys, hashes) = (keys.clone(), hashes.clone());
+                let (keys, hashes, is_exact) = (keys.clone(), hashes.clone(), is_served_exactly(&schema, hashes));
                 Box::new(move || {
                     let (fetched, keys, hashes) =
                         (fetcher.rows(nth, header.clone(), hashes.clone()), keys.clone(), hashes.clone());
-                    fetched.map(move |batch| Ok(within(batch?, &keys, &hashes)?)).boxed()
+                    if is_exact {
+                        fetched
+                    } else {
+                        fetched.map(move |batch| Ok(within(batch?, &keys, &hashes)?)).boxed()
+                    }
                 })
             }
             _ => Box::new(|| stream::empty().boxed()),

@@ -1,6 +1,6 @@
 //! Rows as bytes: Arrow's stream format, packed, with the schema sent once and apart from the frames.
 
-use super::{Batches, packing};
+use super::{Batches, packing, rows};
 use crate::{QueryError, engine::BATCH_ROWS};
 use bytes::Bytes;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, StructArray};
@@ -29,6 +29,13 @@ impl Header {
     /// Each item must be some whole frames.
     pub fn batches(self, frames: BoxStream<'static, Result<Bytes, QueryError>>) -> Batches {
         let decoded = frames.map(move |frames| Ok::<_, QueryError>(stream::iter(self.decode(&frames?)?).map(Ok)));
+        decoded.try_flatten().boxed()
+    }
+
+    /// The same for the frames of an exchange, which are [`rows`] if they can be.
+    pub fn exchanged(self, frames: BoxStream<'static, Result<Bytes, QueryError>>) -> Batches {
+        let Some(layout) = self.schema().ok().as_ref().and_then(rows::Layout::of) else { return self.batches(frames) };
+        let decoded = frames.map(move |frames| Ok::<_, QueryError>(stream::iter(layout.decode(&frames?)?).map(Ok)));
         decoded.try_flatten().boxed()
     }
 

@@ -22,6 +22,7 @@ mod joining;
 mod output_buffer;
 mod packing;
 mod placing;
+mod rows;
 mod shares;
 mod shuffle;
 mod spread;
@@ -49,7 +50,7 @@ use ledger::{Ledger, NodeName, View};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use store::Store;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::watch};
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
@@ -79,11 +80,14 @@ pub(crate) struct Node {
 }
 
 /// That part, in one user's queries.
+#[derive(Clone)]
 pub(crate) struct Cluster {
     pub node: Node,
     user: String,
     /// The functions that a fragment may name, and the memory that it may use.
     context: Arc<TaskContext>,
+    /// Lets a statement that was asked here wait until its parts have stopped.
+    _statement: Option<watch::Receiver<()>>,
 }
 
 /// What the stages of one query share, on the node that was asked.
@@ -168,11 +172,16 @@ impl Node {
     }
 
     pub fn for_user(&self, user: &str, context: Arc<TaskContext>) -> Arc<Cluster> {
-        Arc::new(Cluster { node: self.clone(), user: user.into(), context })
+        Arc::new(Cluster { node: self.clone(), user: user.into(), context, _statement: None })
     }
 }
 
 impl Cluster {
+    /// A copy, which drops `statement` when the last stage or part that uses it has gone.
+    pub fn for_statement(&self, statement: watch::Receiver<()>) -> Arc<Self> {
+        Arc::new(Self { _statement: Some(statement), ..self.clone() })
+    }
+
     fn reservation(&self) -> MemoryReservation {
         MemoryConsumer::new("rows between stages").register(self.context.memory_pool())
     }

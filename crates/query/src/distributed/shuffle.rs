@@ -1,6 +1,7 @@
 //! A node's side of an exchange: it sorts rows by the hash of their keys, keeps them, and serves any range of hashes.
 
 use super::frames::{bytes_of, compacted, encode, map_columns};
+use super::rows::{self, Layout};
 use super::{Cluster, output_buffer::OutputBuffer, packing::plain_bytes};
 use crate::QueryError;
 use crate::engine::BATCH_ROWS;
@@ -26,7 +27,7 @@ pub(super) const BUCKET_HASHES: u64 = ALL_HASHES.end / BUCKETS as u64;
 /// Rows are sorted once so many bytes wait, or this fraction of the user's memory. More make fewer, larger frames.
 const RUN_BYTES: usize = 32 << 20;
 const RUN_SHARE: usize = 32;
-/// Buckets share a frame until it has so many rows or bytes. A row that lists distinct values can have megabytes.
+/// In Arrow's format, buckets share a frame until it has so many rows or bytes. A row that lists distinct values can have megabytes.
 const LEAST_FRAME_ROWS: usize = 256;
 const LEAST_FRAME_BYTES: usize = 8 << 10;
 const MOST_FRAME_BYTES: usize = 512 << 10;
@@ -37,11 +38,13 @@ fn hashes(batch: &RecordBatch, keys: &[usize]) -> Result<impl Iterator<Item = u6
     Ok(hashes.into_iter().map(|hash| hash >> 32))
 }
 
+/// Whether the frames for `range` have no other rows.
+pub(super) fn is_served_exactly(schema: &SchemaRef, range: &Hashes) -> bool {
+    *range == ALL_HASHES || Layout::of(schema).is_some() && (range.start | range.end).is_multiple_of(BUCKET_HASHES)
+}
+
 /// The rows whose keys hash into `range`. A frame may have others too.
 pub(super) fn within(batch: RecordBatch, keys: &[usize], range: &Hashes) -> Result<RecordBatch> {
-    if *range == ALL_HASHES {
-        return Ok(batch);
-    }
     let is_within: Vec<bool> = hashes(&batch, keys)?.map(|hash| range.contains(&hash)).collect();
     Ok(filter_record_batch(&batch, &BooleanArray::from(is_within))?)
 }
@@ -77,40 +80,99 @@ impl Sizes {
 /// Each bucket with each frame that has rows of it.
 type Index = Vec<(u16, u32)>;
 
+/// The rows that wait to be sorted: as bytes if the schema has a [`Layout`], and otherwise in batches.
+#[derive(Default)]
+struct Run {
+    encoded: Vec<Encoded>,
+    batches: Vec<RecordBatch>,
+}
+
+struct Encoded {
+    bytes: Vec<u8>,
+    /// Of each row.
+    lengths: Vec<u32>,
+    buckets: Vec<u16>,
+}
+
 /// Takes the rows of all of a task's parts, on any number of threads.
 pub(super) struct Writer {
     schema: SchemaRef,
+    layout: Option<Layout>,
     keys: Vec<usize>,
     run_bytes: usize,
-    waiting: Mutex<(Vec<RecordBatch>, MemoryReservation)>,
+    waiting: Mutex<(Run, MemoryReservation)>,
     written: Mutex<(OutputBuffer, Index, Sizes)>,
 }
 
 impl Writer {
     pub fn new(cluster: &Cluster, schema: SchemaRef, keys: Vec<usize>) -> Self {
         Self {
+            layout: Layout::of(&schema),
             schema,
             keys,
             run_bytes: RUN_BYTES.min(cluster.node.memory_bytes / RUN_SHARE),
-            waiting: Mutex::new((Vec::new(), cluster.reservation())),
+            waiting: Mutex::new((Run::default(), cluster.reservation())),
             written: Mutex::new((OutputBuffer::new(cluster), Index::new(), Sizes::even(0, 0))),
         }
     }
 
     pub fn push(&self, batch: RecordBatch) -> Result<(), QueryError> {
         let batch = map_columns(&batch, self.schema.clone(), batch.num_rows(), compacted)?;
-        let bytes = bytes_of(&batch)? + batch.num_rows() * size_of::<u64>();
-        let mut waiting = self.waiting.lock();
-        waiting.0.push(batch);
+        let (mut bytes, mut waiting);
+        if let Some(layout) = &self.layout {
+            let buckets = Vec::from_iter(hashes(&batch, &self.keys)?.map(|hash| (hash / BUCKET_HASHES) as u16));
+            let (rows, lengths) = layout.encode(&batch);
+            (bytes, waiting) = (rows.capacity(), self.waiting.lock());
+            waiting.0.encoded.push(Encoded { bytes: rows, lengths, buckets });
+        } else {
+            (bytes, waiting) = (bytes_of(&batch)?, self.waiting.lock());
+            waiting.0.batches.push(batch.clone());
+        }
+        bytes += batch.num_rows() * size_of::<u64>();
         if waiting.1.try_grow(bytes).is_ok() && waiting.1.size() < self.run_bytes {
             return Ok(());
         }
-        let (batches, _memory) = (std::mem::take(&mut waiting.0), waiting.1.take());
+        let (run, _memory) = (std::mem::take(&mut waiting.0), waiting.1.take());
         drop(waiting);
-        self.write_run(batches)
+        self.write_run(run)
     }
 
-    fn write_run(&self, batches: Vec<RecordBatch>) -> Result<(), QueryError> {
+    fn write_run(&self, run: Run) -> Result<(), QueryError> {
+        match &self.layout {
+            Some(layout) => self.write_encoded(run.encoded, layout.growth()),
+            None => self.write_batches(run.batches),
+        }
+    }
+
+    /// Copies each row once, into a frame that has only rows of its bucket.
+    fn write_encoded(&self, run: Vec<Encoded>, growth: usize) -> Result<(), QueryError> {
+        let mut totals = vec![0usize; BUCKETS];
+        for Encoded { lengths, buckets, .. } in &run {
+            buckets.iter().zip(lengths).for_each(|(&bucket, &length)| totals[usize::from(bucket)] += length as usize);
+        }
+        let room =
+            |bytes: usize| Vec::with_capacity(if bytes == 0 { 0 } else { bytes.min(MOST_FRAME_BYTES) + rows::STEP });
+        let write = |bucket: u16, (frame, count): (Vec<u8>, usize)| {
+            self.keep_frame(frame.len() + count * growth, frame.into(), &[(bucket, count)])
+        };
+        let mut frames = Vec::from_iter(totals.iter().map(|&bytes| (room(bytes), 0)));
+        for Encoded { bytes, lengths, buckets } in run {
+            let mut rest = &bytes[..];
+            for (bucket, length) in buckets.into_iter().zip(lengths) {
+                let (nth, length) = (usize::from(bucket), length as usize);
+                let frame = &mut frames[nth];
+                rows::append::<{ rows::STEP }>(rest, length, &mut frame.0);
+                (rest, frame.1) = (&rest[length..], frame.1 + 1);
+                if frame.0.len() >= MOST_FRAME_BYTES {
+                    totals[nth] -= frame.0.len();
+                    write(bucket, std::mem::replace(frame, (room(totals[nth]), 0)))?;
+                }
+            }
+        }
+        (0..).zip(frames).filter(|(_, frame)| frame.1 > 0).try_for_each(|(bucket, frame)| write(bucket, frame))
+    }
+
+    fn write_batches(&self, batches: Vec<RecordBatch>) -> Result<(), QueryError> {
         let run = concat_batches(&self.schema, &batches)?;
         drop(batches);
         let mut buckets = vec![Vec::new(); BUCKETS];
@@ -137,18 +199,23 @@ impl Writer {
     fn write_frame(&self, run: &RecordBatch, rows: Vec<u32>, counts: Vec<(u16, usize)>) -> Result<(), QueryError> {
         let rows = UInt32Array::from(rows);
         let frame = encode(&map_columns(run, run.schema(), rows.len(), |column| Ok(take(column, &rows, None)?))?)?;
+        self.keep_frame(plain_bytes(&frame), frame, &counts)
+    }
+
+    fn keep_frame(&self, unpacked_bytes: usize, frame: Bytes, counts: &[(u16, usize)]) -> Result<(), QueryError> {
+        let rows: usize = counts.iter().map(|(_, count)| count).sum();
         let (buffer, index, sizes) = &mut *self.written.lock();
-        for (bucket, count) in counts {
+        for &(bucket, count) in counts {
             index.push((bucket, buffer.len() as u32));
-            sizes.bytes[usize::from(bucket)] += (plain_bytes(&frame) * count).div_ceil(rows.len());
+            sizes.bytes[usize::from(bucket)] += (unpacked_bytes * count).div_ceil(rows);
         }
-        sizes.rows += rows.len();
+        sizes.rows += rows;
         buffer.push(frame)
     }
 
     pub fn finish(self) -> Result<(Output, Sizes), QueryError> {
-        let batches = std::mem::take(&mut self.waiting.lock().0);
-        self.write_run(batches)?;
+        let run = std::mem::take(&mut self.waiting.lock().0);
+        self.write_run(run)?;
         let (buffer, mut index, sizes) = self.written.into_inner();
         index.sort_unstable();
         Ok((Output { buffer: Arc::new(buffer), index }, sizes))
