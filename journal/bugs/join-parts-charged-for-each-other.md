@@ -1,5 +1,7 @@
 # Each part of a join was charged for the rows of all the parts before it
 
+*What is left below was [fixed later](refused-by-the-clock.md).*
+
 **Found by.** `sorts_and_aggregates_larger_than_memory_spill`, which failed once in a run of all SQL tests on a busy machine.
 
 **How it showed.** A sort over a join got `limit`, in 6 of 48 runs with 16 copies of the test on 10 cores.

@@ -126,6 +126,7 @@ pub struct Engine {
     pub(crate) quick: QueryClass,
     pub(crate) wide: QueryClass,
     pub(crate) ledger: Arc<dyn Ledger>,
+    pub(crate) plans: crate::session::PlanCache,
     store: Arc<dyn Store>,
     holders: Arc<Holders>,
     scattering: distributed::Node,
@@ -161,8 +162,9 @@ impl Engine {
         let scattering =
             distributed::Node::new(&config, ledger.clone(), store.clone(), disk, peers, &wide.threads, routes);
         let (memory, shares) = (Budget::new("memory for questions and answers", config.memory_bytes), Mutex::default());
+        let plans = Default::default();
         let engine =
-            Arc::new(Self { config, quick, wide, ledger, store, holders, scattering, runtime, memory, shares });
+            Arc::new(Self { config, quick, wide, ledger, plans, store, holders, scattering, runtime, memory, shares });
         let serving = engine.clone();
         routes.handle_stream(move |call: RunTask| {
             let share = serving.share(&call.user);
@@ -228,9 +230,36 @@ impl Engine {
         user: &User,
         extra: Vec<Extra>,
     ) -> Result<Answer, QueryError> {
+        self.session_with(view, ask, user, extra).await?.run(text, Vec::new()).await
+    }
+
+    /// [`Engine::sql`] and then [`Answer::json`]. A small question is planned, run and written without a change of thread.
+    pub async fn json(
+        self: &Arc<Self>,
+        view: View,
+        text: String,
+        ask: Ask,
+        user: &User,
+        extra: Vec<Extra>,
+    ) -> Result<(crate::Stamp, Vec<u8>), QueryError> {
+        let session = self.session_with(view, ask, user, extra).await?;
+        let answering = async move {
+            let answer = session.run(crate::Sql::Text(text), Vec::new()).await?;
+            Ok((answer.bound, answer.json().await?))
+        };
+        crate::threads::run_on(&self.quick.threads.handle, answering).await
+    }
+
+    async fn session_with(
+        self: &Arc<Self>,
+        view: View,
+        ask: Ask,
+        user: &User,
+        extra: Vec<Extra>,
+    ) -> Result<Session, QueryError> {
         let session = self.session(self.snapshot(view, ask).await?, user);
         extra.into_iter().try_for_each(|table| session.add_table(table))?;
-        session.run(text, Vec::new()).await
+        Ok(session)
     }
 }
 

@@ -71,6 +71,15 @@ impl QueryError {
         Self::Limit("the query needs more memory and disk than are free for queries: narrow it".into())
     }
 
+    fn out_of_memory() -> Self {
+        Self::Limit("the query needs more memory than is free for queries: narrow it, or ask again".into())
+    }
+
+    /// Whether the query found no memory, or no disk to spill to. Another plan of it might.
+    pub fn lacks_room(&self) -> bool {
+        *self == Self::out_of_memory() || *self == Self::out_of_disk()
+    }
+
     /// The name that clients match on.
     pub fn code(&self) -> &'static str {
         match self {
@@ -132,9 +141,7 @@ impl From<DataFusionError> for QueryError {
             }
             (None, DataFusionError::ResourcesExhausted(cause)) => {
                 tracing::debug!(cause, "a query ran out of memory");
-                return Self::Limit(
-                    "the query needs more memory than is free for queries: narrow it, or ask again".into(),
-                );
+                return Self::out_of_memory();
             }
             (None, DataFusionError::ArrowError(cause, _)) if matches!(**cause, ArrowError::IoError(..)) => {
                 tracing::warn!(%cause, "a query's rows cannot be spilled");

@@ -22,6 +22,7 @@ mod orders;
 mod overload;
 mod pacing;
 mod panics;
+mod plans;
 mod postgres;
 mod refusals;
 mod regressions;

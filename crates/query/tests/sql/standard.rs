@@ -344,8 +344,7 @@ async fn a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for() {
         |column: &str, times| format!("select {} from generate_series(1, 9000) value", vec![column; times].join(", "));
     let joins = |rows: &str| {
         let crossed = format!("select max(length(x || block)) from {long} t, {rows}");
-        let hashed = format!("select max(length(x)) from {long} t join {rows} on length(x) % 1 = block % 1");
-        [crossed, hashed].map(|sql| (sql, "!more memory"))
+        [crossed, format!("select max(length(x)) from {long} t join {rows} on length(x) % 1 = block % 1")]
     };
     let cases = [
         (format!("select {long} from events"), "!more memory"),
@@ -362,13 +361,23 @@ async fn a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for() {
         (many("1", 2000), "!columns"),
         (format!("select count(x) from {long} t join blocks on block < 3 and x <> hash::text"), "3"),
     ];
-    for wide_rows in [0, u64::MAX] {
-        let small = |config: &mut query::Config| (config.memory_bytes, config.wide_rows) = (64 << 20, wide_rows);
+    // As a wide query; as a small one that has all the time it needs; and as one that has none, on a machine that is busy.
+    for (wide_rows, quick_seconds) in [(0, 0), (u64::MAX, 600), (u64::MAX, 0)] {
+        let small = |config: &mut query::Config| {
+            (config.memory_bytes, config.wide_rows) = (64 << 20, wide_rows);
+            config.quick_time = std::time::Duration::from_secs(quick_seconds);
+        };
         let cluster = Cluster::empty(None, small).await.filled().await;
         cluster.expect(&cases).await;
-        // A wide query's join is cut into parts that fit, so there the copies for one block must be too many.
-        let rows = if wide_rows == 0 { "(select block from events, generate_series(1, 1000)) e" } else { "events" };
-        cluster.expect(&joins(rows)).await;
+        // A join is cut into parts that fit, so it is refused only if the copies for one block are too many.
+        if quick_seconds > 0 {
+            let ([crossed, hashed], length) = (joins("events"), 66 * events_in(corvid::Span::new(0, 300)));
+            cluster.expect(&[(crossed, (length + 3).to_string()), (hashed, length.to_string())]).await;
+        }
+        for sql in joins("(select block from events, generate_series(1, 1000)) e") {
+            cluster.expect(&[(sql, "!more memory")]).await;
+            assert!(cluster.engine().memory("analyst").used() < 8 << 20, "the next statement has the memory");
+        }
     }
 }
 

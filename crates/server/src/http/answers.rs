@@ -156,15 +156,17 @@ async fn sql(
             }
             None => (ask, None),
         };
-    let answer = node.engine.sql(caller.view.clone(), &sql, ask, &caller.user, books.into_iter().collect()).await?;
-    let stamp = answer.bound;
-    let (content_type, parts) = match format {
+    let (view, books) = (caller.view.clone(), books.into_iter().collect());
+    let (content_type, write): (_, fn(query::Answer) -> _) = match format {
         Format::Json => {
-            return Ok(unread.noted_on(bounded(stamp, ([(CONTENT_TYPE, JSON)], answer.json().await?))));
+            let (stamp, body) = node.engine.json(view, sql, ask, &caller.user, books).await?;
+            return Ok(unread.noted_on(bounded(stamp, ([(CONTENT_TYPE, JSON)], body))));
         }
-        Format::Csv => ("text/csv; charset=utf-8", answer.csv()),
-        Format::Parquet => ("application/vnd.apache.parquet", answer.parquet()),
+        Format::Csv => ("text/csv; charset=utf-8", query::Answer::csv),
+        Format::Parquet => ("application/vnd.apache.parquet", query::Answer::parquet),
     };
+    let answer = node.engine.sql(view, &sql, ask, &caller.user, books).await?;
+    let (stamp, parts) = (answer.bound, write(answer));
     let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
     Ok(unread.noted_on(bounded(stamp, export.send(content_type))))
 }

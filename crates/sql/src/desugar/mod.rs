@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::ast::{
 use std::collections::HashMap;
 
 /// The value of a `$1` parameter.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Param {
     Null,
     Bool(bool),

@@ -42,11 +42,7 @@ fn on_disk(side: &Plan, disk: &Arc<DiskManager>) -> Plan {
 pub(super) fn with_disk(context: &TaskContext, disk: Option<Arc<DiskManager>>) -> Result<Arc<TaskContext>> {
     let none = || DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled).build().map(Arc::new);
     let runtime = RuntimeEnv { disk_manager: disk.map_or_else(none, Ok)?, ..RuntimeEnv::clone(&context.runtime_env()) };
-    // A plan holds its functions, and looks none up as it runs.
-    let config = context.session_config().clone();
-    let (scalars, higher_order, aggregates, windows) = Default::default();
-    let (task, session) = (context.task_id(), context.session_id());
-    Ok(TaskContext::new(task, session, config, scalars, higher_order, aggregates, windows, runtime.into()).into())
+    Ok(crate::exec::bare_context(context.session_config(), runtime))
 }
 
 /// One partition of `join`, whose `batches` those are, or else of the join that keeps its other side.

@@ -1,0 +1,146 @@
+//! Takes a statement through the stages of the crate [`sql`].
+
+use super::plan_cache::{Cached, LookUp};
+use super::{Session, Sql};
+use crate::{Param, ParamType, QueryError, exec::finished, threads::preemptible};
+use admission::Held;
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::execution::{SessionState, context::SQLOptions};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::sql::{parser, sqlparser::ast::Statement};
+use sql::bind::{self, names, parameters, using};
+use sql::lower::{announced, exactness, numerics, zones};
+use sql::optimise::{passes, ties};
+use sql::{desugar, parse::size, watermark};
+use std::sync::Arc;
+
+/// Text that is no longer is parsed in less time than it takes to hand a thread's other tasks over.
+const SHORT_TEXT_BYTES: usize = 1000;
+
+pub(super) struct Planned {
+    pub logical: LogicalPlan,
+    /// With one partition: splitting a plan costs more than a point query does.
+    pub physical: Arc<dyn ExecutionPlan>,
+    pub columns: SchemaRef,
+    pub is_explained: bool,
+    /// Whether it reads the clock or the open gaps.
+    pub reads_present: bool,
+    pub memory: Held,
+}
+
+impl Planned {
+    async fn new(logical: LogicalPlan, state: &SessionState, memory: Held) -> Result<Self, QueryError> {
+        let physical = state.query_planner().create_physical_plan(&finished(&logical)?, state).await?;
+        let columns = shown(&numerics::results(&logical));
+        Ok(Self { logical, physical, columns, is_explained: false, reads_present: false, memory })
+    }
+}
+
+impl Session {
+    /// The types of `$1` and so on, given those that are declared. One has none if none of its uses asks for one.
+    pub async fn parameter_types(
+        &self,
+        sql: impl Into<Sql>,
+        declared: Vec<Option<ParamType>>,
+    ) -> Result<Vec<Option<ParamType>>, QueryError> {
+        let (session, sql) = (self.clone(), sql.into());
+        let inferring = async move {
+            let (mut statement, _tree) = sql.statement(&session.memory)?;
+            sql::supported::syntax::check(&mut statement)?;
+            bind::bind(&mut statement, session.state()).await?;
+            parameters::infer(&mut statement, session.state(), declared).await
+        };
+        Ok(self.in_turn(&self.engine.quick, &self.supervisor(), preemptible(inferring)).await?.1)
+    }
+
+    /// A statement's columns, found without reading any data.
+    pub async fn describe(&self, sql: impl Into<Sql>) -> Result<SchemaRef, QueryError> {
+        let (session, sql) = (self.clone(), sql.into());
+        let describing = async move {
+            let (mut statement, _tree) = sql.statement(&session.memory)?;
+            sql::supported::syntax::check(&mut statement)?;
+            let (plan, _memory) = session.parse(statement, None).await?;
+            Ok(shown(session.coerce(exactness::make_exact(plan)?)?.schema().as_arrow()))
+        };
+        Ok(self.in_turn(&self.engine.quick, &self.supervisor(), preemptible(describing)).await?.1)
+    }
+
+    /// The plan, and the memory for it and for all that is made of it.
+    async fn parse(
+        &self,
+        mut statement: Statement,
+        params: Option<&[Param]>,
+    ) -> Result<(LogicalPlan, Held), QueryError> {
+        bind::bind(&mut statement, self.state()).await?;
+        desugar::prepare(&mut statement, params)?;
+        let plan = self.state().statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
+        let plan = sql::lower::lookups::with_lateral_columns(plan)?;
+        size::check_plan(&plan)?;
+        let memory = self.memory.try_hold(size::planning_bytes(&plan)?)?;
+        SQLOptions::new()
+            .with_allow_ddl(false)
+            .with_allow_dml(false)
+            .with_allow_statements(false)
+            .verify_plan(&plan)?;
+        let plan = if self.hex_is_text { announced::with_hex_as_text(plan)? } else { plan };
+        Ok((using::with_keys(plan)?, memory))
+    }
+
+    fn coerce(&self, plan: LogicalPlan) -> Result<LogicalPlan, QueryError> {
+        let plan = passes::analyzed(plan, self.state())?;
+        exactness::check(&plan)?;
+        Ok(plan)
+    }
+
+    pub(super) async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
+        let is_long = matches!(&sql, Sql::Text(text) if text.len() > SHORT_TEXT_BYTES);
+        let parsing = async { sql.statement(&self.memory) };
+        let (mut statement, _tree) = if is_long { preemptible(parsing).await } else { parsing.await }?;
+        let look_up = (!self.hex_is_text).then(|| LookUp::of(&mut statement, &params, &self.zone)).flatten();
+        if let Some((cached, logical)) = look_up.as_ref().and_then(|it| self.engine.plans.get(it, &self.tables)) {
+            let memory = self.memory.try_hold(cached.bytes)?;
+            self.check_watermark(&cached.written, &self.share.state)?;
+            return Planned::new(logical, &self.share.state, memory).await;
+        }
+        preemptible(Box::pin(self.plan_afresh(statement, params, look_up))).await
+    }
+
+    async fn plan_afresh(
+        &self,
+        mut statement: Statement,
+        params: Vec<Param>,
+        look_up: Option<LookUp>,
+    ) -> Result<Planned, QueryError> {
+        let reads_clock = sql::supported::syntax::check(&mut statement)?;
+        let (plan, memory) = self.parse(statement, Some(&params)).await?;
+        let reads_present = reads_clock || crate::tables::registries::reads_gaps(&plan)?;
+        let plan = exactness::make_exact(plan)?;
+        let plan = zones::localize(plan, &self.zone)?.data;
+        let (plan, is_explained) = match self.coerce(plan)? {
+            LogicalPlan::Explain(explain) => (Arc::unwrap_or_clone(explain.plan), true),
+            other => (other, false),
+        };
+        zones::check(&plan, &self.zone)?;
+        self.check_watermark(&plan, self.state())?;
+        let written = look_up.map(|look_up| (look_up, plan.clone()));
+        let logical = passes::optimized(ties::broken(plan)?, self.state())?;
+        if let Some((look_up, written)) = written {
+            self.engine.plans.insert(
+                look_up,
+                Cached { bytes: size::planning_bytes(&written)?, written, optimized: logical.clone() },
+            );
+        }
+        Ok(Planned { is_explained, reads_present, ..Planned::new(logical, self.state(), memory).await? })
+    }
+
+    fn check_watermark(&self, plan: &LogicalPlan, state: &SessionState) -> Result<(), QueryError> {
+        Ok(self.snapshot().horizon.map_or(Ok(()), |horizon| watermark::check(plan, horizon, state))?)
+    }
+}
+
+/// The columns under the names that a client sees.
+fn shown(schema: &Schema) -> SchemaRef {
+    let field = |field: &Arc<Field>| Field::clone(field).with_name(names::shown(field.name())).with_nullable(true);
+    Arc::new(Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()))
+}

@@ -1,0 +1,184 @@
+//! Runs a statement by its plan for one thread, by its plan for all nodes, or by one after the other.
+
+use super::{Session, Sql, planning::Planned};
+use crate::distributed::{Scattering, dynamic_filters::with_dynamic_filters};
+use crate::exec::{bare_context, barriers, finished};
+use crate::supervision::{Running, Supervisor};
+use crate::threads::{preemptible, produce_on, run_on};
+use crate::{Answer, Param, QueryError, Stamp, engine::QueryClass, memory::Pool, tables::scan::work};
+use admission::Turn;
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::{ExecutionPlan, displayable};
+use futures::{StreamExt, stream, stream::BoxStream};
+use sql::bind::names;
+use std::sync::Arc;
+use tokio::sync::{mpsc::Sender, watch};
+use tokio::time::{Instant, timeout_at};
+
+type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
+type Plan = Arc<dyn ExecutionPlan>;
+
+impl Session {
+    pub async fn run(&self, sql: impl Into<Sql>, params: Vec<Param>) -> Result<Answer, QueryError> {
+        self.memory.check_node()?;
+        let (engine, session, sql, supervisor) = (&self.engine, self.clone(), sql.into(), self.supervisor());
+        let planning = async move { session.plan(sql, params).await };
+        let (mut turn, planned) = self.in_turn(&engine.quick, &supervisor, Box::pin(planning)).await?;
+        let Planned { logical, mut physical, columns, is_explained, reads_present, memory } = planned;
+        let columns = if is_explained { LogicalPlan::explain_schema() } else { columns };
+        let (session, parts) = (self.clone(), watch::Sender::new(()));
+        let run = Arc::new(Run { session, supervisor: supervisor.clone(), logical, columns: columns.clone(), parts });
+        let is_wide = work(&physical) >= engine.config.wide_rows;
+        let class = if is_wide { &engine.wide } else { &engine.quick };
+        if is_wide {
+            drop(turn);
+            (turn, physical) = run.spread(is_explained).await?;
+        }
+        if is_explained {
+            physical = explanation(&*physical)?;
+        }
+        let (running, threads) = (run.running(class, turn), class.threads.handle.clone());
+        let batches = produce_on(&engine.quick.threads.handle, |sender| {
+            let threads = threads.clone();
+            let work = async move {
+                let (_memory, batches) = (memory, run.execute(physical)?);
+                match is_wide || is_explained {
+                    true => run.settled(running.forward(batches, sender).await).await,
+                    false => run.settled(run.while_quick(running, batches, sender).await).await,
+                }
+            };
+            supervisor.watch(async move { run_on(&threads, work).await })
+        });
+        let (json_bytes, memory) = (engine.config.json_bytes, self.memory.clone());
+        // The same question would get other rows later.
+        let bound = Stamp { certified: self.snapshot().stamp.certified && !reads_present, ..self.snapshot().stamp };
+        Ok(Answer { bound, columns, batches, threads, json_bytes, memory })
+    }
+}
+
+/// One run of a statement.
+struct Run {
+    session: Session,
+    supervisor: Supervisor,
+    logical: LogicalPlan,
+    columns: SchemaRef,
+    /// It has receivers while any stage of the statement is at work on this node.
+    parts: watch::Sender<()>,
+}
+
+impl Run {
+    fn running(&self, class: &QueryClass, turn: Turn) -> Running {
+        Running { turn, memory: self.session.memory.clone(), idle_bytes: class.idle_bytes, batch_bytes: 0 }
+    }
+
+    fn execute(&self, plan: Plan) -> Result<Batches, QueryError> {
+        let (columns, state) = (self.columns.clone(), &self.session.share.state);
+        let rename = move |batch: RecordBatch| {
+            let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+            Ok(RecordBatch::try_new_with_options(columns.clone(), batch.columns().to_vec(), &options)?)
+        };
+        let memory_pool = Arc::new(Pool(self.session.memory.clone()));
+        let context =
+            bare_context(state.config(), RuntimeEnv { memory_pool, ..RuntimeEnv::clone(state.runtime_env()) });
+        Ok(barriers::execute(plan, context)?.map(move |batch| rename(batch?)).boxed())
+    }
+
+    /// A lack of room is reported only once the other parts have stopped, so that the user's next statement has their memory.
+    async fn settled<T>(&self, outcome: Result<T, QueryError>) -> Result<T, QueryError> {
+        if outcome.as_ref().is_err_and(QueryError::lacks_room) {
+            self.parts.closed().await;
+        }
+        outcome
+    }
+
+    /// Plans it again, for all threads and all nodes. Unless it is only to be explained, this runs its first stages.
+    async fn spread(&self, is_explained: bool) -> Result<(Turn, Plan), QueryError> {
+        let (session, plan) = (self.session.clone(), self.logical.clone());
+        let cluster = session.share.cluster.for_statement(self.parts.subscribe());
+        let planning = preemptible(async move {
+            let mut planner = Scattering::new(session.state().clone(), cluster, session.snapshot().view.clone());
+            let plan = with_dynamic_filters(plan, &planner).await?;
+            planner.is_explained = is_explained;
+            Ok(planner.plan(plan).await?)
+        });
+        let planned = self.session.in_turn(&self.session.engine.wide, &self.supervisor, Box::pin(planning)).await;
+        self.supervisor.clone().watch(self.settled(planned)).await
+    }
+
+    /// Joins, series and recursion can make much work of few rows. Such a query ends on the low-priority threads. If it
+    /// has given no row yet, it waits for a turn there and starts again, so that the tasks it spawned move too.
+    ///
+    /// Either plan may need more memory than the other. So that the clock does not decide whether a query is refused,
+    /// one that lacks room before its first row is refused only if it does so by both.
+    async fn while_quick(
+        self: &Arc<Self>,
+        mut running: Running,
+        mut batches: Batches,
+        sender: Sender<RecordBatch>,
+    ) -> Result<(), QueryError> {
+        let (engine, mut has_rows, mut may_fit) = (&self.session.engine, false, true);
+        let deadline = Instant::now() + engine.config.quick_time;
+        while let Ok(next) = timeout_at(deadline, batches.next()).await {
+            let batch = match next {
+                None => return Ok(()),
+                Some(Err(error)) if error.lacks_room() && !has_rows => {
+                    may_fit = false;
+                    break;
+                }
+                Some(batch) => batch?,
+            };
+            has_rows |= batch.num_rows() > 0;
+            let Some(still_running) = running.send(batch, &sender).await else { return Ok(()) };
+            running = still_running;
+            if Instant::now() > deadline {
+                break;
+            }
+        }
+        let threads = &engine.wide.threads.handle;
+        if has_rows {
+            return run_on(threads, running.forward(batches, sender)).await;
+        }
+        drop((batches, running));
+        run_on(threads, Box::pin(self.clone().again(may_fit, sender))).await
+    }
+
+    /// On all nodes, or else on one thread after all, if it `may_fit` there.
+    async fn again(self: Arc<Self>, may_fit: bool, sender: Sender<RecordBatch>) -> Result<(), QueryError> {
+        let (turn, batches) = match self.settled(self.until_first_batch().await).await {
+            Err(error) if error.lacks_room() && may_fit => {
+                let (session, logical) = (self.session.clone(), self.logical.clone());
+                let planning = preemptible(async move {
+                    Ok(session
+                        .state()
+                        .query_planner()
+                        .create_physical_plan(&finished(&logical)?, session.state())
+                        .await?)
+                });
+                let (turn, plan) = self.session.in_turn(&self.session.engine.wide, &self.supervisor, planning).await?;
+                (turn, self.execute(plan)?)
+            }
+            started => started?,
+        };
+        self.running(&self.session.engine.wide, turn).forward(batches, sender).await
+    }
+
+    async fn until_first_batch(&self) -> Result<(Turn, Batches), QueryError> {
+        let (turn, plan) = self.spread(false).await?;
+        let mut batches = self.execute(plan)?;
+        let first = batches.next().await.transpose()?;
+        Ok((turn, stream::iter(first.map(Ok)).chain(batches).boxed()))
+    }
+}
+
+/// A row for each line of the plan.
+fn explanation(plan: &dyn ExecutionPlan) -> Result<Plan, QueryError> {
+    let text = names::without_numbers(&displayable(plan).indent(false).to_string());
+    let lines: Vec<&str> = text.lines().collect();
+    let columns = [vec!["physical_plan"; lines.len()], lines].map(|column| Arc::new(StringArray::from(column)) as _);
+    let rows = RecordBatch::try_new(LogicalPlan::explain_schema(), columns.into())?;
+    Ok(MemorySourceConfig::try_new_exec(&[vec![rows]], LogicalPlan::explain_schema(), None)?)
+}
