@@ -56,11 +56,12 @@ impl Packed {
 
     /// Adds its files to `files` under new names.
     pub fn name(&self, files: &mut NewFiles<'_>) -> Segment {
+        let (records, events) = (files.add(&self.records), files.add(&self.events));
         Segment {
             summary: self.summary.clone(),
-            records: files.add(&self.records),
-            events: files.add(&self.events),
-            decodings: self.outcomes.iter().map(|it| (it.version, it.decoding(files.add(&it.file)))).collect(),
+            records,
+            events,
+            decodings: self.outcomes.iter().map(|it| (it.version, it.decoding(events))).collect(),
             index: self.index.as_ref().map(|index| index.entry(files.add(&index.bytes))),
         }
     }

@@ -224,7 +224,8 @@ impl State {
         for (start, decoding) in decodings {
             let segment = self.log.segments.get_mut(&start).filter(|_| span.contains(start)).ok_or(Refusal::Taken)?;
             require!(decoding.events() == segment.summary.stored_events, "the outcomes at {start} miss some events");
-            replaced.extend(Arc::make_mut(segment).decodings.insert(version, decoding).map(|old| old.outcomes));
+            let old = Arc::make_mut(segment).decodings.insert(version, decoding);
+            replaced.extend(old.and_then(|old| segment.own_file_of(&old)));
         }
         self.collect_outcomes_again(span);
         Ok(replaced)

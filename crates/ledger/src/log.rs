@@ -52,7 +52,7 @@ pub struct IngestLog {
     pub frontier: Height,
     /// The end of the blocks that the chain already had when this cluster began, and that backfill was first given.
     pub history_end: Height,
-    /// The last epoch of 0.1.0 or 0.2.0, if they wrote this ledger. A segment written up to then is in their format.
+    /// The last epoch of an earlier release, if one wrote this ledger. A segment written up to then is in its format.
     pub released_until: Option<crate::Epoch>,
     pub watermark: Option<Watermark>,
     pub conflict: Option<Conflict>,
@@ -61,7 +61,7 @@ pub struct IngestLog {
 }
 
 impl IngestLog {
-    /// Whether its events are still as 0.1.0 or 0.2.0 stored them.
+    /// Whether its events are still as an earlier release stored them.
     pub fn is_in_released_format(&self, segment: &Segment) -> bool {
         Some(segment.events.epoch) <= self.released_until
     }

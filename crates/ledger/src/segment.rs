@@ -25,8 +25,13 @@ impl Segment {
         self.summary.span()
     }
 
+    /// The file of a decoding's outcomes, unless they are in the events file.
+    pub fn own_file_of(&self, decoding: &Decoding) -> Option<FileId> {
+        Some(decoding.outcomes).filter(|&file| file != self.events)
+    }
+
     pub fn files(&self) -> impl Iterator<Item = FileId> + '_ {
-        let outcomes = self.decodings.values().map(|decoding| decoding.outcomes);
+        let outcomes = self.decodings.values().filter_map(|decoding| self.own_file_of(decoding));
         [self.records, self.events].into_iter().chain(outcomes).chain(self.index.iter().flat_map(SegmentIndex::files))
     }
 }
@@ -34,6 +39,7 @@ impl Segment {
 /// One decoder version's account of a segment's events, counted from the stored outcomes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decoding {
+    /// The segment's events file, if it was sealed with this version.
     pub outcomes: FileId,
     pub decoded: u64,
     pub no_abi: u64,

@@ -64,7 +64,7 @@ impl State {
         for segment in next.iter().filter(|segment| self.has_superseded_outcomes(segment)).collect::<Vec<_>>() {
             let decodings = &mut Arc::make_mut(&mut self.log.segments[&segment.span().start]).decodings;
             let kept = decodings.split_off(&self.decoders.active);
-            dropped.extend(std::mem::replace(decodings, kept).into_values().map(|decoding| decoding.outcomes));
+            dropped.extend(std::mem::replace(decodings, kept).values().filter_map(|it| segment.own_file_of(it)));
         }
         self.outcomes_collected_to = next.last().map_or(rest.start, |segment| segment.span().end);
         self.files.unlist(dropped, self.revision);

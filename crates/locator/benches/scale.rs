@@ -149,10 +149,10 @@ async fn main() {
             let grant = Grant::acquire(&(ledger.clone() as Arc<dyn Ledger>), None).await.unwrap();
             let blocks: Vec<_> = sim.blocks(span).collect();
             let sealed = segment::seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
-            let names @ [records, events, outcomes] = [(); 3].map(|()| grant.next_name());
+            let names @ [records, events] = [(); 2].map(|()| grant.next_name());
             let disk = Disk(files.clone(), ledger.clone());
             let stored = disk.put(names.map(|name| (name, Bytes::new())).into(), Priority::Bulk).await.unwrap();
-            let decodings = [(decoder.version(), sealed.outcomes[0].decoding(outcomes))].into();
+            let decodings = [(decoder.version(), sealed.outcomes[0].decoding(events))].into();
             let segments = vec![Segment { summary: sealed.summary.clone(), records, events, decodings, index: None }];
             let work = Work::Range {
                 through: span.end,

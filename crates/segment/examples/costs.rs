@@ -4,16 +4,18 @@
 //!
 //! `ONLY=NAME` times only the stage of that name, for a profiler. `KEEP=DIR` writes the segment's files there.
 
+#[allow(dead_code)]
 #[path = "../tests/segment/stored.rs"]
 mod stored;
 
 use anyhow::Result;
 use bytes::Bytes;
+use corvid::wire::{self, Compression, Frame};
 use corvid::{Address, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use cpu_time::ProcessTime;
-use ledger::{Abi, CopyName, DecoderVersion, File};
-use segment::{AnyOf, Decoder, SEGMENT_EVENTS, Scan, Sealed, seal};
+use ledger::{Abi, Contracts, CopyName, DecoderVersion, File};
+use segment::{AnyOf, Decoder, SEGMENT_EVENTS, Scan, Sealed, Sealer, Watch};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -28,10 +30,16 @@ const RUNS: usize = 21;
 /// The full chain's numbers of accounts and contracts, where a segment shares the fewest addresses.
 const FULL_POPULATION: &str = "accounts = 200_000_000\ncontracts = 1_000_000";
 
+/// The contract dictionary is made from these.
+const SEGMENTS_BEFORE: u64 = 30;
+
+/// About what a source puts in one packed chunk.
+const CHUNK_EVENTS: usize = 2600;
+
 /// The reads and bytes of the last run.
 static READS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
-/// Copies and hashes the whole chunks that a read touches, as a disk's store does.
+/// Copies and hashes the whole pieces that a read touches, as a disk's store does.
 struct Checking(Arc<dyn Store>);
 
 #[async_trait::async_trait]
@@ -45,7 +53,7 @@ impl Store for Checking {
     }
 
     fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
-        let chunk = store::CHUNK_BYTES as u64;
+        let chunk = 4096u64;
         let (start, end) = (range.start / chunk * chunk, range.end.next_multiple_of(chunk).min(file.bytes));
         let copy = Bytes::copy_from_slice(&self.0.read_cached(file, start..end)?);
         copy.chunks(chunk as usize).for_each(|it| _ = std::hint::black_box(corvid::Header::hash_content(it)));
@@ -85,9 +93,8 @@ async fn main() -> Result<()> {
     let events = args.next().map_or(Ok(SEGMENT_EVENTS), |arg| arg.parse())?;
     let per_block = args.next().map_or(Ok(244), |arg| arg.parse::<u64>())?;
     let keys = args.next().unwrap_or(FULL_POPULATION.into());
-    // The segment stands late in its chain, past the first mints.
     let len = events.div_ceil(per_block);
-    let span = Span::new(len + 1024, 2 * len + 1024);
+    let span = Span::new(SEGMENTS_BEFORE * len, (SEGMENTS_BEFORE + 1) * len);
     let history = span.end.next_multiple_of(64);
     let size = format!("history_blocks = {history}\nhistory_events = {}", history * per_block);
     let dir = tempfile::tempdir()?;
@@ -95,39 +102,81 @@ async fn main() -> Result<()> {
     let blocks: Vec<_> = chain.blocks(span).map(|block| block.verify().map_err(|it| it.0)).collect::<Result<_, _>>()?;
     let abis: Vec<_> = chain.abis().into_iter().map(|(name, json)| Abi { name, json: json.into() }).collect();
     let decoder = Arc::new(Decoder::new(DecoderVersion(abis.len() as u64), &abis)?);
-    let sealed = write(&blocks, &decoder).await?;
-    read(&sealed, &decoder).await
+    let contracts = dictionary(chain.blocks(Span::new(0, span.start)));
+    let sealed = write(&blocks, &decoder, &contracts).await?;
+    read(&sealed, &decoder, &contracts).await
 }
 
-async fn write(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) -> Result<Sealed> {
+/// The contracts that are in two or more of the blocks, busiest first.
+fn dictionary(blocks: impl Iterator<Item = corvid::Block>) -> Contracts {
+    let (mut counts, mut contracts) = (foldhash::HashMap::<Address, u32>::default(), Contracts::default());
+    for block in blocks {
+        let own = foldhash::HashSet::from_iter(block.events().flatten().map(|event| event.contract));
+        own.into_iter().for_each(|contract| *counts.entry(contract.into()).or_default() += 1);
+    }
+    let mut busy = Vec::from_iter(counts.into_iter().filter(|it| it.1 > 1).map(|(contract, count)| (count, contract)));
+    busy.sort_unstable();
+    contracts.extend(busy.into_iter().rev().map(|(_, contract)| contract));
+    contracts
+}
+
+async fn write(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>, contracts: &Contracts) -> Result<Sealed> {
     let events = blocks.iter().map(|block| u64::from(block.header.event_count)).sum();
     println!("{events} events in {} blocks", blocks.len());
     time("one hash of the bodies, for scale", events, async || {
         blocks.iter().for_each(|block| _ = std::hint::black_box(corvid::Header::hash_content(&block.body)))
     })
     .await;
-    time("seal: encode and read back only", events, async || seal::<Decoder>(blocks, &[], &[])).await?;
-    let sealed = time("seal: all", events, async || seal(blocks, &[], std::slice::from_ref(decoder))).await?;
-    time("redecode", events, async || segment::redecode(&sealed.summary, &sealed.events, &**decoder)).await?;
-    let files = [("records", &sealed.records), ("events", &sealed.events), ("outcomes", &sealed.outcomes[0].file)];
+    let buffers = Arc::default();
+    let sealer = |contracts: &Contracts| {
+        let watch = Arc::new(Watch::new([].into_iter()));
+        let mut sealer = Sealer::watching(std::slice::from_ref(decoder), events as usize, watch, Some(&buffers));
+        sealer.use_contracts(contracts);
+        sealer
+    };
+    let seal = |contracts: &Contracts| {
+        let mut sealer = sealer(contracts);
+        blocks.iter().try_for_each(|block| sealer.push(block))?;
+        sealer.finish(&[])
+    };
+    let bare = time("seal with no dictionary", events, async || seal(&Contracts::default())).await?.events.len();
+    let sealed = time("seal", events, async || seal(contracts)).await?;
+    let frames: Vec<_> = blocks.iter().map(|block| Frame::Block((**block).clone())).collect();
+    let per_chunk = (CHUNK_EVENTS * blocks.len()).div_ceil(events as usize);
+    let chunks: Vec<_> = frames.chunks(per_chunk).map(|some| wire::encode(some, Compression::Packed)).collect();
+    time("seal from packed blocks", events, async || {
+        let (mut sealer, mut decoder) = (sealer(contracts), wire::Decoder::default());
+        for mut chunk in chunks.iter().cloned() {
+            while let Some((Frame::Block(block), packed)) = decoder.read_packed(&mut chunk)? {
+                sealer.push_packed(block.into(), packed.as_ref())?;
+            }
+        }
+        anyhow::Ok(sealer.finish(&[])?)
+    })
+    .await?;
+    time("redecode", events, async || segment::redecode(&sealed.summary, &sealed.events, &**decoder, contracts))
+        .await?;
     if let Ok(dir) = std::env::var("KEEP") {
-        files.iter().try_for_each(|(name, bytes)| std::fs::write(format!("{dir}/{name}.parquet"), bytes))?;
+        std::fs::write(format!("{dir}/records"), &sealed.records)?;
+        std::fs::write(format!("{dir}/events"), &sealed.events)?;
     }
-    let files = files.map(|(_, bytes)| bytes.len());
-    let wire = blocks.iter().map(|block| block.body.len()).sum();
-    let sizes = files.into_iter().chain([files.iter().sum(), wire]);
-    for (name, bytes) in ["records", "events", "outcomes", "all files", "on the wire"].into_iter().zip(sizes) {
+    for (name, bytes) in [
+        ("records", sealed.records.len()),
+        (&format!("events, with {} contracts listed", contracts.len()), sealed.events.len()),
+        ("events, with none", bare),
+        ("on the wire", blocks.iter().map(|block| block.body.len()).sum()),
+    ] {
         println!("{name:<36}{:>9.2} B/event", bytes as f64 / events as f64);
     }
-    println!("{:<36}{:>9.2} per event", "accounts", sealed.transfers.accounts.len() as f64 / events as f64);
     Ok(sealed)
 }
 
-async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
+async fn read(sealed: &Sealed, decoder: &Arc<Decoder>, contracts: &Contracts) -> Result<()> {
     let (events, span) = (sealed.summary.stored_events, sealed.summary.span());
-    let mut stored = Stored::new(sealed).await;
+    let mut stored = Stored::with(sealed, contracts, None).await;
     stored.store = Arc::new(Checking(stored.store));
-    let (reader, transfers) = (stored.reader(), &sealed.transfers);
+    let reader = stored.reader();
+    let transfers = &reader.transfers(decoder, span, None).await?;
     let all = whole(decoder, "transfers");
     let only = |names: &[&str]| Scan { projection: columns(&all, names), ..all.clone() };
     let middle = Span::single(span.start + span.len() / 2);
@@ -143,6 +192,7 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>) -> Result<()> {
         ("scan events", whole(decoder, "events")),
         ("scan transfers", all.clone()),
         ("scan transfers: token, amount", only(&["token", "amount"])),
+        ("scan transfers: amount", only(&["amount"])),
         ("scan transfers: count", only(&[])),
         ("scan transfers of one token", Scan { filters: vec![of_token], ..all.clone() }),
         ("scan transfers of one transaction", Scan { filters: vec![of_tx.clone()], ..all.clone() }),

@@ -23,14 +23,14 @@ pub fn pair(decoder: &Decoder, block: Height, events: &[Event<'_>], rows: &[Row]
 /// Checks the outcomes of one page against the rules.
 pub struct Judge<'a> {
     decoder: &'a Decoder,
-    page: &'a Page<'a>,
+    page: &'a Page,
     /// For each shape that decides the outcome, the one that its first event was found to have.
     proven: Vec<Code>,
     is_decided: Vec<bool>,
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(decoder: &'a Decoder, page: &'a Page<'a>) -> Self {
+    pub fn new(decoder: &'a Decoder, page: &'a Page) -> Self {
         let is_decided = page.layouts.iter().map(|layout| decoder.goes_by(&layout.shape)).collect();
         Self { decoder, page, proven: vec![Code::INVALID; page.layouts.len()], is_decided }
     }

@@ -33,7 +33,7 @@ impl Audit {
     /// not given are decoded while they are in the cache. It gives them all.
     pub fn page<D: Decode + ?Sized>(
         &mut self,
-        page: &Page<'_>,
+        page: &Page,
         given: Vec<(&D, Option<Vec<Code>>)>,
     ) -> Result<Vec<Vec<Code>>, SealError> {
         let (mut joins, mut outcomes) = (Vec::new(), Vec::new());

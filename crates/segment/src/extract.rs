@@ -67,11 +67,11 @@ impl Extract {
     }
 
     /// The page was read whole. `outcomes` has a code for each event, or none.
-    pub fn page(&mut self, page: &Page<'_>, outcomes: &[Code]) -> Result<(), Damage> {
+    pub fn page(&mut self, page: &Page, outcomes: &[Code]) -> Result<(), Damage> {
         let is_skipped = |number: u32| outcomes.get(number as usize).is_some_and(|code| code.is_skip());
         let traits = self.traits(page)?;
         let traits_of = |number: u32| traits[page.shapes[number as usize] as usize];
-        let (addresses, contracts) = (page.addresses.entries, page.contracts.entries);
+        let (addresses, contracts) = (&page.addresses.entries, &page.contracts.entries);
         let strays = self.strays(page, traits_of)?;
         let mut fingerprints =
             Vec::with_capacity(addresses.len() + contracts.len() + page.tx_hashes.len() + strays.len() + 1);
@@ -89,8 +89,8 @@ impl Extract {
                 let before = running_count(page.addresses.ids.iter().map(|&id| flags[id as usize]));
                 let wants_zero = watch.may_have(zero);
                 let mut kept = page.pick(0..page.cut.events, |number| {
-                    (before[page.start(number).0] != before[page.start(number.wrapping_add(1)).0])
-                        | (wants_zero && traits_of(number).is_wrapping)
+                    let own = page.addresses_of(number);
+                    (before[own.start] != before[own.end]) | (wants_zero && traits_of(number).is_wrapping)
                 });
                 kept.extend(strays.iter().filter(|&&(name, _)| watch.may_have(name)).map(|&(_, number)| number));
                 kept.sort();
@@ -116,7 +116,7 @@ impl Extract {
     }
 
     /// For each of the page's shapes, from one of its events.
-    fn traits(&mut self, page: &Page<'_>) -> Result<Vec<Traits>, Damage> {
+    fn traits(&mut self, page: &Page) -> Result<Vec<Traits>, Damage> {
         let mut samples = vec![u32::MAX; page.layouts.len()];
         page.shapes.iter().enumerate().for_each(|(number, &shape)| samples[shape as usize] = number as u32);
         samples.retain(|&number| number != u32::MAX);
@@ -128,7 +128,7 @@ impl Extract {
     }
 
     /// The fingerprints of the addresses that are keys of the page though they may be in no dictionary, each with its event.
-    fn strays(&mut self, page: &Page<'_>, traits_of: impl Fn(u32) -> Traits) -> Result<Vec<(u64, u32)>, Damage> {
+    fn strays(&mut self, page: &Page, traits_of: impl Fn(u32) -> Traits) -> Result<Vec<(u64, u32)>, Damage> {
         let mut numbers = page.pick(0..page.cut.events, |number| traits_of(number).hides_names);
         numbers.extend(page.may_name_by_number().filter(|&number| {
             let Traits { is_transfer, is_irregular, .. } = traits_of(number);
@@ -171,7 +171,7 @@ fn running_count(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
 #[inline(always)]
 fn add_emissions(
     emissions: &mut Vec<Emission>,
-    page: &Page<'_>,
+    page: &Page,
     fingerprints: &[u64],
     recent: &mut [(Address, Signs)],
     signs: impl Fn(u32) -> Signs,
@@ -179,7 +179,7 @@ fn add_emissions(
     let slot = |id: usize| (fingerprints[id] >> (u64::BITS - RECENT_BITS)) as usize;
     // Loaded in a loop of their own, as they have left the cache.
     let recalled: Vec<_> = (0..fingerprints.len()).map(|id| recent[slot(id)]).collect();
-    let recalled = recalled.iter().zip(page.contracts.entries);
+    let recalled = recalled.iter().zip(&page.contracts.entries);
     let mut seen: Vec<Signs> =
         recalled.map(|((known, signs), contract)| signs.keep_if(known.0.0 == *contract)).collect();
     let (mut news, mut len) = (vec![(0, Signs::default()); page.cut.events as usize], 0usize);

@@ -25,7 +25,7 @@ mod watch;
 
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
-pub use events::Shape;
+pub use events::{INLINE, Shape};
 pub use keys::{Key, PageKeys};
 pub use pages::Buffers;
 pub use read::{AnyOf, Reader, Scan, Wallets, WholeTransfer, scan};

@@ -1,22 +1,22 @@
-//! The outcomes file: what one decoder version made of each event, in order. Its pages are cut as the events file's are.
+//! What one decoder version made of each event of a page.
+//!
+//! The versions that a segment is sealed with have a column each in its events file. A later one gets a file of its own,
+//! whose pages are cut alike.
 
 use crate::decode::Code;
 use crate::error::bad;
 use crate::events::{Page, Unpacked};
-use crate::pages::{Chunks, Content, Cut, Field, File, Scope, Values, Writer};
+use crate::pages::{Chunks, File, Writer, nibbles};
 use crate::{Damage, Decode, Decoder, Row, SealError, antijoin};
-use bytes::Bytes;
 use corvid::{Height, Span, body::Event};
-
-pub const FIELDS: [Field; 1] = [Field::List("outcome", "int32")];
-pub const OUTCOME: usize = 0;
+use ledger::DecoderVersion;
 
 const NONE: u32 = u32::MAX;
 
 /// Decodes some of a page's events, block by block. Where a shape decides the outcome, the decoder gets only its first event.
 pub struct Decoding<'a, D: ?Sized> {
     decoder: &'a D,
-    page: &'a Page<'a>,
+    page: &'a Page,
     /// For each shape, its first event if that stands for all.
     firsts: Vec<u32>,
     /// The events that the decoder gets, of which it has had `done`.
@@ -31,7 +31,7 @@ impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
     /// `numbers` must rise.
     pub fn new(
         decoder: &'a D,
-        page: &'a Page<'a>,
+        page: &'a Page,
         numbers: impl DoubleEndedIterator<Item = u32> + ExactSizeIterator + Clone,
     ) -> Self {
         let mut firsts = vec![NONE; page.layouts.len()];
@@ -82,7 +82,7 @@ impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
 }
 
 /// The outcomes of some of a page's events, by their numbers, which must rise. It needs all but transaction hashes.
-pub fn decode(decoder: &Decoder, page: &Page<'_>, numbers: &[u32]) -> Result<Vec<Code>, Damage> {
+pub fn decode(decoder: &Decoder, page: &Page, numbers: &[u32]) -> Result<Vec<Code>, Damage> {
     let (mut decoding, mut room) = (Decoding::new(decoder, page, numbers.iter().copied()), Unpacked::default());
     let mut codes = vec![Code::default(); page.shapes.len()];
     page.unpack(decoding.asked.iter().copied(), &mut room)?;
@@ -92,41 +92,43 @@ pub fn decode(decoder: &Decoder, page: &Page<'_>, numbers: &[u32]) -> Result<Vec
     Ok(codes)
 }
 
-pub struct OutcomesWriter(Writer);
+/// Adds a version's outcomes to the open page: one for each shape, and then the events that have another.
+///
+/// They must read back the same.
+pub fn write(file: &mut Writer, version: DecoderVersion, page: &Page, codes: &[Code]) -> Result<(), Damage> {
+    let mut usual = vec![Code::default().0; page.layouts.len()];
+    page.shapes.iter().zip(codes).for_each(|(&shape, code)| usual[shape as usize] = code.0);
+    let odd = page.pick(0..page.cut.events, |nth| codes[nth as usize].0 != usual[page.shapes[nth as usize] as usize]);
+    let steps: Vec<u32> = odd.iter().scan(0, |last, &number| Some(number - std::mem::replace(last, number))).collect();
+    let own: Vec<u32> = odd.iter().map(|&number| codes[number as usize].0).collect();
+    let column = column(&file.open_page(), version)?;
+    file.chunk(column, |out| [usual, steps, own].iter().for_each(|numbers| nibbles::put_numbers(numbers, out)));
+    let stored = read(&file.open_page(), version, page)?;
+    let is_same = stored.iter().zip(codes).fold(stored.len() == codes.len(), |all, (a, b)| all & (a == b));
+    is_same.then_some(()).ok_or_else(|| bad("outcomes"))
+}
 
-impl OutcomesWriter {
-    pub fn new(events: usize) -> Self {
-        Self(Writer::new(Content::Outcomes, events + 1024, None))
-    }
+/// The outcome of each event of `page`, which must have its shapes.
+pub fn read(chunks: &Chunks<'_>, version: DecoderVersion, page: &Page) -> Result<Vec<Code>, Damage> {
+    chunks.read(column(chunks, version)?, |bytes| {
+        let mut list = || nibbles::take_numbers(bytes);
+        let (usual, steps, own) = (list()?, list()?, list()?);
+        let is_sound = (usual.len(), steps.len()) == (page.layouts.len(), own.len());
+        (is_sound && usual.iter().chain(&own).all(|&code| Code(code).is_valid())).then_some(())?;
+        let (mut codes, mut number) = (Vec::from_iter(page.shapes.iter().map(|&it| Code(usual[it as usize]))), 0);
+        for (step, code) in steps.into_iter().zip(own) {
+            number += step as usize;
+            *codes.get_mut(number)? = Code(code);
+        }
+        Some(codes)
+    })
+}
 
-    /// Writes the next page's outcomes, which must read back the same.
-    pub fn push(&mut self, cut: Cut, codes: &[Code]) -> Result<(), Damage> {
-        let stored = self.0.page(cut, &[Values::Small(&codes.iter().map(|code| code.0).collect::<Vec<_>>())]);
-        let stored = read(&stored)?;
-        stored
-            .iter()
-            .zip(codes)
-            .fold(stored.len() == codes.len(), |all, (a, b)| all & (a == b))
-            .then_some(())
-            .ok_or_else(|| bad("outcomes"))
-    }
-
-    pub fn finish(self, scope: Scope) -> Result<Bytes, Damage> {
-        self.0.finish(scope)
-    }
+pub fn column(chunks: &Chunks<'_>, version: DecoderVersion) -> Result<usize, Damage> {
+    chunks.directory.outcomes_of(version).ok_or_else(|| bad("outcomes"))
 }
 
 /// Checks that the pages of an outcomes file and of an events file hold the same blocks and as many events.
 pub fn check_cuts(outcomes: &File, events: &File) -> Result<(), Damage> {
     (outcomes.directory.cuts == events.directory.cuts).then_some(()).ok_or_else(|| bad("outcomes"))
-}
-
-/// The outcome of each of a page's events. There must be one for each, and no more.
-pub fn read(page: &Chunks<'_>) -> Result<Vec<Code>, Damage> {
-    let codes = page.numbers(OUTCOME)?;
-    let is_sound = codes.iter().fold(true, |all, &code| all & Code(code).is_valid());
-    if !is_sound || codes.len() != page.cut.events as usize {
-        return Err(bad("outcomes"));
-    }
-    Ok(codes.into_iter().map(Code).collect())
 }

@@ -11,7 +11,7 @@ use crate::{Decoder, Discrepancy, Outcome, SealError};
 use corvid::{U256, body::Event};
 
 /// Checks that each event of a page that was read whole is in the table that should take it, or in none if none should.
-pub fn page(decoder: &Decoder, page: &Page<'_>, codes: &[Code]) -> Result<(), SealError> {
+pub fn page(decoder: &Decoder, page: &Page, codes: &[Code]) -> Result<(), SealError> {
     let rules_of = |topic0| (0..).zip(decoder.all_rules()).filter(|(_, rule)| rule.topic0 == topic0).collect();
     let rules: Vec<Vec<(u32, &Rule)>> = page.layouts.iter().map(|layout| rules_of(layout.shape.topic0)).collect();
     let (numbers, mut room, mut written) = (Vec::from_iter(0..page.cut.events), Unpacked::default(), Vec::new());

@@ -7,36 +7,35 @@ pub use self::corvid::hash_counts;
 
 use crate::Damage;
 use crate::error::bad;
-use crate::pages::{Chunks, Content, Cut, Field, File, Scope, Values, Writer};
+use crate::pages::{Chunks, Content, Cut, File, Scope, Values, Writer};
 use ::corvid::{B256, Checkpoint, Millis, Span};
 use ::ethereum::Receipt;
 use bytes::Bytes;
 use chain::{Block, Header, VerifiedBlock};
 use std::ops::Range;
 
-const HASH: &str = "fixed_len_byte_array(32)";
 /// The columns that differ between the chains.
 const OWN_FIELDS: usize = 6;
 
-pub const FIELDS: [Field; 12] = with_shared(corvid::FIELDS);
-pub const ETHEREUM_FIELDS: [Field; 12] = with_shared(ethereum::FIELDS);
+pub const FIELDS: [&str; 12] = with_shared(corvid::FIELDS);
+pub const ETHEREUM_FIELDS: [&str; 12] = with_shared(ethereum::FIELDS);
 pub const COLUMNS: [usize; FIELDS.len()] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
 pub const TIME: usize = 3;
 
-const fn with_shared(own: [Field; OWN_FIELDS]) -> [Field; 12] {
+const fn with_shared(own: [&str; OWN_FIELDS]) -> [&str; 12] {
     [
         own[0],
         own[1],
         own[2],
-        Field::List("time", "millis"),
+        "time",
         own[3],
         own[4],
         own[5],
-        Field::List("stored_events", "int32"),
-        Field::List("tx_count", "int32"),
-        Field::List("tx_counts", "int32"),
-        Field::List("checkpoint_block", "int64"),
-        Field::List("checkpoint_signature", "fixed_len_byte_array(64)"),
+        "stored_events",
+        "tx_count",
+        "tx_counts",
+        "checkpoint_block",
+        "checkpoint_signature",
     ]
 }
 
@@ -109,20 +108,20 @@ fn write_page(writer: &mut Writer, records: &[Record], own: [Values<'_>; OWN_FIE
     let (first, stored) = (&records[0].header, numbers(|it| it.stored_events));
     let span = Span::new(first.height, first.height + records.len() as u64);
     writer.page(
-        Cut { span, events: stored.iter().sum(), time: first.time },
+        Cut { span, events: stored.iter().sum(), transfers: 0, time: first.time },
         &[
             own[0],
             own[1],
             own[2],
-            Values::Fixed(8, &fixed(records, |it| Some(it.header.time.to_le_bytes()))),
+            Values::Bytes(&fixed(records, |it| Some(it.header.time.to_le_bytes()))),
             own[3],
             own[4],
             own[5],
             Values::Small(&stored),
             Values::Small(&numbers(|it| it.counts.len() as u32)),
             Values::Small(&records.iter().map(|it| &it.counts[..]).collect::<Vec<_>>().concat()),
-            Values::Fixed(8, &fixed(records, |it| Some(it.checkpoint?.height.to_le_bytes()))),
-            Values::Fixed(64, &fixed(records, |it| Some(it.checkpoint?.signature.0))),
+            Values::Bytes(&fixed(records, |it| Some(it.checkpoint?.height.to_le_bytes()))),
+            Values::Bytes(&fixed(records, |it| Some(it.checkpoint?.signature.0))),
         ],
     );
 }

@@ -4,18 +4,17 @@ use crate::audit::Audit;
 use crate::error::bad;
 use crate::events::{EventsWriter, Needs, Page, Unpacked};
 use crate::extract::Extract;
-use crate::outcomes::{self, OutcomesWriter};
-use crate::pages::{Buffers, Chunks, Content, File, Scope, Tail};
+use crate::pages::{Buffers, Content, File, Scope, Writer};
 use crate::summary::summarise;
-use crate::{Damage, Decode, Decoder, PageKeys, Record, SealError, Transfers, Watch, recheck, records};
+use crate::{Decode, Decoder, PageKeys, Record, SealError, Transfers, Watch, outcomes, recheck, records};
 use bytes::Bytes;
 use chain::{Block, VerifiedBlock};
-use corvid::{Checkpoint, Header, Span};
-use ledger::{DecoderVersion, Decoding, FileId, Segment, Summary};
+use corvid::{Address, Checkpoint, Header, Span, wire::PackedEvents};
+use ledger::{Contracts, ContractsVersion, DecoderVersion, Decoding, FileId, Segment, Summary};
 use std::ops::Deref;
 use std::sync::Arc;
 
-/// Of a segment's bodies and counts. No page is much larger than those, and a Parquet page must stay under 2 GiB.
+/// Of a segment's bodies and counts. Its files are not much larger than those, and their offsets have 32 bits.
 const MAX_BYTES: usize = 1536 << 20;
 
 /// A segment's files, read back and found complete.
@@ -23,9 +22,14 @@ const MAX_BYTES: usize = 1536 << 20;
 pub struct Sealed {
     pub summary: Summary,
     pub records: Bytes,
+    /// With the outcomes of each decoder.
     pub events: Bytes,
     /// One for each decoder, in the order given.
     pub outcomes: Vec<Outcomes>,
+    /// The contract dictionary that the events file needs, or else a later one.
+    pub contracts: ContractsVersion,
+    /// What [`Sealer::take_unlisted`] has not given yet.
+    pub unlisted: Vec<Address>,
     pub transfers: Transfers,
     /// One for each page, in chain order.
     pub keys: Vec<PageKeys>,
@@ -38,48 +42,51 @@ pub struct Verified {
     pub keys: Vec<PageKeys>,
 }
 
-/// An outcomes file that has passed the anti-join, with the counts read back from it.
+/// The counts of outcomes that were stored, read back, and have passed the anti-join.
 #[derive(Clone, Debug)]
 pub struct Outcomes {
     pub version: DecoderVersion,
-    pub file: Bytes,
     pub decoded: u64,
     pub no_abi: u64,
     pub failed: u64,
 }
 
 impl Outcomes {
-    /// The ledger's entry, once the file is stored as `outcomes`.
+    /// The ledger's entry, once the file that has them is stored as `outcomes`.
     pub fn decoding(&self, outcomes: FileId) -> Decoding {
         Decoding { outcomes, decoded: self.decoded, no_abi: self.no_abi, failed: self.failed }
     }
 }
 
-/// Decodes pages as they stand in an events file, writes their outcomes, and audits both.
+/// Decodes pages as they were read from an events file, audits them, and writes their outcomes.
 struct ReadBack<D> {
     decoders: Vec<D>,
-    writers: Vec<OutcomesWriter>,
     audit: Audit,
 }
 
 impl<D: Deref<Target: Decode>> ReadBack<D> {
-    fn new(decoders: Vec<D>, events: usize, extract: Extract) -> Self {
-        let writers = decoders.iter().map(|_| OutcomesWriter::new(events)).collect();
-        Self { writers, audit: Audit::new(decoders.len(), extract), decoders }
+    /// Gives `file` a column for each decoder.
+    fn new(decoders: Vec<D>, extract: Extract, file: &mut Writer) -> Self {
+        file.directory.decoders = decoders.iter().map(|decoder| decoder.rules().version()).collect();
+        Self { audit: Audit::new(decoders.len(), extract), decoders }
     }
 
-    fn page(&mut self, chunks: &Chunks<'_>) -> Result<(), SealError> {
-        let decoders = self.decoders.iter().map(|decoder| (&**decoder, None)).collect();
-        let outcomes = self.audit.page(&Page::read(chunks, Needs::ALL)?, decoders)?;
-        Ok(self.writers.iter_mut().zip(outcomes).try_for_each(|(writer, codes)| writer.push(chunks.cut, &codes))?)
+    fn page(&mut self, page: &Page, file: &mut Writer) -> Result<(), SealError> {
+        let outcomes = self.audit.page(page, self.decoders.iter().map(|decoder| (&**decoder, None)).collect())?;
+        for (decoder, codes) in self.decoders.iter().zip(outcomes) {
+            outcomes::write(file, decoder.rules().version(), page, &codes)?;
+        }
+        Ok(())
     }
 
-    fn finish(self, scope: Scope) -> Result<(Vec<Outcomes>, Audit), Damage> {
-        let files = self.decoders.iter().zip(self.writers).zip(&self.audit.tallies);
-        let files = files.map(|((decoder, writer), &[decoded, no_abi, failed])| {
-            Ok(Outcomes { version: decoder.rules().version(), file: writer.finish(scope)?, decoded, no_abi, failed })
-        });
-        Ok((files.collect::<Result<_, _>>()?, self.audit))
+    fn finish(self) -> (Vec<Outcomes>, Audit) {
+        let counted = |(decoder, &[decoded, no_abi, failed]): (&D, &[u64; 3])| Outcomes {
+            version: decoder.rules().version(),
+            decoded,
+            no_abi,
+            failed,
+        };
+        (self.decoders.iter().zip(&self.audit.tallies).map(counted).collect(), self.audit)
     }
 }
 
@@ -104,8 +111,28 @@ impl<D: Decode + ?Sized> Sealer<D> {
     }
 
     fn with(decoders: &[Arc<D>], events: usize, extract: Extract, buffers: Option<&Arc<Buffers>>) -> Self {
-        let read_back = ReadBack::new(decoders.to_vec(), events, extract);
-        Self { records: Vec::new(), bytes: 0, events: EventsWriter::new(events, buffers), read_back }
+        let mut events = EventsWriter::new(events, buffers);
+        let read_back = ReadBack::new(decoders.to_vec(), extract, &mut events.file);
+        Self { records: Vec::new(), bytes: 0, events, read_back }
+    }
+
+    /// Stores the contracts that a dictionary has as their IDs, from the open page on. One that is no extension of the
+    /// dictionary so far is ignored.
+    pub fn use_contracts(&mut self, contracts: &Contracts) {
+        self.events.use_contracts(contracts);
+    }
+
+    /// The contracts that were stored as addresses since the last call, about once for each page that has them.
+    pub fn take_unlisted(&mut self) -> Vec<Address> {
+        std::mem::take(&mut self.events.unlisted)
+    }
+
+    fn close_page(&mut self, is_last: bool) -> Result<(), SealError> {
+        if !self.events.close_page(is_last) {
+            return Ok(());
+        }
+        let page = Page::read(&self.events.file.open_page(), Needs::ALL, self.events.contracts())?;
+        self.read_back.page(&page, &mut self.events.file)
     }
 
     /// Encodes the next block. After an error the sealer is of no further use.
@@ -113,7 +140,11 @@ impl<D: Decode + ?Sized> Sealer<D> {
     /// If the block fills a page, it reads that back: it hashes each block's stored events, and anti-joins them with their
     /// outcomes.
     pub fn push(&mut self, block: impl Into<Block>) -> Result<(), SealError> {
-        let block = block.into();
+        self.push_packed(block.into(), None)
+    }
+
+    /// The same, but if the block's events came `packed`, those stand for its body.
+    pub fn push_packed(&mut self, block: Block, packed: Option<&PackedEvents>) -> Result<(), SealError> {
         let (header, height) = (&block.header, block.header.height);
         if self
             .records
@@ -122,14 +153,18 @@ impl<D: Decode + ?Sized> Sealer<D> {
         {
             return Err(SealError::Unlinked);
         }
-        self.bytes += block.body.len() + size_of_val(&block.counts[..]);
+        self.bytes += packed.map_or(block.body.len(), |events| events.body_bytes) + size_of_val(&block.counts[..]);
         if self.bytes > MAX_BYTES {
             return Err(SealError::TooLarge);
         }
         let (body, record) = (block.body.clone(), Record::of(block).ok_or(SealError::Malformed(height))?);
-        self.events.push(height, &record.counts, &body).ok_or(SealError::Malformed(height))?;
+        let pushed = match packed {
+            Some(events) => self.events.push_packed(height, &record.counts, events),
+            None => self.events.push(height, &record.counts, &body),
+        };
+        pushed.ok_or(SealError::Malformed(height))?;
         self.records.push(record);
-        self.events.close_page(false).map_or(Ok(()), |page| self.read_back.page(&page))
+        self.close_page(false)
     }
 
     /// Ends the files, and compares what was read back with the headers.
@@ -142,10 +177,10 @@ impl<D: Decode + ?Sized> Sealer<D> {
             last_hash: last.hash,
             events: self.records.iter().map(|record| u64::from(record.event_count())).sum(),
         };
-        self.events.close_page(true).map_or(Ok(()), |page| self.read_back.page(&page))?;
-        let events = self.events.finish(claimed)?;
-        let (outcomes, Audit { measured, extract: Extract { transfers, keys, .. }, .. }) =
-            self.read_back.finish(claimed)?;
+        self.close_page(true)?;
+        let (contracts, unlisted) = (self.events.contracts().clone(), self.take_unlisted());
+        let events = self.events.file.finish(claimed)?;
+        let (outcomes, Audit { measured, extract: Extract { transfers, keys, .. }, .. }) = self.read_back.finish();
         self.records.iter_mut().zip(&measured).for_each(|(record, &(events, _))| record.stored_events = events);
         for checkpoint in checkpoints.iter().filter(|it| claimed.span.contains(it.height)) {
             let record = &mut self.records[(checkpoint.height - claimed.span.start) as usize];
@@ -159,8 +194,8 @@ impl<D: Decode + ?Sized> Sealer<D> {
             let forged = self.records.iter().find(is_forged);
             forged.map_or(error, |it| SealError::ReadBack(it.header.height))
         };
-        let summary = summarise(claimed, &records, &events, &measured).map_err(blame)?;
-        Ok(Sealed { summary, records, events, outcomes, transfers, keys })
+        let summary = summarise(claimed, &records, &events, &contracts, &measured).map_err(blame)?;
+        Ok(Sealed { summary, records, events, outcomes, contracts: contracts.version(), unlisted, transfers, keys })
     }
 }
 
@@ -183,26 +218,36 @@ fn most_events(block: &Block) -> usize {
     (block.event_count() as usize).min(block.body.len() / 29)
 }
 
-/// Makes another decoder version's outcomes from a segment's events file.
-pub fn redecode(summary: &Summary, events: &Bytes, decoder: &(impl Decode + ?Sized)) -> Result<Outcomes, SealError> {
+/// Makes a file of another decoder version's outcomes from a segment's events file.
+pub fn redecode(
+    summary: &Summary,
+    events: &Bytes,
+    decoder: &(impl Decode + ?Sized),
+    contracts: &Contracts,
+) -> Result<(Outcomes, Bytes), SealError> {
     let events_stored = summary.stored_events as usize;
-    let mut read_back = ReadBack::new(vec![decoder], events_stored, Extract::new(events_stored));
-    File::whole(events, Content::Events, summary.into())?.pages().try_for_each(|page| read_back.page(&page))?;
-    Ok(read_back.finish(summary.into())?.0.remove(0))
+    let mut file = Writer::new(Content::Outcomes, events_stored / 16 + 1024, None);
+    let mut read_back = ReadBack::new(vec![decoder], Extract::new(events_stored), &mut file);
+    for chunks in File::whole(events, Content::Events, summary.into())?.pages() {
+        file.start_page(chunks.cut);
+        read_back.page(&Page::read(&chunks, Needs::ALL, contracts)?, &mut file)?;
+    }
+    Ok((read_back.finish().0.remove(0), file.finish(summary.into())?))
 }
 
 /// Recomputes a stored segment's summary and anti-joins, compares them with the ledger's, and gives its transfers and keys.
 ///
-/// `outcomes` has the file of each decoder version to check. The transfers are the first one's.
+/// `outcomes` has each decoder version to check, with its file unless that is the events file. The transfers are the first one's.
 pub fn verify(
     segment: &Segment,
     records: &Bytes,
     events: &Bytes,
-    outcomes: &[(Arc<Decoder>, Bytes)],
+    outcomes: &[(Arc<Decoder>, Option<Bytes>)],
+    contracts: &Contracts,
 ) -> Result<Verified, SealError> {
     let scope = Scope::from(&segment.summary);
-    let found = audit(&File::whole(events, Content::Events, scope)?, scope, outcomes)?;
-    if summarise(scope, records, events, &found.measured)? != segment.summary {
+    let found = audit(&File::whole(events, Content::Events, scope)?, scope, outcomes, contracts)?;
+    if summarise(scope, records, events, contracts, &found.measured)? != segment.summary {
         return Err(bad("summary").into());
     }
     let listed =
@@ -213,21 +258,27 @@ pub fn verify(
     Ok(Verified { transfers: found.extract.transfers, keys: found.extract.keys })
 }
 
-/// Audits a whole events file with its outcomes files. Nothing reads one in the released format, so its events are decoded.
-pub(crate) fn audit(events: &File, scope: Scope, outcomes: &[(Arc<Decoder>, Bytes)]) -> Result<Audit, SealError> {
-    let open = |bytes: &Bytes| match Tail::read(bytes)? {
-        Tail::Released => Ok(None),
-        _ => File::whole(bytes, Content::Outcomes, scope)
+/// Audits a whole events file with its outcomes. Nothing reads those of an earlier release, so its events are decoded.
+pub(crate) fn audit(
+    events: &File,
+    scope: Scope,
+    outcomes: &[(Arc<Decoder>, Option<Bytes>)],
+    contracts: &Contracts,
+) -> Result<Audit, SealError> {
+    let open = |bytes: &Option<Bytes>| match bytes {
+        _ if events.is_converted => Ok(None),
+        None => Ok(Some(events.clone())),
+        Some(bytes) => File::whole(bytes, Content::Outcomes, scope)
             .and_then(|file| outcomes::check_cuts(&file, events).map(|()| Some(file))),
     };
     let files = outcomes.iter().map(|(_, bytes)| open(bytes)).collect::<Result<Vec<_>, _>>()?;
     let mut audit = Audit::new(outcomes.len(), Extract::new(scope.events as usize));
     for (nth, chunks) in events.pages().enumerate() {
-        let mut stored = Vec::new();
+        let (page, mut stored) = (Page::read(&chunks, Needs::ALL, contracts)?, Vec::new());
         for ((decoder, _), file) in outcomes.iter().zip(&files) {
-            stored.push((&**decoder, file.as_ref().map(|file| outcomes::read(&file.page(nth))).transpose()?));
+            let codes = file.as_ref().map(|file| outcomes::read(&file.page(nth), decoder.version(), &page));
+            stored.push((&**decoder, codes.transpose()?));
         }
-        let page = Page::read(&chunks, Needs::ALL)?;
         for ((decoder, _), codes) in outcomes.iter().zip(audit.page(&page, stored)?) {
             recheck::page(decoder, &page, &codes)?;
         }
@@ -240,11 +291,14 @@ pub fn unseal(
     summary: &Summary,
     records: &Bytes,
     events: &Bytes,
+    contracts: &Contracts,
 ) -> Result<(Vec<VerifiedBlock>, Vec<Checkpoint>), SealError> {
     let records = linked_records(summary, records)?;
     let checkpoints = records.iter().filter_map(|record| record.checkpoint).collect();
     let mut blocks = Vec::new();
-    each_body(summary.into(), events, records, |record, body| record.into_block(body).map(|it| blocks.push(it)))?;
+    each_body(summary.into(), events, contracts, records, |record, body| {
+        record.into_block(body).map(|it| blocks.push(it))
+    })?;
     Ok((blocks, checkpoints))
 }
 
@@ -252,12 +306,13 @@ pub fn unseal(
 pub(crate) fn each_body<T>(
     scope: Scope,
     events: &Bytes,
+    contracts: &Contracts,
     items: impl IntoIterator<Item = T>,
     mut visit: impl FnMut(T, &[u8]) -> Option<()>,
 ) -> Result<(), SealError> {
     let (mut items, mut room) = (items.into_iter(), Unpacked::default());
     for chunks in File::whole(events, Content::Events, scope)?.pages() {
-        let page = Page::read(&chunks, Needs::ALL)?;
+        let page = Page::read(&chunks, Needs::ALL, contracts)?;
         for (height, item) in page.cut.span.heights().zip(&mut items) {
             page.unpack(page.events_in(Span::single(height)), &mut room)?;
             visit(item, room.body()).ok_or(SealError::ReadBack(height))?;

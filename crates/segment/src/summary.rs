@@ -6,7 +6,7 @@ use crate::seal::each_body;
 use crate::{Record, SealError, records};
 use bytes::Bytes;
 use corvid::{B256, Header};
-use ledger::{BlockSummary, Summary, merkle};
+use ledger::{BlockSummary, Contracts, Summary, merkle};
 
 /// Reads a records file, checks it against the events, and summarises both.
 ///
@@ -15,11 +15,13 @@ pub fn summarise(
     claimed: Scope,
     records: &Bytes,
     events: &Bytes,
+    contracts: &Contracts,
     measured: &[(u32, B256)],
 ) -> Result<Summary, SealError> {
     let records = records::read_all(records, claimed)?;
     let mut blocks = Vec::with_capacity(records.len());
-    for ((record, &stored), found) in records.iter().zip(measured).zip(recompute(claimed, &records, events)?) {
+    for ((record, &stored), found) in records.iter().zip(measured).zip(recompute(claimed, &records, events, contracts)?)
+    {
         let (header, committed) = (&record.header, (record.event_count(), record.body_hash));
         let due = header.corvid().map_or(*header.commitment(), |it| it.counts_hash);
         if (stored, record.stored_events, found) != (committed, committed.0, due) {
@@ -44,12 +46,12 @@ pub fn summarise(
 }
 
 /// For each block, the commitment that the hash of its body does not give: Corvid's counts hash, or the receipts root.
-fn recompute(scope: Scope, records: &[Record], events: &Bytes) -> Result<Vec<B256>, SealError> {
+fn recompute(scope: Scope, records: &[Record], events: &Bytes, contracts: &Contracts) -> Result<Vec<B256>, SealError> {
     if records.iter().all(|record| record.header.corvid().is_some()) {
         return Ok(records::hash_counts(records.iter().map(|record| &record.counts[..])));
     }
     let mut roots = Vec::with_capacity(records.len());
-    each_body(scope, events, records, |record, body| {
+    each_body(scope, events, contracts, records, |record, body| {
         let receipts = ethereum::encode_receipts(&record.receipts, &record.counts, body);
         receipts.map(|list| roots.push(list.root()))
     })?;

@@ -130,10 +130,10 @@ impl Transfers {
     }
 
     /// Adds the ERC-20 transfers among these events of a page, which need not be unpacked. No address is hashed again.
-    pub(crate) fn add_rows(&mut self, page: &Page<'_>, numbers: impl ExactSizeIterator<Item = u32>) {
+    pub(crate) fn add_rows(&mut self, page: &Page, numbers: impl ExactSizeIterator<Item = u32>) {
         let numbers = page.pick(numbers, |number| page.layout(number).is_transfer);
-        let mut contracts = Renumbering::new(page.contracts.entries, &mut self.contracts, numbers.len());
-        let mut accounts = Renumbering::new(page.addresses.entries, &mut self.accounts, 2 * numbers.len());
+        let mut contracts = Renumbering::new(&page.contracts.entries, &mut self.contracts, numbers.len());
+        let mut accounts = Renumbering::new(&page.addresses.entries, &mut self.accounts, 2 * numbers.len());
         self.rows.extend(numbers.iter().map(|&number| {
             let (address, form) = page.start(number);
             let parties: &[u32; 2] = page.addresses.ids[address..].first_chunk().expect("a transfer has two");

@@ -1,7 +1,7 @@
 //! From frames to chunks and back.
 
-use super::packed::{self, Unpacker};
-use super::{BLOCK_KIND, Compression, FRAME_HEAD_BYTES, Frame, MAX_CHUNK_BYTES, WireError};
+use super::unpacker::Unpacker;
+use super::{BLOCK_KIND, Compression, FRAME_HEAD_BYTES, Frame, MAX_CHUNK_BYTES, PackedEvents, WireError, packed};
 use crate::{Block, Header};
 use bytes::{Buf, BufMut, Bytes};
 
@@ -127,6 +127,14 @@ enum Stage {
 impl Decoder {
     /// The next frame, for which it takes as much of `bytes` as it needs. `None` asks for more of the reply.
     pub fn read(&mut self, bytes: &mut impl Buf) -> Result<Option<Frame>, WireError> {
+        Ok(self.read_packed(bytes)?.map(|frame| match frame {
+            (Frame::Block(block), Some(events)) => Frame::Block(Block { body: events.unpack(&block.counts), ..block }),
+            (frame, _) => frame,
+        }))
+    }
+
+    /// The same, but a block that came packed has an empty body, and its events beside it.
+    pub fn read_packed(&mut self, bytes: &mut impl Buf) -> Result<Option<(Frame, Option<PackedEvents>)>, WireError> {
         let plain = |left| if left == 0 { Stage::ChunkHead } else { Stage::FrameHead(left) };
         loop {
             self.stage = match self.stage {
@@ -161,12 +169,12 @@ impl Decoder {
                     let Some(body) = self.input.take(len, bytes) else { return Ok(None) };
                     let block = Block { header, counts: std::mem::take(counts), body };
                     self.stage = plain(left_after);
-                    return Ok(Some(Frame::Block(block)));
+                    return Ok(Some((Frame::Block(block), None)));
                 }
                 Stage::Payload { kind, len, left_after } => {
                     let Some(payload) = self.input.take(len, bytes) else { return Ok(None) };
                     self.stage = plain(left_after);
-                    return Frame::parse(kind, payload).map(Some).ok_or(WireError::Frame);
+                    return Frame::parse(kind, payload).map(|frame| Some((frame, None))).ok_or(WireError::Frame);
                 }
                 Stage::Packed(head) => {
                     let Some(stored) = self.input.take(head.stored_len, bytes) else { return Ok(None) };

@@ -10,8 +10,11 @@
 
 mod chunk;
 mod packed;
+mod packed_events;
+mod unpacker;
 
 pub use chunk::{Decoder, decode, encode, encode_parts};
+pub use packed_events::{Literal, OtherEvent, PackedEvents};
 
 use crate::{B256, B512, Block, Checkpoint, Header, Height, Span};
 use bytes::{Buf, BufMut, Bytes};

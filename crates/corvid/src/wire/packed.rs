@@ -3,38 +3,23 @@
 //! A general compressor spends its time searching for matches at every byte. Here only whole words can match, so each
 //! word takes one look-up. Whether it matches is as good as random, so neither direction branches on that.
 
-use super::{BLOCK_KIND, FRAME_HEAD_BYTES, Frame};
-use crate::body::{self, EVENT_HEAD_BYTES, Event, MAX_TOPICS, TX_HEAD_BYTES};
+use super::{BLOCK_KIND, Frame};
+use crate::body::{self, Event};
 use crate::word::{self, FORMS, Lanes, WORD, Word, padded};
-use crate::{Block, Header, varint};
-use bytes::{Buf, Bytes};
+use crate::{Block, varint};
 use fearless_simd::{Level, Simd, dispatch};
 use std::hint::select_unpredictable;
 
 /// The words that a reference can reach. They take 256 KiB, which fits a core's own cache.
-const RING_WORDS: usize = 1 << 13;
+pub(super) const RING_WORDS: usize = 1 << 13;
 /// Two to this power is the number of slots in the packer's hash table.
 const TABLE_BITS: u32 = 14;
 /// The shapes that are remembered. A shape's byte is its slot, plus this if its definition follows.
-const SHAPE_SLOTS: u8 = 128;
+pub(super) const SHAPE_SLOTS: u8 = 128;
 /// A reference takes this many bytes, so a literal that is no longer is never referred to.
-const REFERENCE_BYTES: usize = 2;
+pub(super) const REFERENCE_BYTES: usize = 2;
 /// The form and the bytes of the longest literal.
 const LITERAL_BYTES: usize = 1 + WORD;
-/// Enough for most events with their share of a transaction's head, so that a body is rarely moved.
-const TYPICAL_EVENT_BYTES: usize = 220;
-/// The bytes of a body that are cleared at once, before they are written.
-const GROWTH_BYTES: usize = 8 << 10;
-
-/// The length of a literal or a reference, by its first byte.
-const TOKEN_BYTES: [u8; 256] = {
-    let (mut lengths, mut form) = ([REFERENCE_BYTES as u8; 256], 0);
-    while form < FORMS {
-        lengths[form as usize] = 1 + word::length(form) as u8;
-        form += 1;
-    }
-    lengths
-};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Shape {
@@ -44,27 +29,15 @@ struct Shape {
     data_len: u32,
 }
 
-/// What both ends remember of a chunk so far.
-struct Memory {
-    /// And one more place, through which the unpacker passes each literal.
-    ring: Box<[Lanes; RING_WORDS + 1]>,
-    /// The place in `ring` that the next word is written to.
-    next: usize,
-    shapes: [Shape; SHAPE_SLOTS as usize],
-}
-
-impl Memory {
-    fn new() -> Self {
-        let ring = vec![[0; 4]; RING_WORDS + 1].try_into().expect("the length is the array's");
-        Self { ring, next: 0, shapes: [Shape::default(); SHAPE_SLOTS as usize] }
-    }
-}
-
-/// Notes a word that took `bytes`. It stays only if a reference to it would be shorter.
+/// Notes a word that took `bytes` at `next` in the ring. It stays only if a reference to it would be shorter.
 #[inline(always)]
-fn note(ring: &mut [Lanes; RING_WORDS + 1], next: &mut usize, word: Lanes, bytes: usize) {
+pub(super) fn note<T>(ring: &mut [T; RING_WORDS], next: &mut usize, word: T, bytes: usize) {
     ring[*next % RING_WORDS] = word;
     *next = next.wrapping_add(usize::from(bytes > REFERENCE_BYTES)) % RING_WORDS;
+}
+
+pub(super) fn boxed<T: Clone + std::fmt::Debug, const N: usize>(value: T) -> Box<[T; N]> {
+    vec![value; N].try_into().expect("the length is the array's")
 }
 
 /// The top `bits` of a hash. A collision costs only bytes, so it needs no secret.
@@ -76,9 +49,9 @@ fn slot(word: &Word, salt: u64, bits: u32) -> usize {
 
 /// The packed frames and their plain length, unless a block's events do not stand where its counts say.
 pub fn pack(frames: &[Frame]) -> Option<(Vec<u8>, usize)> {
-    let table = vec![0; 1 << TABLE_BITS].try_into().expect("the length is the array's");
     let bodies: usize = frames.iter().map(|frame| frame.body().len()).sum();
-    let mut packer = Packer { memory: Memory::new(), table, out: Vec::with_capacity(bodies / 3) };
+    let out = Vec::with_capacity(bodies / 3);
+    let mut packer = Packer { ring: boxed([0; 4]), next: 0, shapes: [Shape::default(); _], table: boxed(0), out };
     let mut plain_len = bodies;
     for frame in frames {
         let plain = frame.start();
@@ -92,7 +65,10 @@ pub fn pack(frames: &[Frame]) -> Option<(Vec<u8>, usize)> {
 }
 
 struct Packer {
-    memory: Memory,
+    ring: Box<[Lanes; RING_WORDS]>,
+    /// The place in `ring` that the next word is written to.
+    next: usize,
+    shapes: [Shape; SHAPE_SLOTS as usize],
     /// For each hash, the place in the ring of the last word that had it.
     table: Box<[u16; 1 << TABLE_BITS]>,
     out: Vec<u8>,
@@ -141,10 +117,10 @@ impl Packer {
     #[inline(always)]
     fn shape(&mut self, simd: impl Simd, shape: Shape) {
         let slot = slot(&shape.topic0, u64::from(shape.data_len) << 8 | u64::from(shape.topics), SHAPE_SLOTS.ilog2());
-        if self.memory.shapes[slot] == shape {
+        if self.shapes[slot] == shape {
             return self.out.push(slot as u8);
         }
-        self.memory.shapes[slot] = shape;
+        self.shapes[slot] = shape;
         self.out.extend_from_slice(&[slot as u8 + SHAPE_SLOTS, shape.topics]);
         varint::put(shape.data_len.into(), &mut self.out);
         self.word(simd, &shape.topic0);
@@ -157,155 +133,14 @@ impl Packer {
         let (form, len) = word::trim(simd, word, token.last_chunk_mut().expect("a word fits a literal"));
         let literal_bytes = len + 1;
         let known = &mut self.table[slot(word, 0, TABLE_BITS)];
-        let old = self.memory.ring[usize::from(*known) % RING_WORDS];
+        let old = self.ring[usize::from(*known) % RING_WORDS];
         let difference = old.into_iter().zip(word::lanes(word)).fold(0, |all, (old, new)| all | (old ^ new));
         let is_known = (difference == 0) & (literal_bytes > REFERENCE_BYTES);
         let reference = known.wrapping_add(u16::from(FORMS) << 8).to_be_bytes();
         [token[0], token[1]] = select_unpredictable(is_known, reference, [form, token[1]]);
-        *known = select_unpredictable(is_known, *known, self.memory.next as u16);
+        *known = select_unpredictable(is_known, *known, self.next as u16);
         let bytes = select_unpredictable(is_known, REFERENCE_BYTES, literal_bytes);
         self.out.truncate(start.wrapping_add(bytes));
-        note(&mut self.memory.ring, &mut self.memory.next, word::lanes(word), bytes);
+        note(&mut self.ring, &mut self.next, word::lanes(word), bytes);
     }
-}
-
-/// Opens a chunk a frame at a time, so that each block is still in the cache when it is used.
-pub struct Unpacker {
-    memory: Memory,
-    stored: Bytes,
-    /// The bytes that the remaining frames must take in a plain chunk.
-    plain_left: usize,
-    /// Its buffer takes the next body, if the caller has done with it.
-    last_body: Bytes,
-}
-
-impl Unpacker {
-    pub fn new(stored: Bytes, plain_len: usize) -> Self {
-        Self { memory: Memory::new(), stored, plain_left: plain_len, last_body: Bytes::new() }
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.stored.is_empty() && self.plain_left == 0
-    }
-
-    /// The next frame, unless the chunk is malformed.
-    pub fn frame(&mut self) -> Option<Frame> {
-        if *self.stored.first()? == BLOCK_KIND {
-            return self.block().map(Frame::Block);
-        }
-        let before = self.stored.len();
-        let frame = Frame::take(&mut self.stored)?;
-        self.plain_left = self.plain_left.checked_sub(before - self.stored.len())?;
-        Some(frame)
-    }
-
-    fn block(&mut self) -> Option<Block> {
-        let (header, mut rest) = self.stored[1..].split_first_chunk()?;
-        let (header, transactions) = (Header::from_bytes(header), varint::take::<u32>(&mut rest)? as usize);
-        let before_body = FRAME_HEAD_BYTES + Header::BYTES + (1 + transactions) * size_of::<u32>();
-        let room = self.plain_left.checked_sub(before_body)?;
-        let counts: Vec<u32> = (0..transactions).map(|_| varint::take(&mut rest)).collect::<Option<_>>()?;
-        let mut body = std::mem::take(&mut self.last_body).try_into_mut().map_or(Vec::new(), Vec::from);
-        // Not the header's count: a block that opens has these events, so it cannot hold memory that it never fills.
-        let events = counts.iter().fold(0, |sum, &count| usize::wrapping_add(sum, count as usize));
-        body.reserve(room.min(events.saturating_mul(TYPICAL_EVENT_BYTES)).saturating_sub(body.len()));
-        let Memory { ring, next, shapes } = &mut self.memory;
-        // Made within the dispatch, the reader stays in registers.
-        (*next, rest) = dispatch!(Level::new(), _ => {
-            let mut reader = Reader { ring, next: *next, rest };
-            reader.body(&counts, shapes, &mut body, room).map(|()| (reader.next, reader.rest))
-        })?;
-        let (taken, body) = (self.stored.len() - rest.len(), Bytes::from(body));
-        self.stored.advance(taken);
-        (self.plain_left, self.last_body) = (room - body.len(), body.clone());
-        Some(Block { header, counts, body })
-    }
-}
-
-/// Reads one block's events.
-struct Reader<'a> {
-    /// As in [`Memory`].
-    ring: &'a mut [Lanes; RING_WORDS + 1],
-    next: usize,
-    rest: &'a [u8],
-}
-
-impl Reader<'_> {
-    /// Replaces `body`, with at most `room` bytes.
-    #[inline(always)]
-    fn body(
-        &mut self,
-        counts: &[u32],
-        shapes: &mut [Shape; SHAPE_SLOTS as usize],
-        body: &mut Vec<u8>,
-        room: usize,
-    ) -> Option<()> {
-        let mut at = 0usize;
-        for (tx_index, &count) in counts.iter().enumerate().filter(|&(_, &count)| count > 0) {
-            let hash = self.rest.split_off(..WORD)?.first_chunk()?;
-            body::write_transaction_head(
-                part(body, at, TX_HEAD_BYTES).first_chunk_mut()?,
-                tx_index as u32,
-                count,
-                hash,
-            );
-            at += TX_HEAD_BYTES;
-            for event_index in 0..count {
-                let shape = self.shape(shapes)?;
-                let len = usize::from(shape.topics) * WORD + shape.data_len as usize;
-                let end = Some(at + EVENT_HEAD_BYTES + len).filter(|&end| end <= room)?;
-                let (head, words) =
-                    part(body, at, EVENT_HEAD_BYTES + len.next_multiple_of(WORD)).split_first_chunk_mut()?;
-                body::write_event_head(head, event_index, self.word()?.last_chunk()?, shape.topics, shape.data_len);
-                let mut words = words.as_chunks_mut().0;
-                if shape.topics > 0 {
-                    *words.split_off_first_mut()? = shape.topic0;
-                }
-                for word in words {
-                    *word = self.word()?;
-                }
-                at = end;
-            }
-        }
-        body.truncate(at);
-        Some(())
-    }
-
-    #[inline(always)]
-    fn shape<'a>(&mut self, shapes: &'a mut [Shape; SHAPE_SLOTS as usize]) -> Option<&'a Shape> {
-        let byte = *self.rest.split_off_first()?;
-        let shape = &mut shapes[usize::from(byte % SHAPE_SLOTS)];
-        if byte >= SHAPE_SLOTS {
-            let topics = *self.rest.split_off_first().filter(|&&topics| usize::from(topics) <= MAX_TOPICS)?;
-            let mut rest = self.rest;
-            let data_len = varint::take(&mut rest)?;
-            self.rest = rest;
-            *shape = Shape { topic0: self.word()?, topics, data_len };
-        }
-        Some(shape)
-    }
-
-    /// Every word is restored as if it were a literal, and then loaded from one place or the other.
-    #[inline(always)]
-    fn word(&mut self) -> Option<Word> {
-        let (&form, after) = self.rest.split_first()?;
-        let place = u16::from_be_bytes([form.wrapping_sub(FORMS), after.first().copied().unwrap_or(0)]);
-        self.ring[RING_WORDS] = word::restore_lanes(form, after);
-        let lanes = self.ring[select_unpredictable(form >= FORMS, usize::from(place) % RING_WORDS, RING_WORDS)];
-        let bytes = usize::from(TOKEN_BYTES[usize::from(form)]);
-        self.rest = self.rest.get(bytes..)?;
-        note(self.ring, &mut self.next, lanes, bytes);
-        Some(word::from_lanes(lanes))
-    }
-}
-
-/// The `len` bytes of `body` from `at` on, for which it grows if need be.
-#[inline(always)]
-fn part(body: &mut Vec<u8>, at: usize, len: usize) -> &mut [u8] {
-    let end = at.wrapping_add(len);
-    if end > body.len() {
-        std::hint::cold_path();
-        body.resize(end.max(body.capacity().min(end + GROWTH_BYTES)), 0);
-    }
-    &mut body[at..end]
 }

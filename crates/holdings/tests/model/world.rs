@@ -267,17 +267,17 @@ impl World {
             (Layout::Uneven, 1, Some((earlier, _))) => Some(index(earlier, &seal(earlier))),
             _ => Some(index(&view, &sealed)),
         };
-        let [records, events, outcomes, index] = [(); 4].map(|()| grant.next_name());
+        let [records, events, index] = [(); 3].map(|()| grant.next_name());
         let segment = Segment {
             summary: sealed.summary,
             records,
             events,
-            decodings: [(view.decoders.active, sealed.outcomes[0].decoding(outcomes))].into(),
+            decodings: [(view.decoders.active, sealed.outcomes[0].decoding(events))].into(),
             index: indexed.as_ref().map(|indexed| indexed.entry(index)),
         };
-        let bytes = [sealed.records, sealed.events, sealed.outcomes[0].file.clone()];
+        let bytes = [sealed.records, sealed.events];
         let bytes = bytes.into_iter().chain(indexed.map(|indexed| indexed.bytes));
-        let files = [records, events, outcomes, index].into_iter().zip(bytes).collect();
+        let files = [records, events, index].into_iter().zip(bytes).collect();
         (self.store.put(files, Priority::Bulk).await.unwrap(), segment)
     }
 
@@ -383,10 +383,10 @@ impl World {
         let (mut files, mut decodings) = (Vec::new(), Vec::new());
         for (&start, segment) in &view.log.segments {
             let events = self.store.read_all(view.files.get(segment.events).unwrap()).await.unwrap();
-            let (outcomes, name) =
-                (segment::redecode(&segment.summary, &events, &*decoder).unwrap(), grant.next_name());
+            let ((outcomes, file), name) =
+                (segment::redecode(&segment.summary, &events, &*decoder, &view.contracts).unwrap(), grant.next_name());
             decodings.push((start, outcomes.decoding(name)));
-            files.push((name, outcomes.file));
+            files.push((name, file));
         }
         grant.commit(self.store.put(files, Priority::Bulk).await.unwrap(), Work::Decode(decodings)).await.unwrap();
         assert_eq!(self.view().decoders.active, version);

@@ -235,7 +235,8 @@ impl Ingest {
         let mut outcomes = Vec::new();
         for (&version, decoding) in &segment.decodings {
             let rules = Decoder::of(&view.decoders, version).expect("an ABI is validated before it is registered");
-            outcomes.push((rules, self.read(&view, decoding.outcomes).await?));
+            let file = OptionFuture::from(segment.own_file_of(decoding).map(|file| self.read(&view, file)));
+            outcomes.push((rules, file.await.transpose()?));
         }
         // The transfers come from the first version, and the index's counts can be checked only against its own.
         outcomes.sort_by_key(|(rules, _)| segment.index.as_ref().is_none_or(|index| index.decoder != rules.version()));
@@ -249,7 +250,8 @@ impl Ingest {
         let index = OptionFuture::from(index.map(|file| self.store.read_all(file))).await.transpose()?;
         let (seen, stored, span) = (view.clone(), segment.clone(), segment.span());
         let checking = move || {
-            let Verified { transfers, keys } = segment::verify(&segment, &records, &events, &outcomes)?;
+            let Verified { transfers, keys } =
+                segment::verify(&segment, &records, &events, &outcomes, &seen.contracts)?;
             index
                 .map_or(Ok(()), |index| holdings_index::audit_segment(&seen, &segment, &index, decoder, &transfers))?;
             Ok::<_, Undone>((keys, Arc::new(transfers)))

@@ -15,7 +15,7 @@ use corvid::{Checkpoint, Span};
 use futures::{StreamExt, TryStreamExt, stream};
 use handover::Queues;
 use jobs::Runner;
-use ledger::{DecoderVersion, FileId, LostSince, Segment, State, View, Work};
+use ledger::{Contracts, DecoderVersion, FileId, LostSince, Segment, State, View, Work};
 use plan::{Job, Progress, UpkeepPlanner, most_ranges};
 use segment::{Decode, SealError, Sealed, Sealer};
 use std::collections::BTreeSet;
@@ -144,11 +144,17 @@ async fn keep_planning(ingest: &Arc<Ingest>, runner: &Runner<'_, Upkeep>) {
 }
 
 /// Seals the first `parts`, until they have `most_bytes` of raw blocks. Only one of them is unsealed at a time.
-fn seal_stored(parts: &[Stored], most_bytes: usize, decoders: &[Arc<dyn Decode>]) -> Result<Sealed, SealError> {
+fn seal_stored(
+    parts: &[Stored],
+    contracts: &Contracts,
+    most_bytes: usize,
+    decoders: &[Arc<dyn Decode>],
+) -> Result<Sealed, SealError> {
     let events = parts.iter().map(|part| part.segment.summary.stored_events as usize).sum();
     let (mut sealer, mut checkpoints, mut bytes) = (Sealer::new(decoders, events), Vec::new(), 0);
+    sealer.use_contracts(contracts);
     for part in parts {
-        let (blocks, within) = segment::unseal(&part.segment.summary, &part.records, &part.events)?;
+        let (blocks, within) = segment::unseal(&part.segment.summary, &part.records, &part.events, contracts)?;
         checkpoints.extend(within.into_iter().chain(part.checkpoint));
         for block in blocks {
             bytes += weight(&block);
@@ -219,12 +225,13 @@ impl Ingest {
             let checkpoint = view.log.checkpoints.get(&segment.span().last()).copied();
             parts.push(Stored { segment, records, events, checkpoint });
         }
-        let (ingest, versions) = (self.clone(), versions.clone());
+        let (ingest, versions, contracts) = (self.clone(), versions.clone(), view.contracts.clone());
         let most_bytes = most_ranges(view, span.start) as usize * self.sizes.segment_bytes;
         let packing = move || {
             let (mut packed, mut rest) = (Vec::new(), &parts[..]);
             while !rest.is_empty() {
-                let merged = ingest.pack_with(&versions, |decoders| seal_stored(rest, most_bytes, decoders))?;
+                let merged =
+                    ingest.pack_with(&versions, |decoders| seal_stored(rest, &contracts, most_bytes, decoders))?;
                 rest = &rest[rest.partition_point(|part| part.segment.span().start < merged.summary.span().end)..];
                 packed.push(merged);
             }
@@ -279,13 +286,14 @@ impl Ingest {
         let mut decoded = Vec::new();
         for segment in view.log.segments_in(span).cloned().collect::<Vec<Arc<Segment>>>() {
             let (start, events) = (segment.span().start, self.read(&view, segment.events).await?);
-            let decoder = self.decoder(&view, version);
-            let decoding =
-                self.cpu.computed(Class::Upkeep, move || segment::redecode(&segment.summary, &events, &*decoder));
+            let (decoder, contracts) = (self.decoder(&view, version), view.contracts.clone());
+            let decoding = self
+                .cpu
+                .computed(Class::Upkeep, move || segment::redecode(&segment.summary, &events, &*decoder, &contracts));
             decoded.push((start, decoding.await?));
         }
         self.replace(view, Job::Decode(version, span), |files| {
-            Work::Decode(decoded.iter().map(|(start, it)| (*start, it.decoding(files.add(&it.file)))).collect())
+            Work::Decode(decoded.iter().map(|(start, (it, file))| (*start, it.decoding(files.add(file)))).collect())
         })
         .await
     }

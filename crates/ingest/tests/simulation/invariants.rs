@@ -65,7 +65,8 @@ pub fn check_contents(world: &World) {
     let (state, files, canon) = (world.state(), world.files.lock(), &world.canon);
     let (mut stored, mut signatures) = (Vec::new(), state.log.checkpoints.values().copied().collect::<Vec<_>>());
     for it in state.log.segments.values() {
-        let (blocks, checkpoints) = segment::unseal(&it.summary, &files[&it.records], &files[&it.events]).unwrap();
+        let (blocks, checkpoints) =
+            segment::unseal(&it.summary, &files[&it.records], &files[&it.events], &state.contracts).unwrap();
         stored.extend(blocks.iter().map(chain::Block::from));
         signatures.extend(checkpoints);
     }

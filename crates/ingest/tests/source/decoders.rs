@@ -98,10 +98,11 @@ async fn lost_outcomes_are_made_again_where_a_new_version_fails() {
     let (block, ..) = rig.busy_transaction(200);
     rig.decoders = Some(faulty(1, block, DROP).0);
     rig.start();
-    let view = rig.certifies(HISTORY).await;
+    rig.certifies(HISTORY).await;
+    let outcomes = rig.decode_again(block, |_| ()).await;
     let (name, json) = rig.sim.abis().remove(0);
     rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
-    rig.lose(view.log.segment_at(block).unwrap().decodings[&DecoderVersion(0)].outcomes);
+    rig.lose(outcomes);
     assert_eq!(rig.until("made them again", is_whole).await.decoders.active, DecoderVersion(0));
 }
 

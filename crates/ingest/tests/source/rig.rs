@@ -7,7 +7,7 @@ use ledger::{Command, FileId, GapKind, Genesis, Ledger, LocalLedger, NodeInfo, R
 use serde_json::Value;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use store::MemoryStore;
+use store::{MemoryStore, Store};
 use tempfile::TempDir;
 
 pub const HISTORY: u64 = 640;
@@ -108,6 +108,23 @@ impl Rig {
 
     pub async fn release(&self) {
         self.control_all("release", serde_json::json!({})).await;
+    }
+
+    /// Gives the segment at `block` a file with the outcomes of version 0, as a later version gets one.
+    pub async fn decode_again(&self, block: u64, edit: fn(&mut ledger::Decoding)) -> ledger::FileId {
+        let (view, version) = (self.ledger.view(), ledger::DecoderVersion(0));
+        let (segment, decoder) = (view.log.segment_at(block).unwrap(), segment::Decoder::of(&view.decoders, version));
+        let events = self.store.read_all(view.files.get(segment.events).unwrap()).await.unwrap();
+        let (outcomes, file) =
+            segment::redecode(&segment.summary, &events, &*decoder.unwrap(), &view.contracts).unwrap();
+        let task = ledger::Task::Decode(version, segment.span());
+        let grant = ledger::Grant::acquire(&(self.ledger.clone() as Arc<dyn Ledger>), Some(task)).await.unwrap();
+        let name = grant.next_name();
+        let mut decoding = outcomes.decoding(name);
+        edit(&mut decoding);
+        let files = self.store.put(vec![(name, file)], store::Priority::Bulk).await.unwrap();
+        grant.commit(files, ledger::Work::Decode(vec![(segment.span().start, decoding)])).await.unwrap();
+        name
     }
 
     /// Destroys every copy of a file.

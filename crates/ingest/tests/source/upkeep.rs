@@ -40,7 +40,7 @@ async fn outcomes_are_made_from_stored_events_with_no_source() {
     rig.start();
     let before = rig.certifies(HISTORY).await;
     rig.control_all("down", json!({})).await;
-    rig.lose(before.log.segments[&0].decodings[&DecoderVersion(0)].outcomes);
+    rig.lose(rig.decode_again(0, |_| ()).await);
     rig.until("made the lost outcomes again", is_whole).await;
 
     for (name, json) in rig.sim.abis() {
@@ -68,13 +68,7 @@ async fn another_node_audits_every_segment_and_rewrites_one_that_fails() {
 
     // A writer lists counts that add up, and that are not those of its outcomes file.
     let (ledger, victim) = (rig.ledger.clone() as Arc<dyn Ledger>, &view.log.segments[&0]);
-    let mut decoding = victim.decodings[&DecoderVersion(0)].clone();
-    let grant = Grant::acquire(&ledger, Some(Task::Decode(DecoderVersion(0), victim.span()))).await.unwrap();
-    let bytes = rig.store.read_all(view.files.get(decoding.outcomes).unwrap()).await.unwrap();
-    (decoding.outcomes, decoding.decoded, decoding.failed) =
-        (grant.next_name(), decoding.decoded - 1, decoding.failed + 1);
-    let files = rig.store.put(vec![(decoding.outcomes, bytes)], Priority::Bulk).await.unwrap();
-    grant.commit(files, Work::Decode(vec![(0, decoding)])).await.unwrap();
+    rig.decode_again(0, |it| (it.decoded, it.failed) = (it.decoded - 1, it.failed + 1)).await;
     let report = ingest::audit(&*rig.ledger, &peers).await.unwrap();
     let [finding] = &report.findings[..] else { panic!("{report:?}") };
     assert_eq!((finding.blocks, finding.rewritten), (victim.span(), true));

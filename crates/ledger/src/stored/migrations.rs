@@ -7,6 +7,7 @@
 //! - Where a command's effect has changed, [`Rules`] gets a method that names the change, and older rules keep the old effect.
 //!
 //! An earlier release's holdings index is dropped at the first later request, since it counts events by another rule.
+//! Its segments are then marked for conversion.
 
 use super::guarded;
 use crate::{Genesis, Outcome, Refusal, Request, State};
@@ -106,6 +107,9 @@ impl State {
 
     pub(super) fn apply_under(&mut self, rules: Rules, request: Request) -> Result<Outcome, Refusal> {
         let last = std::mem::replace(&mut self.rules, rules);
+        if last < rules && rules == Rules::Current {
+            self.log.released_until = Some(self.leases.last_epoch).filter(|epoch| epoch.0 > 0);
+        }
         let result = guarded(|| self.apply(request));
         if last < rules {
             self.discard_index(Span::new(0, Height::MAX), |_| true);

@@ -228,11 +228,10 @@ impl Cluster {
         for span in spans {
             let blocks = &blocks()[span.start as usize..span.end as usize];
             let sealed = segment::seal(blocks, &[], std::slice::from_ref(&decoder)).unwrap();
-            let [records, events, outcomes] = [(); 3].map(|()| grant.next_name());
-            let named =
-                vec![(records, sealed.records), (events, sealed.events), (outcomes, sealed.outcomes[0].file.clone())];
+            let [records, events] = [(); 2].map(|()| grant.next_name());
+            let named = vec![(records, sealed.records), (events, sealed.events)];
             files.extend(self.store.put(named, Priority::Bulk).await.unwrap());
-            let decodings = [(decoders.active, sealed.outcomes[0].decoding(outcomes))].into();
+            let decodings = [(decoders.active, sealed.outcomes[0].decoding(events))].into();
             segments.push(Segment { summary: sealed.summary, records, events, decodings, index: None });
         }
         (files, segments)

@@ -194,7 +194,7 @@ mod tests {
             let sealed = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
             let scope = (&sealed.summary).into();
             let events = File::whole(&sealed.events, Content::Events, scope).unwrap();
-            match seal::audit(&events, scope, &[(decoder, sealed.outcomes[0].file.clone())]) {
+            match seal::audit(&events, scope, &[(decoder, None)], &Default::default()) {
                 Ok(_) => None,
                 Err(SealError::AntiJoin { found, .. }) => Some(found),
                 Err(error) => panic!("{error}"),

@@ -44,7 +44,7 @@ fn place(shape: &Shape, part: Part) -> Place<'_> {
     if flags & bit != 0 { Place::Address(before) } else { Place::Form(slot - before) }
 }
 
-impl Page<'_> {
+impl Page {
     /// `N` is 20 or 32. Gives `None` if the part is a word of a kind that was not read.
     pub fn cells<const N: usize>(&self, part: Part, events: &[u32]) -> Option<Cells<N>> {
         let rows = events.iter().map(|&event| event as usize);
@@ -66,7 +66,7 @@ impl Page<'_> {
         ends: &mut [i64],
     ) -> Option<()> {
         let places: Vec<_> = self.layouts.iter().map(|layout| place(&layout.shape, part)).collect();
-        let (numbers, shapes, has_numbers) = (self.numbers(), &self.shapes[..], self.has_numbers());
+        let (numbers, shapes, has_numbers) = (self.numbers.view(), &self.shapes[..], self.needs.numbers);
         for (&event, end) in events.iter().zip(ends) {
             match places[shapes[event as usize] as usize] {
                 Place::Form(nth) if has_numbers => numbers.write(self.start(event).1.wrapping_add(nth), is_signed, out),
@@ -89,7 +89,7 @@ impl Page<'_> {
                 Place::Shape(topic0) => *value = cell(topic0),
                 Place::Address(_) if self.addresses.ids.is_empty() => return None,
                 Place::Address(nth) => *value = cell(self.addresses.get(self.start(event).0.wrapping_add(nth))),
-                Place::Form(_) if !self.has_numbers() => return None,
+                Place::Form(_) if !self.needs.numbers => return None,
                 Place::Form(nth) => *value = cell(&self.number(self.start(event).1.wrapping_add(nth))),
             }
         }

@@ -1,34 +1,40 @@
-//! A page's dictionaries, which give IDs in order of first use.
+//! Makes a page's dictionary of contracts or of addresses, and finds where each entry can be had most cheaply.
 
-use super::Shape;
-use crate::decode::types::Word;
-use crate::pages::Values;
-use foldhash::HashMap;
+use super::addresses::{CELL_BYTES, INLINE, TAG_BYTES, WINDOW_BYTES};
+use super::pick;
+use super::references::{self, Source};
+use corvid::Address;
+use ledger::Contracts;
 use std::hint::select_unpredictable;
 
-const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
+pub const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// The size of a table of addresses, which must stay in the cache beside them.
+/// The size of a page's table of addresses, which must stay in the cache beside them.
 const SLOT_BITS: u32 = 15;
+/// That of the table of earlier pages' cells. A window has about half as many.
+const HISTORY_BITS: u32 = 17;
+/// The bits of a slot there that hold more of the hash, so that few cells are looked at in vain.
+const CHECK_BITS: u32 = 8;
+const CHECK: u32 = (1 << CHECK_BITS) - 1;
 
 /// Remembers one address for each value of a short hash, so it neither probes nor branches. Two that collide only
 /// repeat an entry.
-pub struct Addresses {
+pub struct Numbering {
     /// The latest entry with each hash.
     slots: Box<[u16; 1 << SLOT_BITS]>,
     /// Changes with each use, so that two busy addresses do not collide in every page.
     salt: u64,
 }
 
-impl Addresses {
+impl Numbering {
     pub fn new() -> Self {
         Self { slots: vec![0; 1 << SLOT_BITS].try_into().expect("it has that length"), salt: 0 }
     }
 
     /// Turns a page's addresses into their dictionary where they are, which leaves more of the cache to the rest.
-    pub fn encode<'a>(&mut self, uses: &'a mut [[u8; 20]], ids: &'a mut [u32]) -> Values<'a> {
+    fn encode<'a>(&mut self, uses: &'a mut [[u8; 20]], ids: &mut [u32]) -> &'a mut [[u8; 20]] {
         let mut len = 0;
-        // A huge page starts afresh before it has more entries than a slot can tell apart.
+        // A huge page starts afresh before it has more entries than a slot can tell apart, or a reference reach.
         for (start, ids) in (0..).step_by(u16::MAX.into()).zip(ids.chunks_mut(u16::MAX.into())) {
             uses.copy_within(start..start + ids.len(), len);
             let entries = self.number(&mut uses[len..][..ids.len()], ids);
@@ -36,13 +42,12 @@ impl Addresses {
             len += entries;
         }
         self.salt = self.salt.wrapping_add(MIX);
-        Values::Ids(ids, 20, uses[..len].as_flattened())
+        &mut uses[..len]
     }
 
     /// Gives each address its ID, moves the entries to the start, and says how many they are.
     #[inline(never)]
     fn number(&mut self, uses: &mut [[u8; 20]], ids: &mut [u32]) -> usize {
-        let part = |it: &[u8; 20], at: usize| u64::from_le_bytes(*it[at..].first_chunk().expect("it is inside"));
         let (slots, salt, mut len) = (&mut *self.slots, self.salt, 1u32);
         // A slot that is not set names the first entry, which is as good as any other that differs.
         slots.fill(0);
@@ -62,63 +67,114 @@ impl Addresses {
     }
 }
 
-/// Exact, with a small cache in front.
-pub struct Shapes {
-    recent: Box<[Recent; 1 << 10]>,
-    known: HashMap<Shape, u32>,
-    entries: Vec<u8>,
+#[inline(always)]
+fn part<const N: usize>(bytes: &[u8; N], at: usize) -> u64 {
+    u64::from_le_bytes(*bytes[at..].first_chunk().expect("it is inside"))
 }
 
-#[derive(Clone, Copy)]
-struct Recent {
-    topic0: Word,
-    /// The length of the data and the mask of addresses.
-    layout: u64,
-    topics: u8,
-    id: u32,
+/// Writes one of the two dictionaries, page after page.
+#[derive(Default)]
+pub struct Dictionary {
+    /// For each hash, the low bits of the latest cell that had it, above [`CHECK_BITS`]. A lone page does without.
+    history: Option<Box<[u32; 1 << HISTORY_BITS]>>,
+    /// Of the open page, as is the rest.
+    ids: Vec<u32>,
+    sources: Vec<Source>,
+    /// The entries that the columns so far have used.
+    used: u32,
+    tags: Vec<[u8; TAG_BYTES]>,
+    /// The entries that need a new cell, each with its hash.
+    new: Vec<(u32, u32)>,
+    /// The number of the first of those cells in the file.
+    first_cell: u32,
 }
 
-/// No event has so many topics.
-const NOTHING: Recent = Recent { topic0: [0; _], layout: 0, topics: u8::MAX, id: 0 };
-
-impl Default for Shapes {
-    fn default() -> Self {
-        Self { recent: [NOTHING; _].into(), known: HashMap::default(), entries: Vec::new() }
-    }
-}
-
-impl Shapes {
-    #[inline(always)]
-    pub fn id(&mut self, topic0: &Word, topics: u8, data_len: u32, addresses: u32) -> u32 {
-        let layout = u64::from(data_len) << 32 | u64::from(addresses);
-        let hash = (u64::from_le_bytes(topic0.as_chunks().0[3]) ^ layout).wrapping_mul(MIX);
-        let slot = (hash >> (u64::BITS - self.recent.len().ilog2())) as usize ^ usize::from(topics);
-        match &self.recent[slot] {
-            it if it.topic0 == *topic0 && it.layout == layout && it.topics == topics => it.id,
-            _ => {
-                let id = self.look_up(Shape { topic0: *topic0, topics, data_len, addresses });
-                self.recent[slot] = Recent { topic0: *topic0, layout, topics, id };
-                id
+impl Dictionary {
+    /// Enters the new cells of the page before into the history.
+    fn remember_cells(&mut self) {
+        if !self.new.is_empty() {
+            let empty = || vec![0; 1 << HISTORY_BITS].try_into().expect("it has that length");
+            let history = self.history.get_or_insert_with(empty);
+            for (cell, (_, hash)) in (self.first_cell..).zip(self.new.drain(..)) {
+                history[slot(hash)] = cell << CHECK_BITS | hash & CHECK;
             }
         }
     }
 
-    #[cold]
-    fn look_up(&mut self, shape: Shape) -> u32 {
-        let next = self.known.len() as u32;
-        *self.known.entry(shape).or_insert_with(|| {
-            self.entries.extend_from_slice(&shape.to_bytes());
-            next
-        })
+    /// Starts a page, and gives its entries.
+    pub fn number<'a>(&mut self, numbering: &mut Numbering, uses: &'a mut [[u8; 20]]) -> &'a [[u8; 20]] {
+        self.remember_cells();
+        self.ids.resize(uses.len(), 0);
+        let entries = numbering.encode(uses, &mut self.ids);
+        self.used = 0;
+        self.sources.clear();
+        self.sources.resize(entries.len() + 1, Source::NEW);
+        entries
     }
 
-    pub fn values<'a>(&'a self, ids: &'a [u32]) -> Values<'a> {
-        Values::Ids(ids, Shape::BYTES, &self.entries)
+    /// Notes the IDs of the entries that `contracts` has, and gives the places of the others.
+    pub fn list(&mut self, entries: &[[u8; 20]], contracts: &Contracts) -> Vec<u32> {
+        let mut ids = Vec::new();
+        contracts.ids_of(&Vec::from_iter(entries.iter().map(Address::from)), &mut ids);
+        for (source, &id) in self.sources.iter_mut().zip(&ids) {
+            *source = select_unpredictable(id == INLINE, Source::NEW, Source::listed(id));
+        }
+        pick(0..ids.len() as u32, |entry| ids[entry as usize] == INLINE)
     }
 
-    pub fn clear(&mut self) {
-        self.known.clear();
-        self.recent.iter_mut().for_each(|it| it.topics = NOTHING.topics);
-        self.entries.clear();
+    /// Looks in `file`, which ends where the page will start, for the cells of the `inline` entries.
+    pub fn find_cells(&mut self, entries: &[[u8; 20]], inline: &[u32], file: &[u8]) {
+        let entry = |nth: u32| &entries[nth as usize];
+        let hash = |it: &[u8; 20]| ((part(it, 0) ^ part(it, 10).rotate_left(29)).wrapping_mul(MIX) >> 32) as u32;
+        self.tags.clear();
+        self.tags.extend(inline.iter().map(|&nth| super::tag(entry(nth)).to_le_bytes()));
+        self.new.clear();
+        self.new.extend(inline.iter().map(|&nth| (nth, hash(entry(nth)))));
+        let Some(history) = &self.history else { return };
+
+        // Slots and cells have left the cache, and a loop that only loads them waits for many at once.
+        let (cells, base) = (file.as_chunks::<CELL_BYTES>().0, (file.len() / CELL_BYTES) as u32);
+        let slots: Vec<u32> = self.new.iter().map(|&(_, hash)| history[slot(hash)]).collect();
+        let reach = base.min((WINDOW_BYTES / CELL_BYTES as u64) as u32);
+        let distance = |nth: u32| (base << CHECK_BITS | CHECK).wrapping_sub(slots[nth as usize]) >> CHECK_BITS;
+        let likely = pick(0..slots.len() as u32, |nth| {
+            ((slots[nth as usize] ^ self.new[nth as usize].1) & CHECK == 0) & (distance(nth).wrapping_sub(1) < reach)
+        });
+        let found: Vec<_> = likely.iter().map(|&nth| cells[base.wrapping_sub(distance(nth)) as usize]).collect();
+        for (&nth, cell) in likely.iter().zip(&found) {
+            if entry(inline[nth as usize]).starts_with(cell) {
+                self.sources[inline[nth as usize] as usize] = Source::earlier(distance(nth));
+            }
+        }
+        let (new, mut len) = (&mut self.new[..], 0usize);
+        for nth in 0..new.len() {
+            new[len] = new[nth];
+            len = len.wrapping_add((self.sources[new[nth].0 as usize] == Source::NEW).into());
+        }
+        self.new.truncate(len);
     }
+
+    /// Appends the references of some of the page's uses, which must be taken in order.
+    pub fn put_references(&mut self, uses: impl std::slice::SliceIndex<[u32], Output = [u32]>, out: &mut Vec<u8>) {
+        references::put(&self.ids[uses], &self.sources, &mut self.used, out);
+    }
+
+    pub fn put_tags(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.tags.as_flattened());
+    }
+
+    /// Appends the new cells to a file of `len` bytes, after zeros up to the next cell's place.
+    pub fn put_cells(&mut self, entries: &[[u8; 20]], len: usize, out: &mut Vec<u8>) {
+        let start = out.len() + len.next_multiple_of(CELL_BYTES) - len;
+        out.resize(start + self.new.len() * CELL_BYTES, 0);
+        for (cell, &(nth, _)) in out[start..].as_chunks_mut::<CELL_BYTES>().0.iter_mut().zip(&self.new) {
+            cell.copy_from_slice(&entries[nth as usize][..CELL_BYTES]);
+        }
+        self.first_cell = len.div_ceil(CELL_BYTES) as u32;
+    }
+}
+
+#[inline(always)]
+fn slot(hash: u32) -> usize {
+    (hash >> (u32::BITS - HISTORY_BITS)) as usize
 }

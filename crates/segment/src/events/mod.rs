@@ -1,41 +1,75 @@
-//! The events file.
+//! The events file. `docs/internals/segment-format.md` specifies it.
 //!
 //! An event is a contract, a [`Shape`] and some 32-byte words: its topics after the first, and then its data. A word
-//! that looks like an address is an ID in its page's dictionary, and any other is stored without its padding.
+//! that looks like an address is a reference into its page's dictionary, and any other is stored without its padding.
+//! ERC-20 transfers have columns of their own.
 
+mod addresses;
 mod columns;
 mod dictionary;
+mod fill;
+mod layout;
+mod needs;
+mod numbers;
 mod page;
 mod places;
+mod positions;
+mod references;
 mod rows;
 mod shape;
+mod shapes;
 mod split;
+mod transcode;
 mod write;
 
+pub use addresses::{Addresses, INLINE, WINDOW_BYTES, tag};
 pub use columns::{Cells, Part};
-pub use page::{Layout, Needs, Page};
+pub use fill::Rows;
+pub use layout::Layout;
+pub use needs::Needs;
+pub use page::Page;
 pub use rows::Unpacked;
 pub use shape::{Shape, is_address};
 pub use write::EventsWriter;
 
-use crate::pages::Field;
+macro_rules! columns {
+    ($($number:literal $constant:ident $name:literal,)*) => {
+        pub const FIELDS: [&str; [$($number),*].len()] = [$($name),*];
+        $(pub const $constant: usize = $number;)*
+    };
+}
 
-/// In an order that keeps together what common queries read.
-pub const FIELDS: [Field; 8] = [
-    Field::List("tx_hash", "fixed_len_byte_array(32)"),
-    Field::List("tx_count", "int32"),
-    Field::List("tx_events", "int32"),
-    Field::List("contract", "fixed_len_byte_array(20)"),
-    Field::List("shape", "fixed_len_byte_array(41)"),
-    Field::List("word_form", "int32"),
-    Field::One("word_bytes", "binary"),
-    Field::List("address", "fixed_len_byte_array(20)"),
-];
-pub const TX_HASH: usize = 0;
-const TX_COUNT: usize = 1;
-const TX_EVENTS: usize = 2;
-pub const CONTRACT: usize = 3;
-pub const SHAPE: usize = 4;
-const FORM: usize = 5;
-const BYTES: usize = 6;
-pub const ADDRESS: usize = 7;
+// The narrow columns are one stretch of a page, and so are those that a sum of transfers reads.
+columns! {
+    0 TX_CELLS "tx_cells",
+    1 NUMBER_BYTES "number_bytes",
+    2 ADDRESS_CELLS "address_cells",
+    3 ADDRESS_TAGS "address_tags",
+    4 PARTIES "parties",
+    5 ADDRESSES "addresses",
+    6 NUMBER_FORMS "number_forms",
+    7 SHAPE_LIST "shape_list",
+    8 SHAPES "shapes",
+    9 CONTRACTS "contracts",
+    10 TX_TAGS "tx_tags",
+    11 TX_COUNT "tx_count",
+    12 TX_EVENTS "tx_events",
+    13 IS_TRANSFER "is_transfer",
+    14 TOKENS "tokens",
+    15 CONTRACT_TAGS "contract_tags",
+    16 AMOUNT_FORMS "amount_forms",
+    17 AMOUNT_BYTES "amount_bytes",
+    18 CONTRACT_CELLS "contract_cells",
+}
+
+/// Those of `numbers` that pass a test. Events of all kinds are mixed at random, so the loop has no branch.
+#[inline(always)]
+pub fn pick(numbers: impl ExactSizeIterator<Item = u32>, passes: impl Fn(u32) -> bool) -> Vec<u32> {
+    let (mut picked, mut len) = (vec![0; numbers.len()], 0usize);
+    for number in numbers {
+        picked[len] = number;
+        len = len.wrapping_add(passes(number).into());
+    }
+    picked.truncate(len);
+    picked
+}

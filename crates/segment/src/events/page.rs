@@ -1,169 +1,171 @@
 //! A page whose narrow columns are unpacked, so that any of its events can be found by its number in the page.
 
-use super::places::{self, GROUP};
-use super::shape::PARTY_SLOTS;
-use super::{ADDRESS, BYTES, CONTRACT, FORM, SHAPE, Shape, TX_COUNT, TX_EVENTS, TX_HASH};
+use super::addresses::OF_ADDRESSES;
+use super::numbers::Numbers;
+use super::positions::{self, Transaction};
+use super::{Addresses, IS_TRANSFER, Layout, Needs, Rows, SHAPES, Shape, TX_COUNT, TX_EVENTS, TX_TAGS};
 use crate::Damage;
-use crate::decode::types::{WORD, Word};
+use crate::decode::types::Word;
 use crate::error::bad;
-use crate::pages::{Chunks, Cut, Ids};
-use crate::whole;
-use corvid::{Height, Position, Span, body::EVENT_HEAD_BYTES, word};
+use crate::pages::{Chunks, Cut};
+use corvid::{Height, Position, Span, word};
+use fearless_simd::{Level, Simd, dispatch};
+use ledger::Contracts;
 use std::ops::Range;
 
-/// The parts of events that are wanted. The others are not read.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Needs {
-    /// Each event's block. Positions have that too.
-    pub blocks: bool,
-    pub positions: bool,
-    pub tx_hash: bool,
-    pub contract: bool,
-    /// `topic0`, and the number of topics and of data bytes.
-    pub shape: bool,
-    /// The words that are stored as addresses.
-    pub addresses: bool,
-    /// The other words.
-    pub numbers: bool,
-}
-
-impl Needs {
-    pub const ALL: Self = Self {
-        blocks: true,
-        positions: true,
-        tx_hash: true,
-        contract: true,
-        shape: true,
-        addresses: true,
-        numbers: true,
-    };
-
-    fn has_positions(self) -> bool {
-        self.positions || self.tx_hash
-    }
-
-    fn has_words(self) -> bool {
-        self.numbers || self.addresses
-    }
-
-    fn has_shapes(self) -> bool {
-        self.shape || self.has_words()
-    }
-
-    pub fn columns(self) -> Vec<usize> {
-        let wanted = [
-            (TX_HASH, self.tx_hash),
-            (TX_COUNT, self.blocks || self.has_positions()),
-            (TX_EVENTS, self.blocks || self.has_positions()),
-            (CONTRACT, self.contract),
-            (SHAPE, self.has_shapes()),
-            (FORM, self.numbers),
-            (BYTES, self.numbers),
-            (ADDRESS, self.addresses),
-        ];
-        wanted.into_iter().filter(|it| it.1).map(|it| it.0).collect()
-    }
-}
-
-/// A shape, with what follows from it.
-#[derive(Clone, Copy)]
-pub struct Layout {
-    pub shape: Shape,
-    pub is_transfer: bool,
-    pub(super) words: u32,
-    /// In the chain's form, with its head.
-    pub(super) bytes: u64,
-    /// Where its words start, from its head, and the set of its first group that are no addresses.
-    pub(super) words_at: u8,
-    pub(super) numbers: u8,
-    /// Whether `topic1` or `topic2` is no address.
-    pub(super) has_number_for_party: bool,
-    /// Whether that is so, it has more than a group of words, or it ends in part of one.
-    pub(super) is_unusual: bool,
-    /// How many of its words are addresses, and how many forms, as in [`Page::starts`].
-    counts: u64,
-}
-
-/// An emitting transaction.
-#[derive(Clone, Copy)]
-pub(super) struct Transaction {
-    pub block: Height,
-    pub index: u32,
-    pub first_event: u32,
-    pub events: u32,
-}
-
 /// What was not needed is empty.
-pub struct Page<'a> {
+///
+/// `addresses` and `numbers` have the words of all transfers first, and then those of the other events.
+pub struct Page {
+    /// If the page has only its transfers, they are all the events that this counts.
     pub cut: Cut,
+    pub(super) needs: Needs,
+    /// The numbers of the transfers, and then of the other events.
+    order: Vec<u32>,
+    /// If the page has only its transfers, their numbers among all its events.
+    stored_numbers: Vec<u32>,
     /// Where each block's events start, and then where the last one's end.
     borders: Vec<u32>,
     pub(super) transactions: Vec<Transaction>,
-    /// For each event, its place in `transactions` and `tx_hashes`.
+    /// For each event, its place in `transactions`, `tx_tags` and `tx_hashes`.
     pub tx_of: Vec<u32>,
-    pub tx_hashes: &'a [Word],
-    pub contracts: Ids<'a, 20>,
+    pub tx_tags: Vec<u16>,
+    pub tx_hashes: Vec<Word>,
+    /// With an ID for each event.
+    pub contracts: Addresses,
+    /// The first is that of transfers, even if there are none.
     pub layouts: Vec<Layout>,
     /// For each event, its place in `layouts`.
     pub shapes: Vec<u32>,
-    pub addresses: Ids<'a, 20>,
-    /// For each event and then the end, the number of addresses before it in the low half, and of forms in the high.
+    pub addresses: Addresses,
+    /// For each event, the number of addresses before its own in the low half, and of numbers in the high.
     starts: Vec<u64>,
-    /// For each word that is no address, its form and where its bytes start.
-    forms: Vec<u32>,
-    offsets: Vec<u32>,
-    bytes: &'a [u8],
+    /// The words that are no addresses.
+    pub numbers: Numbers,
 }
 
-impl<'a> Page<'a> {
-    pub fn read(chunks: &Chunks<'a>, needs: Needs) -> Result<Self, Damage> {
-        let (cut, events) = (chunks.cut, chunks.cut.events as usize);
-        let ids = |column, is_needed| if is_needed { chunks.ids(column) } else { Ok(Ids::default()) };
-        let (contracts, addresses) = (ids(CONTRACT, needs.contract)?, ids(ADDRESS, needs.addresses)?);
-        let shapes = if needs.has_shapes() { chunks.ids(SHAPE)? } else { Ids::default() };
-        let layouts: Vec<_> = shapes.entries.iter().map(layout).collect::<Option<_>>().ok_or_else(|| bad("shapes"))?;
-        let starts = if needs.has_words() { starts(&layouts, &shapes.ids) } else { Some(vec![0]) };
-        let starts = starts.ok_or_else(|| bad("shapes"))?;
-        let (forms, bytes) =
-            if needs.numbers { (chunks.numbers(FORM)?, chunks.blob(BYTES)?) } else { Default::default() };
-        let offsets = offsets(&forms, bytes.len()).ok_or_else(|| bad("words"))?;
-        let tx_hashes = if needs.tx_hash { chunks.fixed(TX_HASH)? } else { &[] };
-        let (borders, transactions, tx_of) = match needs.has_positions() {
-            true => positions(cut, &chunks.numbers(TX_COUNT)?, &chunks.numbers(TX_EVENTS)?)
-                .ok_or_else(|| bad("positions"))?,
-            false if needs.blocks => {
-                let borders = borders(cut, &chunks.numbers(TX_COUNT)?, &chunks.numbers(TX_EVENTS)?);
-                (borders.ok_or_else(|| bad("positions"))?, Vec::new(), Vec::new())
-            }
-            false => Default::default(),
+impl Page {
+    /// Reads what is needed of all events.
+    pub fn read(chunks: &Chunks<'_>, needs: Needs, contracts: &Contracts) -> Result<Self, Damage> {
+        chunks.directory.check_contracts(contracts)?;
+        let mut page = Self::outline(chunks, needs)?;
+        page.fill(chunks, contracts, Rows::All)?;
+        Ok(page)
+    }
+
+    /// Reads the narrow columns. The page has no hash, address or number until [`Page::fill`].
+    pub fn outline(chunks: &Chunks<'_>, needs: Needs) -> Result<Self, Damage> {
+        let (order, stored_numbers, borders, transactions, tx_of, tx_tags, tx_hashes) = Default::default();
+        let (contracts, layouts, shapes, addresses, starts, numbers) = Default::default();
+        #[rustfmt::skip]
+        let mut page = Self {
+            cut: chunks.cut, needs, order, stored_numbers, borders, transactions, tx_of, tx_tags, tx_hashes,
+            contracts, layouts, shapes, addresses, starts, numbers,
         };
-        let end = starts[starts.len() - 1];
-        let lengths = [
-            (needs.tx_hash, tx_hashes.len(), transactions.len()),
-            (needs.contract, contracts.ids.len(), events),
-            (needs.has_shapes(), shapes.ids.len(), events),
-            (needs.addresses, addresses.ids.len(), end as u32 as usize),
-            (needs.numbers, forms.len(), (end >> 32) as usize),
-        ];
-        if lengths.iter().any(|&(is_needed, found, expected)| is_needed && found != expected) {
-            return Err(bad("events"));
+        if needs.has_order() {
+            let bits = chunks.blob(IS_TRANSFER)?;
+            page.order = dispatch!(Level::new(), simd => self::order(simd, chunks.cut, bits))
+                .ok_or_else(|| chunks.damage(IS_TRANSFER))?;
         }
-        let shapes = shapes.ids;
-        Ok(Self {
-            cut,
-            borders,
-            transactions,
-            tx_of,
-            tx_hashes,
-            contracts,
-            layouts,
-            shapes,
-            addresses,
-            starts,
-            forms,
-            offsets,
-            bytes,
-        })
+        if needs.has_blocks() {
+            page.read_positions(chunks)?;
+        }
+        if needs.only_transfers {
+            page.drop_others();
+        }
+        if needs.contract {
+            page.contracts = Addresses::of_contracts(chunks, needs.only_transfers)?;
+            if !needs.only_transfers {
+                page.contracts.ids = page.by_event(&page.order, page.contracts.ids.iter().copied());
+            }
+        }
+        if needs.has_shapes() {
+            page.read_shapes(chunks)?;
+        }
+        if needs.has_words() {
+            page.read_words(chunks)?;
+        }
+        Ok(page)
+    }
+
+    fn read_positions(&mut self, chunks: &Chunks<'_>) -> Result<(), Damage> {
+        let (counts, events, damage) = (chunks.numbers(TX_COUNT)?, chunks.numbers(TX_EVENTS)?, || bad("positions"));
+        if self.needs.has_positions() {
+            (self.borders, self.transactions, self.tx_of) =
+                positions::transactions(self.cut, &counts, &events).ok_or_else(damage)?;
+        } else {
+            self.borders = positions::borders(self.cut, &counts, &events).ok_or_else(damage)?;
+        }
+        if self.needs.tx_hash {
+            self.tx_tags = chunks.fixed(TX_TAGS)?.iter().map(|&tag| u16::from_le_bytes(tag)).collect();
+            (self.tx_tags.len() == self.transactions.len()).then_some(()).ok_or_else(damage)?;
+        }
+        Ok(())
+    }
+
+    /// Numbers the transfers from 0.
+    fn drop_others(&mut self) {
+        let mut stored = std::mem::replace(&mut self.order, Vec::from_iter(0..self.cut.transfers));
+        stored.truncate(self.cut.transfers as usize);
+        self.borders.iter_mut().for_each(|border| *border = stored.partition_point(|number| number < border) as u32);
+        if self.needs.has_positions() {
+            self.tx_of = stored.iter().map(|&number| self.tx_of[number as usize]).collect();
+        }
+        (self.cut.events, self.stored_numbers) = (self.cut.transfers, stored);
+    }
+
+    fn read_shapes(&mut self, chunks: &Chunks<'_>) -> Result<(), Damage> {
+        let ids = if self.needs.only_transfers { Vec::new() } else { chunks.numbers(SHAPES)? };
+        self.layouts =
+            if self.needs.only_transfers { vec![Layout::new(Shape::TRANSFER)] } else { Layout::all(chunks)? };
+        let listed = self.layouts.len() as u32 - 1;
+        if !ids.iter().fold(ids.len() == self.others().len(), |all, &id| all & (id < listed)) {
+            return Err(chunks.damage(SHAPES));
+        }
+        self.shapes = self.by_event(self.others(), ids.iter().map(|id| id.wrapping_add(1)));
+        Ok(())
+    }
+
+    fn read_words(&mut self, chunks: &Chunks<'_>) -> Result<(), Damage> {
+        let counts: Vec<u64> = self.layouts.iter().map(|layout| layout.counts).collect();
+        let (shapes, mut at, mut has_overflowed) = (&self.shapes[..], 0u64, false);
+        let start = |&number: &u32| {
+            let (end, carry) = at.overflowing_add(counts[shapes[number as usize] as usize]);
+            has_overflowed |= carry;
+            std::mem::replace(&mut at, end)
+        };
+        self.starts = self.by_event(&self.order, self.order.iter().map(start));
+        // With more events, the count of addresses could overflow.
+        if has_overflowed || self.cut.events >= 1 << 27 {
+            return Err(chunks.damage(SHAPES));
+        }
+        let (transfers, streams) = (self.cut.transfers as usize, 2 - usize::from(self.needs.only_transfers));
+        if self.needs.addresses {
+            let uses = [2 * transfers, at as u32 as usize - 2 * transfers];
+            self.addresses = Addresses::outline(chunks, OF_ADDRESSES, &uses[..streams], 0)?;
+        }
+        if self.needs.numbers {
+            self.numbers = Numbers::outline(chunks, &[transfers, (at >> 32) as usize - transfers][..streams])?;
+        }
+        Ok(())
+    }
+
+    /// A list by event number, in which these events have `values` and the others 0.
+    #[inline(always)]
+    fn by_event<T: Copy + Default>(&self, numbers: &[u32], values: impl Iterator<Item = T>) -> Vec<T> {
+        let mut all = vec![T::default(); self.cut.events as usize];
+        numbers.iter().zip(values).for_each(|(&number, value)| all[number as usize] = value);
+        all
+    }
+
+    /// The numbers of the ERC-20 transfers. The nth has the addresses 2n and 2n + 1, and the number n.
+    pub fn transfers(&self) -> &[u32] {
+        &self.order[..self.cut.transfers as usize]
+    }
+
+    /// The numbers of the other events.
+    pub fn others(&self) -> &[u32] {
+        &self.order[self.cut.transfers as usize..]
     }
 
     /// The numbers of the page's events in `span`. It needs blocks, unless `span` has the whole page.
@@ -186,22 +188,17 @@ impl<'a> Page<'a> {
         blocks
     }
 
-    /// Those of `numbers` that pass a test. Events of all kinds are mixed at random, so the loop has no branch.
+    /// See [`super::pick`].
     #[inline(always)]
     pub fn pick(&self, numbers: impl ExactSizeIterator<Item = u32>, passes: impl Fn(u32) -> bool) -> Vec<u32> {
-        let (mut picked, mut len) = (vec![0; numbers.len()], 0usize);
-        for number in numbers {
-            picked[len] = number;
-            len = len.wrapping_add(passes(number).into());
-        }
-        picked.truncate(len);
-        picked
+        super::pick(numbers, passes)
     }
 
     #[inline(always)]
     pub fn position(&self, event: u32) -> Position {
         let tx = &self.transactions[self.tx_of[event as usize] as usize];
-        Position { block: tx.block, tx_index: tx.index, event_index: event.wrapping_sub(tx.first_event) }
+        let stored = self.stored_numbers.get(event as usize).copied().unwrap_or(event);
+        Position { block: tx.block, tx_index: tx.index, event_index: stored.wrapping_sub(tx.first_event) }
     }
 
     #[inline(always)]
@@ -216,132 +213,68 @@ impl<'a> Page<'a> {
         (start as u32 as usize, (start >> 32) as usize)
     }
 
-    /// At least the events with a word from 2^96 to 2^160 that is not stored as an address, some perhaps twice.
-    pub fn may_name_by_number(&self) -> impl Iterator<Item = u32> {
-        let forms = &self.forms[..];
-        let long = self.pick(0..forms.len() as u32, |nth| word::can_hold_name(forms[nth as usize] as u8));
-        let names = self.pick(long.into_iter(), |nth| self.number(nth as usize)[..12] == [0; 12]);
-        names.into_iter().map(|nth| self.event_of_number(nth))
+    /// The places of an event's addresses among the page's.
+    #[inline(always)]
+    pub fn addresses_of(&self, event: u32) -> Range<usize> {
+        let start = self.start(event).0;
+        start..start + self.layout(event).counts as u32 as usize
     }
 
-    pub(super) fn has_numbers(&self) -> bool {
-        !self.forms.is_empty()
+    /// The same for its other words.
+    #[inline(always)]
+    pub fn numbers_of(&self, event: u32) -> Range<usize> {
+        let start = self.start(event).1;
+        start..start + (self.layout(event).counts >> 32) as usize
+    }
+
+    /// At least the events with a word from 2^96 to 2^160 that is not stored as an address, some perhaps twice.
+    pub fn may_name_by_number(&self) -> impl Iterator<Item = u32> {
+        let forms = &self.numbers.forms[..];
+        let long = self.pick(0..forms.len() as u32, |nth| word::can_hold_name(forms[nth as usize]));
+        let names = self.pick(long.into_iter(), |nth| self.number(nth as usize)[..12] == [0; 12]);
+        names.into_iter().map(|nth| self.event_of_number(nth))
     }
 
     /// The page's nth word that is no address.
     #[inline(always)]
     pub fn number(&self, nth: usize) -> Word {
-        self.numbers().get(nth)
+        self.numbers.view().get(nth)
     }
 
-    #[inline(always)]
-    pub(super) fn numbers(&self) -> Numbers<'_> {
-        Numbers { forms: &self.forms, offsets: &self.offsets[..self.forms.len()], bytes: self.bytes }
+    /// The event that has the page's nth address.
+    pub fn event_of_address(&self, nth: u32) -> u32 {
+        self.event_of(nth / 2, |event| self.start(event).0 <= nth as usize)
     }
 
     /// The event that has the page's nth word that is no address.
     pub(super) fn event_of_number(&self, nth: u32) -> u32 {
-        self.starts[1..].partition_point(|end| end >> 32 <= nth.into()) as u32
+        self.event_of(nth, |event| self.start(event).1 <= nth as usize)
+    }
+
+    /// The nth transfer, or if there is none, the last other event that `starts_by` the word.
+    fn event_of(&self, transfer: u32, starts_by: impl Fn(u32) -> bool) -> u32 {
+        let other = || self.others()[self.others().partition_point(|&event| starts_by(event)) - 1];
+        self.transfers().get(transfer as usize).copied().unwrap_or_else(other)
     }
 }
 
-/// A page's words that are no addresses. A loop that holds this need not load the page's fields again after each store.
-pub(super) struct Numbers<'a> {
-    forms: &'a [u32],
-    offsets: &'a [u32],
-    bytes: &'a [u8],
-}
-
-impl Numbers<'_> {
-    #[inline(always)]
-    pub fn get(&self, nth: usize) -> Word {
-        word::restore(self.forms[nth] as u8, &self.bytes[self.offsets[nth] as usize..])
+/// The places of the bits that are set, and then of the others, if they are as many as `cut` says.
+#[inline(always)]
+fn order(simd: impl Simd, cut: Cut, bits: &[u8]) -> Option<Vec<u32>> {
+    let (events, transfers) = (cut.events as usize, cut.transfers as usize);
+    let ones: usize = bits.iter().map(|byte| byte.count_ones() as usize).sum();
+    if (bits.len(), ones) != (events.div_ceil(8), transfers)
+        || bits.get(events / 8).is_some_and(|it| it >> (events % 8) != 0)
+    {
+        return None;
     }
-
-    /// Appends it as [`whole::write_word`] would. Nearly all are copied from their stored bytes.
-    #[inline(always)]
-    pub fn write(&self, nth: usize, is_signed: bool, out: &mut Vec<u8>) {
-        let form = self.forms[nth] as u8;
-        let through = self.bytes.get(..(self.offsets[nth] as usize).wrapping_add(form.into()));
-        match through.and_then(|bytes| word::short(form, bytes)) {
-            Some(bytes) => whole::write_trimmed(form, &bytes, out),
-            None => whole::write_word(&self.get(nth), is_signed, out),
+    let (mut order, mut len) = (vec![0; 8 * bits.len() + 8], 0);
+    for flip in [0, 0xff] {
+        for (nth, byte) in bits.iter().enumerate() {
+            super::places::list(simd, byte ^ flip, nth << 3, &mut order[len..]);
+            len += (byte ^ flip).count_ones() as usize;
         }
     }
-}
-
-impl<'a, const N: usize> Ids<'a, N> {
-    #[inline(always)]
-    pub fn get(&self, nth: usize) -> &'a [u8; N] {
-        &self.entries[self.ids[nth] as usize]
-    }
-}
-
-fn layout(entry: &[u8; Shape::BYTES]) -> Option<Layout> {
-    let shape = Shape::from_bytes(entry)?;
-    let (words, addresses) = (shape.words() as u32, shape.addresses.count_ones());
-    let bytes = (EVENT_HEAD_BYTES + usize::from(shape.topics) * WORD) as u64 + u64::from(shape.data_len);
-    let counts = u64::from(words - addresses) << 32 | u64::from(addresses);
-    let words_at = (EVENT_HEAD_BYTES + usize::from(shape.topics.min(1)) * WORD) as u8;
-    let numbers = places::first(words as usize) & !shape.addresses as u8;
-    let has_number_for_party = numbers & places::first(shape.topic_words().min(PARTY_SLOTS)) != 0;
-    let is_unusual = has_number_for_party || words as usize > GROUP || !(shape.data_len as usize).is_multiple_of(WORD);
-    let is_transfer = shape == Shape::TRANSFER;
-    Some(Layout { shape, is_transfer, words, bytes, words_at, numbers, has_number_for_party, is_unusual, counts })
-}
-
-/// Gives `None` if either half could overflow.
-fn starts(layouts: &[Layout], shapes: &[u32]) -> Option<Vec<u64>> {
-    let (mut starts, mut at, mut has_overflowed) = (Vec::with_capacity(shapes.len() + 1), 0u64, false);
-    starts.push(0);
-    starts.extend(shapes.iter().map(|&id| {
-        let (end, carry) = at.overflowing_add(layouts[id as usize].counts);
-        (at, has_overflowed) = (end, has_overflowed | carry);
-        end
-    }));
-    (!has_overflowed && shapes.len() < 1 << 27).then_some(starts)
-}
-
-/// Where each form's bytes start, if the forms account for exactly `len`.
-fn offsets(forms: &[u32], len: usize) -> Option<Vec<u32>> {
-    let mut at = 0usize;
-    let offset = |&form: &u32| {
-        let start = at;
-        at = start.wrapping_add(word::length(form as u8));
-        start as u32
-    };
-    let offsets = forms.iter().map(offset).collect();
-    (at == len).then_some(offsets)
-}
-
-fn borders(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<Vec<u32>> {
-    let (mut borders, mut end) = (vec![0], 0u64);
-    for &count in tx_count {
-        end = tx_events.split_off(..count as usize)?.iter().fold(end, |end, &events| end.wrapping_add(events.into()));
-        borders.push(u32::try_from(end).ok()?);
-    }
-    (tx_events.is_empty() && (tx_count.len() as u64, end) == (cut.span.len(), cut.events.into())).then_some(borders)
-}
-
-/// The page's `borders`, `transactions` and `tx_of`. Half of all transactions are silent, so no branch asks which.
-fn positions(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<(Vec<u32>, Vec<Transaction>, Vec<u32>)> {
-    let borders = borders(cut, tx_count, tx_events)?;
-    let most = tx_events.len().min(cut.events as usize) + 1;
-    let mut transactions = vec![Transaction { block: 0, index: 0, first_event: 0, events: 0 }; most];
-    let mut tx_of = vec![0; cut.events as usize + 1];
-    let (mut len, mut first_event) = (0u32, 0u32);
-    for (block, &count) in cut.span.heights().zip(tx_count) {
-        for (index, &events) in tx_events.split_off(..count as usize)?.iter().enumerate() {
-            transactions[len as usize] = Transaction { block, index: index as u32, first_event, events };
-            tx_of[first_event as usize] = (first_event > 0).into();
-            (len, first_event) = (len.wrapping_add((events > 0).into()), first_event.wrapping_add(events));
-        }
-    }
-    transactions.truncate(len as usize);
-    tx_of.pop();
-    tx_of.iter_mut().fold(0, |before, tx| {
-        *tx = u32::wrapping_add(before, *tx);
-        *tx
-    });
-    Some((borders, transactions, tx_of))
+    order.truncate(events);
+    Some(order)
 }

@@ -25,6 +25,13 @@ static OFFSETS: Offsets = {
     Offsets(offsets)
 };
 
+/// Writes the members of a set, each plus `first`, to the start of `out`. It writes a whole group's worth.
+#[inline(always)]
+pub fn list(simd: impl Simd, set: u8, first: usize, out: &mut [u32]) {
+    let members = u32x8::load_array_ref(simd, &OFFSETS.0[usize::from(set)]) >> WORD.ilog2();
+    (members + first as u32).store_slice(&mut out[..GROUP]);
+}
+
 /// The set of a group's first `words`, or of all.
 #[inline(always)]
 pub fn first(words: usize) -> u8 {

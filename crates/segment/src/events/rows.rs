@@ -33,7 +33,7 @@ impl Unpacked {
 }
 
 /// These need positions, addresses and numbers. A hash or contract that was not read comes out as zeros.
-impl Page<'_> {
+impl Page {
     /// The events with these numbers.
     pub fn events<'b>(&'b self, numbers: &[u32], room: &'b mut Unpacked) -> Result<Vec<Event<'b>>, Damage> {
         self.unpack(numbers.iter().copied(), room)?;
@@ -65,7 +65,7 @@ impl Page<'_> {
                 bytes = grow(&mut room.bytes, end)?;
             }
             // The event overwrites its transaction's head unless it is the first, which saves a branch.
-            let (event_index, hash) = (number.wrapping_sub(tx.first_event), self.tx_hashes.get(tx_number));
+            let (event_index, hash) = (self.position(number).event_index, self.tx_hashes.get(tx_number));
             let heads = part::<{ TX_HEAD_BYTES + EVENT_HEAD_BYTES + WORD }>(bytes, at);
             body::write_transaction_head(part(heads, 0), tx.index, tx.events, hash.unwrap_or(&[0; WORD]));
             let skipped = if event_index == 0 { TX_HEAD_BYTES } else { 0 };
@@ -85,7 +85,7 @@ impl Page<'_> {
             }
         }
         room.len = at;
-        self.fill(&mut lists, bytes)
+        self.write_words(&mut lists, bytes)
     }
 
     /// Lists an event's words past its first group, and leaves the lists fit for the next event.
@@ -105,7 +105,7 @@ impl Page<'_> {
         }
         for slot in (GROUP..words).step_by(GROUP) {
             if lists[0].is_full() | lists[1].is_full() {
-                self.fill(lists, bytes)?;
+                self.write_words(lists, bytes)?;
             }
             let later = mask >> slot.min(32);
             let (before, at) = ((mask.count_ones() - later.count_ones()) as usize, start + slot * WORD);
@@ -114,31 +114,31 @@ impl Page<'_> {
         }
         // A last word that reaches past the end must be written before the next event's head.
         if lists[0].is_full() | lists[1].is_full() | !(layout.shape.data_len as usize).is_multiple_of(WORD) {
-            self.fill(lists, bytes)?;
+            self.write_words(lists, bytes)?;
         }
         Ok(())
     }
 
     /// Writes the listed addresses and other words.
     #[inline(never)]
-    fn fill(&self, lists: &mut [Places; 2], bytes: &mut [u8]) -> Result<(), Damage> {
-        dispatch!(Level::new(), simd => self.fill_with(simd, lists, bytes))
+    fn write_words(&self, lists: &mut [Places; 2], bytes: &mut [u8]) -> Result<(), Damage> {
+        dispatch!(Level::new(), simd => self.write_words_with(simd, lists, bytes))
     }
 
     #[inline(always)]
-    fn fill_with(
+    fn write_words_with(
         &self,
         simd: impl Simd,
         [addresses, numbers]: &mut [Places; 2],
         bytes: &mut [u8],
     ) -> Result<(), Damage> {
-        let ((places, nths), ids, entries) = (addresses.take(), &self.addresses.ids[..], self.addresses.entries);
+        let ((places, nths), ids, entries) = (addresses.take(), &self.addresses.ids[..], &self.addresses.entries[..]);
         for (&at, &nth) in places.iter().zip(nths) {
             let word = part::<WORD>(bytes, at as usize);
             word[..16].fill(0);
             word[12..].copy_from_slice(&entries[ids[nth as usize] as usize]);
         }
-        let ((places, nths), restore) = (numbers.take(), self.numbers());
+        let ((places, nths), restore) = (numbers.take(), self.numbers.view());
         for (&at, &nth) in places.iter().zip(nths) {
             let value = restore.get(nth as usize);
             *part(bytes, at as usize) = value;

@@ -3,7 +3,7 @@
 use super::places::GROUP;
 use crate::decode::types::{WORD, Word};
 use corvid::token::TRANSFER;
-use fearless_simd::{prelude::*, u8x64, u64x8};
+use fearless_simd::{prelude::*, u8x32, u8x64, u64x8};
 
 /// The words of an event that can be addresses. Later ones never are.
 pub const ADDRESS_SLOTS: usize = u32::BITS as usize;
@@ -37,6 +37,14 @@ pub fn addresses_among<S: Simd>(simd: S, topics: u8, slot: usize, words: &[u8; G
     if slot < ADDRESS_SLOTS { found } else { 0 }
 }
 
+/// The same set for all of an event's `words`, from their forms.
+#[inline(always)]
+pub fn addresses_by_form<S: Simd>(simd: S, topics: u8, words: usize, forms: &[u8; ADDRESS_SLOTS]) -> u32 {
+    let (forms, parties) = (u8x32::load_array_ref(simd, forms), 0b11 >> 3u8.saturating_sub(topics));
+    let found = forms.simd_le(20).to_bitmask() & (forms.simd_gt(16).to_bitmask() | parties);
+    (found & !(u64::MAX << words.min(ADDRESS_SLOTS))) as u32
+}
+
 /// All of an event's layout. A page has about a hundred, so an event's is a short ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Shape {
@@ -49,27 +57,15 @@ pub struct Shape {
 }
 
 impl Shape {
-    pub(crate) const BYTES: usize = WORD + 9;
     /// That of every ERC-20 transfer, and of no other event.
     pub(crate) const TRANSFER: Self = Self { topic0: TRANSFER, topics: 3, data_len: WORD as u32, addresses: 0b11 };
 
-    pub(crate) fn to_bytes(self) -> [u8; Self::BYTES] {
-        let mut bytes = [0; Self::BYTES];
-        bytes[..WORD].copy_from_slice(&self.topic0);
-        bytes[WORD] = self.topics;
-        bytes[WORD + 1..WORD + 5].copy_from_slice(&self.data_len.to_le_bytes());
-        bytes[WORD + 5..].copy_from_slice(&self.addresses.to_le_bytes());
-        bytes
-    }
-
-    pub(crate) fn from_bytes(bytes: &[u8; Self::BYTES]) -> Option<Self> {
-        let (&topic0, rest) = bytes.split_first_chunk()?;
-        let (data_len, addresses) =
-            (u32::from_le_bytes(*rest[1..].first_chunk()?), u32::from_le_bytes(*rest.last_chunk()?));
-        let shape = Self { topic0, topics: rest[0], data_len, addresses };
-        let has_slots = (u32::BITS - addresses.leading_zeros()) as usize <= shape.words();
-        let has_address_for_amount = shape == Self { addresses: 0b111, ..Self::TRANSFER };
-        (usize::from(shape.topics) <= corvid::body::MAX_TOPICS && has_slots && !has_address_for_amount).then_some(shape)
+    /// Whether an event that is no ERC-20 transfer can have it.
+    pub(super) fn can_be_listed(&self) -> bool {
+        let has_slots = (u32::BITS - self.addresses.leading_zeros()) as usize <= self.words();
+        let is_transfer = Self { addresses: self.addresses & 0b11, ..*self } == Self::TRANSFER;
+        let has_idle_signature = self.topics == 0 && self.topic0 != [0; WORD];
+        usize::from(self.topics) <= corvid::body::MAX_TOPICS && has_slots && !is_transfer && !has_idle_signature
     }
 
     /// Whether such an event can name an address above 2^128 that is not stored as one, other than as an amount.

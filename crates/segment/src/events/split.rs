@@ -1,12 +1,12 @@
 //! Takes bodies apart into a page's columns, in several short loops that each keep their state in registers.
 
-use super::dictionary::Shapes;
 use super::places::{self, GROUP, Places};
 use super::shape::{ADDRESS_SLOTS, addresses_among};
+use super::shapes::Shapes;
 use crate::decode::types::{WORD, Word};
 use corvid::body::{self, EVENT_HEAD_BYTES, Walk};
 use corvid::{token::TRANSFER, word};
-use fearless_simd::{Level, Simd, dispatch};
+use fearless_simd::{Level, dispatch, prelude::*, u8x64};
 
 /// The events that go through each loop in turn, whatever their blocks. They stay in the nearest cache.
 const BATCH_EVENTS: usize = 128;
@@ -18,21 +18,24 @@ const AHEAD_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub struct Columns {
     pub tx_hashes: Column<Word>,
-    pub contracts: Column<[u8; 20]>,
+    pub is_transfer: Column<u8>,
+    pub transfers: Stream,
+    pub others: Stream,
     pub shapes: Shapes,
+    /// Of the other events.
     pub shape_ids: Column<u32>,
-    pub words: Words,
-    /// Room for the IDs of contracts and addresses.
-    pub ids: Column<u32>,
-    /// The batch's events, each with zeros to the end of its last word, and where their heads are.
-    batch: Column<u8>,
-    heads: Column<u32>,
+    /// The batch's events, each with zeros to the end of its last word, and where their heads are. Between
+    /// batches, packed blocks use their room.
+    pub batch: Column<u8>,
+    pub heads: Column<u32>,
 }
 
+/// The ERC-20 transfers, or the other events.
 #[derive(Default)]
-pub struct Words {
+pub struct Stream {
+    pub contracts: Column<[u8; 20]>,
     pub addresses: Column<[u8; 20]>,
-    pub forms: Column<u32>,
+    pub forms: Column<u8>,
     pub trimmed: Column<u8>,
 }
 
@@ -55,7 +58,7 @@ impl<T: Copy + Default> Column<T> {
 
     /// Adds values, which the caller must fill in.
     #[inline]
-    fn add(&mut self, more: usize) -> &mut [T] {
+    pub fn add(&mut self, more: usize) -> &mut [T] {
         self.spare(more);
         self.len += more;
         &mut self.room[self.len - more..][..more]
@@ -96,6 +99,9 @@ impl Columns {
     }
 
     pub fn flush(&mut self) {
+        if self.heads.len == 0 {
+            return;
+        }
         // A whole group is looked at, however few words are left.
         self.batch.add(WORD + GROUP * WORD);
         dispatch!(Level::new(), simd => self.split(simd));
@@ -103,11 +109,17 @@ impl Columns {
 
     #[inline(always)]
     fn split(&mut self, simd: impl Simd) {
-        let Self { batch, heads, contracts, shapes, shape_ids, words: columns, .. } = self;
+        let Self { batch, heads, is_transfer, transfers, others: columns, shapes, shape_ids, .. } = self;
         let (batch, heads, mut lists) = (&*batch.take(), &*heads.take(), [Places::new(), Places::new()]);
-        for (contract, &at) in contracts.add(heads.len()).iter_mut().zip(heads) {
-            *contract = *body::contract_in(part(batch, at as usize));
+        let (mut of_transfers, mut of_others, mut found) = ([0; BATCH_EVENTS], [0; BATCH_EVENTS], 0usize);
+        for (nth, (flag, &at)) in is_transfer.add(heads.len()).iter_mut().zip(heads).enumerate() {
+            *flag = starts_transfer(simd, part(batch, at as usize)).into();
+            (of_transfers[found % BATCH_EVENTS], of_others[nth.wrapping_sub(found) % BATCH_EVENTS]) = (at, at);
+            found = found.wrapping_add((*flag).into());
         }
+        transfers.store_transfers(simd, batch, &mut of_transfers[..found]);
+        let heads = &of_others[..heads.len() - found];
+        columns.store_contracts(batch, heads);
         for (id, &at) in shape_ids.add(heads.len()).iter_mut().zip(heads) {
             let (head, after) =
                 part::<{ EVENT_HEAD_BYTES + WORD }>(batch, at as usize).split_first_chunk().expect(INSIDE);
@@ -119,9 +131,6 @@ impl Columns {
             };
             let words = usize::from(topic_words) + (data_len as usize).div_ceil(WORD);
             let mut set = addresses_among(simd, topics, 0, part(batch, start)) & places::first(words);
-            if set == 0b111 && *topic0 == TRANSFER && (topics, data_len) == (3, WORD as u32) {
-                set = 0b11;
-            }
             let (mut mask, mut slot) = (u32::from(set), 0);
             loop {
                 let at = start.wrapping_add(slot * WORD);
@@ -165,7 +174,47 @@ fn find(
     Some((found, begun, padding))
 }
 
-impl Words {
+/// Where a transfer's sender, recipient and amount start, from its head.
+const TRANSFER_WORDS: [usize; 3] = [EVENT_HEAD_BYTES + WORD, EVENT_HEAD_BYTES + 2 * WORD, EVENT_HEAD_BYTES + 3 * WORD];
+
+/// Whether an event has the sizes and signature of an ERC-20 transfer, and two well-padded parties.
+#[inline(always)]
+fn starts_transfer(simd: impl Simd, event: &[u8; TRANSFER_WORDS[2]]) -> bool {
+    const SIZES: [u8; 5] = [3, WORD as u8, 0, 0, 0];
+    const PATTERN: [u8; 64] = {
+        let mut pattern = [0; _];
+        let (sizes, rest) = pattern.split_at_mut(SIZES.len());
+        sizes.copy_from_slice(&SIZES);
+        rest.split_at_mut(WORD).0.copy_from_slice(&TRANSFER);
+        pattern
+    };
+    let start = u8x64::load_array_ref(simd, part(event, EVENT_HEAD_BYTES - SIZES.len()));
+    let same = start.simd_eq(u8x64::load_array(simd, PATTERN)).to_bitmask().trailing_ones() as usize;
+    (same >= SIZES.len() + WORD + 12) & (u128::from_le_bytes(*part(event, TRANSFER_WORDS[1])) << 32 == 0)
+}
+
+impl Stream {
+    #[inline(always)]
+    fn store_contracts(&mut self, batch: &[u8], heads: &[u32]) {
+        for (contract, &at) in self.contracts.add(heads.len()).iter_mut().zip(heads) {
+            *contract = *body::contract_in(part(batch, at as usize));
+        }
+    }
+
+    #[inline(always)]
+    fn store_transfers(&mut self, simd: impl Simd, batch: &[u8], heads: &mut [u32]) {
+        self.store_contracts(batch, heads);
+        for ([sender, recipient], at) in
+            self.addresses.add(2 * heads.len()).as_chunks_mut().0.iter_mut().zip(&mut *heads)
+        {
+            let event = part::<{ TRANSFER_WORDS[2] }>(batch, *at as usize);
+            (*sender, *recipient) = (*part(event, TRANSFER_WORDS[0] + 12), *part(event, TRANSFER_WORDS[1] + 12));
+            *at = at.wrapping_add(TRANSFER_WORDS[2] as u32);
+        }
+        self.trimmed.len +=
+            trim(simd, batch, heads, self.forms.add(heads.len()), self.trimmed.spare(heads.len() * WORD));
+    }
+
     /// Takes the listed addresses and other words.
     #[inline(never)]
     fn store(&mut self, batch: &[u8], [addresses, numbers]: &mut [Places; 2]) {
@@ -181,12 +230,12 @@ impl Words {
 
 /// Gives the bytes of `room` that the words at `places` have taken.
 #[inline(always)]
-fn trim(simd: impl Simd, batch: &[u8], places: &[u32], forms: &mut [u32], room: &mut [u8]) -> usize {
+fn trim(simd: impl Simd, batch: &[u8], places: &[u32], forms: &mut [u8], room: &mut [u8]) -> usize {
     let mut len = 0u32;
     for (form, &at) in forms.iter_mut().zip(places) {
         let window = (&mut room[len as usize..len as usize + WORD]).try_into().expect(INSIDE);
         let (own, more) = word::trim(simd, part(batch, at as usize), window);
-        (*form, len) = (own.into(), len.wrapping_add(more as u32));
+        (*form, len) = (own, len.wrapping_add(more as u32));
     }
     len as usize
 }

@@ -1,30 +1,24 @@
-//! The container of all of a segment's files: Parquet with one row, in a row group of its own, for each page of blocks.
-//! So a page is one stretch of the file, with its own dictionaries.
-//!
-//! We encode the column chunks ourselves, because our values are already dictionary IDs and flat bytes, which the Parquet
-//! library would hash and copy again one by one. The library writes the footer. Our reader does not need it: a
-//! [`Directory`] just before it says where each chunk is.
+//! The container of all of a segment's files: pages of blocks, one after another, each with a chunk for every column.
+//! A [`Directory`] at the end says where each chunk is.
 
-mod bits;
 mod buffers;
-mod chunk;
+pub mod nibbles;
 mod read;
 mod write;
 
 pub use buffers::Buffers;
-pub use chunk::{Ids, Values};
 pub use read::{Chunks, File, Tail};
-pub use write::Writer;
+pub use write::{Values, Writer};
 
 use corvid::{B256, Height, Span};
-use ledger::Summary;
+use ledger::{ContractsVersion, DecoderVersion, Summary};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// The version of the stored formats.
-const VERSION: u8 = 2;
-/// The one that [`crate::released`] reads.
-const RELEASED_VERSION: u8 = 1;
+/// The version of the stored formats. [`crate::released`] reads the earlier ones.
+const VERSION: u8 = 3;
+/// The last bytes of a file.
+const MAGIC: [u8; 4] = *b"LPSG";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -34,20 +28,14 @@ pub enum Content {
     EthereumRecords,
 }
 
-/// A column's name and Parquet type. Every file starts with `first_block`, which is not among its fields.
-#[derive(Clone, Copy)]
-pub enum Field {
-    One(&'static str, &'static str),
-    List(&'static str, &'static str),
-}
-
 impl Content {
-    fn fields(self) -> &'static [Field] {
+    /// The names of its columns. After them a file has one more for each of [`Directory::decoders`].
+    fn fields(self) -> &'static [&'static str] {
         match self {
             Content::Records => &crate::records::FIELDS,
             Content::EthereumRecords => &crate::records::ETHEREUM_FIELDS,
             Content::Events => &crate::events::FIELDS,
-            Content::Outcomes => &crate::outcomes::FIELDS,
+            Content::Outcomes => &[],
         }
     }
 }
@@ -71,9 +59,17 @@ impl From<&Summary> for Scope {
 pub struct Directory {
     pub content: Content,
     last_hash: B256,
+    /// The list that gives the contracts' IDs their meaning.
+    pub contracts: ContractsVersion,
+    /// The decoder versions whose outcomes the file has.
+    pub decoders: Vec<DecoderVersion>,
     /// One for each page.
     pub cuts: Vec<Cut>,
-    /// For each page, where each field's chunk starts in the file, and then where the last one ends.
+    /// The values of `topic0` that the pages' shapes refer to.
+    #[serde(skip)]
+    pub signatures: Vec<[u8; 32]>,
+    /// Where each chunk of each page starts, and then where the last one ends.
+    #[serde(skip)]
     borders: Vec<u32>,
 }
 
@@ -82,7 +78,9 @@ pub struct Directory {
 pub struct Cut {
     pub span: Span,
     pub events: u32,
-    /// The first block's time, in the records file.
+    /// How many of those have the shape of an ERC-20 transfer. A records file has 0.
+    pub transfers: u32,
+    /// The first block's time, in a records file.
     pub time: u64,
 }
 
@@ -103,9 +101,32 @@ impl Directory {
         self.pages_in(Span::new(block, block.saturating_add(1))).next()
     }
 
-    /// The bytes of one field of a page.
-    pub fn range(&self, page: usize, field: usize) -> Range<u64> {
-        let nth = page * (self.content.fields().len() + 1) + field;
+    /// The column with a decoder version's outcomes.
+    pub fn outcomes_of(&self, version: DecoderVersion) -> Option<usize> {
+        Some(self.content.fields().len() + self.decoders.iter().position(|&own| own == version)?)
+    }
+
+    fn columns(&self) -> usize {
+        self.content.fields().len() + self.decoders.len()
+    }
+
+    /// The bytes of one column of a page.
+    pub fn range(&self, page: usize, column: usize) -> Range<u64> {
+        let nth = page * self.columns() + column;
         self.borders[nth].into()..self.borders[nth + 1].into()
+    }
+
+    fn put(&self, out: &mut Vec<u8>) {
+        let lengths: Vec<u32> = self.borders.array_windows().map(|[start, end]| end - start).collect();
+        out.extend(postcard::to_stdvec(&(self, lengths)).expect("a directory can be written to memory"));
+        out.extend_from_slice(self.signatures.as_flattened());
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let ((directory, mut borders), rest): ((Self, Vec<u32>), _) = postcard::take_from_bytes(bytes).ok()?;
+        let (signatures, []) = rest.as_chunks() else { return None };
+        let end = borders.iter_mut().try_fold(0u32, |at, border| at.checked_add(std::mem::replace(border, at)))?;
+        borders.push(end);
+        Some(Self { signatures: signatures.to_vec(), borders, ..directory })
     }
 }

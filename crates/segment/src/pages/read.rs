@@ -1,11 +1,10 @@
 //! Reads pages from the parts of a file that are at hand. Nothing in a file is trusted.
 
-use super::chunk::Chunk;
-use super::{Content, Cut, Directory, Field, Ids, RELEASED_VERSION, Scope, VERSION};
+use super::{Content, Cut, Directory, MAGIC, Scope, VERSION, nibbles};
 use crate::error::bad;
 use crate::{Damage, released};
 use bytes::Bytes;
-use corvid::word::padded;
+use ledger::Contracts;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,26 +13,26 @@ pub enum Tail {
     Found(Directory),
     /// It takes this many bytes of the end to find out more.
     Needs(usize),
-    /// It is in the format of 0.1.0 and 0.2.0.
+    /// It is in the format of an earlier release.
     Released,
 }
 
 impl Tail {
     /// Looks for the directory in a file's last bytes.
     pub fn read(tail: &[u8]) -> Result<Self, Damage> {
-        let number = |bytes: &[u8]| u32::from_le_bytes(padded(&bytes[..4])) as usize;
-        let last = |len: usize| tail.len().checked_sub(len).map(|at| &tail[at..]);
-        let footer = last(8).filter(|end| end.ends_with(b"PAR1")).map(number).ok_or_else(|| bad("footer"))?;
-        let trailer = footer + 8 + 5;
-        let Some(bytes) = last(trailer) else { return Ok(Self::Needs(trailer)) };
-        match bytes[4] {
-            VERSION => {}
-            RELEASED_VERSION => return Ok(Self::Released),
-            other => return Err(Damage(format!("it is in format {other}, which this build does not read"))),
+        if released::is_end_of_file(tail) {
+            return Ok(Self::Released);
         }
-        let len = number(bytes);
-        let Some(bytes) = last(trailer + len) else { return Ok(Self::Needs(trailer + len)) };
-        postcard::from_bytes(&bytes[..len]).map(Self::Found).map_err(|_| bad("directory"))
+        let trailer = tail.strip_suffix(&MAGIC).and_then(<[u8]>::split_last_chunk::<5>);
+        let (before, &[len @ .., version]) = trailer.ok_or_else(|| bad("footer"))?;
+        if version != VERSION {
+            return Err(Damage(format!("it is in format {version}, which this build does not read")));
+        }
+        let len = u32::from_le_bytes(len) as usize;
+        let Some(start) = before.len().checked_sub(len) else {
+            return Ok(Self::Needs(tail.len() - before.len() + len));
+        };
+        Directory::parse(&before[start..]).map(Self::Found).ok_or_else(|| bad("directory"))
     }
 }
 
@@ -47,15 +46,24 @@ impl Directory {
         {
             return Err(Damage(format!("a file is not the {content:?} of blocks {}", scope.span)));
         }
-        let is_sound = self.borders.len() == self.cuts.len() * (content.fields().len() + 1)
-            && self.borders.is_sorted()
+        let is_sound = self.borders.len() == self.cuts.len() * self.columns() + 1
+            && self.cuts.iter().all(|cut| cut.transfers <= cut.events)
             && self.borders.last().is_some_and(|&end| u64::from(end) <= bytes);
         is_sound.then_some(()).ok_or_else(|| bad("directory"))
     }
 
+    /// Checks that the file's IDs mean in `contracts` what they meant when it was written.
+    pub fn check_contracts(&self, contracts: &Contracts) -> Result<(), Damage> {
+        let damage = || Damage("it was written with another contract dictionary than the ledger's".into());
+        contracts.includes(self.contracts).then_some(()).ok_or_else(damage)
+    }
+
     /// About the bytes that it takes in memory.
     pub fn memory(&self) -> usize {
-        size_of_val(self) + size_of_val(&self.cuts[..]) + size_of_val(&self.borders[..])
+        size_of_val(self)
+            + size_of_val(&self.cuts[..])
+            + size_of_val(&self.borders[..])
+            + size_of_val(&self.signatures[..])
     }
 }
 
@@ -65,22 +73,27 @@ pub struct File {
     pub directory: Arc<Directory>,
     /// Each under its offset, in order, none inside another.
     parts: Vec<(u64, Bytes)>,
+    /// Whether it was made in memory from a file of an earlier release. No stored outcomes go with its pages.
+    pub is_converted: bool,
 }
 
 impl File {
     pub fn new(directory: Arc<Directory>) -> Self {
-        Self { directory, parts: Vec::new() }
+        Self { directory, parts: Vec::new(), is_converted: false }
     }
 
-    /// Records or events in the released format are first converted, in memory.
+    /// Records or events in an earlier release's format are first converted, in memory.
     pub fn whole(bytes: &Bytes, content: Content, scope: Scope) -> Result<Self, Damage> {
         let directory = match Tail::read(bytes)? {
             Tail::Found(directory) => directory,
             Tail::Needs(_) => return Err(bad("footer")),
-            Tail::Released => return Self::whole(&released::convert(bytes, content, scope)?, content, scope),
+            Tail::Released => {
+                let file = Self::whole(&released::convert(bytes, content, scope)?, content, scope)?;
+                return Ok(Self { is_converted: true, ..file });
+            }
         };
         directory.check(content, scope, bytes.len() as u64)?;
-        Ok(Self { directory: directory.into(), parts: vec![(0, bytes.clone())] })
+        Ok(Self { directory: directory.into(), parts: vec![(0, bytes.clone())], is_converted: false })
     }
 
     /// Takes bytes that are not all at hand yet.
@@ -90,6 +103,12 @@ impl File {
         self.parts.insert(self.parts.partition_point(|(start, _)| *start < at), (at, bytes));
     }
 
+    /// Drops the parts that end by `offset`.
+    pub fn forget_before(&mut self, offset: u64) {
+        self.parts.retain(|(start, part)| start + part.len() as u64 > offset);
+    }
+
+    #[inline]
     pub fn get(&self, range: &Range<u64>) -> Option<&[u8]> {
         let (start, part) = self.parts[..self.parts.partition_point(|(start, _)| *start <= range.start)].last()?;
         part.get((range.start - start) as usize..(range.end - start) as usize)
@@ -101,7 +120,7 @@ impl File {
     }
 
     pub fn page(&self, page: usize) -> Chunks<'_> {
-        Chunks::new(&self.directory, page, |range| self.get(range))
+        Chunks { cut: self.directory.cuts[page], directory: &self.directory, page, source: Source::Parts(self) }
     }
 
     pub fn pages(&self) -> impl Iterator<Item = Chunks<'_>> {
@@ -109,45 +128,62 @@ impl File {
     }
 }
 
-/// One page's column chunks, by the numbers of their fields.
+/// One page's chunks, by the numbers of their columns. Reading one that is not at hand is an error.
+#[derive(Clone, Copy)]
 pub struct Chunks<'a> {
     pub cut: Cut,
-    fields: &'static [Field],
-    /// Empty where one is not at hand.
-    chunks: Vec<&'a [u8]>,
+    pub directory: &'a Directory,
+    page: usize,
+    source: Source<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    /// The file from its start.
+    Bytes(&'a [u8]),
+    Parts(&'a File),
 }
 
 impl<'a> Chunks<'a> {
-    pub(super) fn new(directory: &Directory, page: usize, get: impl Fn(&Range<u64>) -> Option<&'a [u8]>) -> Self {
-        let fields = directory.content.fields();
-        let chunks = (0..fields.len()).map(|field| get(&directory.range(page, field)).unwrap_or_default()).collect();
-        Self { cut: directory.cuts[page], fields, chunks }
+    pub(super) fn in_bytes(directory: &'a Directory, page: usize, bytes: &'a [u8]) -> Self {
+        Self { cut: directory.cuts[page], directory, page, source: Source::Bytes(bytes) }
     }
 
-    fn read<T>(&self, field: usize, read: impl FnOnce(&Chunk<'a>) -> Option<T>) -> Result<T, Damage> {
-        let (Field::One(name, _) | Field::List(name, _)) = self.fields[field];
-        let chunk = Chunk::read(self.chunks[field], matches!(self.fields[field], Field::List(..)));
-        chunk.as_ref().and_then(read).ok_or_else(|| bad(name))
+    /// Any bytes of the file.
+    #[inline]
+    pub fn get(&self, range: &Range<u64>) -> Option<&'a [u8]> {
+        match self.source {
+            _ if range.is_empty() => Some(&[]),
+            Source::Bytes(bytes) => bytes.get(range.start as usize..range.end as usize),
+            Source::Parts(file) => file.get(range),
+        }
     }
 
-    pub fn fixed<const N: usize>(&self, field: usize) -> Result<&'a [[u8; N]], Damage> {
-        self.read(field, Chunk::fixed)
+    /// Where a chunk is in the file.
+    pub fn range(&self, column: usize) -> Range<u64> {
+        self.directory.range(self.page, column)
     }
 
-    pub fn numbers(&self, field: usize) -> Result<Vec<u32>, Damage> {
-        self.read(field, Chunk::numbers)
+    /// What `take` makes of a chunk, of which it must leave nothing.
+    pub fn read<T>(&self, column: usize, take: impl FnOnce(&mut &'a [u8]) -> Option<T>) -> Result<T, Damage> {
+        let read = |mut bytes| take(&mut bytes).filter(|_| bytes.is_empty());
+        self.get(&self.range(column)).and_then(read).ok_or_else(|| self.damage(column))
     }
 
-    /// A dictionary, without the work of unpacking its IDs.
-    pub fn entries<const N: usize>(&self, field: usize) -> Result<&'a [[u8; N]], Damage> {
-        self.read(field, |chunk| Some(chunk.entries()))
+    pub fn damage(&self, column: usize) -> Damage {
+        bad(self.directory.content.fields().get(column).unwrap_or(&"outcomes"))
     }
 
-    pub fn ids<const N: usize>(&self, field: usize) -> Result<Ids<'a, N>, Damage> {
-        self.read(field, Chunk::ids)
+    pub fn blob(&self, column: usize) -> Result<&'a [u8], Damage> {
+        self.read(column, |bytes| Some(std::mem::take(bytes)))
     }
 
-    pub fn blob(&self, field: usize) -> Result<&'a [u8], Damage> {
-        self.read(field, Chunk::blob)
+    pub fn fixed<const N: usize>(&self, column: usize) -> Result<&'a [[u8; N]], Damage> {
+        let (values, []) = self.blob(column)?.as_chunks() else { return Err(self.damage(column)) };
+        Ok(values)
+    }
+
+    pub fn numbers(&self, column: usize) -> Result<Vec<u32>, Damage> {
+        self.read(column, nibbles::take_numbers)
     }
 }

@@ -3,7 +3,6 @@
 use crate::error::bad;
 use crate::pages::{Content, Directory, File, Scope, Tail};
 use crate::{ReadError, Reader};
-use bytes::Bytes;
 use corvid::B256;
 use futures::future::try_join_all;
 use ledger::FileId;
@@ -11,15 +10,16 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
-use store::{CHUNK_BYTES, Store, blocking};
+use store::{Store, blocking};
 
 /// The bytes first read of a file's end: all of a small file, and the directory of almost any.
-const TAIL_BYTES: u64 = 96 << 10;
-/// Ranges closer than this are read as one. A store checks whole chunks of 64 KiB anyway.
-const NEAR_BYTES: u64 = 64 << 10;
-/// The memory for directories. One of a full segment's events takes about 8 KiB.
+const TAIL_BYTES: u64 = 20 << 10;
+/// Ranges closer than this are read as one: from a disk or another node, and from this node's memory.
+const NEAR_BYTES: u64 = 32 << 10;
+const NEAR_CACHED_BYTES: u64 = 8 << 10;
+/// The memory for directories. One of a full segment's events takes about 22 KiB.
 const DIRECTORY_CACHE_BYTES: u64 = 64 << 20;
-/// The memory for files in the released format, which are converted whole. It is not used once upkeep has replaced them.
+/// The memory for files of an earlier release, which are converted whole. It is not used once upkeep has replaced them.
 const CONVERTED_CACHE_BYTES: u64 = 256 << 20;
 
 /// Weighs a cached value by the size in bytes that it was stored with.
@@ -43,18 +43,16 @@ static CONVERTED: Checked<File> = LazyLock::new(|| Cache::with_weighter(16, CONV
 pub struct Remote<'a> {
     store: &'a dyn Store,
     pub listed: &'a ledger::File,
-    /// The directory, and whatever came with it.
+    /// The directory, and what has been read that may still be needed.
     pub head: File,
-    /// What [`Remote::cached_page`] has read that later pages may need, each under its offset.
-    recent: Vec<(u64, Bytes)>,
 }
 
 impl<'a> Remote<'a> {
     fn new(store: &'a dyn Store, listed: &'a ledger::File, head: File) -> Self {
-        Self { store, listed, head, recent: Vec::new() }
+        Self { store, listed, head }
     }
 
-    /// One in the released format is converted.
+    /// One of an earlier release is converted.
     pub async fn open(reader: Reader<'a>, id: FileId, content: Content) -> Result<Self, ReadError> {
         let (store, listed, scope) = (reader.store, reader.listed(id)?, Scope::from(&reader.segment.summary));
         let mut converted = CONVERTED.get(&listed.hash);
@@ -72,11 +70,11 @@ impl<'a> Remote<'a> {
         }
         let head =
             converted.map(|it| it.0).filter(|(file, checked)| (file.directory.role(), *checked) == (content, scope));
-        Ok(Self::new(store, listed, head.ok_or_else(|| bad("file in format 1"))?.0))
+        Ok(Self::new(store, listed, head.ok_or_else(|| bad("file of an earlier release"))?.0))
     }
 
-    /// Gives `None` for one in the released format.
-    pub async fn open_current(reader: Reader<'a>, id: FileId, content: Content) -> Result<Option<Self>, ReadError> {
+    /// Gives `None` for one of an earlier release.
+    async fn open_current(reader: Reader<'a>, id: FileId, content: Content) -> Result<Option<Self>, ReadError> {
         let (store, listed, scope) = (reader.store, reader.listed(id)?, Scope::from(&reader.segment.summary));
         if let Some(((directory, checked), _)) = DIRECTORIES.get(&listed.hash)
             && (directory.role(), checked) == (content, scope)
@@ -87,9 +85,7 @@ impl<'a> Remote<'a> {
         loop {
             let tail = store.read(listed, start..listed.bytes).await?;
             match Tail::read(&tail)? {
-                Tail::Needs(len) if start > 0 && len > tail.len() => {
-                    start = listed.bytes.saturating_sub(len as u64 + TAIL_BYTES)
-                }
+                Tail::Needs(len) if start > 0 && len > tail.len() => start = listed.bytes.saturating_sub(len as u64),
                 Tail::Needs(_) => return Err(bad("footer").into()),
                 Tail::Released => return Ok(None),
                 Tail::Found(directory) => {
@@ -108,43 +104,39 @@ impl<'a> Remote<'a> {
         &self.head.directory
     }
 
-    /// Some columns of some pages, both in rising order.
+    /// Some columns of some pages.
     pub async fn pages(&self, pages: impl Iterator<Item = usize>, columns: &[usize]) -> Result<File, ReadError> {
-        let mut file = self.head.clone();
-        let ranges = lacking(&file, pages, columns);
-        let parts = try_join_all(ranges.iter().map(|range| self.store.read(self.listed, range.clone()))).await?;
-        for (range, part) in ranges.into_iter().zip(parts) {
+        let mut own = Self::new(self.store, self.listed, self.head.clone());
+        own.fetch(&self.ranges(pages, columns)).await?;
+        Ok(own.head)
+    }
+
+    pub fn ranges(&self, pages: impl Iterator<Item = usize>, columns: &[usize]) -> Vec<Range<u64>> {
+        pages.flat_map(|page| columns.iter().map(move |&column| self.directory().range(page, column))).collect()
+    }
+
+    /// Adds these bytes to `head`.
+    pub async fn fetch(&mut self, ranges: &[Range<u64>]) -> Result<(), ReadError> {
+        let reads = self.lacking(ranges, NEAR_BYTES);
+        let parts = try_join_all(reads.iter().map(|range| self.store.read(self.listed, range.clone()))).await?;
+        for (range, part) in reads.into_iter().zip(parts) {
             if part.len() as u64 != range.end - range.start {
                 return Err(bad("pages").into());
             }
-            file.add(range.start, part);
+            self.head.add(range.start, part);
         }
-        Ok(file)
+        Ok(())
     }
 
-    /// Some columns of one page, if this node has them in memory. Pages should be asked for in rising order.
-    pub fn cached_page(&mut self, page: usize, columns: &[usize]) -> Option<File> {
-        let (mut file, page_start, chunk) =
-            (self.head.clone(), self.directory().range(page, 0).start, CHUNK_BYTES as u64);
-        self.recent.retain(|(start, part)| start + part.len() as u64 > page_start);
-        for (start, part) in &self.recent {
-            if file.get(&(*start..start + part.len() as u64)).is_none() {
-                file.add(*start, part.clone());
-            }
-        }
-        for range in lacking(&file, std::iter::once(page), columns) {
-            // The store checks whole chunks, and the rest of these may spare a read.
-            let whole = range.start / chunk * chunk..range.end.next_multiple_of(chunk).min(self.listed.bytes);
-            let part = self.store.read_cached(self.listed, whole.clone())?;
-            file.add(whole.start, part.clone());
-            self.recent.push((whole.start, part));
-        }
-        Some(file)
+    /// The same as far as this node has them in memory. It says whether it has them all.
+    pub fn fetch_cached(&mut self, ranges: &[Range<u64>]) -> bool {
+        self.lacking(ranges, NEAR_CACHED_BYTES).into_iter().all(|range| {
+            let start = range.start;
+            self.store.read_cached(self.listed, range).map(|part| self.head.add(start, part)).is_some()
+        })
     }
-}
 
-/// What to read for `file` to have these columns of these pages.
-fn lacking(file: &File, pages: impl Iterator<Item = usize>, columns: &[usize]) -> Vec<Range<u64>> {
-    let ranges = pages.flat_map(|page| columns.iter().map(move |&column| file.directory.range(page, column)));
-    store::coalesce(ranges.filter(|range| file.get(range).is_none()), NEAR_BYTES)
+    fn lacking(&self, ranges: &[Range<u64>], gap: u64) -> Vec<Range<u64>> {
+        store::coalesce(ranges.iter().filter(|range| !range.is_empty() && self.head.get(range).is_none()).cloned(), gap)
+    }
 }

@@ -105,15 +105,17 @@ impl<'a> Reader<'a> {
     ) -> Result<impl FnOnce() -> Result<(Vec<VerifiedBlock>, Vec<Checkpoint>), ReadError> + use<>, ReadError> {
         let records = self.store.read_all(self.listed(self.segment.records)?).await?;
         let events = self.store.read_all(self.listed(self.segment.events)?).await?;
-        let summary = self.segment.summary.clone();
-        Ok(move || Ok(unseal(&summary, &records, &events).map_err(|error| Damage(error.to_string()))?))
+        let (summary, contracts) = (self.segment.summary.clone(), self.view.contracts.clone());
+        Ok(move || Ok(unseal(&summary, &records, &events, &contracts).map_err(|error| Damage(error.to_string()))?))
     }
 
     /// The keys of all its pages, in chain order. It reads the whole events file.
     pub async fn keys(self) -> Result<Vec<PageKeys>, ReadError> {
         let (events, scope) =
             (self.store.read_all(self.listed(self.segment.events)?).await?, (&self.segment.summary).into());
-        let found = blocking(move || audit(&File::whole(&events, Content::Events, scope)?, scope, &[])).await;
+        let contracts = self.view.contracts.clone();
+        let found =
+            blocking(move || audit(&File::whole(&events, Content::Events, scope)?, scope, &[], &contracts)).await;
         Ok(found.map_err(|error| Damage(error.to_string()))?.extract.keys)
     }
 

@@ -121,14 +121,11 @@ pub fn scan(
         let wanted: Vec<_> = wanted.iter().filter(|it| !it.is_exact_by_id()).cloned().collect();
         let query = Query { span, keep, needs: scan.needs(), sieves, is_limited: scan.is_limited };
         let (mut search, mut few) = (Search::start(reader, query).await?, Vec::new());
-        loop {
-            let cached = search.next_cached()?;
-            let Some(step) = (if cached.is_some() { cached } else { search.next().await? }) else { break };
+        while let Some(mut step) = search.next().await? {
             tokio::task::coop::consume_budget().await;
-            for &page in &step.pages {
-                let mut batches = Vec::new();
-                step.visit(page, |picked| add_batches(&scan, &wanted, picked, &mut batches))?;
-                for batch in batches {
+            let mut batches = Vec::new();
+            while step.visit_next(|picked| add_batches(&scan, &wanted, picked, &mut batches))? {
+                for batch in std::mem::take(&mut batches) {
                     few.push(batch);
                     if scan.is_limited || is_enough(&few) {
                         yield joined(std::mem::take(&mut few))?;

@@ -1,17 +1,19 @@
 //! Finds a segment's events by span, outcome and value, a few pages at a time.
 //!
-//! It narrows in steps: a page's dictionaries rule out the page, its IDs and outcomes pick events, and only those are
-//! unpacked.
+//! It narrows in steps: a page's tags rule out the page, its other narrow columns and its outcomes pick events, and only
+//! the values of those are read.
 
 use super::fetch::Remote;
 use super::sieve::Sieve;
 use crate::decode::Code;
-use crate::events::{Needs, Page};
+use crate::events::{Needs, Page, Rows, WINDOW_BYTES};
 use crate::pages::{Content, File};
 use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
 use corvid::Span;
 use futures::future::{OptionFuture, try_join};
+use ledger::Contracts;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use store::blocking;
 
@@ -23,8 +25,10 @@ const STEP_BYTES: u64 = 4 << 20;
 const GROWTH: usize = 4;
 /// The most events that are looked through on the caller's thread, for less than it costs to wake another.
 const FEW_EVENTS: u32 = 16_384;
-/// Sieves' columns are no longer read first once so many more pages have passed than not.
+/// Sieves' columns are not read first while so many more pages have passed than not.
 const COMMON_SURPLUS: i32 = 3;
+/// All of a page's values are read if one in so many of its events is wanted.
+const DENSE: usize = 12;
 
 /// Which outcomes a search wants.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,63 +58,112 @@ pub struct Query {
     pub is_limited: bool,
 }
 
+/// Where a search finds the outcomes that it goes by.
+enum Outcomes<'a> {
+    /// It wants all events that its pages have.
+    Unneeded,
+    /// The shapes tell which events are of this table.
+    ByShape(u32),
+    /// In this column of the events file, or of their own.
+    Stored(usize, Option<Remote<'a>>),
+    Decoded,
+}
+
 pub struct Search<'a> {
     events: Remote<'a>,
-    outcomes: Option<Remote<'a>>,
+    outcomes: Outcomes<'a>,
+    contracts: &'a Contracts,
     query: Arc<Query>,
     pages: VecDeque<usize>,
     most_pages: usize,
-    /// Whether so few pages pass the sieves that their columns are best read first, by themselves.
-    is_rare: bool,
-    /// Of the cached pages that were read so, how many more passed than did not.
+    /// How many more pages have passed the sieves than not.
     surplus: i32,
+    /// Whether the last page was needed whole, so that the next one's values are best read with its outline.
+    is_dense: bool,
 }
 
 /// Some pages, with all that the search needs of them.
 pub struct Step {
     query: Arc<Query>,
     events: File,
-    outcomes: Option<File>,
-    pub pages: Vec<usize>,
+    contracts: Contracts,
+    pages: std::vec::IntoIter<Outline>,
+}
+
+/// A page without its values, and the events of it that may be wanted.
+struct Outline {
+    nth: usize,
+    page: Page,
+    numbers: Vec<u32>,
+    /// `None` if they can be told only from the values.
+    outcomes: Option<Vec<Code>>,
 }
 
 /// Some events of one page, by their numbers in it.
 #[derive(Clone, Copy)]
 pub struct Picked<'a> {
-    pub page: &'a Page<'a>,
+    pub page: &'a Page,
     pub numbers: &'a [u32],
     /// By the events' numbers, if the search keeps the skipped ones.
     pub outcomes: &'a [Code],
 }
 
+impl<'a> Outcomes<'a> {
+    /// Adds to the query's needs what that takes.
+    async fn find(reader: Reader<'a>, events: &File, query: &mut Query) -> Result<Self, ReadError> {
+        let Some((decoder, keep)) = &query.keep else { return Ok(Self::Unneeded) };
+        if let Keep::Table(table) = *keep
+            && decoder.is_told_by_shape(table)
+        {
+            query.needs.only_transfers = Outcome::Decoded(table) == Outcome::TRANSFER;
+            query.needs.shape |= !query.needs.only_transfers;
+            return Ok(if query.needs.only_transfers { Self::Unneeded } else { Self::ByShape(table) });
+        }
+        let Some(decoding) = reader.segment.decodings.get(&decoder.version()).filter(|_| !events.is_converted) else {
+            query.needs = Needs { tx_hash: query.needs.tx_hash, ..Needs::ALL };
+            return Ok(Self::Decoded);
+        };
+        query.needs.shape = true;
+        let is_apart = decoding.outcomes != reader.segment.events;
+        let own = OptionFuture::from(is_apart.then(|| Remote::open(reader, decoding.outcomes, Content::Outcomes)));
+        let own = own.await.transpose()?;
+        let file = own.as_ref().map_or(events, |own| &own.head);
+        outcomes::check_cuts(file, events)?;
+        Ok(Self::Stored(outcomes::column(&file.page(0), decoder.version())?, own))
+    }
+}
+
 impl<'a> Search<'a> {
     pub async fn start(reader: Reader<'a>, mut query: Query) -> Result<Self, ReadError> {
-        let events = Remote::open(reader, reader.segment.events, Content::Events).await?;
+        let (events, contracts) =
+            (Remote::open(reader, reader.segment.events, Content::Events).await?, &reader.view.contracts);
+        events.directory().check_contracts(contracts)?;
         let pages = events.directory().pages_in(query.span);
         let own = &events.directory().cuts[pages.clone()];
-        query.needs.blocks |= own.first().is_some_and(|first| first.span.start < query.span.start)
+        let is_cut = own.first().is_some_and(|first| first.span.start < query.span.start)
             || own.last().is_some_and(|last| last.span.end > query.span.end);
-        query.sieves.iter().for_each(|sieve| sieve.add_to(&mut query.needs));
-        let mut outcomes = None;
-        if let Some((decoder, keep)) = query.keep.as_ref().filter(|_| !pages.is_empty()) {
-            let is_told = matches!(*keep, Keep::Table(table) if decoder.is_told_by_shape(table));
-            if let Some(decoding) = reader.segment.decodings.get(&decoder.version())
-                && (!is_told || query.needs.columns().is_empty())
-            {
-                outcomes = Remote::open_current(reader, decoding.outcomes, Content::Outcomes).await?;
-            }
-            match &outcomes {
-                Some(file) => outcomes::check_cuts(&file.head, &events.head)?,
-                None if is_told => query.needs.shape = true,
-                None => query.needs = Needs { tx_hash: query.needs.tx_hash, ..Needs::ALL },
+        query.needs.blocks |= is_cut;
+        query.sieves.iter_mut().for_each(|sieve| sieve.prepare(contracts, &mut query.needs));
+        let mut outcomes = Outcomes::Unneeded;
+        if !pages.is_empty() {
+            outcomes = Outcomes::find(reader, &events.head, &mut query).await?;
+            if query.needs.narrow_columns().is_empty() {
+                // A count reads no page, but must not vouch for events that are lost just because their directory is cached.
+                reader.store.read(events.listed, 0..1).await?;
             }
         }
-        if !pages.is_empty() && query.needs.columns().is_empty() {
-            // A count reads no page, but must not vouch for events that are lost just because their directory is cached.
-            reader.store.read(events.listed, 0..1).await?;
-        }
-        let (most_pages, is_rare) = (if query.is_limited { 1 } else { STEP_PAGES }, !query.sieves.is_empty());
-        Ok(Self { events, outcomes, query: query.into(), pages: pages.collect(), most_pages, is_rare, surplus: 0 })
+        let most_pages = if query.is_limited { 1 } else { STEP_PAGES };
+        let is_dense = query.sieves.is_empty() && matches!(outcomes, Outcomes::Unneeded) && !is_cut;
+        Ok(Self {
+            events,
+            outcomes,
+            contracts,
+            query: query.into(),
+            pages: pages.collect(),
+            most_pages,
+            surplus: 0,
+            is_dense,
+        })
     }
 
     /// Leaves out the pages whose blocks are not wanted.
@@ -118,62 +171,114 @@ impl<'a> Search<'a> {
         self.pages.retain(|&page| is_wanted(self.events.directory().cuts[page].span));
     }
 
-    /// The next page alone, if this node has it in memory. It is then read, checked and unpacked within one core's cache.
-    pub fn next_cached(&mut self) -> Result<Option<Step>, Damage> {
-        let Some(&page) = self.pages.front() else { return Ok(None) };
-        let query = self.query.clone();
-        if self.is_rare && self.pages.len() > 1 {
-            for sieve in &query.sieves {
-                let Some(events) = self.events.cached_page(page, &sieve.columns) else { return Ok(None) };
-                if sieve.hits(&events.page(page))?.is_none() {
-                    (_, self.surplus) = (self.pages.pop_front(), self.surplus - 1);
-                    return Ok(Some(Step { query, events, outcomes: None, pages: Vec::new() }));
-                }
-            }
-            self.surplus += 1;
-            self.is_rare = self.surplus < COMMON_SURPLUS;
-        }
-        let mut step = || {
-            let events = self.events.cached_page(page, &query.needs.columns())?;
-            let outcomes = match &mut self.outcomes {
-                Some(file) => Some(file.cached_page(page, &[outcomes::OUTCOME])?),
-                None => None,
-            };
-            Some(Step { query: query.clone(), events, outcomes, pages: Vec::from_iter(self.pages.pop_front()) })
-        };
-        Ok(step())
+    /// The next few pages, in chain order.
+    ///
+    /// One that this node has in memory comes alone. It is then read, checked and unpacked within one core's cache.
+    pub async fn next(&mut self) -> Result<Option<Step>, ReadError> {
+        let first = self.events.ranges(self.pages.front().copied().into_iter(), &self.first_columns());
+        let most_pages = if self.events.fetch_cached(&first) { 1 } else { self.most_pages };
+        self.step(most_pages).await
     }
 
-    /// The next few pages, in chain order.
-    pub async fn next(&mut self) -> Result<Option<Step>, ReadError> {
-        let (columns, directory) = (self.query.needs.columns(), self.events.directory());
-        let (mut pages, mut bytes) = (Vec::new(), 0);
-        while let Some(page) = self.pages.pop_front_if(|_| bytes < STEP_BYTES && pages.len() < self.most_pages) {
-            bytes +=
-                columns.iter().map(|&column| directory.range(page, column)).map(|it| it.end - it.start).sum::<u64>();
-            pages.push(page);
+    /// Whether so few pages pass the sieves that their columns are best read by themselves. A last one was probably located.
+    fn is_rare(&self) -> bool {
+        !self.query.sieves.is_empty() && self.surplus < COMMON_SURPLUS && self.pages.len() > 1
+    }
+
+    fn first_columns(&self) -> Vec<usize> {
+        let of_sieves = self.query.sieves.iter().flat_map(|sieve| sieve.columns(self.query.needs.only_transfers));
+        if self.is_rare() { of_sieves.collect() } else { self.outline_columns() }
+    }
+
+    fn outline_columns(&self) -> Vec<usize> {
+        let mut columns = self.query.needs.narrow_columns();
+        if let Outcomes::Stored(column, None) = self.outcomes {
+            columns.push(column);
         }
-        if pages.is_empty() {
-            return Ok(None);
+        if self.is_dense {
+            columns.extend(self.query.needs.wide_columns());
         }
-        self.most_pages = STEP_PAGES.min(self.most_pages * GROWTH);
-        // A single page was probably located, and is one read.
-        if self.is_rare && pages.len() > 1 {
-            let offered = pages.len();
-            for sieve in &self.query.sieves {
-                let file = self.events.pages(pages.iter().copied(), &sieve.columns).await?;
-                let passing = pages
-                    .iter()
-                    .filter_map(|&page| sieve.hits(&file.page(page)).map(|it| it.map(|_| page)).transpose());
+        columns
+    }
+
+    async fn step(&mut self, most_pages: usize) -> Result<Option<Step>, ReadError> {
+        let (query, is_rare, first_columns) = (self.query.clone(), self.is_rare(), self.first_columns());
+        let mut pages = self.take_pages(most_pages);
+        let (Some(&first), offered) = (pages.first(), pages.len()) else { return Ok(None) };
+        let reach = if query.needs.addresses || query.needs.contract { WINDOW_BYTES } else { 0 };
+        self.events.head.forget_before(self.events.directory().range(first, 0).start.saturating_sub(reach));
+        if is_rare {
+            self.fetch(self.events.ranges(pages.iter().copied(), &first_columns), offered).await?;
+            for sieve in &query.sieves {
+                let may_pass = |page| sieve.may_pass(&self.events.head.page(page), query.needs.only_transfers);
+                let passing = pages.iter().filter_map(|&page| may_pass(page).map(|it| it.then_some(page)).transpose());
                 pages = passing.collect::<Result<_, _>>()?;
             }
-            self.is_rare = 2 * pages.len() <= offered;
         }
-        let step = || pages.iter().copied();
-        let outcomes = OptionFuture::from(self.outcomes.as_ref().map(|file| file.pages(step(), &[outcomes::OUTCOME])));
-        let (events, outcomes) =
-            try_join(self.events.pages(step(), &columns), async { outcomes.await.transpose() }).await?;
-        Ok(Some(Step { query: self.query.clone(), events, outcomes, pages }))
+        self.fetch_outlines(&pages).await?;
+        let (mut outlines, mut ranges) = (Vec::new(), Vec::new());
+        self.is_dense = false;
+        for nth in pages {
+            let outline = self.outline(nth)?;
+            if !outline.numbers.is_empty() {
+                let rows = rows(&outline.page, &outline.numbers);
+                outline.page.add_ranges(&self.events.head.page(nth), rows, &mut ranges);
+                self.is_dense = matches!(rows, Rows::All);
+                outlines.push(outline);
+            }
+        }
+        self.fetch(ranges, offered).await?;
+        self.surplus = (self.surplus + 2 * outlines.len() as i32 - offered as i32).clamp(0, 2 * COMMON_SURPLUS);
+        let (events, contracts) = (self.events.head.clone(), self.contracts.clone());
+        Ok(Some(Step { query, events, contracts, pages: outlines.into_iter() }))
+    }
+
+    fn take_pages(&mut self, most: usize) -> Vec<usize> {
+        let (mut pages, mut bytes, columns) = (Vec::new(), 0, self.query.needs.wide_columns());
+        while let Some(page) = self.pages.pop_front_if(|_| bytes < STEP_BYTES && pages.len() < most) {
+            bytes += self.events.ranges(page..page + 1, &columns).iter().map(|it| it.end - it.start).sum::<u64>();
+            pages.push(page);
+        }
+        self.most_pages = STEP_PAGES.min(self.most_pages * GROWTH);
+        pages
+    }
+
+    /// Reads the bytes of one page where it is asked, if it can.
+    async fn fetch(&mut self, ranges: Vec<Range<u64>>, pages: usize) -> Result<(), ReadError> {
+        if pages == 1 && self.events.fetch_cached(&ranges) { Ok(()) } else { self.events.fetch(&ranges).await }
+    }
+
+    async fn fetch_outlines(&mut self, pages: &[usize]) -> Result<(), ReadError> {
+        let ranges = self.events.ranges(pages.iter().copied(), &self.outline_columns());
+        let Outcomes::Stored(_, Some(outcomes)) = &mut self.outcomes else {
+            return self.fetch(ranges, pages.len()).await;
+        };
+        // A file of outcomes has a few hundred bytes for each page, so it is read whole.
+        let whole = 0..outcomes.listed.bytes;
+        try_join(self.events.fetch(&ranges), outcomes.fetch(&[whole])).await.map(drop)
+    }
+
+    fn outline(&self, nth: usize) -> Result<Outline, Damage> {
+        let Query { span, keep, needs, sieves, .. } = &*self.query;
+        let page = Page::outline(&self.events.head.page(nth), *needs)?;
+        let (mut numbers, mut outcomes) = (Vec::from_iter(page.events_in(*span)), Some(Vec::new()));
+        for passes in sieves.iter().map(|sieve| sieve.candidates(&page)) {
+            numbers = page.pick(numbers.into_iter(), |number| passes[number as usize]);
+        }
+        match (&self.outcomes, keep) {
+            (Outcomes::Unneeded, _) | (_, None) => {}
+            (Outcomes::Decoded, _) => outcomes = None,
+            (&Outcomes::ByShape(table), Some((decoder, _))) => {
+                let takes: Vec<_> = page.layouts.iter().map(|layout| decoder.takes_all(table, &layout.shape)).collect();
+                numbers = page.pick(numbers.into_iter(), |number| takes[page.shapes[number as usize] as usize]);
+            }
+            (Outcomes::Stored(_, own), Some((decoder, keep))) => {
+                let file = &own.as_ref().unwrap_or(&self.events).head;
+                let codes = outcomes.insert(outcomes::read(&file.page(nth), decoder.version(), &page)?);
+                numbers = page.pick(numbers.into_iter(), |number| keep.takes(codes[number as usize]));
+            }
+        }
+        Ok(Outline { nth, page, numbers, outcomes })
     }
 
     /// Gives each page's events to `visit`, until `is_enough`. Any heavy work runs on a blocking thread.
@@ -184,15 +289,13 @@ impl<'a> Search<'a> {
         visit: impl Fn(&mut T, Picked<'_>) -> Result<(), Damage> + Clone + Send + 'static,
     ) -> Result<T, ReadError> {
         while !is_enough(&found)
-            && let Some(step) = self.next().await?
+            && let Some(mut step) = self.step(self.most_pages).await?
         {
-            let (events, visit) =
-                (step.pages.iter().map(|&page| step.events.directory.cuts[page].events), visit.clone());
-            let is_light = events.fold(0, u32::saturating_add) <= FEW_EVENTS;
+            let events = step.pages.as_slice().iter().map(|outline| outline.page.cut.events);
+            let (is_light, visit) = (events.fold(0, u32::saturating_add) <= FEW_EVENTS, visit.clone());
             let work = move || {
-                let visited =
-                    step.pages.iter().try_for_each(|&page| step.visit(page, |picked| visit(&mut found, picked)));
-                visited.map(|()| found)
+                while step.visit_next(|picked| visit(&mut found, picked))? {}
+                Ok::<_, Damage>(found)
             };
             found = if is_light { work() } else { blocking(work).await }?;
             tokio::task::coop::consume_budget().await;
@@ -201,36 +304,25 @@ impl<'a> Search<'a> {
     }
 }
 
+fn rows<'n>(page: &Page, numbers: &'n [u32]) -> Rows<'n> {
+    if numbers.len() * DENSE >= page.cut.events as usize { Rows::All } else { Rows::Only(numbers) }
+}
+
 impl Step {
-    /// Gives one page's events to `visit`, still packed, if there are any. Pure CPU.
-    pub fn visit(&self, nth: usize, visit: impl FnOnce(Picked<'_>) -> Result<(), Damage>) -> Result<(), Damage> {
-        let (Query { span, keep, needs, sieves, .. }, chunks) = (&*self.query, self.events.page(nth));
-        let hits: Option<Vec<_>> = sieves.iter().map(|sieve| sieve.hits(&chunks)).collect::<Result<_, _>>()?;
-        let Some(hits) = hits else { return Ok(()) };
-        let stored = self.outcomes.as_ref().map(|file| outcomes::read(&file.page(nth))).transpose()?;
-        if let (Some((_, keep)), Some(codes)) = (keep, &stored)
-            && !codes.iter().any(|&code| keep.takes(code))
-        {
-            return Ok(());
+    /// Gives the next page's events to `visit`, still packed, if there are any. It says whether a page was left. Pure CPU.
+    pub fn visit_next(&mut self, visit: impl FnOnce(Picked<'_>) -> Result<(), Damage>) -> Result<bool, Damage> {
+        let Some(Outline { nth, mut page, mut numbers, mut outcomes }) = self.pages.next() else { return Ok(false) };
+        page.fill(&self.events.page(nth), &self.contracts, rows(&page, &numbers))?;
+        for sieve in &self.query.sieves {
+            numbers = page.pick(numbers.into_iter(), |number| sieve.passes(&page, number));
         }
-        let page = &Page::read(&chunks, *needs)?;
-        let mut numbers = Vec::from_iter(page.events_in(*span));
-        for passes in hits.iter().map(|hits| hits.events(page)) {
-            numbers = page.pick(numbers.into_iter(), |number| passes[number as usize]);
+        if let (None, Some((decoder, keep))) = (&outcomes, &self.query.keep) {
+            let codes = outcomes.insert(outcomes::decode(decoder, &page, &numbers)?);
+            numbers = page.pick(numbers.into_iter(), |number| keep.takes(codes[number as usize]));
         }
-        let mut outcomes = Vec::new();
-        match (keep, stored) {
-            (None, _) => {}
-            (Some((decoder, Keep::Table(table))), None) if decoder.is_told_by_shape(*table) => {
-                let takes: Vec<_> =
-                    page.layouts.iter().map(|layout| decoder.takes_all(*table, &layout.shape)).collect();
-                numbers = page.pick(numbers.into_iter(), |number| takes[page.shapes[number as usize] as usize]);
-            }
-            (Some((decoder, keep)), stored) => {
-                outcomes = stored.map_or_else(|| outcomes::decode(decoder, page, &numbers), Ok)?;
-                numbers = page.pick(numbers.into_iter(), |number| keep.takes(outcomes[number as usize]));
-            }
+        if !numbers.is_empty() {
+            visit(Picked { page: &page, numbers: &numbers, outcomes: &outcomes.unwrap_or_default() })?;
         }
-        if numbers.is_empty() { Ok(()) } else { visit(Picked { page, numbers: &numbers, outcomes: &outcomes }) }
+        Ok(true)
     }
 }

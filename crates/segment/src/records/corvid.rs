@@ -3,10 +3,10 @@
 //! What a reader can work out cheaply is not stored: a block's hash, and so the next one's parent, and the hash of a few
 //! counts. The hashes that it works out must lead to the last one, which is stored.
 
-use super::{HASH, OWN_FIELDS, Record, TIME, fixed};
+use super::{OWN_FIELDS, Record, TIME, fixed};
 use crate::Damage;
 use crate::error::bad;
-use crate::pages::{Chunks, Field, Values, Writer};
+use crate::pages::{Chunks, Values, Writer};
 use corvid::{B256, Hashes, Header};
 
 /// Blocks in one page, which a look-up of one block reads: about 40 KiB.
@@ -14,14 +14,8 @@ const PAGE_BLOCKS: usize = 256;
 /// The most counts whose hash is not stored. They take one round of BLAKE3.
 const FEW_COUNTS: usize = 16;
 
-pub const FIELDS: [Field; OWN_FIELDS] = [
-    Field::One("chain_id", "int64"),
-    Field::One("parent_hash", HASH),
-    Field::One("last_hash", HASH),
-    Field::List("content_hash", HASH),
-    Field::List("fingerprints_hash", HASH),
-    Field::List("counts_hash", HASH),
-];
+pub const FIELDS: [&str; OWN_FIELDS] =
+    ["chain_id", "parent_hash", "last_hash", "content_hash", "fingerprints_hash", "counts_hash"];
 
 /// The `counts_hash` of each list.
 pub fn hash_counts<'a>(lists: impl Iterator<Item = &'a [u32]>) -> Vec<B256> {
@@ -36,12 +30,12 @@ pub fn write(writer: &mut Writer, records: &[Record]) {
     // A page has one chain ID, though no real chain changes it.
     for page in records.chunk_by(|a, b| chain_id(a) == chain_id(b)).flat_map(|same| same.chunks(PAGE_BLOCKS)) {
         let own = [
-            Values::Fixed(8, &chain_id(&page[0]).to_le_bytes()),
-            Values::Fixed(32, &page[0].header.parent.0),
-            Values::Fixed(32, &page[page.len() - 1].hash.0),
-            Values::Fixed(32, &fixed(page, |it| Some(it.header.corvid()?.content_hash.0))),
-            Values::Fixed(32, &fixed(page, |it| Some(it.header.corvid()?.fingerprints_hash.0))),
-            Values::Fixed(32, &fixed(page, counts_hash)),
+            Values::Bytes(&chain_id(&page[0]).to_le_bytes()),
+            Values::Bytes(&page[0].header.parent.0),
+            Values::Bytes(&page[page.len() - 1].hash.0),
+            Values::Bytes(&fixed(page, |it| Some(it.header.corvid()?.content_hash.0))),
+            Values::Bytes(&fixed(page, |it| Some(it.header.corvid()?.fingerprints_hash.0))),
+            Values::Bytes(&fixed(page, counts_hash)),
         ];
         super::write_page(writer, page, own);
     }

@@ -1,10 +1,10 @@
 //! The columns that hold Ethereum's headers, and all of its receipts but their logs and blooms. With the events file,
 //! they give each block's receipts root.
 
-use super::{HASH, OWN_FIELDS, Record, fixed};
+use super::{OWN_FIELDS, Record, fixed};
 use crate::Damage;
 use crate::error::bad;
-use crate::pages::{Chunks, Field, Values, Writer};
+use crate::pages::{Chunks, Values, Writer};
 use corvid::B256;
 use ethereum::{Header, Outcome, Receipt};
 
@@ -14,14 +14,7 @@ const PAGE_BLOCKS: usize = 16;
 /// Stands in `status` for the next of `state_root`.
 const HAS_STATE_ROOT: u32 = 2;
 
-pub const FIELDS: [Field; OWN_FIELDS] = [
-    Field::One("headers", "binary"),
-    Field::List("tx_type", "int32"),
-    Field::List("status", "int32"),
-    Field::List("body_hash", HASH),
-    Field::List("cumulative_gas", "int64"),
-    Field::List("state_root", HASH),
-];
+pub const FIELDS: [&str; OWN_FIELDS] = ["headers", "tx_type", "status", "body_hash", "cumulative_gas", "state_root"];
 
 pub fn write(writer: &mut Writer, records: &[Record]) {
     for page in records.chunks(PAGE_BLOCKS) {
@@ -39,12 +32,12 @@ pub fn write(writer: &mut Writer, records: &[Record]) {
             });
         }
         let own = [
-            Values::Blob(&headers),
+            Values::Bytes(&headers),
             Values::Small(&kinds),
             Values::Small(&statuses),
-            Values::Fixed(32, &fixed(page, |it| Some(it.body_hash.0))),
-            Values::Fixed(8, &gas),
-            Values::Fixed(32, &state_roots),
+            Values::Bytes(&fixed(page, |it| Some(it.body_hash.0))),
+            Values::Bytes(&gas),
+            Values::Bytes(&state_roots),
         ];
         super::write_page(writer, page, own);
     }

@@ -33,7 +33,7 @@ fn caught(block: u64, edit: impl Fn(&mut Vec<Row>) + Send + Sync) -> (Discrepanc
     let faulty = Arc::new(Faulty(decoder(&[]).unwrap(), FIRST_BLOCK + block, edit));
     let error = seal(&blocks, &[], std::slice::from_ref(&faulty)).unwrap_err();
     let sound = seal(&blocks, &[], &[decoder(&[]).unwrap()]).unwrap();
-    assert_eq!(redecode(&sound.summary, &sound.events, &*faulty).unwrap_err(), error);
+    assert_eq!(redecode(&sound.summary, &sound.events, &*faulty, &Default::default()).unwrap_err(), error);
     let SealError::AntiJoin { position, found, .. } = error else { panic!("{error}") };
     (found, position.block - FIRST_BLOCK, position.tx_index, position.event_index)
 }
@@ -86,7 +86,7 @@ fn decoded_rows_are_rechecked() {
 fn check_by_shape(blocks: &[VerifiedBlock], decoder: &Arc<Decoder>) {
     let one_by_one = Arc::new(Faulty(decoder.clone(), 0, |_: &mut Vec<Row>| ()));
     let by_shape = seal(blocks, &[], std::slice::from_ref(decoder)).unwrap();
-    assert!(by_shape.outcomes[0].file == seal(blocks, &[], &[one_by_one]).unwrap().outcomes[0].file);
+    assert!(by_shape.events == seal(blocks, &[], &[one_by_one]).unwrap().events);
 }
 
 #[test]

@@ -7,8 +7,9 @@ use corvid::body::{self, Event};
 use corvid::{Address, B256, Block, Checkpoint, Header, Position, Span, U256, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use futures::TryStreamExt;
-use ledger::{Abi, DecoderVersion};
-use segment::{Decoder, Scan};
+use ledger::{Abi, Contracts, DecoderVersion};
+use segment::{Decoder, Scan, Sealed, Sealer};
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 pub const FIRST_BLOCK: u64 = 1000;
@@ -84,6 +85,24 @@ pub fn decoder(abis: &[&str]) -> Result<Arc<Decoder>, segment::AbiError> {
     let abis: Vec<_> =
         (0..).zip(abis).map(|(nth, &json)| Abi { name: format!("abi{nth}"), json: json.into() }).collect();
     Decoder::new(DecoderVersion(abis.len() as u64), &abis).map(Arc::new)
+}
+
+/// Seals blocks with a dictionary that has every other one of their contracts, each after so many `others`.
+pub fn seal_listed(
+    blocks: &[VerifiedBlock],
+    checkpoints: &[Checkpoint],
+    decoder: &Arc<Decoder>,
+    others: u64,
+) -> (Sealed, Contracts) {
+    let (mut contracts, mut sealer) = (Contracts::default(), Sealer::new(std::slice::from_ref(decoder), 0));
+    let own = BTreeSet::from_iter(events(blocks).map(|(_, event)| Address::from(event.contract)));
+    let with_others = |(nth, contract): (u64, _)| {
+        (nth * others..(nth + 1) * others).map(|it| Address::from_word(word(it + 1).into())).chain([contract])
+    };
+    contracts.extend((0..).zip(own.into_iter().step_by(2)).flat_map(with_others));
+    sealer.use_contracts(&contracts);
+    blocks.iter().for_each(|block| sealer.push(block).unwrap());
+    (sealer.finish(checkpoints).unwrap(), contracts)
 }
 
 pub struct Simulated {

@@ -1,26 +1,70 @@
 //! Files that are not what the ledger says give errors: never a panic, and never a short answer.
 
-use crate::chain::{Log, SIMULATED, TRANSFER, account, blocks, decoder, log, word};
+use crate::chain::{Log, SIMULATED, TRANSFER, account, blocks, decoder, log, seal_listed, word};
 use crate::stored::{Stored, whole};
 use bytes::Bytes;
-use corvid::{Address, Header, U256};
+use corvid::{Address, Header, U256, VerifiedBlock};
+use ledger::Contracts;
 use proptest::{collection::vec, prelude::*, sample::Index, test_runner::RngSeed};
-use segment::{Decoder, ReadError, SealError, Sealed, seal, unseal, verify};
+use segment::{Decoder, ReadError, SealError, Sealed, redecode, seal, unseal, verify};
 use std::sync::{Arc, LazyLock};
 
-fn small(amount: u64) -> Vec<corvid::VerifiedBlock> {
+fn small(amount: u64) -> Vec<VerifiedBlock> {
     let transfer = |from| log(TRANSFER, &[account(from), account(9)], &[word(amount)]);
     let odd = Log { data: [&account(4)[..], &[0xff; 32], b"text"].concat(), ..Log::default() };
     blocks(&[vec![vec![transfer(1), odd], vec![]], vec![], vec![vec![], vec![transfer(2), transfer(3)]]])
 }
 
-fn files(sealed: &mut Sealed) -> [&mut Bytes; 3] {
-    [&mut sealed.records, &mut sealed.events, &mut sealed.outcomes[0].file]
+/// A segment with a contract dictionary. Its outcomes are read from `apart`, if it has that file.
+#[derive(Clone)]
+struct Specimen {
+    sealed: Sealed,
+    contracts: Contracts,
+    decoder: Arc<Decoder>,
+    apart: Option<Bytes>,
+}
+
+impl Specimen {
+    fn new(blocks: &[VerifiedBlock], decoder: Arc<Decoder>) -> Self {
+        let (sealed, contracts) = seal_listed(blocks, &[], &decoder, 3);
+        Self { sealed, contracts, decoder, apart: None }
+    }
+
+    /// Its records, its events, or a file of its outcomes.
+    fn file(&mut self, nth: usize) -> &mut Bytes {
+        let Self { sealed: Sealed { summary, records, events, .. }, contracts, decoder, apart } = self;
+        match nth {
+            0 => records,
+            1 => events,
+            _ => apart.get_or_insert_with(|| redecode(summary, events, &**decoder, contracts).unwrap().1),
+        }
+    }
+
+    fn changed(&self, file: usize, change: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut changed = self.clone();
+        let mut bytes = changed.file(file).to_vec();
+        change(&mut bytes);
+        *changed.file(file) = bytes.into();
+        changed
+    }
+
+    fn blocks(&self) -> Result<Vec<chain::VerifiedBlock>, SealError> {
+        Ok(unseal(&self.sealed.summary, &self.sealed.records, &self.sealed.events, &self.contracts)?.0)
+    }
+
+    async fn stored(&self) -> Stored {
+        Stored::with(&self.sealed, &self.contracts, self.apart.as_ref()).await
+    }
+
+    async fn scrub(&self) -> Result<(), SealError> {
+        let (Sealed { records, events, .. }, outcomes) = (&self.sealed, [(self.decoder.clone(), self.apart.clone())]);
+        verify(&self.stored().await.segment, records, events, &outcomes, &self.contracts).map(drop)
+    }
 }
 
 /// Reads a segment in every way, and says whether a scrub passes it.
-async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
-    let (stored, summary) = (Stored::new(sealed).await, &sealed.summary);
+async fn exercise(specimen: &Specimen) -> bool {
+    let (stored, summary, decoder) = (specimen.stored().await, &specimen.sealed.summary, &specimen.decoder);
     for (table, rows) in [("blocks", summary.span().len()), ("events", summary.stored_events)] {
         let count = stored.count(whole(decoder, table)).await;
         assert!(count.is_err() || count == Ok(rows as usize), "{table} came back short");
@@ -40,8 +84,7 @@ async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
     }
     _ = reader.record_at(summary.last_time).await;
     _ = reader.transfers_of([(summary.span().start, U256::from(5))].into()).await;
-    let outcomes = [(decoder.clone(), sealed.outcomes[0].file.clone())];
-    verify(&stored.segment, &sealed.records, &sealed.events, &outcomes).is_ok()
+    specimen.scrub().await.is_ok()
 }
 
 /// Applies `damage` at each byte of each file in turn, and counts the results that a scrub refuses. The others must
@@ -49,18 +92,15 @@ async fn exercise(sealed: &Sealed, decoder: &Arc<Decoder>) -> bool {
 ///
 /// The store's hashes stop such damage long before, so this is about bugs and about files from elsewhere.
 async fn caught(damage: impl Fn(&mut [u8])) -> usize {
-    let (blocks, decoder) = (small(5), decoder(&[]).unwrap());
-    let sound = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
-    assert!(exercise(&sound, &decoder).await);
-    let mut caught = 0;
+    let blocks = small(5);
+    let (sound, mut caught) = (Specimen::new(&blocks, decoder(&[]).unwrap()), 0);
     for file in 0..3 {
-        let bytes = files(&mut sound.clone())[file].to_vec();
-        for at in 0..bytes.len() {
-            let (mut damaged, mut bytes) = (sound.clone(), bytes.clone());
-            damage(&mut bytes[at..]);
-            *files(&mut damaged)[file] = bytes.into();
-            if exercise(&damaged, &decoder).await {
-                assert_eq!(unseal(&sound.summary, &damaged.records, &damaged.events).unwrap().0, blocks);
+        let mut sound = sound.changed(file, |_| ());
+        assert!(exercise(&sound).await);
+        for at in 0..sound.file(file).len() {
+            let damaged = sound.changed(file, |bytes| damage(&mut bytes[at..]));
+            if exercise(&damaged).await {
+                assert_eq!(damaged.blocks().unwrap(), blocks);
             } else {
                 caught += 1;
             }
@@ -96,8 +136,8 @@ async fn any_oversized_count_or_offset_is_caught_or_harmless() {
     assert!(caught(|rest| overwrite(rest, &[0xff, 0xff, 0xff, 0xff, 0x0f])).await > 500);
 }
 
-/// Unlike [`small`], it has bit-packed columns, events of over 32 words, every form of word, and tables of an ABI.
-static VARIED: LazyLock<(Vec<corvid::VerifiedBlock>, Arc<Decoder>, Sealed)> = LazyLock::new(|| {
+/// Unlike [`small`], it has events of over 32 words, every form of word, and tables of an ABI.
+static VARIED: LazyLock<(Vec<VerifiedBlock>, Specimen)> = LazyLock::new(|| {
     let abi = r#"[{"type": "event", "name": "Note", "inputs": [
         {"name": "who", "type": "address", "indexed": true}, {"name": "text", "type": "string"}]}]"#;
     let sparse = std::array::from_fn(|at| u8::from(at % 9 == 1));
@@ -111,8 +151,8 @@ static VARIED: LazyLock<(Vec<corvid::VerifiedBlock>, Arc<Decoder>, Sealed)> = La
     let block =
         |block: usize| (0..block % 5).map(|tx| (0..tx * 2).map(|nth| event(block * 9 + tx + nth)).collect()).collect();
     let (blocks, decoder) = (blocks(&Vec::from_iter((0..20).map(block))), decoder(&[abi]).unwrap());
-    let sealed = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
-    (blocks, decoder, sealed)
+    let specimen = Specimen::new(&blocks, decoder);
+    (blocks, specimen)
 });
 
 proptest! {
@@ -123,15 +163,13 @@ proptest! {
         file in prop_oneof![1 => Just(0), 6 => Just(1), 1 => Just(2usize)],
         edits in vec((any::<Index>(), prop_oneof![1..4u8, any::<u8>(), Just(0xff)]), 1..4),
     ) {
-        let (blocks, decoder, sound) = &*VARIED;
-        let mut damaged = sound.clone();
-        let mut bytes = files(&mut damaged)[file].to_vec();
-        edits.into_iter().for_each(|(at, more)| *at.get_mut(&mut bytes) = at.get(&bytes).wrapping_add(more));
-        *files(&mut damaged)[file] = bytes.into();
-        if tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(exercise(&damaged, decoder)) {
-            prop_assert_eq!(&unseal(&sound.summary, &damaged.records, &damaged.events).unwrap().0, blocks);
+        let (blocks, sound) = &*VARIED;
+        let edit = |bytes: &mut Vec<u8>| edits.iter().for_each(|(at, more)| *at.get_mut(bytes) = at.get(bytes).wrapping_add(*more));
+        let damaged = sound.changed(file, edit);
+        if tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(exercise(&damaged)) {
+            prop_assert_eq!(&damaged.blocks().unwrap(), blocks);
         }
-        if let Ok((read, _)) = unseal(&sound.summary, &damaged.records, &damaged.events) {
+        if let Ok(read) = damaged.blocks() {
             prop_assert_eq!(&read, blocks);
         }
     }
@@ -139,25 +177,34 @@ proptest! {
 
 #[tokio::test]
 async fn short_and_misplaced_files_are_errors() {
-    let decoder = decoder(&[]).unwrap();
-    let [sound, mut other] = [5, 6].map(|amount| seal(&small(amount), &[], std::slice::from_ref(&decoder)).unwrap());
+    let [sound, mut other] = [5, 6].map(|amount| Specimen::new(&small(amount), decoder(&[]).unwrap()));
+    let own = [0, 1, 2].map(|file| sound.clone().file(file).clone());
     for (file, table) in ["blocks", "events", "undecoded"].into_iter().enumerate() {
-        let own = files(&mut sound.clone()).map(|it| it.clone());
         let len = own[file].len();
-        let wrong = [
-            own[file].slice(..0),
-            own[file].slice(..len - 1),
-            own[file].slice(len / 2..),
-            own[(file + 1) % 3].clone(),
-            files(&mut other)[file].clone(),
-        ];
-        for bytes in wrong {
-            let mut damaged = sound.clone();
-            *files(&mut damaged)[file] = bytes;
-            assert!(!exercise(&damaged, &decoder).await);
-            let count = Stored::new(&damaged).await.count(whole(&decoder, table)).await;
+        let wrong =
+            [&own[file][..0], &own[file][..len - 1], &own[file][len / 2..], &own[(file + 1) % 3], other.file(file)];
+        for wrong in wrong {
+            let damaged = sound.changed(file, |bytes| *bytes = wrong.to_vec());
+            assert!(!exercise(&damaged).await);
+            let count = damaged.stored().await.count(whole(&sound.decoder, table)).await;
             assert!(matches!(count, Err(ReadError::Damaged(_))), "{table}: {count:?}");
         }
+    }
+}
+
+/// A ledger that has gone back gives its last IDs to other contracts.
+#[tokio::test]
+async fn only_the_dictionary_of_a_segment_or_an_extension_of_it_reads_it() {
+    let sound = Specimen::new(&small(5), decoder(&[]).unwrap());
+    let (own, stranger) = (Vec::from_iter(sound.contracts.iter().copied()), [Address::repeat_byte(0x77)]);
+    let mut scan = whole(&sound.decoder, "events");
+    let values = vec![own[own.len() - 1].into_word()];
+    scan.filters = vec![segment::AnyOf { columns: crate::stored::columns(&scan, &["contract"]), values }];
+    for (kept, added) in [(own.len(), 1), (own.len() - 1, 0), (own.len() - 1, 1), (0, 0)] {
+        let mut other = Specimen { contracts: Contracts::default(), ..sound.clone() };
+        other.contracts.extend([&own[..kept], &stranger[..added]].concat());
+        let count = other.stored().await.count(scan.clone()).await;
+        assert_eq!((count.ok(), other.scrub().await.is_ok()), ((kept == own.len()).then_some(1), kept == own.len()));
     }
 }
 
@@ -184,7 +231,8 @@ async fn a_scrub_finds_an_address_that_is_stored_as_a_number() {
         // The number is stored as a map of its bytes that are not zero, and then those.
         let events = patched(&number.events, &[0x77, 0x66, 5], &[0, 0x66, 5]);
         let events = patched(&events, &number.summary.last_hash[..], &address.summary.last_hash[..]);
-        let error = verify(&Stored::new(&address).await.segment, &address.records, &events, &[]).unwrap_err();
+        let error = verify(&Stored::new(&address).await.segment, &address.records, &events, &[], &Contracts::default())
+            .unwrap_err();
         assert!(error.to_string().contains("not stored as one"), "{error}");
     }
 }
@@ -192,11 +240,12 @@ async fn a_scrub_finds_an_address_that_is_stored_as_a_number() {
 /// Only a page's first transfer is checked against the rules, and the others must have its outcome.
 #[tokio::test]
 async fn a_scrub_finds_a_wrong_outcome_among_events_of_one_shape() {
-    let decoder = decoder(&[]).unwrap();
-    let sealed = seal(&small(5), &[], std::slice::from_ref(&decoder)).unwrap();
-    let codes = |codes: [u32; 4]| codes.map(u32::to_le_bytes).concat();
-    let wrong = patched(&sealed.outcomes[0].file, &codes([16, 0, 16, 16]), &codes([16, 0, 16, 17]));
-    let error = verify(&Stored::new(&sealed).await.segment, &sealed.records, &sealed.events, &[(decoder, wrong)]);
+    let mut wrong = Specimen::new(&small(5), decoder(&[]).unwrap());
+    // The two shapes have the outcomes 16 and 0. The fourth event becomes an exception, with 17.
+    let (sound, excepted) = ([2, 0x0f, 16, 0, 0], [2, 0x0f, 16, 1, 3, 1, 0x0f, 17]);
+    let file = [&excepted[..], wrong.file(2).strip_prefix(&sound).unwrap()].concat();
+    *wrong.file(2) = patched(&file, &[1, sound.len() as u8], &[1, excepted.len() as u8]);
+    let error = wrong.scrub().await;
     let Err(SealError::AntiJoin { position, found, .. }) = error else { panic!("{error:?}") };
     assert_eq!((found, position.tx_index, position.event_index), (segment::Discrepancy::WronglyDecoded, 1, 1));
 }

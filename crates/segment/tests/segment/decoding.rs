@@ -16,8 +16,8 @@ pub fn abi(declarations: &[&str]) -> String {
 /// A table's rows for some logs, without the five columns of provenance. The audit must agree with each outcome.
 pub async fn table(decoder: &Arc<Decoder>, name: &str, logs: &[Log]) -> Vec<Vec<String>> {
     let sealed = seal(&blocks(&[vec![logs.to_vec()]]), &[], std::slice::from_ref(decoder)).unwrap();
-    let (stored, outcomes) = (Stored::new(&sealed).await, [(decoder.clone(), sealed.outcomes[0].file.clone())]);
-    segment::verify(&stored.segment, &sealed.records, &sealed.events, &outcomes).unwrap();
+    let (stored, outcomes) = (Stored::new(&sealed).await, [(decoder.clone(), None)]);
+    segment::verify(&stored.segment, &sealed.records, &sealed.events, &outcomes, &stored.view.contracts).unwrap();
     rows(&stored, whole(decoder, name)).await.into_iter().map(|row| row[5..].to_vec()).collect()
 }
 

@@ -88,7 +88,10 @@ async fn stored_segments_give_the_keys_that_sealing_did() {
     let sealed = check(&SIMULATED.blocks, &SIMULATED.decoder);
     let stored = Stored::new(&sealed).await;
     assert!(sealed.keys.len() > 3 && stored.reader().keys().await.unwrap() == sealed.keys);
-    assert!(verify(&stored.segment, &sealed.records, &sealed.events, &[]).unwrap().keys == sealed.keys);
+    assert!(
+        verify(&stored.segment, &sealed.records, &sealed.events, &[], &stored.view.contracts).unwrap().keys
+            == sealed.keys
+    );
 }
 
 #[test]

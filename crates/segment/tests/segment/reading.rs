@@ -9,8 +9,8 @@ use segment::{AnyOf, Kind, ReadError, Scan, Sealed, Transfers, seal};
 use std::collections::{BTreeMap, BTreeSet};
 
 async fn simulated() -> (Sealed, Stored) {
-    let sealed = seal(&SIMULATED.blocks, &SIMULATED.checkpoints, std::slice::from_ref(&SIMULATED.decoder)).unwrap();
-    let stored = Stored::new(&sealed).await;
+    let (sealed, contracts) = chain::seal_listed(&SIMULATED.blocks, &SIMULATED.checkpoints, &SIMULATED.decoder, 1);
+    let stored = Stored::with(&sealed, &contracts, None).await;
     (sealed, stored)
 }
 

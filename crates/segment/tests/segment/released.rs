@@ -1,4 +1,4 @@
-//! Files that 0.2.0 sealed give what today's do. Never replace those in `tests/released`.
+//! Files that 0.2.0 and 0.4.0 sealed give what today's do. Never replace those in `tests/released`.
 
 use crate::chain::{Log, TRANSFER, account, blocks, decoder, log, rows, word};
 use crate::stored::{Stored, whole};
@@ -20,30 +20,37 @@ fn content() -> (Vec<VerifiedBlock>, Vec<Checkpoint>) {
     (blocks, vec![checkpoint])
 }
 
+macro_rules! files {
+    ($folder:literal) => {
+        [
+            &include_bytes!(concat!("../released/", $folder, "/records.parquet"))[..],
+            include_bytes!(concat!("../released/", $folder, "/events.parquet")),
+            include_bytes!(concat!("../released/", $folder, "/outcomes.parquet")),
+        ]
+        .map(Bytes::from_static)
+    };
+}
+
 #[tokio::test]
 async fn released_files_give_the_same_blocks_rows_and_keys() {
-    let ((blocks, checkpoints), decoder) = (content(), decoder(&[]).unwrap());
+    let ((blocks, checkpoints), decoder, contracts) = (content(), decoder(&[]).unwrap(), &Default::default());
     let new = seal(&blocks, &checkpoints, std::slice::from_ref(&decoder)).unwrap();
-    let mut old = Sealed {
-        records: Bytes::from_static(include_bytes!("../released/records.parquet")),
-        events: Bytes::from_static(include_bytes!("../released/events.parquet")),
-        ..new.clone()
-    };
-    old.outcomes[0].file = Bytes::from_static(include_bytes!("../released/outcomes.parquet"));
-    let read = unseal(&old.summary, &old.records, &old.events).unwrap();
-    assert!(read.0 == blocks && read.1 == checkpoints);
-    let mut decoded_again = old.clone();
-    decoded_again.outcomes = vec![segment::redecode(&old.summary, &old.events, &*decoder).unwrap()];
     let expected = Stored::new(&new).await;
-    for sealed in [old, decoded_again] {
-        let (stored, outcomes) = (Stored::new(&sealed).await, [(decoder.clone(), sealed.outcomes[0].file.clone())]);
-        let found = verify(&stored.segment, &sealed.records, &sealed.events, &outcomes).unwrap();
-        assert!((&found.transfers, &found.keys) == (&new.transfers, &new.keys));
-        for table in decoder.tables() {
-            let scan = whole(&decoder, &table.name);
-            let all = rows(&expected, scan.clone()).await;
-            assert!(rows(&stored, scan.clone()).await == all, "{}", table.name);
-            assert_eq!(stored.count(segment::Scan { projection: vec![], ..scan }).await, Ok(all.len()));
+    for [records, events, outcomes] in [files!("format-1"), files!("format-2")] {
+        let old = Sealed { records, events, ..new.clone() };
+        let unsealed = unseal(&old.summary, &old.records, &old.events, contracts).unwrap();
+        assert!(unsealed.0 == blocks && unsealed.1 == checkpoints);
+        for outcomes in [outcomes, segment::redecode(&old.summary, &old.events, &*decoder, contracts).unwrap().1] {
+            let stored = Stored::with(&old, contracts, Some(&outcomes)).await;
+            let outcomes = [(decoder.clone(), Some(outcomes))];
+            let found = verify(&stored.segment, &old.records, &old.events, &outcomes, contracts).unwrap();
+            assert!((&found.transfers, &found.keys) == (&new.transfers, &new.keys));
+            for table in decoder.tables() {
+                let scan = whole(&decoder, &table.name);
+                let all = rows(&expected, scan.clone()).await;
+                assert!(rows(&stored, scan.clone()).await == all, "{}", table.name);
+                assert_eq!(stored.count(segment::Scan { projection: vec![], ..scan }).await, Ok(all.len()));
+            }
         }
     }
 }

@@ -32,12 +32,12 @@ pub fn any_log() -> impl Strategy<Value = Log> {
 
 async fn check(content: &[Vec<Vec<Log>>]) {
     let (blocks, decoder) = (blocks(content), decoder(&[]).unwrap());
-    let sealed = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
+    let (sealed, contracts) = chain::seal_listed(&blocks, &[], &decoder, 0);
     assert!(sealed.summary.is_complete());
     let outcomes = &sealed.outcomes[0];
     assert_eq!(outcomes.decoded + outcomes.no_abi + outcomes.failed, chain::events(&blocks).count() as u64);
-    assert!(unseal(&sealed.summary, &sealed.records, &sealed.events).unwrap().0 == blocks);
-    let stored = Stored::new(&sealed).await;
+    assert!(unseal(&sealed.summary, &sealed.records, &sealed.events, &contracts).unwrap().0 == blocks);
+    let stored = Stored::with(&sealed, &contracts, None).await;
     assert!(rows(&stored, whole(&decoder, "events")).await == event_rows(&blocks));
     crate::reading::check_transfers(&blocks, &sealed.transfers, None);
     let wallets: Vec<_> = sealed.transfers.accounts.iter().copied().step_by(2).collect();
@@ -80,9 +80,10 @@ async fn simulated_blocks_and_checkpoints() {
     assert_eq!(segment::checkpoints(&sealed.summary, &sealed.records).unwrap(), chain.checkpoints);
     let outcomes = &sealed.outcomes[0];
     assert!(outcomes.decoded > 0 && outcomes.no_abi > 0 && outcomes.failed > 0);
-    assert!(segment::redecode(&sealed.summary, &sealed.events, &*chain.decoder).unwrap().file == outcomes.file);
-    verify(&stored.segment, &sealed.records, &sealed.events, &[(chain.decoder.clone(), outcomes.file.clone())])
-        .unwrap();
+    let contracts = &stored.view.contracts;
+    let (_, apart) = segment::redecode(&sealed.summary, &sealed.events, &*chain.decoder, contracts).unwrap();
+    let outcomes = [None, Some(apart)].map(|file| (chain.decoder.clone(), file));
+    verify(&stored.segment, &sealed.records, &sealed.events, &outcomes, contracts).unwrap();
     let again = seal(&chain.blocks, &offered, std::slice::from_ref(&chain.decoder)).unwrap();
     assert!((again.records, again.events) == (sealed.records, sealed.events), "sealing must be deterministic");
 }
@@ -126,7 +127,7 @@ fn blocks_that_make_no_segment_are_refused() {
 
 /// The second block is at the limit by itself. Its body is never read, so it takes no memory.
 #[test]
-fn a_segment_stays_within_parquets_limit_on_a_page() {
+fn a_segment_stays_within_the_reach_of_its_offsets() {
     let linked = blocks(&[vec![vec![Log::default()]], vec![]]);
     let mut linked: Vec<_> = linked.iter().map(|block| (**block).clone()).collect();
     linked[1].body = vec![0; 1536 << 20].into();

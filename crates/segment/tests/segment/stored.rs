@@ -1,8 +1,9 @@
 //! A sealed segment in a store, without a cluster.
 
 use arrow::array::RecordBatch;
+use bytes::Bytes;
 use futures::TryStreamExt;
-use ledger::{CopyName, Epoch, Files, Segment, State, View};
+use ledger::{Contracts, CopyName, Epoch, Files, Segment, State, View};
 use segment::{ReadError, Reader, Scan, Sealed};
 use std::sync::Arc;
 use store::{MemoryStore, Priority, Store};
@@ -15,8 +16,12 @@ pub struct Stored {
 
 impl Stored {
     pub async fn new(sealed: &Sealed) -> Self {
+        Self::with(sealed, &Contracts::default(), None).await
+    }
+
+    /// With the ledger's `contracts`, and perhaps the outcomes in a file of their own.
+    pub async fn with(sealed: &Sealed, contracts: &Contracts, outcomes: Option<&Bytes>) -> Self {
         let name = |seq| CopyName { epoch: Epoch(1), seq };
-        let outcomes = sealed.outcomes.iter().map(|outcomes| &outcomes.file);
         let files = (0..).map(name).zip([&sealed.records, &sealed.events].into_iter().chain(outcomes).cloned());
         let store = Arc::new(MemoryStore::default());
         let files = store.put(files.collect(), Priority::Bulk).await.unwrap();
@@ -26,7 +31,9 @@ impl Stored {
         catalogue.extend(&postcard::to_stdvec(&Files::default()).unwrap()[1..]);
         let mut view = State::default();
         view.files = postcard::from_bytes(&catalogue).unwrap();
-        let decodings = (2..).zip(&sealed.outcomes).map(|(seq, it)| (it.version, it.decoding(name(seq)))).collect();
+        view.contracts = contracts.clone();
+        let holder = name(if outcomes.is_some() { 2 } else { 1 });
+        let decodings = sealed.outcomes.iter().map(|it| (it.version, it.decoding(holder))).collect();
         let segment =
             Segment { summary: sealed.summary.clone(), records: name(0), events: name(1), decodings, index: None };
         Self { store, view: view.into(), segment: segment.into() }
