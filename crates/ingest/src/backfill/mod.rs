@@ -3,6 +3,7 @@
 //! A range is fetched, sealed and stored in turn, and only sealing needs a core. So a node runs more tasks than it has
 //! workers, and the cores never wait for the network or the disks.
 
+mod backoff;
 pub(crate) mod cuts;
 mod density;
 mod findings;
@@ -10,7 +11,7 @@ mod retry;
 mod streamed;
 pub(crate) mod taper;
 
-use crate::fetch::{Batch, window_of};
+use crate::fetch::{Batch, Served, window_of};
 use crate::pack::{Packed, Unpublished};
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
@@ -29,8 +30,8 @@ use store::Priority;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-/// How long a node buffers and checks blocks before it seals them, after a fault. A source that lies all the time then costs it one wasted round of batches
-/// in this time, which is about what streaming saves.
+/// How long a node checks blocks before it seals them, after a fault. A source that lies all the time then has it seal
+/// one round of batches twice in this time, which is about what streaming saves.
 const BUFFERING_TIME: Duration = Duration::from_secs(30);
 
 struct Backfill {
@@ -161,15 +162,16 @@ impl Backfill {
         let must_buffer = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < BUFFERING_TIME);
         let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
         let has_gaps = ingest.ledger.view().log.gaps.range(span.heights()).next().is_some();
+        let mut served = Served::new();
         if !must_buffer && is_whole_windows && !has_gaps {
             match streamed::fetch_and_seal(ingest, span, buffers).await {
                 Ok(batch) => return batch,
                 // A gap is reported with its batch, which therefore ends soon after it.
-                Err(next) => span.end = span.end.min(window_of(next).end),
+                Err(fault) => (span.end, served) = (span.end.min(window_of(fault.next).end), fault.served),
             }
             *self.last_fault.lock() = Some(Instant::now());
         }
-        let Batch { through, runs, mut gaps, .. } = ingest.fetch(span).await;
+        let Batch { through, runs, mut gaps, .. } = ingest.fetch_after(span, served).await;
         let signers = runs.iter().flat_map(|run| run.checkpoints.iter().copied()).collect();
         let (packed, unsealed) = ingest.pack_runs(Class::Backfill, runs, CHECKPOINT_INTERVAL).await;
         gaps.extend(unsealed);

@@ -1,20 +1,24 @@
 //! Watching faulty ranges. The source is probed first, and a lease is taken only if the ledger would learn something.
 
 use super::Backfill;
-use crate::fetch::{BLOCKS_AT_ONCE, Settled, window_of};
+use super::backoff::Backoff;
+use crate::fetch::{BLOCKS_AT_ONCE, Settled, TRIES, window_of};
 use crate::pack::Run;
 use crate::reports::{self, Named};
 use crate::{Class, Ingest};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
-use ledger::{Gap, GapReason, State};
+use ledger::{Gap, GapReason, State, Task};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// The pause between rounds of probes. A gap clears about this long after the source is repaired.
+/// The pause between rounds of probes. The gap that W waits for clears about this long after the source is repaired.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+
+/// The longest pause between two probes of a block in a higher gap.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// Blocks that a node probes in one round, so that a broken source is not flooded. The lowest range is always among them.
 const PROBES_PER_ROUND: usize = 64;
@@ -28,11 +32,12 @@ const TURN: Duration = Duration::from_secs(3);
 impl Backfill {
     pub(super) async fn retry_faulty(self: Arc<Self>) {
         let (mut cursor, mut has_changed, began) = (0, false, Instant::now());
+        let mut backoff = Backoff::default();
         for round in 0.. {
             // After an outage, thousands of ranges may be waiting to be found retryable.
             sleep(if has_changed && cursor > 0 { PROBE_INTERVAL / 8 } else { PROBE_INTERVAL }).await;
             self.ingest.source.until_any_ready().await;
-            let due = self.due(&self.ingest.ledger.view(), began.elapsed(), &mut cursor);
+            let due = self.due(&self.ingest.ledger.view(), began.elapsed(), &mut cursor, &mut backoff);
             let probes = stream::iter(due).map(|(span, reports)| {
                 let ingest = self.ingest.clone();
                 let probe = async move { ingest.has_changed(span, reports, round).await.then_some(span) };
@@ -52,16 +57,24 @@ impl Backfill {
     /// This round's faulty ranges, each with its reports by block. `cursor` moves on through those that do not fit.
     ///
     /// No listed gap is making progress, so the turns go round for as long as this node has been `running`.
-    fn due(&self, view: &State, running: Duration, cursor: &mut Height) -> Vec<(Span, Vec<Vec<Gap>>)> {
+    fn due(
+        &self,
+        view: &State,
+        running: Duration,
+        cursor: &mut Height,
+        backoff: &mut Backoff,
+    ) -> Vec<(Span, Vec<Vec<Gap>>)> {
         let mut findings = self.findings.lock();
         findings.prune(view);
+        backoff.follow(&view.log, |span| view.leases.iter().any(|lease| lease.task == Task::Range(span)));
         let faulty = |from| view.log.pending.range(from..).map(|(_, it)| it).filter(|it| it.faulty).map(|it| it.span);
         let Some(lowest) = faulty(0).next().filter(|_| !view.is_frozen()) else { return Vec::new() };
         let (count, ring) = (view.workers().count(), Vec::from_iter(view.workers().chain(view.workers())));
-        let is_mine = |span: &Span| {
+        let order = |span: &Span| {
             let first = jobs::scatter(span.start).checked_rem(count as u64).unwrap_or(0) as usize;
-            jobs::falls_to(self.ingest.name(), &ring[first..first + count], running, TURN)
+            &ring[first..first + count]
         };
+        let is_mine = |span: &Span| jobs::falls_to(self.ingest.name(), order(span), running, TURN);
         let retryable = self.retryable.lock();
         let spans = [lowest].into_iter().chain(faulty(std::mem::take(cursor).max(lowest.end)));
         let (mut due, mut probes) = (Vec::new(), 0);
@@ -71,6 +84,14 @@ impl Backfill {
                 break;
             }
             let reports = findings.to_probe(&view.log, span);
+            if !reports.is_empty() && reports.iter().all(|gaps| gaps[0].block_hash.is_some()) {
+                let is_owner = order(&span)[0] == self.ingest.name();
+                let longest = if span == lowest { TURN / 2 } else { LONGEST_PAUSE };
+                if !(is_owner && span == lowest) && !backoff.is_due(span, longest) {
+                    continue;
+                }
+                backoff.note_probe(span);
+            }
             probes += reports.len();
             due.push((span, reports));
         }
@@ -89,15 +110,20 @@ impl Ingest {
         }
         let probes = stream::iter(reports).map(|listed| async move {
             match listed[0].block_hash {
-                Some(hash) => self.block_has_changed(Named { height: listed[0].blocks.start, hash }, &listed).await,
+                Some(hash) => {
+                    // One try on each endpoint shows that nothing has changed. A change may be a fault that is not repeated.
+                    let block = Named { height: listed[0].blocks.start, hash };
+                    self.block_has_changed(block, &listed, 1).await
+                        && self.block_has_changed(block, &listed, TRIES).await
+                }
                 None => self.headers_have_changed(&listed[0], round).await,
             }
         });
         probes.buffer_unordered(BLOCKS_AT_ONCE).any(std::future::ready).await
     }
 
-    async fn block_has_changed(self: &Arc<Self>, block: Named, listed: &[Gap]) -> bool {
-        let fresh = match Settled::new(self).obtain(block).await {
+    async fn block_has_changed(self: &Arc<Self>, block: Named, listed: &[Gap], tries: u8) -> bool {
+        let fresh = match Settled::new(self).obtain_in(block, tries).await {
             Ok(block) if matches!(listed[0].reason, Some(GapReason::Unsealed(_))) => {
                 self.pack_runs(Class::Backfill, vec![Run { blocks: vec![block], checkpoints: Vec::new() }], 1).await.1
             }

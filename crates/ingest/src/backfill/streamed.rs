@@ -1,10 +1,10 @@
-//! The way of a faultless range: each block is encoded as it arrives, and then dropped.
+//! The way of a faultless range: each block is encoded as it arrives.
 //!
 //! Its events are hashed only once, when sealing reads them back. Nothing here names or mends a fault: the first one
-//! ends the batch, and the range is fetched again, buffered.
+//! ends the batch, and what has arrived goes to `fetch`, which checks it block by block.
 
 use super::SealedBatch;
-use crate::fetch::weight;
+use crate::fetch::{Served, weight};
 use crate::pack::Packed;
 use crate::source::SourceError;
 use crate::{Class, Ingest};
@@ -18,30 +18,34 @@ use std::sync::Arc;
 /// The first blocks, from which the size of the segment is guessed.
 const SAMPLE_BYTES: usize = 1 << 20;
 
+/// How far a batch had got when it met a fault.
+pub(super) struct Interrupted {
+    /// The block that was to come next. The fault is no later than that.
+    pub next: Height,
+    pub served: Served,
+}
+
 /// Fetches and seals the first windows of `span`, which consists of whole ones.
-///
-/// After a fault it gives the block that was to come next. The fault is no later than that.
 pub(super) async fn fetch_and_seal(
     ingest: &Arc<Ingest>,
     span: Span,
     buffers: &Arc<Buffers>,
-) -> Result<SealedBatch, Height> {
+) -> Result<SealedBatch, Interrupted> {
     let mut intake = Intake {
         ingest: ingest.clone(),
         buffers: buffers.clone(),
         span,
         next: span.start,
         held: Vec::new(),
+        served: Served::new(),
         sealer: None,
         signers: Vec::new(),
         bytes: 0,
         signed_bytes: 0,
     };
     let job = async move {
-        intake.run().await.ok_or(intake.next)?;
-        tracing::debug!(from = span.start, bytes = intake.bytes, "fetched");
-        let next = intake.next;
-        intake.seal().ok_or(next)
+        let batch = intake.run().await.and_then(|()| intake.seal());
+        batch.ok_or(Interrupted { next: intake.next, served: intake.served })
     };
     ingest.cpu.driven(Class::Backfill, job).await
 }
@@ -54,6 +58,8 @@ struct Intake {
     next: Height,
     /// Blocks that the sealer has not had: the sample, or one that waits for its checkpoint.
     held: Vec<Block>,
+    /// The signed windows, as far as a buffered batch could hold them, so that a fault does not fetch them again.
+    served: Served,
     sealer: Option<(Sealer<dyn Decode>, Indexer)>,
     /// A valid checkpoint for the last block of each window so far.
     signers: Vec<Checkpoint>,
@@ -73,8 +79,13 @@ impl Intake {
             let (span, windows) = (Span::new(self.next, self.span.end), self.signers.len());
             let (asked, bytes_before) = (tokio::time::Instant::now(), self.bytes);
             let mut reply = source.blocks(endpoint, span);
+            let mut window = Vec::new();
             loop {
-                match reply.next().await {
+                let frame = reply.next().await;
+                if self.bytes - self.signed_bytes < ingest.sizes.segment_bytes {
+                    window.extend(frame.iter().flatten().cloned());
+                }
+                match frame {
                     Some(Ok(Frame::Block(block))) => self.add_block(block)?,
                     Some(Ok(Frame::Checkpoint(checkpoint))) => self.add_checkpoint(endpoint, checkpoint)?,
                     Some(Ok(_)) => return None,
@@ -84,6 +95,9 @@ impl Intake {
                 }
                 if self.signed_end() < self.next {
                     continue;
+                }
+                if matches!(window.last(), Some(Frame::Checkpoint(_))) && self.served.len() + 1 == self.signers.len() {
+                    self.served.push_back((endpoint, std::mem::take(&mut window)));
                 }
                 let (bytes, took) = (self.bytes - bytes_before, asked.elapsed());
                 let is_whole = self.next == self.span.end;
@@ -165,12 +179,13 @@ impl Intake {
     }
 
     /// Pure CPU. It fails unless every block links to the last one, which is signed, and matches its header.
-    fn seal(mut self) -> Option<SealedBatch> {
+    fn seal(&mut self) -> Option<SealedBatch> {
+        tracing::debug!(from = self.span.start, bytes = self.bytes, "fetched");
         self.encode()?;
-        let (sealer, indexer) = self.sealer?;
+        let (sealer, indexer) = self.sealer.take()?;
         let sealed = sealer.finish(&self.signers).ok()?;
         self.ingest.offer_keys(&sealed);
         let packed = vec![Packed::new(&indexer, sealed, Some(&self.ingest.emitters))];
-        Some(SealedBatch { through: self.next, packed, signers: self.signers, gaps: Vec::new() })
+        Some(SealedBatch { through: self.next, packed, signers: std::mem::take(&mut self.signers), gaps: Vec::new() })
     }
 }

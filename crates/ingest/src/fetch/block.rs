@@ -24,8 +24,18 @@ pub(crate) struct Fault {
 }
 
 pub(crate) async fn obtain(source: &Source, wanted: Named, priority: Priority) -> Result<VerifiedBlock, Fault> {
+    obtain_in(source, wanted, priority, TRIES).await
+}
+
+/// The same with so many `tries` on each endpoint.
+pub(super) async fn obtain_in(
+    source: &Source,
+    wanted: Named,
+    priority: Priority,
+    tries: u8,
+) -> Result<VerifiedBlock, Fault> {
     let request = Request::Blocks { span: Span::single(wanted.height), compression: Compression::None };
-    let mut round = source.round(TRIES);
+    let mut round = source.round(tries);
     let mut fallback = (GapKind::Missing, GapReason::NotServed);
     let mut fingerprints = None;
     let mut least: Option<(u64, Vec<Finding>)> = None;

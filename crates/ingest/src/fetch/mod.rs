@@ -6,7 +6,7 @@ mod examine;
 mod salvage;
 mod window;
 
-pub(crate) use block::{BLOCKS_AT_ONCE, Fault, obtain};
+pub(crate) use block::{BLOCKS_AT_ONCE, Fault, TRIES, obtain};
 pub(crate) use salvage::Settled;
 pub(crate) use window::{Window, window_of};
 
@@ -18,12 +18,16 @@ use corvid::wire::Request;
 use corvid::{Checkpoint, Height, Span};
 use futures::{StreamExt, stream};
 use ledger::{Command, Gap, GapReason};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// How long one batch looks for the end of the blocks whose headers every endpoint refuses.
 const SEARCH_TIME: Duration = Duration::from_secs(2);
+
+/// The frames of consecutive windows, each with the endpoint that served them.
+pub(crate) type Served = VecDeque<(usize, Vec<Frame>)>;
 
 /// What became of the first part of a span.
 #[derive(Default)]
@@ -68,8 +72,13 @@ pub(crate) fn weight(block: &chain::Block) -> usize {
 impl Ingest {
     /// Fetches as much of `span` as fits in memory, and at least one block.
     pub(crate) async fn fetch(self: &Arc<Self>, span: Span) -> Batch {
+        self.fetch_after(span, Served::new()).await
+    }
+
+    /// The same, if the first windows have been `served` already. They are checked like any other.
+    pub(crate) async fn fetch_after(self: &Arc<Self>, span: Span, served: Served) -> Batch {
         let ingest = self.clone();
-        let job = async move { Fetch { ingest: &ingest, span, reply: None }.run().await };
+        let job = async move { Fetch { ingest: &ingest, span, served, reply: None }.run().await };
         let mut batch = self.cpu.driven(Class::Backfill, job).await;
         if !batch.conflict.is_empty() {
             let checkpoints = std::mem::take(&mut batch.conflict);
@@ -89,6 +98,7 @@ impl Ingest {
 struct Fetch<'a> {
     ingest: &'a Ingest,
     span: Span,
+    served: Served,
     /// A reply that has been read exactly to the end of the last window, and its endpoint.
     reply: Option<(usize, Reply<'a>)>,
 }
@@ -123,9 +133,14 @@ impl Fetch<'_> {
         batch
     }
 
-    /// Reads a window from the open reply, or else from a new one on each endpoint in turn.
+    /// Reads a window from what was served or from the open reply, or else from a new one on each endpoint in turn.
     async fn stream(&mut self, window: &mut Window) {
         let source = &self.ingest.source;
+        if let Some((endpoint, frames)) = self.served.pop_front() {
+            frames.into_iter().for_each(|frame| _ = window.add(source, endpoint, frame));
+            window.lacks_headers_after(source, endpoint, window.span.len());
+            return;
+        }
         let span = Span::new(window.span.start, window_of(self.span.last()).end);
         let mut round = None;
         loop {

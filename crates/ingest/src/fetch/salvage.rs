@@ -1,6 +1,7 @@
 //! Settled blocks and headers, from what the tip had saved of them and else from the endpoints.
 
-use super::{Window, obtain};
+use super::Window;
+use super::block::{TRIES, obtain_in};
 use crate::Ingest;
 use crate::reports::Named;
 use chain::VerifiedBlock;
@@ -23,12 +24,17 @@ impl<'a> Settled<'a> {
     }
 
     pub async fn obtain(&self, wanted: Named) -> Result<VerifiedBlock, Vec<Gap>> {
+        self.obtain_in(wanted, TRIES).await
+    }
+
+    /// The same with so many `tries` on each endpoint.
+    pub async fn obtain_in(&self, wanted: Named, tries: u8) -> Result<VerifiedBlock, Vec<Gap>> {
         for segment in self.saved_in(Span::single(wanted.height)) {
             if let Some(block) = self.read(&segment).await.iter().find(|block| block.hash() == wanted.hash) {
                 return Ok(block.clone());
             }
         }
-        obtain(&self.ingest.source, wanted, Priority::Bulk).await.map_err(|fault| fault.gaps)
+        obtain_in(&self.ingest.source, wanted, Priority::Bulk, tries).await.map_err(|fault| fault.gaps)
     }
 
     /// Looks for headers until all are signed. Tells whether any endpoint answered, or none had to.

@@ -10,6 +10,7 @@ mod lag;
 mod liars;
 mod node;
 mod standstills;
+mod traffic;
 mod world;
 
 use chain::{BLOCK_TIME, Canon, Fork, Lie, Mood, Replica};

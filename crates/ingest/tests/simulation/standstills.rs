@@ -31,10 +31,10 @@ type Reply = BoxStream<'static, Result<Frame, SourceError>>;
 
 /// An endpoint whose replies pass through a function. It estimates no events, so that ranges span many checkpoints.
 #[derive(Clone)]
-struct Proxy(Replica, Arc<dyn Fn(Request, Reply) -> Reply + Send + Sync>);
+pub struct Proxy(Replica, Arc<dyn Fn(Request, Reply) -> Reply + Send + Sync>);
 
 impl Proxy {
-    fn new(replica: Replica, edit: impl Fn(Request, Reply) -> Reply + Send + Sync + 'static) -> Self {
+    pub fn new(replica: Replica, edit: impl Fn(Request, Reply) -> Reply + Send + Sync + 'static) -> Self {
         Self(replica, Arc::new(edit))
     }
 }
@@ -67,7 +67,7 @@ fn honest(world: &World) -> Replica {
     world.replicas(1).remove(0)
 }
 
-fn start(world: &Arc<World>, endpoints: &[impl Endpoint + Clone + 'static]) -> [Arc<Node>; 3] {
+pub fn start(world: &Arc<World>, endpoints: &[impl Endpoint + Clone + 'static]) -> [Arc<Node>; 3] {
     NODES.map(|name| Node::start(world, name, endpoints, true))
 }
 
