@@ -3,6 +3,7 @@
 mod admin_changes;
 mod backfill;
 mod conflicts;
+mod contracts;
 mod decoders;
 mod failure_detector;
 mod files;
