@@ -7,8 +7,8 @@ const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/sql-supporte
 
 const HEAD: &str = "# Supported SQL
 
-Each of these means what it means in PostgreSQL, and anything else is refused by name. [SQL](sql.md) has the types, and
-the [combinations that are refused](sql.md#what-is-refused).
+Each of these means what it means in PostgreSQL, and anything else is refused by name. [The reference](sql-reference.md) has the types, and
+the [combinations that are refused](sql-reference.md#what-is-refused).
 
 <!-- Written from crates/sql/src/supported/table.rs by: LEDGERPROOF_WRITE_DOCS=1 cargo test --test sql manual -->
 ";
