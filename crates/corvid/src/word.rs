@@ -27,13 +27,7 @@ const LONG: usize = 21;
 const LENGTHS: [u8; 256] = {
     let (mut lengths, mut form) = ([0; 256], 0);
     while form < FORMS {
-        lengths[form as usize] = if form < ONES {
-            form
-        } else if form < SPARSE {
-            form - ONES
-        } else {
-            form - SPARSE
-        };
+        lengths[form as usize] = length_of_valid(form);
         form += 1;
     }
     lengths
@@ -69,6 +63,12 @@ pub(crate) fn from_lanes(lanes: Lanes) -> Word {
     let mut word = [0; WORD];
     word.as_chunks_mut().0.iter_mut().zip(lanes).for_each(|(bytes, lane)| *bytes = lane.to_le_bytes());
     word
+}
+
+/// The same as [`length`] for a form under [`FORMS`]. It needs no table, so a loop can take many forms at once.
+#[inline(always)]
+pub const fn length_of_valid(form: u8) -> u8 {
+    form.wrapping_sub(if form >= ONES { ONES } else { 0 }).wrapping_sub(if form >= SPARSE { SPARSE - ONES } else { 0 })
 }
 
 /// The number of bytes that go with a form.
@@ -131,6 +131,15 @@ pub(crate) fn restore_lanes(form: u8, bytes: &[u8]) -> Lanes {
     }
     let (stored, [kept, ones]) = (lanes(window), &MASKS.0[usize::from(form % SPARSE)]);
     std::array::from_fn(|lane| stored[3 - lane].swap_bytes() & kept[lane] | ones[lane])
+}
+
+/// Writes the address of a form up to 20.
+#[inline(always)]
+pub(crate) fn restore_address(form: u8, bytes: &Word, address: &mut [u8; 20]) {
+    let (stored, [kept, _]) = (lanes(bytes), &MASKS.0[usize::from(form % SPARSE)]);
+    let lane = |lane: usize| (stored[3 - lane].swap_bytes() & kept[lane]).to_le_bytes();
+    address[..4].copy_from_slice(&lane(1)[4..]);
+    address[4..].copy_from_slice([lane(2), lane(3)].as_flattened());
 }
 
 #[cold]

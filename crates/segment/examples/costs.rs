@@ -107,14 +107,14 @@ async fn main() -> Result<()> {
     read(&sealed, &decoder, &contracts).await
 }
 
-/// The contracts that are in two or more of the blocks, busiest first.
+/// The contracts that have three or more events, busiest first.
 fn dictionary(blocks: impl Iterator<Item = corvid::Block>) -> Contracts {
-    let (mut counts, mut contracts) = (foldhash::HashMap::<Address, u32>::default(), Contracts::default());
+    let (mut uses, mut contracts) = (Vec::new(), Contracts::default());
     for block in blocks {
-        let own = foldhash::HashSet::from_iter(block.events().flatten().map(|event| event.contract));
-        own.into_iter().for_each(|contract| *counts.entry(contract.into()).or_default() += 1);
+        uses.extend(block.events().flatten().map(|event| Address::from(event.contract)));
     }
-    let mut busy = Vec::from_iter(counts.into_iter().filter(|it| it.1 > 1).map(|(contract, count)| (count, contract)));
+    uses.sort_unstable_by_key(|contract| contract.first_chunk().copied().map(u64::from_le_bytes));
+    let mut busy = Vec::from_iter(uses.chunk_by(Address::eq).filter(|it| it.len() > 2).map(|it| (it.len(), it[0])));
     busy.sort_unstable();
     contracts.extend(busy.into_iter().rev().map(|(_, contract)| contract));
     contracts

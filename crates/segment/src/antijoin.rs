@@ -2,8 +2,8 @@
 
 use crate::decode::{Code, Right, first_fit};
 use crate::error::bad;
-use crate::events::{Page, Unpacked};
-use crate::{Decoder, Discrepancy, Outcome, Row, SealError};
+use crate::events::Page;
+use crate::{Decoder, Discrepancy, Outcome, Row, SealError, lanes, outcomes};
 use corvid::{Height, Position, body::Event};
 use std::ops::Range;
 
@@ -24,38 +24,45 @@ pub fn pair(decoder: &Decoder, block: Height, events: &[Event<'_>], rows: &[Row]
 pub struct Judge<'a> {
     decoder: &'a Decoder,
     page: &'a Page,
-    /// For each shape that decides the outcome, the one that its first event was found to have.
-    proven: Vec<Code>,
-    is_decided: Vec<bool>,
+    /// For each shape that decides the outcome, its first event.
+    firsts: Vec<u32>,
+    /// Those and the events of all other shapes, in order. Each is checked by itself.
+    samples: Vec<u32>,
 }
 
 impl<'a> Judge<'a> {
     pub fn new(decoder: &'a Decoder, page: &'a Page) -> Self {
-        let is_decided = page.layouts.iter().map(|layout| decoder.goes_by(&layout.shape)).collect();
-        Self { decoder, page, proven: vec![Code::INVALID; page.layouts.len()], is_decided }
+        let (firsts, samples) = outcomes::samples(page, None, |shape| decoder.goes_by(shape));
+        Self { decoder, page, firsts, samples }
     }
 
-    /// Checks the events that are in `room`. `codes` has a valid one for each of the page's.
-    pub fn check(&mut self, numbers: Range<u32>, room: &Unpacked, codes: &[Code]) -> Result<(), SealError> {
-        let (decoder, page) = (self.decoder, self.page);
-        let is_open =
-            |proven: &[Code], number: u32| proven[page.shapes[number as usize] as usize] != codes[number as usize];
-        for number in page.pick(numbers.clone(), |number| is_open(&self.proven, number)) {
-            if !is_open(&self.proven, number) {
-                continue;
-            }
-            let (event, code) = (page.event(room, (number - numbers.start) as usize, number), codes[number as usize]);
-            let found = match code.outcome().ok_or_else(|| bad("outcomes"))? {
-                Outcome::Decoded(table) => (!belongs(decoder, &event, table)).then_some(Discrepancy::WronglyDecoded),
-                skip => (skip != search(decoder, &event)).then_some(Discrepancy::WronglySkipped),
-            };
-            if let Some(found) = found {
-                return Err(SealError::AntiJoin { version: decoder.version(), position: page.position(number), found });
-            }
-            let shape = page.shapes[number as usize] as usize;
-            self.proven[shape] = if self.is_decided[shape] { code } else { Code::INVALID };
-        }
-        Ok(())
+    /// Those of some events that [`Judge::check`] must see.
+    pub fn samples(&self, numbers: Range<u32>) -> impl Iterator<Item = u32> {
+        let [start, end] = [numbers.start, numbers.end].map(|border| self.samples.partition_point(|&it| it < border));
+        self.samples[start..end].iter().copied()
+    }
+
+    #[inline]
+    pub fn check(&self, number: u32, event: &Event<'_>, code: Code) -> Result<(), SealError> {
+        let is_right = match code.outcome().ok_or_else(|| bad("outcomes"))? {
+            Outcome::Decoded(table) => belongs(self.decoder, event, table),
+            skip => skip == search(self.decoder, event),
+        };
+        if is_right { Ok(()) } else { Err(self.blame(number, code)) }
+    }
+
+    /// Checks that each other event has the outcome of its shape's first, as far as `codes` go.
+    pub fn check_by_shape(&self, codes: &[Code]) -> Result<(), SealError> {
+        let proven = outcomes::of_firsts(self.page, &self.firsts, codes);
+        let differs = |(&proven, &code): (&u32, &Code)| (Code(proven) != Code::INVALID) & (Code(proven) != code);
+        let wrong = lanes::places(proven.iter().zip(codes).map(differs));
+        wrong.first().map_or(Ok(()), |&number| Err(self.blame(number, codes[number as usize])))
+    }
+
+    #[cold]
+    fn blame(&self, number: u32, code: Code) -> SealError {
+        let found = if code.is_skip() { Discrepancy::WronglySkipped } else { Discrepancy::WronglyDecoded };
+        SealError::AntiJoin { version: self.decoder.version(), position: self.page.position(number), found }
     }
 }
 

@@ -36,12 +36,11 @@ impl Audit {
         page: &Page,
         given: Vec<(&D, Option<Vec<Code>>)>,
     ) -> Result<Vec<Vec<Code>>, SealError> {
+        page.check_addresses()?;
         let (mut joins, mut outcomes) = (Vec::new(), Vec::new());
         for (decoder, codes) in given {
-            joins.push((
-                codes.is_none().then(|| Decoding::new(decoder, page, 0..page.cut.events)),
-                Judge::new(decoder.rules(), page),
-            ));
+            joins
+                .push((codes.is_none().then(|| Decoding::new(decoder, page, None)), Judge::new(decoder.rules(), page)));
             outcomes.push(codes.unwrap_or_else(|| vec![Code::default(); page.shapes.len()]));
         }
         let blocks = || page.cut.span.heights().map(|block| page.events_in(Span::single(block)));
@@ -59,10 +58,20 @@ impl Audit {
             for ((decoding, judge), codes) in joins.iter_mut().zip(&mut outcomes) {
                 if let Some(decoding) = decoding {
                     decoding.ask(numbers.end, |_, number| event(number), codes)?;
-                    decoding.spread(numbers.clone(), codes);
+                    decoding.spread(judge.samples(numbers.clone()), codes);
                 }
-                judge.check(numbers.clone(), &self.room, codes)?;
+                for number in judge.samples(numbers.clone()) {
+                    if let Err(error) = judge.check(number, &event(number), codes[number as usize]) {
+                        // An earlier event may differ from the first of its shape.
+                        decoding.iter().for_each(|decoding| decoding.spread(0..number, codes));
+                        return judge.check_by_shape(&codes[..number as usize]).and(Err(error));
+                    }
+                }
             }
+        }
+        for ((decoding, judge), codes) in joins.iter().zip(&mut outcomes) {
+            decoding.iter().for_each(|decoding| decoding.spread_to_all(codes));
+            judge.check_by_shape(codes)?;
         }
         self.measured.extend(blocks().map(|numbers| numbers.len() as u32).zip(self.hashes.take()));
         self.extract.page(page, outcomes.first().map_or(&[], Vec::as_slice))?;

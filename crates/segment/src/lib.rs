@@ -11,6 +11,7 @@ mod error;
 mod events;
 mod extract;
 mod keys;
+mod lanes;
 mod outcomes;
 mod pages;
 mod read;

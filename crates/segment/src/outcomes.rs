@@ -7,11 +7,40 @@ use crate::decode::Code;
 use crate::error::bad;
 use crate::events::{Page, Unpacked};
 use crate::pages::{Chunks, File, Writer, nibbles};
-use crate::{Damage, Decode, Decoder, Row, SealError, antijoin};
+use crate::{Damage, Decode, Decoder, Row, SealError, Shape, antijoin, lanes};
 use corvid::{Height, Span, body::Event};
 use ledger::DecoderVersion;
 
 const NONE: u32 = u32::MAX;
+
+/// For each shape that `decides` the outcome, its first event. With those come the events that stand for `some`, or else
+/// for all: those firsts, and each one of any other shape.
+pub fn samples(page: &Page, some: Option<&[u32]>, decides: impl Fn(&Shape) -> bool) -> (Vec<u32>, Vec<u32>) {
+    let (shapes, mut firsts) = (&page.shapes[..], vec![NONE; page.layouts.len()]);
+    let candidates =
+        some.map_or([&page.transfers()[..page.transfers().len().min(1)], page.others()], |some| [some, &[]]);
+    for numbers in candidates {
+        numbers.iter().rev().for_each(|&number| firsts[shapes[number as usize] as usize] = number);
+    }
+    for (first, layout) in firsts.iter_mut().zip(&page.layouts) {
+        if *first != NONE && !decides(&layout.shape) {
+            *first = NONE;
+        }
+    }
+    let samples = match some {
+        Some(some) => page.pick(some.iter().copied(), |number| firsts[shapes[number as usize] as usize] >= number),
+        None => {
+            lanes::places(lanes::look_up(&firsts, shapes).iter().enumerate().map(|(nth, &first)| first >= nth as u32))
+        }
+    };
+    (firsts, samples)
+}
+
+/// For each event, the outcome of the first of its shape, or [`Code::INVALID`] if `firsts` has none.
+pub fn of_firsts(page: &Page, firsts: &[u32], codes: &[Code]) -> Vec<u32> {
+    let code = |&first: &u32| codes.get(first as usize).unwrap_or(&Code::INVALID).0;
+    lanes::look_up(&Vec::from_iter(firsts.iter().map(code)), &page.shapes)
+}
 
 /// Decodes some of a page's events, block by block. Where a shape decides the outcome, the decoder gets only its first event.
 pub struct Decoding<'a, D: ?Sized> {
@@ -28,20 +57,9 @@ pub struct Decoding<'a, D: ?Sized> {
 }
 
 impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
-    /// `numbers` must rise.
-    pub fn new(
-        decoder: &'a D,
-        page: &'a Page,
-        numbers: impl DoubleEndedIterator<Item = u32> + ExactSizeIterator + Clone,
-    ) -> Self {
-        let mut firsts = vec![NONE; page.layouts.len()];
-        numbers.clone().rev().for_each(|number| firsts[page.shapes[number as usize] as usize] = number);
-        for (first, layout) in firsts.iter_mut().zip(&page.layouts) {
-            if *first != NONE && !decoder.is_decided_by(&layout.shape) {
-                *first = NONE;
-            }
-        }
-        let asked = page.pick(numbers, |number| firsts[page.shapes[number as usize] as usize] >= number);
+    /// Takes `some` events, which must rise, or else all.
+    pub fn new(decoder: &'a D, page: &'a Page, some: Option<&[u32]>) -> Self {
+        let (firsts, asked) = samples(page, some, |shape| decoder.is_decided_by(shape));
         Self { decoder, page, firsts, asked, done: 0, block: page.cut.span.start, rows: Vec::new() }
     }
 
@@ -72,6 +90,13 @@ impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
         Ok(())
     }
 
+    /// Gives all events the outcomes of their shapes, once all were asked for.
+    pub fn spread_to_all(&self, codes: &mut [Code]) {
+        for (usual, code) in of_firsts(self.page, &self.firsts, codes).into_iter().zip(codes) {
+            *code = if Code(usual) == Code::INVALID { *code } else { Code(usual) };
+        }
+    }
+
     /// Gives events up to those that were asked for the outcomes of their shapes.
     pub fn spread(&self, numbers: impl Iterator<Item = u32>, codes: &mut [Code]) {
         for number in numbers {
@@ -83,7 +108,7 @@ impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
 
 /// The outcomes of some of a page's events, by their numbers, which must rise. It needs all but transaction hashes.
 pub fn decode(decoder: &Decoder, page: &Page, numbers: &[u32]) -> Result<Vec<Code>, Damage> {
-    let (mut decoding, mut room) = (Decoding::new(decoder, page, numbers.iter().copied()), Unpacked::default());
+    let (mut decoding, mut room) = (Decoding::new(decoder, page, Some(numbers)), Unpacked::default());
     let mut codes = vec![Code::default(); page.shapes.len()];
     page.unpack(decoding.asked.iter().copied(), &mut room)?;
     let asked = decoding.ask(page.cut.events, |nth, number| page.event(&room, nth, number), &mut codes);
@@ -98,7 +123,8 @@ pub fn decode(decoder: &Decoder, page: &Page, numbers: &[u32]) -> Result<Vec<Cod
 pub fn write(file: &mut Writer, version: DecoderVersion, page: &Page, codes: &[Code]) -> Result<(), Damage> {
     let mut usual = vec![Code::default().0; page.layouts.len()];
     page.shapes.iter().zip(codes).for_each(|(&shape, code)| usual[shape as usize] = code.0);
-    let odd = page.pick(0..page.cut.events, |nth| codes[nth as usize].0 != usual[page.shapes[nth as usize] as usize]);
+    let odd =
+        lanes::places(lanes::look_up(&usual, &page.shapes).iter().zip(codes).map(|(&usual, code)| code.0 != usual));
     let steps: Vec<u32> = odd.iter().scan(0, |last, &number| Some(number - std::mem::replace(last, number))).collect();
     let own: Vec<u32> = odd.iter().map(|&number| codes[number as usize].0).collect();
     let column = column(&file.open_page(), version)?;
@@ -115,7 +141,7 @@ pub fn read(chunks: &Chunks<'_>, version: DecoderVersion, page: &Page) -> Result
         let (usual, steps, own) = (list()?, list()?, list()?);
         let is_sound = (usual.len(), steps.len()) == (page.layouts.len(), own.len());
         (is_sound && usual.iter().chain(&own).all(|&code| Code(code).is_valid())).then_some(())?;
-        let (mut codes, mut number) = (Vec::from_iter(page.shapes.iter().map(|&it| Code(usual[it as usize]))), 0);
+        let (mut codes, mut number) = (Vec::from_iter(lanes::look_up(&usual, &page.shapes).into_iter().map(Code)), 0);
         for (step, code) in steps.into_iter().zip(own) {
             number += step as usize;
             *codes.get_mut(number)? = Code(code);

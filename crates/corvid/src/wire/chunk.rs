@@ -1,6 +1,6 @@
 //! From frames to chunks and back.
 
-use super::unpacker::Unpacker;
+use super::unpacker::{PADDING_BYTES, Unpacker};
 use super::{BLOCK_KIND, Compression, FRAME_HEAD_BYTES, Frame, MAX_CHUNK_BYTES, PackedEvents, WireError, packed};
 use crate::{Block, Header};
 use bytes::{Buf, BufMut, Bytes};
@@ -89,7 +89,7 @@ impl Input {
         }
         if bytes.has_remaining() {
             let missing = len - self.0.len();
-            self.0.reserve_exact(missing);
+            self.0.reserve_exact(missing + PADDING_BYTES);
             self.0.put(bytes.take(missing));
         }
         (self.0.len() == len).then(|| std::mem::take(&mut self.0).into())

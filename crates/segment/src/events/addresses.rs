@@ -5,9 +5,12 @@
 //! in the file, in this page or in one of those just before it.
 
 use super::references::{self, Source};
-use super::{ADDRESS_CELLS, ADDRESS_TAGS, ADDRESSES, CONTRACT_CELLS, CONTRACT_TAGS, CONTRACTS, PARTIES, TOKENS, pick};
+use super::{ADDRESS_CELLS, ADDRESS_TAGS, ADDRESSES, CONTRACT_CELLS, CONTRACT_TAGS, CONTRACTS, PARTIES, TOKENS};
 use crate::Damage;
+use crate::lanes::{self, LANES};
 use crate::pages::Chunks;
+use corvid::Address;
+use fearless_simd::{Level, dispatch};
 use ledger::Contracts;
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -65,31 +68,24 @@ impl Addresses {
 
     /// Reads so many `uses` from the first or both columns of references, whose IDs must be under `listed`.
     pub(super) fn outline(chunks: &Chunks<'_>, columns: Columns, uses: &[usize], listed: u32) -> Result<Self, Damage> {
-        let (mut ids, mut sources) = (Vec::new(), Vec::new());
+        // A reference takes at least half a byte, whatever a damaged page claims.
+        let most = columns.references.iter().map(|&column| 2 * chunks.range(column).count()).sum();
+        let room = uses.iter().sum::<usize>().min(most) + LANES;
+        let (mut ids, mut sources) = (Vec::with_capacity(room), Vec::with_capacity(room));
         for (&column, &count) in columns.references.iter().zip(uses) {
-            chunks.read(column, |bytes| references::take(bytes, count, &mut ids, &mut sources))?;
+            chunks.read(column, |bytes| references::take(Level::new(), bytes, count, &mut ids, &mut sources))?;
         }
-        let (stored, room) = (chunks.fixed::<TAG_BYTES>(columns.tags)?, chunks.range(columns.cells));
+        let (room, base) = (chunks.range(columns.cells), (chunks.range(0).start / CELL_BYTES as u64) as u32);
+        let mut cells = lanes::sums_before(sources.iter().map(|&source| (Source(source) == Source::NEW).into()));
         let first = room.start.div_ceil(CELL_BYTES as u64) as u32;
-        let base = (chunks.range(0).start / CELL_BYTES as u64) as u32;
-        let id = |source: &Source| if source.is_listed() { source.value() } else { INLINE };
-        let shared: Vec<u32> = sources.iter().map(id).collect();
-        let (mut tags, mut cells) = (vec![0; sources.len()], vec![0; sources.len()]);
-        let (padded, mut next, mut tagged) = ([stored, &[[0; TAG_BYTES]]].concat(), first, 0usize);
-        for ((&source, tag), cell) in sources.iter().zip(&mut tags).zip(&mut cells) {
-            let own = u16::from_le_bytes(*padded.get(tagged).ok_or_else(|| chunks.damage(columns.tags))?);
-            let (is_new, is_listed) = (source == Source::NEW, source.is_listed());
-            *tag = select_unpredictable(is_listed, source.value() as u16, own);
-            *cell = select_unpredictable(is_new | is_listed, next, base.wrapping_sub(source.value()));
-            (next, tagged) = (next.wrapping_add(is_new.into()), tagged.wrapping_add((!is_listed).into()));
-        }
-        let is_known = |it: &Source| {
-            (*it == Source::NEW) | if it.is_listed() { it.value() < listed } else { it.value().wrapping_sub(1) < base }
-        };
-        if !sources.iter().fold(bytes_of(first..next).end <= room.end, |all, source| all & is_known(source)) {
+        let own = first..first.saturating_add(cells.pop().unwrap_or(0));
+        let mut shared = sources;
+        let is_sound = dispatch!(Level::new(), _ => locate(&mut shared, &mut cells, first, base, listed));
+        if !is_sound || bytes_of(own.clone()).end > room.end {
             return Err(chunks.damage(columns.cells));
         }
-        Ok(Self { ids, entries: Vec::new(), shared, tags, cells, own: first..next })
+        let tags = tags(&shared, chunks.fixed(columns.tags)?, listed).ok_or_else(|| chunks.damage(columns.tags))?;
+        Ok(Self { ids, entries: Vec::new(), shared, tags, cells, own })
     }
 
     #[inline(always)]
@@ -99,8 +95,8 @@ impl Addresses {
 
     /// The entries whose cells are in earlier pages.
     fn earlier(&self) -> Vec<u32> {
-        let (cells, first) = (&self.cells[..], self.own.start);
-        pick(0..cells.len() as u32, |entry| cells[entry as usize] < first)
+        let first = self.own.start;
+        lanes::places(self.cells.iter().map(move |&cell| cell < first))
     }
 
     fn cell(&self, entry: u32) -> Range<u64> {
@@ -127,38 +123,65 @@ impl Addresses {
         contracts: Option<&Contracts>,
         some: Option<&[u32]>,
     ) -> Option<()> {
-        let mut entries = vec![[0; 20]; self.cells.len()];
-        let (shared, tags) = (&self.shared[..entries.len()], &self.tags[..entries.len()]);
-        let is_listed = |entry: u32| shared[entry as usize] != INLINE;
-        let (single, listed) = match some {
-            Some(some) => some.iter().partition(|&&entry| !is_listed(entry)),
-            None => {
-                let own = chunks.get(&bytes_of(self.own.clone()))?.as_chunks().0;
-                for (((entry, &cell), &tag), &id) in entries.iter_mut().zip(&self.cells).zip(tags).zip(shared) {
-                    let cell = own.get((cell.wrapping_sub(self.own.start) as usize).min(own.len().wrapping_sub(1)));
-                    let (cell, tag) = select_unpredictable(id == INLINE, (cell.unwrap_or(&[0; _]), tag), (&[0; _], 0));
-                    join(cell, tag, entry);
-                }
-                (self.earlier(), contracts.map_or(Vec::new(), |_| pick(0..entries.len() as u32, is_listed)))
-            }
-        };
-        for entry in single {
-            join(chunks.get(&self.cell(entry))?.first_chunk()?, tags[entry as usize], &mut entries[entry as usize]);
+        let (shared, tags) = (&self.shared[..], &self.tags[..]);
+        let (mut entries, single, listed): (Vec<_>, Vec<u32>, Vec<u32>);
+        if let Some(some) = some {
+            entries = vec![[0; 20]; shared.len()];
+            (single, listed) = some.iter().partition(|&&entry| shared[entry as usize] == INLINE);
+        } else {
+            // Each entry is first made as if it had one of the page's own cells, which saves a branch.
+            let own = Some(chunks.get(&bytes_of(self.own.clone()))?.as_chunks().0).filter(|own| !own.is_empty());
+            let (own, first) = (own.unwrap_or(&[[0; CELL_BYTES]]), self.own.start);
+            let near = |cell: u32| &own[(cell.wrapping_sub(first) as usize).min(own.len() - 1)];
+            entries = self.cells.iter().zip(tags).map(|(&cell, &tag)| join(near(cell), tag)).collect();
+            (single, listed) = (self.earlier(), lanes::places(shared.iter().map(|&id| id != INLINE)));
         }
-        if let Some(contracts) = contracts {
-            for entry in listed {
-                entries[entry as usize] = contracts.get(shared[entry as usize])?.0.0;
-            }
+        for entry in single {
+            entries[entry as usize] =
+                join::<CELL_BYTES, _>(chunks.get(&self.cell(entry))?.first_chunk()?, tags[entry as usize]);
+        }
+        for entry in listed {
+            let id = shared[entry as usize];
+            entries[entry as usize] = contracts.map_or(Some(&Address::ZERO), |contracts| contracts.get(id))?.0.0;
         }
         self.entries = entries;
         Some(())
     }
 }
 
+/// Turns each [`Source`] into an ID, and each count of new cells before it into a cell's number. The page's own start at
+/// `first`, and the earlier ones end at `base`. It says whether all are in the file, or under `listed`.
 #[inline(always)]
-fn join(cell: &[u8; CELL_BYTES], tag: u16, entry: &mut [u8; 20]) {
-    entry[..CELL_BYTES].copy_from_slice(cell);
-    entry[CELL_BYTES..].copy_from_slice(&tag.to_le_bytes());
+fn locate(sources: &mut [u32], cells: &mut [u32], first: u32, base: u32, listed: u32) -> bool {
+    let mut faults = 0u32;
+    for (id, cell) in sources.iter_mut().zip(cells) {
+        let (is_new, is_listed, value) = (Source(*id) == Source::NEW, Source(*id).is_listed(), Source(*id).value());
+        faults |= u32::from(!is_new & select_unpredictable(is_listed, value >= listed, value.wrapping_sub(1) >= base));
+        *cell = select_unpredictable(is_new | is_listed, cell.wrapping_add(first), base.wrapping_sub(value));
+        *id = select_unpredictable(is_listed, value, INLINE);
+    }
+    faults == 0
+}
+
+/// The inverse of taking a value's [`tag`] off.
+#[inline(always)]
+pub(super) fn join<const CELL: usize, const N: usize>(cell: &[u8; CELL], tag: u16) -> [u8; N] {
+    let mut value = [0; N];
+    value[..CELL].copy_from_slice(cell);
+    value[CELL..].copy_from_slice(&tag.to_le_bytes());
+    value
+}
+
+/// [`Addresses::tags`], from those `stored` for the entries without an ID.
+fn tags(shared: &[u32], stored: &[[u8; TAG_BYTES]], listed: u32) -> Option<Vec<u16>> {
+    let first = |count| Some(stored.get(..count)?.iter().map(|&tag| u16::from_le_bytes(tag)));
+    if listed == 0 {
+        return first(shared.len()).map(Vec::from_iter);
+    }
+    let mut tags = Vec::from_iter(shared.iter().map(|&id| id as u16));
+    let inline = lanes::places(shared.iter().map(|&id| id == INLINE));
+    first(inline.len())?.zip(inline).for_each(|(tag, entry)| tags[entry as usize] = tag);
+    Some(tags)
 }
 
 fn bytes_of(cells: Range<u32>) -> Range<u64> {

@@ -1,9 +1,10 @@
 //! Makes a page's dictionary of contracts or of addresses, and finds where each entry can be had most cheaply.
 
 use super::addresses::{CELL_BYTES, INLINE, TAG_BYTES, WINDOW_BYTES};
-use super::pick;
 use super::references::{self, Source};
+use crate::lanes::{self, LANES};
 use corvid::Address;
+use fearless_simd::Level;
 use ledger::Contracts;
 use std::hint::select_unpredictable;
 
@@ -38,7 +39,9 @@ impl Numbering {
         for (start, ids) in (0..).step_by(u16::MAX.into()).zip(ids.chunks_mut(u16::MAX.into())) {
             uses.copy_within(start..start + ids.len(), len);
             let entries = self.number(&mut uses[len..][..ids.len()], ids);
-            ids.iter_mut().for_each(|id| *id = id.wrapping_add(len as u32));
+            if len > 0 {
+                ids.iter_mut().for_each(|id| *id = id.wrapping_add(len as u32));
+            }
             len += entries;
         }
         self.salt = self.salt.wrapping_add(MIX);
@@ -79,7 +82,8 @@ pub struct Dictionary {
     history: Option<Box<[u32; 1 << HISTORY_BITS]>>,
     /// Of the open page, as is the rest.
     ids: Vec<u32>,
-    sources: Vec<Source>,
+    /// Each entry's [`Source`].
+    sources: Vec<u32>,
     /// The entries that the columns so far have used.
     used: u32,
     tags: Vec<[u8; TAG_BYTES]>,
@@ -90,7 +94,7 @@ pub struct Dictionary {
 }
 
 impl Dictionary {
-    /// Enters the new cells of the page before into the history.
+    /// Enters the cells that were last written into the history.
     fn remember_cells(&mut self) {
         if !self.new.is_empty() {
             let empty = || vec![0; 1 << HISTORY_BITS].try_into().expect("it has that length");
@@ -108,55 +112,61 @@ impl Dictionary {
         let entries = numbering.encode(uses, &mut self.ids);
         self.used = 0;
         self.sources.clear();
-        self.sources.resize(entries.len() + 1, Source::NEW);
+        self.sources.resize(entries.len() + LANES, Source::NEW.0);
         entries
     }
 
     /// Notes the IDs of the entries that `contracts` has, and gives the places of the others.
     pub fn list(&mut self, entries: &[[u8; 20]], contracts: &Contracts) -> Vec<u32> {
-        let mut ids = Vec::new();
+        let mut ids = Vec::with_capacity(entries.len());
         contracts.ids_of(&Vec::from_iter(entries.iter().map(Address::from)), &mut ids);
         for (source, &id) in self.sources.iter_mut().zip(&ids) {
-            *source = select_unpredictable(id == INLINE, Source::NEW, Source::listed(id));
+            *source = select_unpredictable(id == INLINE, Source::NEW, Source::listed(id)).0;
         }
-        pick(0..ids.len() as u32, |entry| ids[entry as usize] == INLINE)
+        lanes::places(ids.iter().map(|&id| id == INLINE))
     }
 
     /// Looks in `file`, which ends where the page will start, for the cells of the `inline` entries.
     pub fn find_cells(&mut self, entries: &[[u8; 20]], inline: &[u32], file: &[u8]) {
-        let entry = |nth: u32| &entries[nth as usize];
-        let hash = |it: &[u8; 20]| ((part(it, 0) ^ part(it, 10).rotate_left(29)).wrapping_mul(MIX) >> 32) as u32;
-        self.tags.clear();
-        self.tags.extend(inline.iter().map(|&nth| super::tag(entry(nth)).to_le_bytes()));
-        self.new.clear();
-        self.new.extend(inline.iter().map(|&nth| (nth, hash(entry(nth)))));
-        let Some(history) = &self.history else { return };
-
-        // Slots and cells have left the cache, and a loop that only loads them waits for many at once.
-        let (cells, base) = (file.as_chunks::<CELL_BYTES>().0, (file.len() / CELL_BYTES) as u32);
-        let slots: Vec<u32> = self.new.iter().map(|&(_, hash)| history[slot(hash)]).collect();
-        let reach = base.min((WINDOW_BYTES / CELL_BYTES as u64) as u32);
-        let distance = |nth: u32| (base << CHECK_BITS | CHECK).wrapping_sub(slots[nth as usize]) >> CHECK_BITS;
-        let likely = pick(0..slots.len() as u32, |nth| {
-            ((slots[nth as usize] ^ self.new[nth as usize].1) & CHECK == 0) & (distance(nth).wrapping_sub(1) < reach)
-        });
-        let found: Vec<_> = likely.iter().map(|&nth| cells[base.wrapping_sub(distance(nth)) as usize]).collect();
+        let mut hashes = vec![0; inline.len()];
+        self.tags.resize(inline.len(), [0; _]);
+        for ((&nth, hash), tag) in inline.iter().zip(&mut hashes).zip(&mut self.tags) {
+            let entry = &entries[nth as usize];
+            *hash = ((part(entry, 0) ^ part(entry, 10).rotate_left(29)).wrapping_mul(MIX) >> 32) as u32;
+            *tag = super::tag(entry).to_le_bytes();
+        }
+        let cells = file.as_chunks::<CELL_BYTES>().0;
+        let mut distances = self.guess_distances(&hashes, cells.len() as u32);
+        let likely = lanes::places(distances.iter().map(|&distance| distance > 0));
+        // The cells have left the cache, and a loop that only loads them waits for many at once.
+        let found =
+            Vec::from_iter(likely.iter().map(|&nth| cells[cells.len().wrapping_sub(distances[nth as usize] as usize)]));
         for (&nth, cell) in likely.iter().zip(&found) {
-            if entry(inline[nth as usize]).starts_with(cell) {
-                self.sources[inline[nth as usize] as usize] = Source::earlier(distance(nth));
+            let (entry, distance) = (inline[nth as usize] as usize, &mut distances[nth as usize]);
+            match entries[entry].starts_with(cell) {
+                true => self.sources[entry] = Source::earlier(*distance).0,
+                false => *distance = 0,
             }
         }
-        let (new, mut len) = (&mut self.new[..], 0usize);
-        for nth in 0..new.len() {
-            new[len] = new[nth];
-            len = len.wrapping_add((self.sources[new[nth].0 as usize] == Source::NEW).into());
+        let new = lanes::places(distances.iter().map(|&distance| distance == 0));
+        self.new.extend(new.iter().map(|&nth| (inline[nth as usize], hashes[nth as usize])));
+    }
+
+    /// For each hash, how far before the cell `end` one with that hash may be, or 0.
+    fn guess_distances(&self, hashes: &[u32], end: u32) -> Vec<u32> {
+        let Some(history) = &self.history else { return vec![0; hashes.len()] };
+        let reach = end.min((WINDOW_BYTES / CELL_BYTES as u64) as u32);
+        let mut slots: Vec<u32> = hashes.iter().map(|&hash| history[slot(hash)]).collect();
+        for (slot, hash) in slots.iter_mut().zip(hashes) {
+            let distance = (end << CHECK_BITS | CHECK).wrapping_sub(*slot) >> CHECK_BITS;
+            *slot = if ((*slot ^ hash) & CHECK == 0) & (distance <= reach) { distance } else { 0 };
         }
-        self.new.truncate(len);
+        slots
     }
 
     /// Appends the references of some of the page's uses, which must be taken in order.
     pub fn put_references(&mut self, uses: impl std::slice::SliceIndex<[u32], Output = [u32]>, out: &mut Vec<u8>) {
-        references::put(&self.ids[uses], &self.sources, &mut self.used, out);
+        references::put(Level::new(), &self.ids[uses], &self.sources, &mut self.used, out);
     }
 
     pub fn put_tags(&self, out: &mut Vec<u8>) {
@@ -171,6 +181,10 @@ impl Dictionary {
             cell.copy_from_slice(&entries[nth as usize][..CELL_BYTES]);
         }
         self.first_cell = len.div_ceil(CELL_BYTES) as u32;
+        // Their slots are still in the cache. The first page's wait until it is clear that a second comes.
+        if self.history.is_some() {
+            self.remember_cells();
+        }
     }
 }
 

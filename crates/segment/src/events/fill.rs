@@ -1,6 +1,6 @@
 //! The second half of reading a page: the values in its wide columns, of all its events or of just some.
 
-use super::addresses::{OF_ADDRESSES, OF_CONTRACTS, TAG_BYTES};
+use super::addresses::{OF_ADDRESSES, OF_CONTRACTS, TAG_BYTES, join};
 use super::{NUMBER_BYTES, Page, TX_CELLS};
 use crate::Damage;
 use crate::decode::types::WORD;
@@ -70,13 +70,18 @@ impl Page {
     }
 
     fn fill_hashes(&mut self, chunks: &Chunks<'_>, runs: Vec<Range<usize>>) -> Option<()> {
-        self.tx_hashes = vec![[0; WORD]; self.tx_tags.len()];
-        for run in runs {
-            let range = Some(tx_cells(chunks, &run)).filter(|range| range.end <= chunks.range(TX_CELLS).end)?;
+        let hashes = |run: &Range<usize>| {
+            let range = Some(tx_cells(chunks, run)).filter(|range| range.end <= chunks.range(TX_CELLS).end)?;
             let cells = chunks.get(&range)?.as_chunks::<TX_CELL_BYTES>().0;
-            for ((hash, cell), tag) in self.tx_hashes[run.clone()].iter_mut().zip(cells).zip(&self.tx_tags[run]) {
-                hash[..TX_CELL_BYTES].copy_from_slice(cell);
-                hash[TX_CELL_BYTES..].copy_from_slice(&tag.to_le_bytes());
+            Some(cells.iter().zip(&self.tx_tags[run.clone()]).map(|(cell, &tag)| join(cell, tag)))
+        };
+        match &runs[..] {
+            [all] if all.len() == self.tx_tags.len() => self.tx_hashes = hashes(all)?.collect(),
+            _ => {
+                self.tx_hashes = vec![[0; WORD]; self.tx_tags.len()];
+                for run in runs {
+                    hashes(&run)?.zip(&mut self.tx_hashes[run]).for_each(|(hash, own)| *own = hash);
+                }
             }
         }
         Some(())

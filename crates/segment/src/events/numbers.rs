@@ -4,7 +4,7 @@ use super::{AMOUNT_BYTES, AMOUNT_FORMS, NUMBER_BYTES, NUMBER_FORMS};
 use crate::decode::types::{WORD, Word};
 use crate::pages::Chunks;
 use crate::pages::nibbles::{self, ESCAPE};
-use crate::{Damage, whole};
+use crate::{Damage, lanes, whole};
 use corvid::word;
 use fearless_simd::{Level, dispatch};
 use std::ops::Range;
@@ -62,15 +62,11 @@ impl Numbers {
         for (&count, column) in counts.iter().zip(FORMS) {
             chunks.read(column, |bytes| take_forms(bytes, count, &mut numbers.forms))?;
         }
-        let mut at = 0usize;
-        numbers.offsets.reserve(numbers.forms.len() + 1);
-        numbers.offsets.push(0);
-        numbers.offsets.extend(numbers.forms.iter().map(|&form| {
-            at = at.wrapping_add(word::length(form));
-            at as u32
-        }));
+        numbers.offsets = lanes::sums_before(numbers.forms.iter().map(|&form| word::length_of_valid(form).into()));
+        let at = numbers.offsets[numbers.forms.len()] as usize;
         let [first, second] = BYTES.map(|column| chunks.range(column)).map(|it| (it.end - it.start) as usize);
-        if (numbers.offsets[counts[0]] as usize, at) != (first, first + second * (counts.len() - 1)) {
+        let may_wrap = numbers.forms.len() > u32::MAX as usize / WORD;
+        if may_wrap || (numbers.offsets[counts[0]] as usize, at) != (first, first + second * (counts.len() - 1)) {
             return Err(chunks.damage(NUMBER_BYTES));
         }
         Ok(numbers)

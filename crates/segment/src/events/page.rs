@@ -4,10 +4,10 @@ use super::addresses::OF_ADDRESSES;
 use super::numbers::Numbers;
 use super::positions::{self, Transaction};
 use super::{Addresses, IS_TRANSFER, Layout, Needs, Rows, SHAPES, Shape, TX_COUNT, TX_EVENTS, TX_TAGS};
-use crate::Damage;
 use crate::decode::types::Word;
 use crate::error::bad;
 use crate::pages::{Chunks, Cut};
+use crate::{Damage, lanes};
 use corvid::{Height, Position, Span, word};
 use fearless_simd::{Level, Simd, dispatch};
 use ledger::Contracts;
@@ -22,8 +22,8 @@ pub struct Page {
     pub(super) needs: Needs,
     /// The numbers of the transfers, and then of the other events.
     order: Vec<u32>,
-    /// If the page has only its transfers, their numbers among all its events.
-    stored_numbers: Vec<u32>,
+    /// Each event's index in its transaction.
+    pub(super) event_indexes: Vec<u32>,
     /// Where each block's events start, and then where the last one's end.
     borders: Vec<u32>,
     pub(super) transactions: Vec<Transaction>,
@@ -55,11 +55,11 @@ impl Page {
 
     /// Reads the narrow columns. The page has no hash, address or number until [`Page::fill`].
     pub fn outline(chunks: &Chunks<'_>, needs: Needs) -> Result<Self, Damage> {
-        let (order, stored_numbers, borders, transactions, tx_of, tx_tags, tx_hashes) = Default::default();
+        let (order, event_indexes, borders, transactions, tx_of, tx_tags, tx_hashes) = Default::default();
         let (contracts, layouts, shapes, addresses, starts, numbers) = Default::default();
         #[rustfmt::skip]
         let mut page = Self {
-            cut: chunks.cut, needs, order, stored_numbers, borders, transactions, tx_of, tx_tags, tx_hashes,
+            cut: chunks.cut, needs, order, event_indexes, borders, transactions, tx_of, tx_tags, tx_hashes,
             contracts, layouts, shapes, addresses, starts, numbers,
         };
         if needs.has_order() {
@@ -93,6 +93,10 @@ impl Page {
         if self.needs.has_positions() {
             (self.borders, self.transactions, self.tx_of) =
                 positions::transactions(self.cut, &counts, &events).ok_or_else(damage)?;
+            let transactions = &self.transactions[..];
+            let index =
+                |(event, &tx): (usize, &u32)| (event as u32).wrapping_sub(transactions[tx as usize].first_event);
+            self.event_indexes = self.tx_of.iter().enumerate().map(index).collect();
         } else {
             self.borders = positions::borders(self.cut, &counts, &events).ok_or_else(damage)?;
         }
@@ -109,9 +113,11 @@ impl Page {
         stored.truncate(self.cut.transfers as usize);
         self.borders.iter_mut().for_each(|border| *border = stored.partition_point(|number| number < border) as u32);
         if self.needs.has_positions() {
-            self.tx_of = stored.iter().map(|&number| self.tx_of[number as usize]).collect();
+            for list in [&mut self.tx_of, &mut self.event_indexes] {
+                *list = stored.iter().map(|&number| list[number as usize]).collect();
+            }
         }
-        (self.cut.events, self.stored_numbers) = (self.cut.transfers, stored);
+        self.cut.events = self.cut.transfers;
     }
 
     fn read_shapes(&mut self, chunks: &Chunks<'_>) -> Result<(), Damage> {
@@ -127,18 +133,8 @@ impl Page {
     }
 
     fn read_words(&mut self, chunks: &Chunks<'_>) -> Result<(), Damage> {
-        let counts: Vec<u64> = self.layouts.iter().map(|layout| layout.counts).collect();
-        let (shapes, mut at, mut has_overflowed) = (&self.shapes[..], 0u64, false);
-        let start = |&number: &u32| {
-            let (end, carry) = at.overflowing_add(counts[shapes[number as usize] as usize]);
-            has_overflowed |= carry;
-            std::mem::replace(&mut at, end)
-        };
-        self.starts = self.by_event(&self.order, self.order.iter().map(start));
-        // With more events, the count of addresses could overflow.
-        if has_overflowed || self.cut.events >= 1 << 27 {
-            return Err(chunks.damage(SHAPES));
-        }
+        let (starts, at) = self.word_starts().ok_or_else(|| chunks.damage(SHAPES))?;
+        self.starts = starts;
         let (transfers, streams) = (self.cut.transfers as usize, 2 - usize::from(self.needs.only_transfers));
         if self.needs.addresses {
             let uses = [2 * transfers, at as u32 as usize - 2 * transfers];
@@ -148,6 +144,24 @@ impl Page {
             self.numbers = Numbers::outline(chunks, &[transfers, (at >> 32) as usize - transfers][..streams])?;
         }
         Ok(())
+    }
+
+    /// Gives `starts`, and where the last event ends, unless a half would overflow.
+    fn word_starts(&self) -> Option<(Vec<u64>, u64)> {
+        let counts: Vec<u64> = self.layouts.iter().map(|layout| layout.counts).collect();
+        let of_transfer = |nth: u32| u64::from(nth) << 32 | u64::from(nth) << 1;
+        // With more events, the count of addresses could overflow.
+        let mut at = (self.cut.events < 1 << 27).then_some(of_transfer(self.cut.transfers))?;
+        let of_transfers = (0..self.cut.transfers).map(of_transfer);
+        if self.others().is_empty() {
+            return Some((of_transfers.collect(), at));
+        }
+        let (mut starts, shapes) = (self.by_event(self.transfers(), of_transfers), &self.shapes[..]);
+        for &number in self.others() {
+            starts[number as usize] = at;
+            at = at.checked_add(counts[shapes[number as usize] as usize])?;
+        }
+        Some((starts, at))
     }
 
     /// A list by event number, in which these events have `values` and the others 0.
@@ -197,8 +211,7 @@ impl Page {
     #[inline(always)]
     pub fn position(&self, event: u32) -> Position {
         let tx = &self.transactions[self.tx_of[event as usize] as usize];
-        let stored = self.stored_numbers.get(event as usize).copied().unwrap_or(event);
-        Position { block: tx.block, tx_index: tx.index, event_index: stored.wrapping_sub(tx.first_event) }
+        Position { block: tx.block, tx_index: tx.index, event_index: self.event_indexes[event as usize] }
     }
 
     #[inline(always)]
@@ -229,8 +242,7 @@ impl Page {
 
     /// At least the events with a word from 2^96 to 2^160 that is not stored as an address, some perhaps twice.
     pub fn may_name_by_number(&self) -> impl Iterator<Item = u32> {
-        let forms = &self.numbers.forms[..];
-        let long = self.pick(0..forms.len() as u32, |nth| word::can_hold_name(forms[nth as usize]));
+        let long = lanes::places(self.numbers.forms.iter().map(|&form| word::can_hold_name(form)));
         let names = self.pick(long.into_iter(), |nth| self.number(nth as usize)[..12] == [0; 12]);
         names.into_iter().map(|nth| self.event_of_number(nth))
     }

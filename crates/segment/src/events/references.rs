@@ -1,11 +1,11 @@
 //! Columns of references into a page's dictionary, whose entries are numbered in order of first use.
 //!
 //! Each is a 4-bit code and up to three bytes. A first use says where the entry is stored, and any other points back.
-//! Codes follow one another at random, so neither direction branches on them.
+//! Codes follow one another at random, so both directions take sixteen at a time, with no branch.
 
+use crate::lanes::{self, LANES, PLACES};
 use crate::pages::nibbles;
-use fearless_simd::{Level, dispatch};
-use std::hint::select_unpredictable;
+use fearless_simd::{Level, dispatch, mask8x64, prelude::*, u8x16, u8x64, u32x16};
 
 /// First uses: of the page's next cell; of an earlier page's, by two or three bytes; of a listed contract, by one to three.
 const NEW: u32 = 0;
@@ -23,7 +23,7 @@ const VALUE_BITS: u32 = 24;
 
 /// Where an entry is stored: the code of its first use, above that code's value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Source(u32);
+pub struct Source(pub u32);
 
 impl Source {
     pub const NEW: Self = Self(NEW << VALUE_BITS);
@@ -50,89 +50,111 @@ impl Source {
     }
 }
 
+/// Each of sixteen bytes four times over.
+#[inline(always)]
+fn spread<S: Simd>(simd: S, bytes: u8x16<S>) -> u8x64<S> {
+    u8x64::block_splat(bytes).swizzle_dyn_within_blocks((u32x16::load_array(simd, PLACES) * 0x0101_0101).to_bytes())
+}
+
+/// Each byte's place in its lane.
+#[inline(always)]
+fn places_in_lanes<S: Simd>(simd: S) -> u8x64<S> {
+    u32x16::splat(simd, 0x0302_0100).to_bytes()
+}
+
+/// Which bytes of sixteen values are stored with these codes.
+#[inline(always)]
+fn stored_bytes<S: Simd>(simd: S, codes: u8x16<S>) -> mask8x64<S> {
+    places_in_lanes(simd).simd_lt(spread(simd, u8x16::load_array(simd, LENGTHS).swizzle_dyn_within_blocks(codes)))
+}
+
 /// Appends a column of `ids`, none of which is more than 65,535 behind the next new one.
 ///
-/// `used` counts the entries of the page's columns so far. `sources` has one for each entry, and one more.
-pub fn put(ids: &[u32], sources: &[Source], used: &mut u32, out: &mut Vec<u8>) {
-    dispatch!(Level::new(), _ => {
-        let (mut codes, mut bytes) = (vec![0u8; ids.len()], vec![0; 3 * ids.len() + 4]);
-        for distance in 1..ids.len().min(17 - RECENT as usize) {
-            for ((code, id), before) in codes[distance..].iter_mut().zip(&ids[distance..]).zip(ids) {
-                *code = if id == before { RECENT as u8 - 1 + distance as u8 } else { *code };
-            }
-        }
-        let (mut next, mut len) = (*used, 0usize);
-        for (code, &id) in codes.iter_mut().zip(ids) {
-            let back = next.wrapping_sub(id);
-            let far = (BACK + u32::from(back > 0xff)) << VALUE_BITS | back;
-            let known = select_unpredictable(id <= 0xff, FIRST << VALUE_BITS | id, far);
-            let known = select_unpredictable(*code == 0, known, u32::from(*code) << VALUE_BITS);
-            let reference = select_unpredictable(back == 0, sources[next as usize].0, known);
-            *code = (reference >> VALUE_BITS) as u8;
-            bytes[len..len.wrapping_add(4)].copy_from_slice(&reference.to_le_bytes());
-            len = len.wrapping_add(LENGTHS[usize::from(*code % 16)].into());
-            next = next.wrapping_add((back == 0).into());
+/// `used` counts the entries of the page's columns so far. `sources` has one for each entry, and [`LANES`] more.
+pub fn put(level: Level, ids: &[u32], sources: &[u32], used: &mut u32, out: &mut Vec<u8>) {
+    dispatch!(level, simd => {
+        let (groups, rest) = ids.as_chunks();
+        // Repeats of the last take no bytes.
+        let mut last = [ids.last().copied().unwrap_or(0); LANES];
+        last[..rest.len()].copy_from_slice(rest);
+        let (mut codes, mut bytes) = (vec![[0; LANES]; ids.len().div_ceil(LANES)], vec![0; 3 * ids.len() + 4 * LANES]);
+        let (mut before, mut next, mut len) = (u32x16::splat(simd, u32::MAX), *used, 0u32);
+        for (nth, own_codes) in codes.iter_mut().enumerate() {
+            let ids = u32x16::load_array_ref(simd, groups.get(nth).unwrap_or(&last));
+            let references = encode(simd, before, ids, sources, &mut next);
+            let own = references.to_bytes().compress(places_in_lanes(simd).simd_eq(3)).split().0.split().0;
+            own.store_array(own_codes);
+            let stored = stored_bytes(simd, own);
+            references.to_bytes().compress(stored).store_slice(&mut bytes[len as usize..len as usize + 4 * LANES]);
+            (before, len) = (ids, len.wrapping_add(stored.to_bitmask().count_ones()));
         }
         *used = next;
-        nibbles::put(&codes, out);
-        out.extend_from_slice(&bytes[..len]);
+        nibbles::put(&codes.as_flattened()[..ids.len()], out);
+        out.extend_from_slice(&bytes[..len as usize]);
     })
 }
 
-/// How a code gives its ID: as the sum of an earlier reference, the next new ID and its value, each where a mask lets it.
-#[derive(Clone, Copy)]
-#[repr(align(32))]
-struct Rule {
-    length: u32,
-    distance: u32,
-    next: u32,
-    plus: u32,
-    minus: u32,
-    value: u32,
-    /// The [`Source`] without its value.
-    source: u32,
-    is_first_use: u32,
-}
-
-static RULES: [Rule; 16] = {
-    let mut rules =
-        [Rule { length: 0, distance: 0, next: 0, plus: 0, minus: 0, value: 0, source: 0, is_first_use: 0 }; _];
-    let mut code = 0;
-    while code < 16 {
-        let rule = &mut rules[code as usize];
-        rule.length = LENGTHS[code as usize] as u32;
-        (rule.value, rule.source) = ((1 << (8 * rule.length)) - 1, code << VALUE_BITS);
-        match code {
-            ..FIRST => (rule.next, rule.is_first_use) = (u32::MAX, 1),
-            FIRST => rule.plus = rule.value,
-            BACK..RECENT => (rule.next, rule.minus) = (u32::MAX, rule.value),
-            RECENT.. => rule.distance = code - RECENT + 1,
-        }
-        code += 1;
+/// The code of each of `ids` above its value. It moves `next` past the new ones.
+#[inline(always)]
+fn encode<S: Simd>(simd: S, before: u32x16<S>, ids: u32x16<S>, sources: &[u32], next: &mut u32) -> u32x16<S> {
+    let mut nexts = (ids + 1).shift_elements_right::<1>(0);
+    nexts = nexts.max(nexts.shift_elements_right::<1>(0));
+    nexts = nexts.max(nexts.shift_elements_right::<2>(0));
+    nexts = nexts.max(nexts.shift_elements_right::<4>(0));
+    let back = nexts.max(nexts.shift_elements_right::<8>(0)).max(*next) - ids;
+    let mut known = back.simd_gt(0xff).select(back | (BACK + 1) << VALUE_BITS, back | BACK << VALUE_BITS);
+    known = ids.simd_gt(0xff).select(known, ids | FIRST << VALUE_BITS);
+    macro_rules! try_distances {
+        ($($distance:literal)*) => {$(
+            let is_same = before.slide::<{ LANES - $distance }>(ids).simd_eq(ids);
+            known = is_same.select(u32x16::splat(simd, (RECENT - 1 + $distance) << VALUE_BITS), known);
+        )*};
     }
-    rules
-};
+    try_distances!(1 2 3 4 5 6 7);
+    let (is_new, first) = (back.simd_eq(0), *next as usize);
+    *next = next.wrapping_add(is_new.to_bitmask().count_ones());
+    u32x16::from_slice(simd, &sources[first..first + LANES]).expand_merge(is_new, known)
+}
 
 /// Takes a column of `count` references. It appends their IDs, each of which has a source, and the sources of new entries.
-pub fn take(bytes: &mut &[u8], count: usize, ids: &mut Vec<u32>, sources: &mut Vec<Source>) -> Option<()> {
-    dispatch!(Level::new(), _ => {
-        let codes = nibbles::take(bytes).filter(|codes| codes.len() == count)?;
-        let (values, start, mut next, mut at) = ([*bytes, &[0; 4]].concat(), ids.len(), sources.len() as u32, 0u32);
-        ids.resize(start + count, 0);
-        sources.resize(sources.len() + count, Source::NEW);
-        let (ids, room) = (&mut ids[start..][..codes.len()], &mut sources[..]);
-        for (nth, &code) in codes.iter().enumerate() {
-            let rule = &RULES[usize::from(code % 16)];
-            let value = u32::from_le_bytes(values.get(at as usize..at as usize + 4)?.try_into().ok()?);
-            let own = (next & rule.next).wrapping_add(value & rule.plus).wrapping_sub(value & rule.minus);
-            ids[nth] = ids.get(nth.wrapping_sub(rule.distance as usize))? | own;
-            room[next as usize] = Source(rule.source | value & rule.value);
-            (next, at) = (next.wrapping_add(rule.is_first_use), at.wrapping_add(rule.length));
+pub fn take(level: Level, bytes: &mut &[u8], count: usize, ids: &mut Vec<u32>, sources: &mut Vec<u32>) -> Option<()> {
+    dispatch!(level, simd => {
+        let mut codes = nibbles::take(bytes).filter(|codes| codes.len() == count)?;
+        codes.resize(count.next_multiple_of(LANES), RECENT as u8);
+        let (stored, end, mut at) = ([*bytes, &[0; 4 * LANES]].concat(), ids.len() + count, 0u32);
+        let (zero, mut own) = (u32x16::splat(simd, 0), u32x16::splat(simd, u32::MAX));
+        let mut highest = zero;
+        for codes in codes.as_chunks().0 {
+            let narrow = u8x16::load_array_ref(simd, codes);
+            let (codes, lengths) = (spread(simd, narrow).bitcast::<u32x16<_>>() >> VALUE_BITS, stored_bytes(simd, narrow));
+            let window = u8x64::from_slice(simd, stored.get(at as usize..at as usize + 4 * LANES)?);
+            let (values, is_new): (u32x16<_>, _) = (window.expand(lengths).bitcast(), codes.simd_lt(FIRST));
+            at = at.wrapping_add(lengths.to_bitmask().count_ones());
+            let nexts = lanes::sums_through(is_new.select(zero + 1, zero)) + sources.len() as u32;
+            let direct = codes.simd_eq(FIRST).select(values, nexts - is_new.select(zero + 1, values));
+            own = own.concat_swizzle_dyn(direct, spread(simd, origins(simd, narrow) << 2) + places_in_lanes(simd));
+            highest = highest.max(own);
+            ids.extend_from_slice(own.as_slice());
+            let entries = sources.len() + is_new.to_bitmask().count_ones() as usize;
+            sources.extend_from_slice((codes << VALUE_BITS | values).compress(is_new).as_slice());
+            sources.truncate(entries);
         }
-        sources.truncate(next as usize);
+        ids.truncate(end);
         bytes.split_off(..at as usize)?;
-        ids.iter().fold(true, |all, &id| all & (id < next)).then_some(())
+        (count == 0 || (highest.reduce_max() as usize) < sources.len()).then_some(())
     })
+}
+
+/// For each of sixteen codes, the reference that it repeats in the end, or itself. The sixteen before them count from 0.
+#[inline(always)]
+fn origins<S: Simd>(simd: S, codes: u8x16<S>) -> u8x16<S> {
+    let own = u8x16::load_array(simd, [16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31]);
+    let mut origins = own - codes.saturating_sub(RECENT as u8 - 1);
+    // Each round doubles how far a chain has been followed.
+    for _ in 0..LANES.ilog2() {
+        origins = origins.simd_lt(16).select(origins, origins.swizzle_dyn_within_blocks(origins & 15));
+    }
+    origins
 }
 
 #[cfg(test)]
@@ -151,15 +173,18 @@ mod tests {
         }
         let source =
             |nth| [|_| Source::NEW, Source::earlier, Source::listed][nth as usize % 3](noise(nth) >> (nth % 23));
-        let sources = Vec::from_iter((0..=entries).map(source));
-        let (mut used, mut read, mut codes) = (0, (Vec::new(), Vec::new()), std::collections::BTreeSet::new());
-        for column in [&ids[..0], &ids[..3], &ids[3..1000], &ids[1000..]] {
-            let mut bytes = Vec::new();
-            put(column, &sources, &mut used, &mut bytes);
-            codes.extend(nibbles::take(&mut &bytes[..]).unwrap());
-            let mut rest = &bytes[..];
-            assert!(take(&mut rest, column.len(), &mut read.0, &mut read.1).is_some() && rest.is_empty());
+        let sources = Vec::from_iter((0..entries + LANES as u32).map(|nth| source(nth).0));
+        ids.extend([7; 40]);
+        for level in corvid::testing::simd_levels() {
+            let (mut used, mut read, mut codes) = (0, (Vec::new(), Vec::new()), std::collections::BTreeSet::new());
+            for column in [&ids[..0], &ids[..3], &ids[3..995], &ids[995..]] {
+                let mut bytes = Vec::new();
+                put(level, column, &sources, &mut used, &mut bytes);
+                codes.extend(nibbles::take(&mut &bytes[..]).unwrap());
+                let mut rest = &bytes[..];
+                assert!(take(level, &mut rest, column.len(), &mut read.0, &mut read.1).is_some() && rest.is_empty());
+            }
+            assert!((codes.len(), &read.0, &read.1[..]) == (16, &ids, &sources[..entries as usize]), "{level:?}");
         }
-        assert_eq!((codes.len(), read.0, &read.1[..]), (16, ids, &sources[..entries as usize]));
     }
 }

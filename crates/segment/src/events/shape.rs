@@ -2,13 +2,17 @@
 
 use super::places::GROUP;
 use crate::decode::types::{WORD, Word};
-use corvid::token::TRANSFER;
-use fearless_simd::{prelude::*, u8x32, u8x64, u64x8};
+use corvid::{body::EVENT_HEAD_BYTES, token::TRANSFER, wire::Literal};
+use fearless_simd::{prelude::*, u8x64, u32x8, u64x8};
 
 /// The words of an event that can be addresses. Later ones never are.
 pub const ADDRESS_SLOTS: usize = u32::BITS as usize;
 /// Those of `topic1` and `topic2`.
 pub const PARTY_SLOTS: usize = 2;
+
+/// Where a transfer's sender, recipient and amount start, from its head.
+pub const TRANSFER_WORDS: [usize; 3] =
+    [EVENT_HEAD_BYTES + WORD, EVENT_HEAD_BYTES + 2 * WORD, EVENT_HEAD_BYTES + 3 * WORD];
 
 /// Whether the word in `slot` of an event with this many topics is stored as an address. An ERC-20 transfer's amount is
 /// the one exception: it never is, so that a sum of amounts need not read any address.
@@ -32,17 +36,25 @@ pub fn addresses_among<S: Simd>(simd: S, topics: u8, slot: usize, words: &[u8; G
     // The first eight bytes of each word, and the next eight.
     let head = pairs[0].unzip_low(pairs[1]).unzip_low(pairs[2].unzip_low(pairs[3]));
     let next = pairs[0].unzip_high(pairs[1]).unzip_low(pairs[2].unzip_high(pairs[3]));
-    let parties = if slot == 0 { 0b11 >> 3u8.saturating_sub(topics) } else { 0 };
-    let found = (head | next << 32).simd_eq(0).to_bitmask() as u8 & (!next.simd_eq(0).to_bitmask() as u8 | parties);
-    if slot < ADDRESS_SLOTS { found } else { 0 }
+    addresses(topics, slot, (head | next << 32).simd_eq(0).to_bitmask(), next.simd_eq(0).to_bitmask())
 }
 
-/// The same set for all of an event's `words`, from their forms.
+/// The same for [`Literal`]s.
 #[inline(always)]
-pub fn addresses_by_form<S: Simd>(simd: S, topics: u8, words: usize, forms: &[u8; ADDRESS_SLOTS]) -> u32 {
-    let (forms, parties) = (u8x32::load_array_ref(simd, forms), 0b11 >> 3u8.saturating_sub(topics));
-    let found = forms.simd_le(20).to_bitmask() & (forms.simd_gt(16).to_bitmask() | parties);
-    (found & !(u64::MAX << words.min(ADDRESS_SLOTS))) as u32
+pub fn addresses_by_length<S: Simd>(topics: u8, slot: usize, words: u32x8<S>) -> u8 {
+    addresses(
+        topics,
+        slot,
+        words.simd_lt(Literal::OVER_20_BYTES).to_bitmask(),
+        words.simd_lt(Literal::OVER_16_BYTES).to_bitmask(),
+    )
+}
+
+/// Takes the sets of words that are under 2^160, and of those that are then also under 2^128.
+#[inline(always)]
+fn addresses(topics: u8, slot: usize, padded: u64, small: u64) -> u8 {
+    let parties = if slot == 0 { 0b11 >> 3u8.saturating_sub(topics) } else { 0 };
+    if slot < ADDRESS_SLOTS { padded as u8 & (!small as u8 | parties) } else { 0 }
 }
 
 /// All of an event's layout. A page has about a hundred, so an event's is a short ID.

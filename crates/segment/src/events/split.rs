@@ -1,7 +1,7 @@
 //! Takes bodies apart into a page's columns, in several short loops that each keep their state in registers.
 
 use super::places::{self, GROUP, Places};
-use super::shape::{ADDRESS_SLOTS, addresses_among};
+use super::shape::{ADDRESS_SLOTS, TRANSFER_WORDS, addresses_among};
 use super::shapes::Shapes;
 use crate::decode::types::{WORD, Word};
 use corvid::body::{self, EVENT_HEAD_BYTES, Walk};
@@ -24,9 +24,9 @@ pub struct Columns {
     pub shapes: Shapes,
     /// Of the other events.
     pub shape_ids: Column<u32>,
-    /// The batch's events, each with zeros to the end of its last word, and where their heads are. Between
-    /// batches, packed blocks use their room.
-    pub batch: Column<u8>,
+    /// The batch's events, each with zeros to the end of its last word, and where their heads are.
+    batch: Column<u8>,
+    /// Between batches, packed blocks use its room.
     pub heads: Column<u32>,
 }
 
@@ -173,9 +173,6 @@ fn find(
     *walk = at;
     Some((found, begun, padding))
 }
-
-/// Where a transfer's sender, recipient and amount start, from its head.
-const TRANSFER_WORDS: [usize; 3] = [EVENT_HEAD_BYTES + WORD, EVENT_HEAD_BYTES + 2 * WORD, EVENT_HEAD_BYTES + 3 * WORD];
 
 /// Whether an event has the sizes and signature of an ERC-20 transfer, and two well-padded parties.
 #[inline(always)]

@@ -1,64 +1,79 @@
-//! Takes a packed block's events into a page's columns. Numbers keep their bytes, and forms tell which words are addresses.
+//! Takes a packed block's events into a page's columns. Numbers keep their bytes, and lengths tell which words are addresses.
 //!
 //! Nothing is checked here. If a source gives an address a longer form than it needs, reading the page back refuses it.
 
 use super::places::{self, GROUP};
-use super::shape::{ADDRESS_SLOTS, addresses_by_form};
+use super::shape::{ADDRESS_SLOTS, addresses_by_length};
 use super::split::{Column, Columns, Stream};
 use crate::decode::types::WORD;
 use corvid::wire::{Literal, PackedEvents};
 use corvid::word;
-use fearless_simd::{Level, Simd, dispatch};
+use fearless_simd::{Level, dispatch, mask32x8, prelude::*, u32x8};
 
 impl Columns {
     pub fn push_packed(&mut self, events: &PackedEvents) {
         self.flush();
         self.tx_hashes.add(events.tx_hashes.len()).copy_from_slice(&events.tx_hashes);
         self.is_transfer.add(events.is_transfer.len()).copy_from_slice(&events.is_transfer);
-        dispatch!(Level::new(), _ => self.transfers.add_transfers(&events.chunk, &events.transfers));
+        dispatch!(Level::new(), _ => self.transfers.add_transfers(events));
         dispatch!(Level::new(), simd => self.add_others(simd, events));
     }
 
     #[inline(always)]
-    fn add_others(&mut self, simd: impl Simd, PackedEvents { chunk, others, words, .. }: &PackedEvents) {
-        let (chunk, words, forms) = (&chunk[..], &words[..], self.batch.spare(words.len() + ADDRESS_SLOTS));
-        forms.iter_mut().zip(words).for_each(|(form, word)| *form = word.form(chunk));
-        // The places in `words` of the addresses, and of the numbers.
-        let (addresses, numbers) = self.heads.spare(2 * (words.len() + GROUP)).split_at_mut(words.len() + GROUP);
-        let (mut first, mut found) = (0usize, 0usize);
-        for (id, event) in self.shape_ids.add(others.len()).iter_mut().zip(others) {
-            let (end, own) = (first.wrapping_add(event.words()), forms[first..].first_chunk().expect("there is room"));
-            let mask = addresses_by_form(simd, event.topics, event.words(), own);
-            let mut left = mask;
+    fn add_others(&mut self, simd: impl Simd, events: &PackedEvents) {
+        let (chunk, others, room) = (&events.chunk[..], &events.others[..], events.words.len());
+        let (addresses, numbers) = self.heads.spare(2 * room).split_at_mut(room);
+        let (mut address_count, mut number_count) = (0u32, 0u32);
+        let ids = self.shape_ids.add(others.len());
+        for (mask, event) in ids.iter_mut().zip(others) {
+            let (words, mut slot) = (event.words(), 0);
+            *mask = 0;
             loop {
-                places::list(simd, left as u8, first, &mut addresses[found..]);
-                places::list(simd, !left as u8, first, &mut numbers[first.wrapping_sub(found)..]);
-                found = found.wrapping_add((left as u8).count_ones() as usize);
-                (first, left) = (first.wrapping_add(GROUP), left >> GROUP);
-                if first >= end {
+                let group = u32x8::load_array(simd, events.group(event.contract, slot + 1).map(|it| it.0));
+                let all = places::first(words.wrapping_sub(slot));
+                let set = addresses_by_length(event.topics, slot, group) & all;
+                append(simd, group, set, addresses, &mut address_count);
+                append(simd, group, all & !set, numbers, &mut number_count);
+                *mask |= u32::from(set) << (slot % ADDRESS_SLOTS);
+                slot += GROUP;
+                if slot >= words {
                     break;
                 }
             }
-            first = end;
-            *id = self.shapes.id(&event.topic0.word(chunk), event.topics, event.data_len, mask);
         }
-        let word = |&nth: &u32| words[nth as usize];
-        add_addresses(&mut self.others.contracts, chunk, others.iter().map(|event| event.contract));
-        add_addresses(&mut self.others.addresses, chunk, addresses[..found].iter().map(word));
-        self.others.add_numbers(chunk, numbers[..words.len() - found].iter().map(word));
+        for (id, event) in ids.iter_mut().zip(others) {
+            *id = self.shapes.id(&event.topic0.word(chunk), event.topics, event.data_len, *id);
+        }
+        add_addresses(&mut self.others.contracts, chunk, others.iter().map(|it| events.words[it.contract as usize]));
+        add_addresses(
+            &mut self.others.addresses,
+            chunk,
+            addresses[..address_count as usize].iter().map(|&it| Literal(it)),
+        );
+        self.others.add_numbers(chunk, numbers[..number_count as usize].iter().map(|&it| Literal(it)));
     }
+}
+
+#[inline(always)]
+fn append<S: Simd>(simd: S, group: u32x8<S>, set: u8, list: &mut [u32], len: &mut u32) {
+    group
+        .compress(mask32x8::from_bitmask(simd, set.into()))
+        .store_slice(&mut list[*len as usize..*len as usize + GROUP]);
+    *len = len.wrapping_add(set.count_ones());
 }
 
 impl Stream {
     #[inline(always)]
-    fn add_transfers(&mut self, chunk: &[u8], transfers: &[[Literal; 4]]) {
-        add_addresses(&mut self.contracts, chunk, transfers.iter().map(|&[token, ..]| token));
-        for (parties, words) in self.addresses.add(2 * transfers.len()).as_chunks_mut::<2>().0.iter_mut().zip(transfers)
-        {
-            parties[0] = address(words[1], chunk);
-            parties[1] = address(words[2], chunk);
+    fn add_transfers(&mut self, events: &PackedEvents) {
+        let (chunk, words, count) = (&events.chunk[..], &events.words[..], events.transfers.len());
+        let own = self.contracts.add(count).iter_mut().zip(self.addresses.add(2 * count).as_chunks_mut().0);
+        for ((token, [sender, recipient]), &at) in own.zip(&events.transfers) {
+            let words = events.group(at, 0);
+            words[0].write_address(chunk, token);
+            words[1].write_address(chunk, sender);
+            words[2].write_address(chunk, recipient);
         }
-        self.add_numbers(chunk, transfers.iter().map(|&[.., amount]| amount));
+        self.add_numbers(chunk, events.transfers.iter().map(|&at| words[at as usize + 3]));
     }
 
     #[inline(always)]
@@ -66,7 +81,7 @@ impl Stream {
         let (room, mut len) = (self.trimmed.spare(words.len() * WORD), 0u32);
         for (form, word) in self.forms.add(words.len()).iter_mut().zip(words) {
             let (own, bytes) = word.parts(chunk);
-            room[len as usize..len as usize + WORD].copy_from_slice(&bytes);
+            room[len as usize..len as usize + WORD].copy_from_slice(bytes);
             (*form, len) = (own, len.wrapping_add(word::length(own) as u32));
         }
         self.trimmed.add(len as usize);
@@ -76,11 +91,6 @@ impl Stream {
 #[inline(always)]
 fn add_addresses(column: &mut Column<[u8; 20]>, chunk: &[u8], words: impl ExactSizeIterator<Item = Literal>) {
     for (own, word) in column.add(words.len()).iter_mut().zip(words) {
-        *own = address(word, chunk);
+        word.write_address(chunk, own);
     }
-}
-
-#[inline(always)]
-fn address(word: Literal, chunk: &[u8]) -> [u8; 20] {
-    *word.word(chunk).last_chunk().expect("a word is longer")
 }

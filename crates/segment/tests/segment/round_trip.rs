@@ -2,7 +2,7 @@
 
 use crate::chain::{self, FIRST_BLOCK, Log, SIMULATED, TRANSFER, blocks, decoder, event_rows, rows};
 use crate::stored::{Stored, whole};
-use corvid::{B256, body};
+use corvid::{B256, VerifiedBlock, body, wire};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use segment::{SealError, seal, unseal, verify};
@@ -30,10 +30,25 @@ pub fn any_log() -> impl Strategy<Value = Log> {
     prop_oneof![raw, transfer]
 }
 
+/// Seals the blocks of a packed chunk.
+fn transcode(mut chunk: &[u8]) -> Result<segment::Sealed, SealError> {
+    let (mut sealer, mut decoder) = (segment::Sealer::<segment::Decoder>::new(&[], 0), wire::Decoder::default());
+    while let Ok(Some((wire::Frame::Block(block), packed))) = decoder.read_packed(&mut chunk) {
+        sealer.push_packed(block.into(), Some(&packed.unwrap()))?;
+    }
+    sealer.finish(&[])
+}
+
+fn packed(blocks: &[VerifiedBlock]) -> Vec<u8> {
+    let frames = Vec::from_iter(blocks.iter().map(|block| wire::Frame::Block((**block).clone())));
+    wire::encode(&frames, wire::Compression::Packed).into()
+}
+
 async fn check(content: &[Vec<Vec<Log>>]) {
     let (blocks, decoder) = (blocks(content), decoder(&[]).unwrap());
     let (sealed, contracts) = chain::seal_listed(&blocks, &[], &decoder, 0);
     assert!(sealed.summary.is_complete());
+    assert!(transcode(&packed(&blocks)).unwrap().events == seal::<segment::Decoder>(&blocks, &[], &[]).unwrap().events);
     let outcomes = &sealed.outcomes[0];
     assert_eq!(outcomes.decoded + outcomes.no_abi + outcomes.failed, chain::events(&blocks).count() as u64);
     assert!(unseal(&sealed.summary, &sealed.records, &sealed.events, &contracts).unwrap().0 == blocks);
@@ -86,6 +101,25 @@ async fn simulated_blocks_and_checkpoints() {
     verify(&stored.segment, &sealed.records, &sealed.events, &outcomes, contracts).unwrap();
     let again = seal(&chain.blocks, &offered, std::slice::from_ref(&chain.decoder)).unwrap();
     assert!((again.records, again.events) == (sealed.records, sealed.events), "sealing must be deterministic");
+}
+
+/// A source is not trusted, and nothing has hashed a packed block before it is sealed.
+#[test]
+fn a_changed_packed_block_is_refused_or_stores_the_same_events() {
+    let transfer = |party| chain::log(TRANSFER, &[chain::account(1), party], &[chain::word(1 << 40)]);
+    let odd = Log { data: [&chain::account(4)[..], &[0xff; 32], b"text"].concat(), ..Log::default() };
+    let blocks = blocks(&[vec![vec![transfer(chain::word(2)), odd], vec![], vec![transfer([7; 32])]]]);
+    let (sound, mut refused) = (packed(&blocks), 0);
+    let events = 10 + corvid::Header::BYTES..sound.len();
+    for (at, change) in events.flat_map(|at| [1, 0x14, 0x60, 0x80].map(|change| (at, change))) {
+        let mut chunk = sound.clone();
+        chunk[at] ^= change;
+        match transcode(&chunk) {
+            Ok(it) => assert!(unseal(&it.summary, &it.records, &it.events, &Default::default()).unwrap().0 == blocks),
+            Err(_) => refused += 1,
+        }
+    }
+    assert!(transcode(&sound).is_ok() && refused > 700, "{refused}");
 }
 
 #[test]
