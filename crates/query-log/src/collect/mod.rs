@@ -32,6 +32,7 @@ const ROUND_BYTES: u64 = 256 << 20;
 const ATTEMPTS: usize = 10;
 
 const GONE_BACK: &str = "the archive has gone back, and lacks rounds of the query log that it once had";
+const DAMAGED_MARK: &str = "a mark in the archive is damaged, so entries may be missing unnoticed";
 const NOT_SHOWN: &str =
     "too many entries wait for the archive to be shown at once: ask for a shorter period or one user";
 
@@ -133,6 +134,14 @@ impl<'a> Pass<'a> {
         let (streams, packer) = (survey.streams(), Packer::new(Some(&log.links.archive).filter(|_| filter.is_none())));
         books.close_gap(now);
         books.losses.extend(books.roster.update(&survey.voters, &survey.disks(), head.round.whole_until(), now));
+        if survey.has_damaged_mark {
+            books.losses.insert(Loss {
+                since: head.round.whole_until(),
+                until: now,
+                node: None,
+                error: DAMAGED_MARK.into(),
+            });
+        }
         books.accounts.open.retain(|stream, account| streams.contains_key(stream) || !account.is_whole());
         for (&stream, mark) in &streams {
             mark.iter().for_each(|mark| books.accounts.note(stream, mark.clone(), now));

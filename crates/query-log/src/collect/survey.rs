@@ -10,7 +10,7 @@ use crate::spool::{LastRound, Listing};
 use crate::stream::{MARKS, Mark, StreamId};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use ledger::{NodeName, Voters};
 use std::cmp::Reverse;
@@ -34,6 +34,8 @@ pub(super) struct Survey {
     marks: BTreeMap<StreamId, Mark>,
     /// The streams that have a mark in the archive.
     pub marked: Vec<StreamId>,
+    /// Whether one of those is damaged, and its writer cannot say instead how far the stream got.
+    pub has_damaged_mark: bool,
 }
 
 impl Survey {
@@ -66,8 +68,18 @@ impl Survey {
         let names = if reads_marks { links.archive.list(MARKS).await? } else { Vec::new() };
         let marked = Vec::from_iter(names.iter().filter_map(|name| StreamId::parse(name)).filter(|it| next.follow(it)));
         let unreported = Vec::from_iter(marked.iter().copied().filter(|stream| !marks.contains_key(stream)));
-        let found = stream::iter(unreported).map(|stream| read_mark(links, stream)).buffer_unordered(CONCURRENT_CALLS);
-        marks.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        let read = |stream: StreamId| async move { (stream, links.archive.get(&stream.mark_name()).await) };
+        let mut has_damaged_mark = false;
+        for (stream, text) in
+            stream::iter(unreported).map(read).buffer_unordered(CONCURRENT_CALLS).collect::<Vec<_>>().await
+        {
+            match text {
+                Ok(Some(text)) => _ = marks.insert(stream, serde_json::from_slice(&text)?),
+                Ok(None) => {}
+                Err(archive::Error::Damaged { .. }) => has_damaged_mark = true,
+                Err(error) => return Err(error.into()),
+            }
+        }
 
         for (stream, mark) in witnessed.values().flatten().filter(|(stream, _)| next.follow(stream)) {
             marks.entry(*stream).and_modify(|known| known.merge(mark)).or_insert_with(|| mark.clone());
@@ -79,7 +91,16 @@ impl Survey {
             Some((node.clone(), links.call(node, list, links.timeouts.collect).await.flatten().ok()?))
         });
         let listings = BTreeMap::from_iter(join_all(Vec::from_iter(lists)).await.into_iter().flatten());
-        Ok(Self { nodes, silent: asked.len() - listings.len(), voters, answering, listings, marks, marked })
+        Ok(Self {
+            nodes,
+            silent: asked.len() - listings.len(),
+            voters,
+            answering,
+            listings,
+            marks,
+            marked,
+            has_damaged_mark,
+        })
     }
 
     /// Every stream of which there is a trace, with the most that is known of it.
@@ -125,14 +146,5 @@ impl Survey {
 
     pub fn migrating(&self) -> Vec<NodeName> {
         self.listings.iter().filter(|(_, listing)| listing.has_legacy_files).map(|(node, _)| node.clone()).collect()
-    }
-}
-
-/// A damaged mark says nothing. The stream's copies still may.
-async fn read_mark(links: &Links, stream: StreamId) -> Result<Option<(StreamId, Mark)>> {
-    match links.archive.get(&stream.mark_name()).await {
-        Ok(Some(text)) => Ok(Some((stream, serde_json::from_slice(&text)?))),
-        Ok(None) | Err(archive::Error::Damaged { .. }) => Ok(None),
-        Err(error) => Err(error.into()),
     }
 }

@@ -213,3 +213,16 @@ async fn a_cluster_that_is_lost_while_the_archive_is_gone_leaves_a_named_loss_ho
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_mark_of_a_writer_that_is_gone_is_a_named_loss() -> Result<()> {
+    let (mut cluster, asked) = (Cluster::of(7).await?, Timestamp::now());
+    cluster.ask_and_mark(0, "gone").await?;
+    cluster.restart(0..3, WIPE).await?;
+    for mark in cluster.archive.archive().list("query-log/marks").await? {
+        cluster.archive.damage(&format!("query-log/marks/{mark}"));
+    }
+    let losses = cluster.losses().await?;
+    assert!(losses.iter().any(|loss| covers(loss, asked)), "{losses:?}");
+    Ok(())
+}
