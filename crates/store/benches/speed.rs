@@ -95,6 +95,13 @@ async fn main() {
             read(&cluster, &format!("read {} KiB, {place}", bytes >> 10), node, &file, bytes, times).await;
         }
     }
+    for bytes in [32, 4 << 10, 24 << 10, 220 << 10] {
+        let read = async || {
+            let start = rand::rng().random_range(0..file.bytes - bytes);
+            cluster.store("n1").read(&file, start..start + bytes).await.expect("the store is well")
+        };
+        measure(&format!("read {bytes} B, in place"), 20_000, 1, bytes as usize, read).await;
+    }
     let beside_bulk = async {
         sleep(WARM_UP).await;
         read(&cluster, "read 4 KiB beside bulk", "w1", &file, 4 << 10, 500).await;

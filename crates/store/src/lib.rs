@@ -33,10 +33,11 @@ mod spares;
 mod strays;
 mod survey;
 mod threads;
+mod tree;
 
 pub use cache::{Cache, cache};
 pub use checksums::Checksums;
-pub use chunks::{CHUNK_BYTES, file_hash};
+pub use chunks::file_hash;
 pub use disk::{Space, block_buffer};
 pub use hedging::Hedges;
 pub use interface::{Priority, Store, StoreError};
@@ -51,3 +52,4 @@ pub use remote_task::{RemoteTask, on_holders};
 pub use scrub::{CheckReport, NodeCheck, check};
 pub use strays::Strays;
 pub use threads::{blocking, in_background, lower_priority};
+pub use tree::{CHUNK_BYTES, LEAF_BYTES};

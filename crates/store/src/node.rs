@@ -107,7 +107,10 @@ impl Store for ClusterStore {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
-        self.node.read(file, range).await
+        match self.read_cached(file, range.clone()) {
+            Some(bytes) => Ok(bytes),
+            None => self.node.read(file, range).await,
+        }
     }
 
     fn is_refilled(&self) -> bool {

@@ -1,22 +1,32 @@
 //! Dealings with the kernel's page cache: reading only what it has, and keeping out what nobody asked for.
 
-use std::{fs::File, path::Path};
+use std::{fs::File, ops::Range, path::Path};
 
-/// Never waits for a disk: `None` unless the file's name and all of these bytes are cached.
+/// Never waits for a disk: `None` unless the file's name is cached.
 #[cfg(target_os = "linux")]
-pub(super) fn read(path: &Path, offset: u64, length: usize) -> Option<Vec<u8>> {
+pub(super) fn open(path: &Path) -> Option<File> {
     use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
-    use rustix::io::{IoSliceMut, ReadWriteFlags, preadv2};
     // Noting the time of access would be a write.
     let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME;
-    let file = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
-    let mut bytes = vec![0; length];
-    let read = preadv2(&file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT).ok()?;
-    (read == length).then_some(bytes)
+    openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok().map(File::from).inspect(stop_reading_ahead)
+}
+
+/// Never waits for a disk: `None` unless all of these bytes are cached.
+#[cfg(target_os = "linux")]
+pub(super) fn read(file: &File, range: Range<u64>) -> Option<Vec<u8>> {
+    use rustix::io::{IoSliceMut, ReadWriteFlags, preadv2};
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    let read = preadv2(file, &mut [IoSliceMut::new(&mut bytes)], range.start, ReadWriteFlags::NOWAIT).ok()?;
+    (read == bytes.len()).then_some(bytes)
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn read(_: &Path, _: u64, _: usize) -> Option<Vec<u8>> {
+pub(super) fn open(_: &Path) -> Option<File> {
+    None
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn read(_: &File, _: Range<u64>) -> Option<Vec<u8>> {
     None
 }
 

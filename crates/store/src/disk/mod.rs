@@ -6,6 +6,7 @@
 mod cached;
 mod direct;
 mod health;
+mod open;
 mod reading;
 mod space;
 mod writing;
@@ -65,7 +66,7 @@ struct BySize;
 
 impl quick_cache::Weighter<B256, Sums> for BySize {
     fn weight(&self, _: &B256, sums: &Sums) -> u64 {
-        SUMS_ENTRY_BYTES + sums.0.len() as u64
+        SUMS_ENTRY_BYTES + (sums.chunks.len() + sums.leaves.len()) as u64
     }
 }
 
@@ -75,6 +76,7 @@ pub(crate) struct Disk {
     pub health: Health,
     pub strays: Strays,
     cached_sums: quick_cache::sync::Cache<B256, Sums, BySize>,
+    open_copies: open::OpenCopies,
     readers: Arc<Semaphore>,
     bulk_writers: Arc<Semaphore>,
     created: Mutex<Vec<CopyName>>,
@@ -104,6 +106,7 @@ impl Disk {
             health: Health::new(home),
             strays: Strays::default(),
             cached_sums: quick_cache::sync::Cache::with_weighter(4096, SUMS_CACHE_BYTES, BySize),
+            open_copies: open::open_copies(),
             readers: Arc::new(Semaphore::new(READERS)),
             bulk_writers: Arc::new(Semaphore::new(BULK_WRITERS)),
             created: Mutex::default(),
@@ -144,6 +147,7 @@ impl Disk {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result,
         })?;
+        self.open_copies.remove(&name);
         self.health.hold(|held| held.saturating_sub(bytes));
         Ok(())
     }

@@ -8,11 +8,11 @@ use ledger::CopyName;
 use rustix::{buffer::spare_capacity, io::Errno};
 use std::{fs, io, ops::Range, sync::Arc};
 
-/// The chunk hashes of a copy up to this size are not saved: hashing it again costs less than one more file.
+/// The sums of a copy up to this size are not saved: hashing it again costs less than one more file.
 const SMALL_BYTES: u64 = 512 << 10;
 
 /// The most that is read and hashed on the caller's thread. It covers a page of events, and takes about 0.2 ms.
-const SHORT_READ_BYTES: u64 = 8 * chunks::CHUNK_BYTES as u64;
+const SHORT_READ_BYTES: u64 = 8 * crate::CHUNK_BYTES as u64;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ReadError {
@@ -42,48 +42,45 @@ impl Disk {
         if let Some(bytes) = self.read_cached(&copy, range.clone()) {
             return Ok(bytes);
         }
-        let whole = chunks::covering(&range, copy.bytes);
-        Ok(part(self.read_from_disk(copy, whole.clone()).await?, whole.start, range))
-    }
-
-    pub fn read_cached(&self, copy: &Stored, range: Range<u64>) -> Option<Bytes> {
-        let whole = chunks::covering(&range, copy.bytes);
-        Some(part(self.read_from_memory(copy, &whole)?, whole.start, range))
+        self.with_file(copy, move |disk, file| disk.read_from_disk(&copy, file, range.clone())).await
     }
 
     /// A short read that cannot wait for the disk needs no other thread. Whatever goes wrong is left to the long way.
-    fn read_from_memory(&self, copy: &Stored, whole: &Range<u64>) -> Option<Vec<u8>> {
-        let length = Some(whole.end - whole.start).filter(|length| *length <= SHORT_READ_BYTES)?;
-        let sums = if length == copy.bytes { None } else { Some(self.cached_sums.get(&copy.hash)?) };
-        let bytes = cached::read(&self.path(copy.name), whole.start, length as usize)?;
-        let is_whole = match sums {
-            Some(sums) => sums.vouch_for(whole.start, &bytes),
-            None => check_whole(copy, Sums::of(&bytes)).is_ok(),
-        };
-        is_whole.then_some(bytes)
+    pub fn read_cached(&self, copy: &Stored, range: Range<u64>) -> Option<Bytes> {
+        let least = Some(chunks::covering_leaves(&range, copy.bytes)).filter(|it| is_short(it) && !range.is_empty())?;
+        if least == (0..copy.bytes) {
+            // Most such files are the tip's, which would push the others out of those that are kept open.
+            let bytes = cached::read(&cached::open(&self.path(copy.name))?, least)?;
+            return check_whole(copy, Sums::of(&bytes)).is_ok().then(|| part(bytes, 0, range));
+        }
+        let sums = self.cached_sums.get(&copy.hash)?;
+        let open = self.open_cached(copy.name, copy.bytes > SMALL_BYTES)?;
+        let read = |range| cached::read(&open.file, range).ok_or(());
+        read_checked(copy, &sums, range, read, |range| cached::read(open.sums.as_ref()?, range)).ok()?
     }
 
-    async fn read_from_disk(self: &Arc<Self>, copy: Stored, whole: Range<u64>) -> Result<Vec<u8>, ReadError> {
-        self.with_file(copy, move |disk, file| {
-            if whole.end - whole.start < copy.bytes {
-                cached::stop_reading_ahead(file);
-            }
-            let bytes = read_at(file, whole.clone())?;
-            if bytes.len() as u64 == copy.bytes {
-                check_whole(&copy, Sums::of(&bytes))?;
-            } else if !disk.sums_of(&copy, file)?.vouch_for(whole.start, &bytes) {
-                return Err(ReadError::Damaged(format!("bytes {whole:?} have changed")));
-            }
-            Ok(bytes)
-        })
-        .await
+    fn read_from_disk(&self, copy: &Stored, file: &fs::File, range: Range<u64>) -> Result<Bytes, ReadError> {
+        if chunks::covering_leaves(&range, copy.bytes) == (0..copy.bytes) {
+            let bytes = read_at(file, 0..copy.bytes)?;
+            return check_whole(copy, Sums::of(&bytes)).map(|_| part(bytes, 0, range));
+        }
+        cached::stop_reading_ahead(file);
+        let sums = self.sums_of(copy, file)?;
+        let bytes = read_checked(copy, &sums, range.clone(), |it| read_at(file, it), |it| self.read_saved(copy, it))?;
+        bytes.ok_or_else(|| ReadError::Damaged(format!("bytes {range:?} have changed")))
     }
 
     /// Checks every byte, as the device has it where the file system can read past its cache.
+    ///
+    /// It mends the saved leaves, without which small reads are right but dear.
     pub async fn verify(self: &Arc<Self>, copy: Stored) -> Result<(), ReadError> {
-        self.with_file(copy, move |_, file| {
+        self.with_file(copy, move |disk, file| {
             check_size(&copy, file)?;
-            check_whole(&copy, scan_device(file)?).map(drop)
+            let (sums, start) = (check_whole(&copy, scan_device(file)?)?, chunks::list_bytes(copy.bytes));
+            if disk.read_saved(&copy, start..start + sums.leaves.len() as u64).is_none_or(|it| it != sums.leaves) {
+                disk.save_sums(&copy, &sums);
+            }
+            Ok(())
         })
         .await
     }
@@ -121,20 +118,58 @@ impl Disk {
     /// From memory, or else from beside the copy, or else from the copy. The file's hash vouches for them.
     fn sums_of(&self, copy: &Stored, file: &fs::File) -> Result<Sums, ReadError> {
         self.cached_sums.get_or_insert_with(&copy.hash, || {
-            let saved = fs::read(self.sums_path(copy.name)).ok();
-            match saved.and_then(|saved| check_whole(copy, Sums(saved.into())).ok()) {
-                Some(sums) => Ok(sums),
-                None => check_whole(copy, scan(file, copy.bytes)?).inspect(|sums| self.save_sums(copy, sums)),
+            let saved = self.read_saved(copy, 0..chunks::list_bytes(copy.bytes));
+            if let Some(sums) = saved.and_then(|saved| check_whole(copy, Sums::of_chunks(saved.into())).ok()) {
+                return Ok(sums);
             }
+            let sums = check_whole(copy, scan(file, copy.bytes)?)?;
+            self.save_sums(copy, &sums);
+            Ok(if copy.bytes > SMALL_BYTES { Sums::of_chunks(sums.chunks) } else { sums })
         })
+    }
+
+    /// Part of the file that has the copy's chunks' hashes, and then their leaves. 0.4.0 and earlier saved no leaves.
+    fn read_saved(&self, copy: &Stored, range: Range<u64>) -> Option<Vec<u8>> {
+        read_at(&fs::File::open(self.sums_path(copy.name)).ok()?, range).ok()
     }
 
     /// They are not synced, and a failure is ignored, because they can be made again.
     pub(super) fn save_sums(&self, copy: &Stored, sums: &Sums) {
         if copy.bytes > SMALL_BYTES {
-            fs::write(self.sums_path(copy.name), &sums.0).ok();
+            fs::write(self.sums_path(copy.name), [&sums.chunks[..], &sums.leaves].concat()).ok();
         }
     }
+}
+
+fn is_short(range: &Range<u64>) -> bool {
+    range.end - range.start <= SHORT_READ_BYTES
+}
+
+/// Reads the leaves that hold `range`, or failing that the chunks. It gives `None` if those are damaged.
+///
+/// Only a whole chunk can show damage, since the saved leaves are not synced.
+fn read_checked<E>(
+    copy: &Stored,
+    sums: &Sums,
+    range: Range<u64>,
+    read: impl Fn(Range<u64>) -> Result<Vec<u8>, E>,
+    read_saved: impl FnOnce(Range<u64>) -> Option<Vec<u8>>,
+) -> Result<Option<Bytes>, E> {
+    let (least, whole) = (chunks::covering_leaves(&range, copy.bytes), chunks::covering(&range, copy.bytes));
+    let (Range { start, end }, list) = (chunks::leaves_of(&least, copy.bytes), sums.chunks.len() as u64);
+    let leaves = match sums.leaves.is_empty() {
+        _ if least == whole || !is_short(&least) => None,
+        true => read_saved(list + start..list + end).map(Bytes::from),
+        false => Some(sums.leaves.slice(start as usize..end as usize)),
+    };
+    if let Some(leaves) = leaves {
+        let bytes = read(least.clone())?;
+        if sums.vouch_for_leaves(least.start, &bytes, &leaves) {
+            return Ok(Some(part(bytes, least.start, range)));
+        }
+    }
+    let bytes = read(whole.clone())?;
+    Ok(sums.vouch_for(whole.start, &bytes).then(|| part(bytes, whole.start, range)))
 }
 
 /// `range` of a file, from its `bytes` that begin at `start`.

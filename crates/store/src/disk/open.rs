@@ -1,0 +1,50 @@
+//! Keeps the descriptors of the copies that were read last. Opening a file costs as much as a small read.
+
+use super::{Disk, cached};
+use ledger::CopyName;
+use rustix::process::{Resource, getrlimit};
+use std::{fs::File, os::unix::fs::MetadataExt, sync::Arc};
+
+/// The most copies that are kept open, and the process's descriptors for each one that is.
+const MOST_COPIES: u64 = 1024;
+const DESCRIPTORS_PER_COPY: u64 = 64;
+
+pub(super) type OpenCopies = quick_cache::sync::Cache<CopyName, Arc<OpenCopy>>;
+
+pub(super) struct OpenCopy {
+    pub file: File,
+    /// A small copy has none.
+    pub sums: Option<File>,
+}
+
+pub(super) fn open_copies() -> OpenCopies {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    OpenCopies::new((descriptors / DESCRIPTORS_PER_COPY).clamp(1, MOST_COPIES) as usize)
+}
+
+impl OpenCopy {
+    fn is_deleted(&self) -> bool {
+        !self.file.metadata().is_ok_and(|file| file.nlink() > 0)
+    }
+}
+
+impl Disk {
+    /// Never waits for the disk. A copy that was deleted counts as absent, although it could still be read.
+    pub(super) fn open_cached(&self, name: CopyName, has_sums: bool) -> Option<Arc<OpenCopy>> {
+        let open = self.open_copies.get(&name).or_else(|| {
+            let file = cached::open(&self.path(name))?;
+            let sums = has_sums.then(|| cached::open(&self.sums_path(name))).flatten();
+            let open = Arc::new(OpenCopy { file, sums });
+            if open.sums.is_some() == has_sums {
+                self.open_copies.insert(name, open.clone());
+            }
+            Some(open)
+        })?;
+        // Also after an insertion, which may have come just after the collector's removal and would hold the space.
+        if open.is_deleted() {
+            self.open_copies.remove(&name);
+            return None;
+        }
+        Some(open)
+    }
+}
