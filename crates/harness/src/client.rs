@@ -166,6 +166,12 @@ impl Client {
         Ok((reply, *last_part.borrow()))
     }
 
+    /// Gives the new user's token.
+    pub async fn add_analyst(&self, name: &str) -> Result<String> {
+        let added = self.put(&format!("/v1/users/{name}"), &json!({"role": "analyst"})).await?.ok()?;
+        Ok(added["token"].as_str().context("no token")?.into())
+    }
+
     /// The rows of a query that is bounded by W.
     pub async fn rows(&self, sql: &str) -> Result<Value> {
         Ok(self.post("/v1/sql", &json!({"sql": sql})).await?.ok().context(sql.to_owned())?["rows"].take())

@@ -193,6 +193,7 @@ impl Cluster {
             sources,
             funds: chain.funds()?.names(),
             wallets: Vec::new(),
+            transactions: Vec::new(),
             grid: None,
         })
     }

@@ -44,6 +44,10 @@ pub enum Kind {
     Latest,
     /// The holdings of the next of the target's wallets, at the end of its grid.
     Wallet,
+    /// The same for a wallet that is drawn as funds are, so that a few are asked for again and again.
+    PopularWallet,
+    /// The events of one of the target's transactions.
+    Transaction,
     /// Every row of a few blocks' events, transfers or records.
     Rows,
     /// A count or an exact sum over a long span.
@@ -90,6 +94,7 @@ pub struct Target {
     pub funds: Vec<String>,
     /// Of no fund.
     pub wallets: Vec<String>,
+    pub transactions: Vec<String>,
     /// Keeps questions to the blocks that a prepared oracle knows.
     pub grid: Option<Grid>,
 }
@@ -99,7 +104,8 @@ impl Target {
     pub fn of_oracle(clients: &[Client], oracle: &Oracle) -> Self {
         let (funds, mut wallets) = (oracle.owners(), oracle.sampled_wallets());
         wallets.shuffle(&mut rand::rng());
-        Self { clients: clients.to_vec(), sources: Vec::new(), funds, wallets, grid: Some(oracle.grid()) }
+        let (transactions, grid) = (oracle.sampled_transactions(), Some(oracle.grid()));
+        Self { clients: clients.to_vec(), sources: Vec::new(), funds, wallets, transactions, grid }
     }
 }
 
@@ -123,11 +129,18 @@ pub struct Load {
 impl Load {
     pub fn start(plan: &Plan, target: &Target, recorder: &Recorder) -> Result<Self> {
         ensure!(plan.rate > 0.0 && !target.clients.is_empty(), "a load needs a node and a rate above zero");
-        let asks_for_wallets = plan.mix.get(&Kind::Wallet).is_some_and(|weight| *weight > 0.0);
-        ensure!(
-            !asks_for_wallets || !target.wallets.is_empty(),
-            "questions about wallets need an oracle that has some"
-        );
+        let samples = [
+            (Kind::Wallet, &target.wallets),
+            (Kind::PopularWallet, &target.wallets),
+            (Kind::Transaction, &target.transactions),
+        ];
+        for (kind, sample) in samples {
+            let is_asked = plan.mix.get(&kind).is_some_and(|weight| *weight > 0.0);
+            ensure!(
+                !is_asked || !sample.is_empty(),
+                "questions about wallets or transactions need an oracle that has some"
+            );
+        }
         let clients = target.clients.iter().map(|client| client.with_timeout(ANSWER_TIMEOUT)).collect();
         let asker = Asker { clients, recorder: recorder.clone(), seen: Arc::default(), connections: plan.connections };
         let picker = Picker::new(plan, target)?;
@@ -245,34 +258,47 @@ struct Picker {
     kinds: (Vec<Kind>, WeightedIndex<f64>),
     funds: (Vec<String>, WeightedIndex<f64>),
     wallets: std::iter::Cycle<std::vec::IntoIter<String>>,
+    popular_wallets: Option<(Vec<String>, WeightedIndex<f64>)>,
+    transactions: Vec<String>,
     grid: Option<Grid>,
 }
 
 impl Picker {
     fn new(plan: &Plan, target: &Target) -> Result<Self> {
         let mut rng = StdRng::seed_from_u64(plan.seed);
-        let mut funds = target.funds.clone();
-        funds.shuffle(&mut rng);
-        let popularity = (1..=funds.len()).map(|rank| (rank as f64).powf(-plan.skew));
-        let funds = (funds, WeightedIndex::new(popularity).context("a load needs funds")?);
+        let mut skewed = |mut names: Vec<String>| {
+            names.shuffle(&mut rng);
+            let popularity = WeightedIndex::new((1..=names.len()).map(|rank| (rank as f64).powf(-plan.skew)));
+            Some((names, popularity.ok()?))
+        };
+        let funds = skewed(target.funds.clone()).context("a load needs funds")?;
+        let popular_wallets = plan.mix.get(&Kind::PopularWallet).and_then(|_| skewed(target.wallets.clone()));
         let weights = WeightedIndex::new(plan.mix.values()).context("the mix needs a weight above zero")?;
         let wallets = target.wallets.clone().into_iter().cycle();
-        Ok(Self { rng, wallets, kinds: (plan.mix.keys().copied().collect(), weights), funds, grid: target.grid })
+        let (kinds, transactions) = ((plan.mix.keys().copied().collect(), weights), target.transactions.clone());
+        Ok(Self { rng, kinds, funds, wallets, popular_wallets, transactions, grid: target.grid })
     }
 
     fn pick(&mut self, seen: &Seen) -> Question {
         let (watermark, settled) = (seen.watermark.load(Relaxed), seen.settled.load(Relaxed));
         let query = |subject, at, provisional| Question::Query { subject, at, provisional };
+        let end = self.grid.map(|grid| grid.through);
+        let sampled =
+            |subject: Option<Subject>| subject.zip(end).map_or(Question::Watermark, |(it, end)| Question::at(it, end));
         match self.kinds.0[self.kinds.1.sample(&mut self.rng)] {
             Kind::Gaps => Question::Gaps,
             _ if watermark == 0 => Question::Watermark,
             Kind::Watermark => Question::Watermark,
             Kind::Records => Question::Records { through: seen.first_settled.load(Relaxed) },
             Kind::Holdings => Question::at(self.holdings(), self.block(watermark)),
-            Kind::Wallet => match self.wallets.next().zip(self.grid) {
-                Some((wallet, grid)) => Question::at(Subject::Wallet { wallet }, grid.through),
-                None => Question::Watermark,
-            },
+            Kind::Wallet => sampled(self.wallets.next().map(|wallet| Subject::Wallet { wallet })),
+            Kind::PopularWallet => {
+                let drawn = self.popular_wallets.as_ref().map(|(all, weights)| &all[weights.sample(&mut self.rng)]);
+                sampled(drawn.map(|wallet| Subject::Wallet { wallet: wallet.clone() }))
+            }
+            Kind::Transaction => {
+                sampled(self.transactions.choose(&mut self.rng).map(|hash| Subject::Transaction { hash: hash.clone() }))
+            }
             Kind::Latest => query(self.holdings(), None, false),
             Kind::Rows => {
                 // Half go to the newest blocks, which have been through forks and are being compacted.

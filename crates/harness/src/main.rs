@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use futures::{StreamExt, TryStreamExt, stream};
 use harness::Oracle;
-use harness::bench::{ageing, backfill, gap, history_oracle, new_fund, onboarding, overload, queries, wallets};
+use harness::bench::{ageing, backfill, gap, history_oracle, mixed, new_fund, onboarding, overload, queries, wallets};
 use harness::chain::Site;
 use harness::check::{Report, Timing, check, check_against_chain};
 use harness::client::Client;
@@ -38,6 +38,13 @@ enum Command {
     Wallets {
         #[command(flatten)]
         options: wallets::Options,
+        #[command(flatten)]
+        place: Place,
+    },
+    /// Measures many analysts' questions about funds, other wallets and transactions, second by second.
+    Mixed {
+        #[command(flatten)]
+        options: mixed::Options,
         #[command(flatten)]
         place: Place,
     },
@@ -233,6 +240,10 @@ async fn execute(command: Command) -> Result<()> {
             Some(oracle) => wallets::run_on(&options, &place.remote.clients()?, None, &Oracle::load(oracle)?).await,
             None => wallets::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
+        Command::Mixed { options, place } => match &place.oracle {
+            Some(oracle) => mixed::run_on(&options, &place.remote.clients()?, None, &Oracle::load(oracle)?).await,
+            None => mixed::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
+        },
         Command::Onboarding { options, place, funds } => match &place.oracle {
             Some(oracle) => {
                 let funds = funds.context("--oracle needs --funds")?;
@@ -343,6 +354,7 @@ impl LoadCommand {
             sources: sources(&self.source)?,
             funds: Funds::read(&self.funds)?.names(),
             wallets: oracle.iter().flat_map(Oracle::sampled_wallets).collect(),
+            transactions: oracle.iter().flat_map(Oracle::sampled_transactions).collect(),
             grid: oracle.map(|oracle| oracle.grid()),
         };
         let load = Load::start(&plan, &target, &Recorder::to_file(&self.out)?)?;

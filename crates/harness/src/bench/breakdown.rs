@@ -31,9 +31,22 @@ pub fn by_size(exchanges: &[&Exchange], oracle: &Oracle) {
 
 /// The latency of the questions that were due in each second from `start`.
 pub fn by_second(exchanges: &[&Exchange], start: Time) {
-    for (second, group) in grouped(exchanges.iter().copied(), |it| Some((it.due - start) as u64)) {
-        println!("    second {second:>3}: {}", Latency::of(group.into_iter()));
+    for (second, latency) in seconds(exchanges, start) {
+        println!("    second {second:>3}: {latency}");
     }
+}
+
+/// The same for the one with the highest p99.
+pub fn worst_second(exchanges: &[&Exchange], start: Time) {
+    let worst = seconds(exchanges, start).max_by(|a, b| a.1.quantile(0.99).total_cmp(&b.1.quantile(0.99)));
+    if let Some((second, latency)) = worst {
+        println!("  the worst second, {second}: {latency}");
+    }
+}
+
+fn seconds(exchanges: &[&Exchange], start: Time) -> impl Iterator<Item = (u64, Latency)> {
+    let groups = grouped(exchanges.iter().copied(), |it| Some((it.due - start) as u64));
+    groups.into_iter().map(|(second, group)| (second, Latency::of(group.into_iter())))
 }
 
 /// The commonest reasons why questions got no answer.
@@ -54,7 +67,7 @@ pub fn unanswered<'a>(exchanges: impl Iterator<Item = &'a Exchange>) {
     }
 }
 
-fn grouped<'a, K: Ord>(
+pub fn grouped<'a, K: Ord>(
     exchanges: impl Iterator<Item = &'a Exchange>,
     key: impl Fn(&Exchange) -> Option<K>,
 ) -> BTreeMap<K, Vec<&'a Exchange>> {

@@ -5,6 +5,7 @@ pub mod backfill;
 mod breakdown;
 mod features;
 pub mod gap;
+pub mod mixed;
 pub mod new_fund;
 pub mod onboarding;
 pub mod overload;

@@ -14,9 +14,6 @@ use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-/// Questions of each kind that are asked one at a time.
-const SINGLES: usize = 40;
-
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     #[command(flatten)]
@@ -24,6 +21,9 @@ pub struct Options {
     /// Wallets a second, in one phase after another. No wallet is asked for twice while the oracle has others.
     #[arg(long, value_delimiter = ',', default_values_t = [100.0, 300.0])]
     rates: Vec<f64>,
+    /// Questions of each kind that are asked one at a time.
+    #[arg(long, default_value_t = 40)]
+    singles: usize,
     /// The length of each phase.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
@@ -39,11 +39,16 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     let (mut wallets, mut transactions) = (oracle.sampled_wallets(), oracle.sampled_transactions());
     wallets.shuffle(&mut rand::rng());
     transactions.shuffle(&mut rand::rng());
-    ensure!(wallets.len() > 2 * SINGLES, "the oracle has only {} wallets with 20 to 300 transfers", wallets.len());
+    ensure!(
+        wallets.len() > 2 * options.singles,
+        "the oracle has only {} wallets with 20 to 300 transfers",
+        wallets.len()
+    );
     clients[0].certified(oracle.grid().through).await?;
-    let holdings = wallets.drain(..SINGLES).map(|wallet| Subject::Wallet { wallet }).collect();
-    let transfers = wallets.drain(..SINGLES).map(|wallet| Subject::LastTransfers { wallet }).collect();
-    let transactions = transactions.into_iter().take(SINGLES).map(|hash| Subject::Transaction { hash }).collect();
+    let holdings = wallets.drain(..options.singles).map(|wallet| Subject::Wallet { wallet }).collect();
+    let transfers = wallets.drain(..options.singles).map(|wallet| Subject::LastTransfers { wallet }).collect();
+    let transactions =
+        transactions.into_iter().take(options.singles).map(|hash| Subject::Transaction { hash }).collect();
     let singles: [(_, Vec<_>); 3] =
         [("a wallet's holdings", holdings), ("its last transfers", transfers), ("a transaction", transactions)];
     for (name, subjects) in singles {
@@ -57,7 +62,7 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
         breakdown::unanswered(exchanges(&entries));
         if let Some(((cpu, bytes), (cpu_before, bytes_before))) = after.zip(before) {
             println!(
-                "  each: {:.1} CPU-ms, {:.1} MB read",
+                "  each: {:.2} CPU-ms, {:.2} MB read",
                 (cpu - cpu_before) * 1e3 / count,
                 (bytes - bytes_before) / 1e6 / count
             );
@@ -78,7 +83,7 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
 }
 
 /// The CPU-seconds of all nodes, and the bytes that they have read from files, cached or not.
-fn cost(cluster: Option<&Cluster>) -> Result<Option<(f64, f64)>> {
+pub(super) fn cost(cluster: Option<&Cluster>) -> Result<Option<(f64, f64)>> {
     let Some(cluster) = cluster else { return Ok(None) };
     let usage = cluster.nodes.iter().map(|node| node.process.usage()).collect::<Result<Vec<_>>>()?;
     Ok(Some((usage.iter().map(|it| it.cpu_seconds).sum(), usage.iter().map(|it| it.bytes_read as f64).sum())))

@@ -2,7 +2,7 @@
 
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::Result;
-use harness::bench::{backfill, gap, history_oracle, new_fund, onboarding, queries, wallets};
+use harness::bench::{backfill, gap, history_oracle, mixed, new_fund, onboarding, queries, wallets};
 use harness::wait::{require, until};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -39,6 +39,7 @@ async fn wallets_of_no_fund_transactions_and_funds_that_arrive_under_load_come_o
     let (chain, clients) = (&world.chain, &world.cluster.clients);
     let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 4)?;
     wallets::run_on(&options("wallets --rates 5 --seconds 2"), clients, Some(&world.cluster), &oracle).await?;
+    mixed::run_on(&options("mixed --rate 20 --users 3 --seconds 1"), clients, Some(&world.cluster), &oracle).await?;
     queries::run_against(&options("queries --rate 10 --seconds 1 --no-search"), clients, &oracle).await?;
     let onboarding = options("onboarding --imports 5 --seconds 2 --rate 5");
     onboarding::run_on(&onboarding, clients, None, &oracle, &chain.description.funds_csv).await

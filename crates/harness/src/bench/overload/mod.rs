@@ -16,7 +16,7 @@ use crate::record::{Entry, Exchange, Recorder, exchanges, now};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::time::Duration;
 
 /// Questions that each node is kept busy with while its capacity is measured.
@@ -185,8 +185,7 @@ async fn flood(options: &Options, cluster: &Cluster, oracle: &Oracle, kind: Kind
 
 /// One analyst does what `hog` does to the first node, and another must get every answer from it and from the last.
 pub async fn beside(hog: Hog, options: &Options, cluster: &Cluster, oracle: &Oracle) -> Result<()> {
-    let added = cluster.clients[0].put("/v1/users/hog", &json!({"role": "analyst"})).await?.ok()?;
-    let (token, end) = (added["token"].as_str().context("no token")?, now() + options.seconds as f64);
+    let (token, end) = (&*cluster.clients[0].add_analyst("hog").await?, now() + options.seconds as f64);
     let (grid, recorder) = (oracle.grid(), Recorder::default());
     let owner = oracle.owners().into_iter().next().context("the chain has no funds")?;
     let ask = async |client: &Client| {

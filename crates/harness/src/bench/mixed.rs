@@ -1,0 +1,92 @@
+//! The load that a large cluster is built for: many analysts, who ask about funds, other wallets and transactions.
+
+use super::{Setup, breakdown, measure, wallets};
+use crate::chain::Site;
+use crate::check::Latency;
+use crate::client::Client;
+use crate::cluster::Cluster;
+use crate::load::{Kind, Plan, Target};
+use crate::oracle::Oracle;
+use crate::question::{Question, Subject};
+use crate::record::{Exchange, exchanges, now};
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+
+/// Each kind's share of the questions. Half are about wallets in no fund.
+const MIX: [(Kind, f64); 4] =
+    [(Kind::Holdings, 0.4), (Kind::Wallet, 0.35), (Kind::PopularWallet, 0.15), (Kind::Transaction, 0.1)];
+
+const USERS_ADDED_AT_ONCE: usize = 32;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    setup: Setup,
+    /// Questions a second.
+    #[arg(long, default_value_t = 2000.0)]
+    rate: f64,
+    /// Scans of a long span a second, beside them.
+    #[arg(long, default_value_t = 0.5)]
+    scans: f64,
+    /// The analysts, who are added to the cluster and stay there.
+    #[arg(long, default_value_t = 1000)]
+    users: usize,
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    /// Prints each second's latency, and not only the worst.
+    #[arg(long)]
+    timeline: bool,
+}
+
+/// The load begins as soon as the history is indexed.
+pub async fn run(options: &Options, site: &Site) -> Result<()> {
+    let (_chain, cluster, oracle) = options.setup.indexed(site, u64::MAX).await?;
+    run_on(options, &cluster.clients, Some(&cluster), &oracle).await
+}
+
+/// Given the `cluster`, it also reports what a question costs.
+pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Cluster>, oracle: &Oracle) -> Result<()> {
+    clients[0].certified(oracle.grid().through).await?;
+    let target = Target::of_oracle(&analysts(clients, options.users).await?, oracle);
+    let mix = MIX.map(|(kind, share)| (kind, share * options.rate)).into_iter().chain([(Kind::Scan, options.scans)]);
+    let plan = Plan { rate: options.rate + options.scans, mix: mix.collect(), seed: rand::random(), ..Plan::default() };
+    let (started, before) = (now(), wallets::cost(cluster)?);
+    println!("{} analysts ask {:.0} questions a second from {started:.3}, in Unix time", options.users, options.rate);
+    let mut after = None;
+    let ended =
+        async { super::sleep(options.seconds).await.and_then(|()| wallets::cost(cluster)).map(|it| after = it) };
+    let entries = measure(&plan, &target, oracle, ended).await?;
+    for (kind, group) in breakdown::grouped(exchanges(&entries), kind) {
+        println!("  {kind:>13}: {}", Latency::of(group.iter().copied()));
+        breakdown::unanswered(group.into_iter());
+    }
+    let questions = Vec::from_iter(exchanges(&entries).filter(|it| kind(it).is_some_and(|kind| kind != "scans")));
+    breakdown::by_size(&questions, oracle);
+    breakdown::worst_second(&questions, started);
+    if options.timeline {
+        breakdown::by_second(&questions, started);
+    }
+    if let Some(((cpu, _), (cpu_before, _))) = after.zip(before) {
+        let each = (cpu - cpu_before) * 1e3 / questions.len() as f64;
+        println!("  {each:.2} CPU-ms for each question, with the scans and the tip");
+    }
+    Ok(())
+}
+
+fn kind(exchange: &Exchange) -> Option<&'static str> {
+    let Question::Query { subject, .. } = &exchange.question else { return None };
+    Some(match subject {
+        Subject::Holdings { .. } => "funds",
+        Subject::Wallet { .. } => "other wallets",
+        Subject::Transaction { .. } => "transactions",
+        _ => "scans",
+    })
+}
+
+/// Adds so many analysts, and gives a client of every node for each.
+pub async fn analysts(clients: &[Client], count: usize) -> Result<Vec<Client>> {
+    let run: u32 = rand::random();
+    let add = async |nth| clients[0].add_analyst(&format!("analyst-{run:08x}-{nth}")).await;
+    let tokens: Vec<_> = stream::iter(0..count).map(add).buffer_unordered(USERS_ADDED_AT_ONCE).try_collect().await?;
+    Ok(tokens.iter().flat_map(|token| clients.iter().map(|client| client.with_token(token))).collect())
+}
