@@ -91,6 +91,24 @@ async fn damaged_chunk_hashes_are_made_again_and_cost_no_copy() {
 }
 
 #[tokio::test]
+async fn a_small_read_takes_only_its_leaves_and_absent_or_wrong_ones_cost_no_copy() {
+    let cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let bytes = noise(20 * CHUNK_BYTES);
+    let file = cluster.publish("n1", &bytes).await;
+    let sums = cluster.home("n2").join("sums").join(file.id.to_string());
+    let (good, read) = (fs::read(&sums).unwrap(), || cluster.store("n2").read(&file, 5..9));
+    let (chunks, leaves) = good.split_at(20 * 32);
+    for saved in [chunks.to_vec(), [chunks, &noise(leaves.len())].concat()] {
+        fs::write(&sums, saved).unwrap();
+        assert_eq!([read().await, read().await], [Ok(bytes.slice(5..9)), Ok(bytes.slice(5..9))]);
+        assert!(store::check(&*cluster.ledger, &cluster.peers()).await.unwrap().is_clean());
+        assert!(fs::read(&sums).unwrap() == good && cluster.file(file.id) == file);
+    }
+    ["n1", "n2", "n3"].iter().for_each(|node| cluster.flip_bit(&file, node, store::LEAF_BYTES as _));
+    assert_eq!(read().await, Ok(bytes.slice(5..9)));
+}
+
+#[tokio::test]
 async fn a_failing_disk_takes_no_writes_until_it_works_again() {
     let cluster = Cluster::of(&["n1", "n2", "n3", "n4"]).await;
     cluster.publish("n1", &noise(1)).await;
