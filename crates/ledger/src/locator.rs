@@ -75,6 +75,11 @@ impl Checksum {
         self.join(other, self.pages.count);
     }
 
+    /// Adds another shard of the same run.
+    pub fn add_shard(&mut self, other: Self) {
+        self.join(other, 0);
+    }
+
     fn join(&mut self, other: Self, first_page: u64) {
         self.entries.join(other.entries, first_page);
         self.pages.join(other.pages, first_page);
@@ -226,7 +231,7 @@ impl Runs {
                 let merge =
                     self.merges.get_mut(&id).filter(|it| !it.shards.contains_key(&nth)).ok_or(Refusal::Taken)?;
                 merge.shards.insert(nth, file);
-                merge.checksum.join(checksum, 0);
+                merge.checksum.add_shard(checksum);
                 Ok(if merge.shards.len() == merge.shape.shards() as usize { self.finish(id) } else { Vec::new() })
             }
             _ => Err(Refusal::Invalid(format!("that work does not belong to {task:?}"))),

@@ -2,7 +2,7 @@
 //!
 //! `cargo bench -p locator -- STORES RUNS SEGMENTS_PER_RUN KEYS_PER_PAGE`. Segments are thin, and are given made-up keys
 //! for 128 pages. A row has the same size in a run of any size, so thin runs of the real number cost a look-up the same.
-//! Keep to 2,047 runs or fewer, or merging begins early.
+//! Keep to 255 runs or fewer, or merging begins early.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use store::{CHUNK_BYTES, MemoryStore, Priority, Store, StoreError};
+use store::{LEAF_BYTES, MemoryStore, Priority, Store, StoreError};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -52,7 +52,7 @@ impl Store for Disk {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let chunk = CHUNK_BYTES as u64;
+        let chunk = LEAF_BYTES as u64;
         let whole = range.start / chunk * chunk..range.end.next_multiple_of(chunk).min(file.bytes);
         let checked = self.0.read(file, whole).await?;
         std::hint::black_box(store::file_hash(&checked));

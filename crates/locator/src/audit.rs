@@ -51,14 +51,15 @@ impl Locator {
         let sample: Vec<(Entry, Span)> = sample.iter().copied().filter(|&(_, page)| is_within(page)).collect();
         let mut keys: Vec<Entry> = sample.iter().map(|&(key, _)| key).collect();
         keys.dedup();
-        let mut entries = Vec::new();
+        let (mut entries, mut near) = (Vec::new(), 0);
         for (shard, keys) in by_shard(run, &keys) {
+            near = shard;
             let probing = async { self.files.probe(Shard::of(view, run, shard)?, keys, usize::MAX).await };
             entries.extend(probing.await.map_err(AuditError::Unchecked)?);
         }
         let most = if run.shape.pages <= SMALL_RUN_PAGES { usize::MAX } else { MOST_PAGES };
         let (entries, pages) = self.compute(move || with_pages(entries, most)).await;
-        let spans = self.files.spans(view, run.shape, &run.shards, &pages).await.map_err(AuditError::Unchecked)?;
+        let spans = self.files.spans(view, run, near, &pages).await.map_err(AuditError::Unchecked)?;
         let is_missed = move |&(key, page): &(Entry, Span)| {
             let rest = &entries[entries.partition_point(|&entry| entry < key)..];
             let found = &rest[..rest.partition_point(|&entry| key_of(entry) == key)];

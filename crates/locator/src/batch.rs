@@ -1,19 +1,19 @@
 //! Keys in memory, on their way into a run.
 
-use crate::format::{self, KEY_BITS, Layout, key_of, prefix};
+use crate::format::{self, Entry, Layout, PAGE_BITS, key_of, prefix};
 use crate::{Error, Spans, overlap};
 use bytes::Bytes;
 use corvid::Span;
-use ledger::locator::{Checksum, NUMBER_BITS, Shape};
+use ledger::locator::{Checksum, Shape};
 use segment::PageKeys;
 
 /// Keys are dealt by this many first bits, so that each tile of a run can be sorted within the cache.
 const TILE_BITS: u32 = 10;
 
-/// What the rest of a key leaves of 32 bits, for the number of a page within its group.
-const GROUP_BITS: u32 = 32 - (KEY_BITS - TILE_BITS);
+/// The pages whose keys are dealt together, within the cache.
+const GROUP_PAGES: usize = 32;
 
-/// The keys of a span of blocks, at four bytes each.
+/// The keys of a span of blocks, at five bytes each.
 pub struct Batch {
     pub span: Span,
     /// Taken from the keys as they came, before anything was done to them.
@@ -26,8 +26,13 @@ pub struct Batch {
 struct Group {
     first_page: u32,
     starts: Vec<u32>,
-    entries: Vec<u32>,
+    entries: Vec<Dealt>,
 }
+
+/// The end of a key, and the number of a page within its group.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed)]
+struct Dealt(u32, u8);
 
 impl Batch {
     /// Takes those of `pages` that reach into `span`. They must have every event there. Pure CPU.
@@ -38,7 +43,7 @@ impl Batch {
         spans.extend(spans.is_empty().then_some(span));
         let mut checksum = Checksum::default();
         (0..).zip(&spans).for_each(|(page, &span)| format::tally_page(&mut checksum.pages, span, page));
-        let groups = (0..).step_by(1 << GROUP_BITS).zip(pages.chunks(1 << GROUP_BITS));
+        let groups = (0..).step_by(GROUP_PAGES).zip(pages.chunks(GROUP_PAGES));
         let groups = groups.map(|(first_page, pages)| Group::new(first_page, pages, &mut checksum)).collect();
         Self { span, checksum, pages: spans, groups }
     }
@@ -61,11 +66,11 @@ impl Group {
         }
         checksum.entries = tally;
         let total = next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        let (starts, mut entries) = (next.into_iter().chain([total]).collect(), vec![0; total as usize]);
+        let (starts, mut entries) = (next.into_iter().chain([total]).collect(), vec![Dealt::default(); total as usize]);
         for (page, keys) in (0..).zip(pages) {
             for &fingerprint in &keys.fingerprints {
                 let at = &mut next[prefix(fingerprint, TILE_BITS) as usize];
-                entries[*at as usize] = ((fingerprint >> NUMBER_BITS) as u32) << GROUP_BITS | page;
+                entries[*at as usize] = Dealt((fingerprint >> PAGE_BITS) as u32, page);
                 *at = at.wrapping_add(1);
             }
         }
@@ -73,42 +78,43 @@ impl Group {
     }
 }
 
-/// A run of one shard, whose bytes have been read back and found to hold exactly its batches.
+/// A run whose bytes have been read back and found to hold exactly its batches.
 pub struct Built {
     pub cover: Spans,
     pub shape: Shape,
     pub checksum: Checksum,
-    pub bytes: Bytes,
+    pub shards: Vec<Bytes>,
 }
 
 /// Pure CPU.
-pub fn build(batches: Vec<Batch>) -> Result<Built, Error> {
+pub fn build(batches: Vec<Batch>, shard_bits: u8) -> Result<Built, Error> {
     let (mut checksum, mut pages, mut groups) = (Checksum::default(), Vec::new(), Vec::new());
     for batch in &batches {
         checksum.append(batch.checksum);
         groups.extend(batch.groups.iter().map(|group| (pages.len() as u64 + u64::from(group.first_page), group)));
         pages.extend(&batch.pages);
     }
-    let shape = format::shape_for(pages.len() as u32, checksum.entries.count, 0);
-    let layout = Layout { shape, shard: 0 };
-    let tile_bits = layout.prefix_bits().min(TILE_BITS);
-    let bytes = format::write(layout, &pages, checksum.entries.count, tile_bits, |tile, entries| {
+    let shape = format::shape_for(pages.len() as u32, checksum.entries.count, shard_bits);
+    let tile_bits = Layout { shape, shard: 0 }.prefix_bits().min(TILE_BITS);
+    let gather = |tile: u32, entries: &mut Vec<Entry>| {
         let finer = TILE_BITS - tile_bits;
         for tile in (tile << finer) as usize..((tile + 1) << finer) as usize {
             for &(first_page, group) in &groups {
                 let dealt = &group.entries[group.starts[tile] as usize..group.starts[tile + 1] as usize];
                 let base = (tile as u64) << (64 - TILE_BITS) | first_page;
-                let page = |it: u32| u64::from(it % (1 << GROUP_BITS));
-                entries.extend(
-                    dealt.iter().map(|&it| (base | u64::from(it >> GROUP_BITS) << NUMBER_BITS).wrapping_add(page(it))),
-                );
+                let entry = |&Dealt(key, page)| (base | u64::from(key) << PAGE_BITS).wrapping_add(page.into());
+                entries.extend(dealt.iter().map(entry));
             }
         }
         Ok(())
-    })?;
-    let cover = Spans::union(batches.into_iter().map(|batch| batch.span).collect());
-    if format::read_back(layout, &bytes)? != checksum {
-        return Err(Error::ReadBack);
+    };
+    let (mut shards, mut found) = (Vec::new(), Checksum::default());
+    for layout in (0..shape.shards()).map(|shard| Layout { shape, shard }) {
+        let pages = &pages[layout.pages().start as usize..layout.pages().end as usize];
+        let bytes = format::write(layout, pages, checksum.entries.count >> shard_bits, tile_bits, gather)?;
+        found.add_shard(format::read_back(layout, pages, &bytes).map_err(|_| Error::ReadBack)?);
+        shards.push(bytes);
     }
-    Ok(Built { cover, shape, checksum, bytes })
+    let cover = Spans::union(batches.into_iter().map(|batch| batch.span).collect());
+    if found == checksum { Ok(Built { cover, shape, checksum, shards }) } else { Err(Error::ReadBack) }
 }

@@ -1,16 +1,21 @@
 //! The bytes of one shard of a run. `docs/internals/locator.md` describes them.
 
+use crate::row::{self, BUCKET_BITS, Widths};
 use bytes::Bytes;
 use corvid::Span;
 use ledger::locator::{Checksum, NUMBER_BITS, Shape, Tally};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// The leading bits of a fingerprint that are kept. A key that is absent finds one entry in 137 billion.
-pub const KEY_BITS: u32 = 64 - NUMBER_BITS;
+/// The leading bits of a fingerprint that are kept. A key that is absent finds one entry in 1.1 trillion.
+pub const KEY_BITS: u32 = 40;
 
-/// The bits of a key, after those of its row, that are stored in unary.
-const BUCKET_BITS: u32 = 10;
+/// A run has at most two to this power of pages, which is about 68 billion events.
+pub const PAGE_BITS: u32 = 64 - KEY_BITS;
+
+/// The leading bits of a key that name its *partition*. Each has the whole table of a run's pages, so that its owners
+/// need no other node's file.
+pub const PARTITION_BITS: u8 = 5;
 
 /// The bits of a page's record that hold its number of blocks. Its first block is above them.
 const LENGTH_BITS: u32 = 24;
@@ -22,11 +27,11 @@ pub const OFFSET_BYTES: usize = 4;
 pub type Entry = u64;
 
 pub fn key_of(entry: Entry) -> Entry {
-    entry >> NUMBER_BITS << NUMBER_BITS
+    entry >> PAGE_BITS << PAGE_BITS
 }
 
 pub fn page_of(entry: Entry) -> u32 {
-    (entry & low_bits(NUMBER_BITS)) as u32
+    (entry & low_bits(PAGE_BITS)) as u32
 }
 
 /// The first `bits` of an entry, of which there may be none.
@@ -35,7 +40,8 @@ pub fn prefix(entry: Entry, bits: u32) -> u32 {
     (entry >> 32 >> (32 - bits)) as u32
 }
 
-fn low_bits(bits: u32) -> u64 {
+#[inline]
+pub fn low_bits(bits: u32) -> u64 {
     (1 << bits) - 1
 }
 
@@ -60,9 +66,9 @@ pub fn tally_page(tally: &mut Tally, span: Span, page: u32) {
     tally.add(mixed(mixed(span.start) ^ span.end.rotate_left(32)), page);
 }
 
-/// A shape whose buckets have about one entry each, which takes the fewest bits.
+/// A shape whose buckets have about one head each, which takes the fewest bits.
 pub fn shape_for(pages: u32, entries: u64, shard_bits: u8) -> Shape {
-    let bits = (entries + entries / 2).max(1).ilog2().saturating_sub(BUCKET_BITS).min(NUMBER_BITS) as u8;
+    let bits = entries.max(1).ilog2().saturating_sub(BUCKET_BITS).min(NUMBER_BITS) as u8;
     Shape { pages, shard_bits, row_bits: bits.saturating_sub(shard_bits) }
 }
 
@@ -78,9 +84,19 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// The shard that has a page's span.
-    pub fn of_page(shape: Shape, page: u32) -> Self {
-        Self { shape, shard: page / shape.pages.div_ceil(shape.shards()) }
+    /// The shard of the same partition that has a page's span.
+    pub fn with_page(self, page: u32) -> Self {
+        let first = self.shard - self.shard % self.shards_in_partition();
+        Self { shard: first + page / self.shape.pages.div_ceil(self.shards_in_partition()), ..self }
+    }
+
+    pub fn shards_in_partition(self) -> u32 {
+        1 << self.shape.shard_bits.saturating_sub(PARTITION_BITS)
+    }
+
+    /// The first key of the range that it starts in, if ranges go by the first `bits` of their keys.
+    pub fn start_of_range(self, bits: u8) -> Entry {
+        u64::from(self.shard) << 32 << (32 - self.shape.shard_bits) & !(u64::MAX >> bits)
     }
 
     /// The bits of a key that name its row.
@@ -107,8 +123,9 @@ impl Layout {
     }
 
     pub fn pages(self) -> Range<u32> {
-        let share = self.shape.pages.div_ceil(self.shape.shards());
-        (self.shard * share).min(self.shape.pages)..((self.shard + 1) * share).min(self.shape.pages)
+        let (share, nth) =
+            (self.shape.pages.div_ceil(self.shards_in_partition()), self.shard % self.shards_in_partition());
+        (nth * share).min(self.shape.pages)..((nth + 1) * share).min(self.shape.pages)
     }
 
     /// Where the spans of some of its pages are.
@@ -124,9 +141,8 @@ impl Layout {
         at(rows.start)..at(rows.end + 1)
     }
 
-    /// The bits that are stored for each entry: of its key, and of its page's number.
-    fn widths(self) -> (u32, u32) {
-        (KEY_BITS - self.prefix_bits() - BUCKET_BITS, self.shape.pages.next_power_of_two().ilog2())
+    fn widths(self) -> Widths {
+        Widths { tag: KEY_BITS - self.prefix_bits() - BUCKET_BITS, page: self.shape.pages.next_power_of_two().ilog2() }
     }
 }
 
@@ -151,59 +167,24 @@ pub struct Rows {
 }
 
 impl Rows {
-    /// Gives each entry of one row. Look-ups, merges and the check before a commit all read through this.
-    #[inline]
-    pub fn each(&self, row: u32, mut take: impl FnMut(Entry)) -> Result<(), Malformed> {
-        let base = offset_at(&self.offsets, 0)?;
+    /// Appends the entries of one row. Look-ups, merges and the check before a commit all read through this.
+    pub fn read(&self, row: u32, entries: &mut Vec<Entry>) -> Result<(), Malformed> {
+        let (base, start) = (offset_at(&self.offsets, 0)?, entries.len());
         let at = |row: u32| offset_at(&self.offsets, (row - self.first) as usize)?.checked_sub(base).ok_or(Malformed);
         let bytes = self.bytes.get(at(row)? as usize..at(row + 1)? as usize).ok_or(Malformed)?;
-        let (count, bytes) = bytes.split_first_chunk().ok_or(Malformed)?;
-        let (count, (tag_bits, page_bits)) = (u32::from_le_bytes(*count) as usize, self.layout.widths());
-        let width = (tag_bits + page_bits) as usize;
-        let (unary, packed) = bytes.split_at_checked(unary_words(count) * 8).ok_or(Malformed)?;
-        let words = unary.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
-        let ones: usize = words.clone().map(|word| word.count_ones() as usize).sum();
-        if ones != count || packed.len() != packed_bytes(count, width) {
-            return Err(Malformed);
-        }
-        let (tag_mask, page_mask, mut nth) = (low_bits(tag_bits), low_bits(page_bits), 0usize);
-        for (at, mut word) in (0usize..).step_by(64).zip(words) {
-            while word != 0 {
-                let bucket = at.wrapping_add(word.trailing_zeros() as usize).wrapping_sub(nth) as u64;
-                let bit = nth.wrapping_mul(width);
-                let stored = u64::from_le_bytes(*packed[bit / 8..].first_chunk().ok_or(Malformed)?) >> (bit % 8);
-                let key = (u64::from(row) << BUCKET_BITS | bucket) << tag_bits | (stored >> page_bits & tag_mask);
-                take(key << NUMBER_BITS | (stored & page_mask));
-                (word, nth) = (word & word.wrapping_sub(1), nth.wrapping_add(1));
-            }
-        }
-        Ok(())
+        row::read(bytes, row, self.layout.widths(), entries)?;
+        // No look-up would find an entry whose key belongs in another row.
+        let bits = self.layout.prefix_bits();
+        let own = u64::from(row) << 32 << (32 - bits);
+        let differences = entries[start..].iter().fold(0, |all, entry| all | (entry ^ own));
+        if prefix(differences, bits) == 0 { Ok(()) } else { Err(Malformed) }
     }
-
-    /// The same, but an entry whose key belongs in another row is malformed, since no look-up would find it.
-    #[inline]
-    pub fn each_in_place(&self, row: u32, mut take: impl FnMut(Entry)) -> Result<(), Malformed> {
-        let mut strays = 0;
-        self.each(row, |entry| {
-            strays |= prefix(entry, self.layout.prefix_bits()) ^ row;
-            take(entry);
-        })?;
-        if strays == 0 { Ok(()) } else { Err(Malformed) }
-    }
-}
-
-fn unary_words(count: usize) -> usize {
-    (count + (1 << BUCKET_BITS)).div_ceil(64)
-}
-
-/// With room to read eight bytes from any entry's first.
-fn packed_bytes(count: usize, width: usize) -> usize {
-    count * width / 8 + 8
 }
 
 /// Encodes a shard, a tile at a time. A tile is the keys that share their first `tile_bits`, and is whole rows.
 ///
-/// `gather` appends the entries of the tile that it is given, in any order. `entries` is a guess at their total.
+/// `gather` appends the entries of the tile that it is given, best in the order of their pages. `entries` is a guess
+/// at their total.
 pub fn write(
     layout: Layout,
     pages: &[Span],
@@ -211,9 +192,9 @@ pub fn write(
     tile_bits: u32,
     mut gather: impl FnMut(u32, &mut Vec<Entry>) -> Result<(), Malformed>,
 ) -> Result<Bytes, Malformed> {
-    let (tag_bits, page_bits) = layout.widths();
+    let widths = layout.widths();
     let offsets = layout.offset_bytes(layout.rows());
-    let guess = entries as usize * (tag_bits + page_bits + 4) as usize / 8;
+    let guess = entries as usize * (widths.tag + widths.page + 5) as usize / 8;
     let mut file = Vec::with_capacity(offsets.end as usize + guess);
     file.extend(pages.iter().flat_map(|span| (span.start << LENGTH_BITS | span.len()).to_le_bytes()));
     file.resize(offsets.end as usize, 0);
@@ -222,11 +203,11 @@ pub fn write(
     for nth in layout.rows().step_by(1 << row_bits).map(|row| row >> row_bits) {
         tile.clear();
         gather(nth, &mut tile)?;
-        sort_by_bucket(&tile, NUMBER_BITS + tag_bits, row_bits + BUCKET_BITS, &mut sorted, &mut ends);
+        sort_by_bucket(&tile, PAGE_BITS + widths.tag, row_bits + BUCKET_BITS, &mut sorted, &mut ends);
         let mut start = 0;
         for end in ends.chunks(1 << BUCKET_BITS).map(|buckets| buckets[buckets.len() - 1] as usize) {
             starts.push(file.len());
-            write_row(&sorted[std::mem::replace(&mut start, end)..end], tag_bits, page_bits, &mut file);
+            row::write(&mut sorted[std::mem::replace(&mut start, end)..end], widths, &mut file);
         }
     }
     starts.push(file.len());
@@ -252,31 +233,10 @@ fn sort_by_bucket(entries: &[Entry], shift: u32, bits: u32, sorted: &mut Vec<Ent
     }
 }
 
-fn write_row(entries: &[Entry], tag_bits: u32, page_bits: u32, file: &mut Vec<u8>) {
-    let (width, words) = (tag_bits + page_bits, unary_words(entries.len()));
-    file.extend((entries.len() as u32).to_le_bytes());
-    let start = file.len();
-    file.resize(start + words * 8 + packed_bytes(entries.len(), width as usize), 0);
-    let (unary, packed) = file[start..].split_at_mut(words * 8);
-    let (unary, tag_mask) = (unary.as_chunks_mut::<8>().0, low_bits(tag_bits));
-    // Both words are stored at every step, so that no step branches or waits for a load.
-    let (mut word, mut word_at) = (0u64, 0);
-    let (mut pending, mut bits, mut at) = (0u64, 0u32, 0usize);
-    for (nth, &entry) in entries.iter().enumerate() {
-        let key = entry >> NUMBER_BITS;
-        let one = ((key >> tag_bits & low_bits(BUCKET_BITS)) as usize).wrapping_add(nth);
-        word = std::hint::select_unpredictable(one / 64 == word_at, word, 0) | 1 << (one % 64);
-        word_at = one / 64;
-        unary[word_at] = word.to_le_bytes();
-        pending |= ((key & tag_mask) << page_bits | u64::from(page_of(entry))) << bits;
-        packed[at..][..8].copy_from_slice(&pending.to_le_bytes());
-        bits = bits.wrapping_add(width);
-        (pending, at, bits) = (pending >> (bits & 56), at.wrapping_add(bits as usize / 8), bits % 8);
-    }
-}
-
-/// The checksum of what a reader finds in a shard.
-pub fn read_back(layout: Layout, file: &Bytes) -> Result<Checksum, Malformed> {
+/// The checksum of what a reader finds in a shard, which must have the spans of `pages`.
+///
+/// Only the first partition's pages count in it, so that a run's shards add up to the run.
+pub fn read_back(layout: Layout, pages: &[Span], file: &Bytes) -> Result<Checksum, Malformed> {
     let slice = |range: Range<u64>| {
         let is_within = range.start <= range.end && range.end <= file.len() as u64;
         is_within.then(|| file.slice(range.start as usize..range.end as usize)).ok_or(Malformed)
@@ -284,13 +244,18 @@ pub fn read_back(layout: Layout, file: &Bytes) -> Result<Checksum, Malformed> {
     let mut checksum = Checksum::default();
     let records = slice(layout.page_bytes(layout.pages()))?;
     for (nth, page) in layout.pages().enumerate() {
-        tally_page(&mut checksum.pages, span_at(&records, nth)?, page);
+        let span = Some(span_at(&records, nth)?).filter(|span| pages.get(nth) == Some(span)).ok_or(Malformed)?;
+        if layout.shard < layout.shards_in_partition() {
+            tally_page(&mut checksum.pages, span, page);
+        }
     }
     let offsets = slice(layout.offset_bytes(layout.rows()))?;
     let bytes = slice(offset_at(&offsets, 0)?..file.len() as u64)?;
     let rows = Rows { layout, first: layout.rows().start, offsets, bytes };
+    let mut entries = Vec::new();
     for row in layout.rows() {
-        rows.each_in_place(row, |entry| tally_entry(&mut checksum.entries, entry))?;
+        rows.read(row, &mut entries)?;
+        entries.drain(..).for_each(|entry| tally_entry(&mut checksum.entries, entry));
     }
     Ok(checksum)
 }

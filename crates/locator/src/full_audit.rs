@@ -3,7 +3,7 @@
 //! A node reads each run once, and adds up a hash of the entries of each page. A page whose keys have the same sum lacks
 //! none. The keys of any other page are looked up one by one, since a run may name more than it need.
 
-use crate::format::{self, Entry, key_of, page_of};
+use crate::format::{self, Entry, Layout, key_of, page_of};
 use crate::read::{Shard, by_shard};
 use crate::{AuditError, Error, Locator, Spans, overlap};
 use chain::VerifiedBlock;
@@ -78,7 +78,7 @@ impl Locator {
         };
         let (mut survey, shape) = (survey.lock_owned().await, run.shape);
         if survey.pages.is_empty() {
-            let spans = self.files.spans(view, shape, &run.shards, &Vec::from_iter(0..shape.pages)).await?;
+            let spans = self.page_table(view, run).await?;
             (survey.sums, survey.pages) = (vec![0; spans.len()], spans.into_iter().zip(0..).collect());
             survey.pages.sort_unstable();
         }
@@ -88,7 +88,7 @@ impl Locator {
             let rows = store::in_background(self.files.rows(shard, numbers.clone())).await?;
             let adding = self.compute(move || {
                 let mut entries = Vec::new();
-                numbers.clone().try_for_each(|row| rows.each_in_place(row, |entry| entries.push(entry)))?;
+                numbers.clone().try_for_each(|row| rows.read(row, &mut entries))?;
                 if entries.iter().any(|&entry| page_of(entry) >= shape.pages) {
                     return Err(Error::Malformed);
                 }
@@ -104,6 +104,19 @@ impl Locator {
         let rest = &survey.pages[survey.pages.partition_point(|(page, _)| page.end <= span.start)..];
         let within = rest.iter().take_while(|(page, _)| page.start < span.end).filter(|(page, _)| page.overlaps(span));
         Ok(within.map(|&(page, number)| (page, number, survey.sums[number as usize])).collect())
+    }
+
+    /// The spans of all of a run's pages, on which its partitions must agree.
+    async fn page_table(&self, view: &State, run: &Run) -> Result<Vec<Span>, Error> {
+        let pages = Vec::from_iter(0..run.shape.pages);
+        let spans = self.files.spans(view, run, 0, &pages).await?;
+        let step = Layout { shape: run.shape, shard: 0 }.shards_in_partition();
+        for shard in (step..run.shape.shards()).step_by(step as usize) {
+            if self.files.spans(view, run, shard, &pages).await? != spans {
+                return Err(Error::Malformed);
+            }
+        }
+        Ok(spans)
     }
 
     async fn has_all(&self, view: &State, run: &Run, mut entries: Vec<Entry>) -> Result<bool, Error> {

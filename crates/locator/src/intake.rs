@@ -1,11 +1,12 @@
 //! Collects the keys of the segments that this node seals, and writes them as runs.
 
 use crate::batch::{self, Batch, Built};
+use crate::format::Layout;
 use crate::{Error, Locator, schedule};
 use bytes::Bytes;
 use corvid::{B256, Span};
 use ledger::locator::{LocatorTask, LocatorWork, Run, is_settled};
-use ledger::{File, FileId, Grant, State, Summary, Task, Work};
+use ledger::{FileId, Grant, State, Summary, Task, Work};
 use parking_lot::Mutex;
 use segment::PageKeys;
 use std::time::Duration;
@@ -129,25 +130,27 @@ impl Locator {
     }
 
     async fn write_run(&self, batches: Vec<Batch>) -> Result<(), Error> {
-        let Built { cover, shape, checksum, bytes } = self.compute(move || batch::build(batches)).await?;
-        let run = |file| LocatorWork::Run(Run { cover: cover.0.clone(), shape, shards: vec![file], checksum });
-        let publish = async |grant: &Grant| self.publish(grant, &bytes, run).await;
-        let file = jobs::leased(&self.ledger, Task::Locate(LocatorTask::Build), publish).await?;
-        if file.copy_on(self.remote.here()).is_some() {
-            self.files.keep(file.id, bytes, self.config.unmerged_bytes);
-        }
-        Ok(())
+        let shard_bits = schedule::owner_bits(&self.ledger.view());
+        let Built { cover, shape, checksum, shards } = self.compute(move || batch::build(batches, shard_bits)).await?;
+        let shards = Vec::from_iter((0..).map(|shard| Layout { shape, shard }).zip(shards));
+        let run = |shards| LocatorWork::Run(Run { cover: cover.0.clone(), shape, shards, checksum });
+        let publish = async |grant: &Grant| self.publish(grant, &shards, run).await;
+        jobs::leased(&self.ledger, Task::Locate(LocatorTask::Build), publish).await
     }
 
-    /// Stores a file and commits it.
+    /// Stores each shard on the owners of its keys, and commits them.
     pub(crate) async fn publish(
         &self,
         grant: &Grant,
-        bytes: &Bytes,
-        work: impl Fn(FileId) -> LocatorWork,
-    ) -> Result<File, Error> {
-        let work = |files: &mut NewFiles<'_>| Work::Locate(work(files.add(bytes)));
-        Ok(self.files.store.publish(grant, Priority::Bulk, &[], work).await?.remove(0))
+        shards: &[(Layout, Bytes)],
+        work: impl Fn(Vec<FileId>) -> LocatorWork,
+    ) -> Result<(), Error> {
+        let bits = schedule::owner_bits(&self.ledger.view());
+        let work = |files: &mut NewFiles<'_>| {
+            let ids = shards.iter().map(|(layout, bytes)| files.add_keyed(layout.start_of_range(bits), bytes));
+            Work::Locate(work(ids.collect()))
+        };
+        Ok(self.files.store.publish(grant, Priority::Bulk, &[], work).await.map(drop)?)
     }
 }
 

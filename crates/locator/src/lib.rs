@@ -11,6 +11,7 @@ mod intake;
 mod look_up;
 mod merge;
 mod read;
+mod row;
 mod schedule;
 mod spans;
 #[cfg(test)]
@@ -18,6 +19,7 @@ mod tests;
 mod upkeep;
 
 pub use audit::AuditError;
+pub use batch::{Batch, Built, build};
 pub use look_up::Located;
 pub use schedule::{backlog, holes};
 pub use spans::{Spans, overlap};
@@ -41,7 +43,7 @@ pub struct Config {
     pub builds: bool,
     /// The runs that it builds at once.
     pub threads: usize,
-    /// The entries at which a worker writes a run, and about the most in a shard. Each takes four bytes of memory.
+    /// The entries at which a worker writes a run, and about the most in a shard. Each takes five bytes of memory.
     pub run_entries: u64,
     /// How long keys wait in memory for more, while this node has more to seal.
     pub longest_wait: Duration,
@@ -52,8 +54,6 @@ pub struct Config {
     /// How long a holder may be silent before its files are read from another copy.
     pub silence: Duration,
     pub cache_bytes: u64,
-    /// Memory for the runs that this node has built, until they are merged. It has those of 130 million events.
-    pub unmerged_bytes: usize,
     /// A merge of more than `run_entries` makes a run at least this many times as large as each input.
     pub growth: u64,
 }
@@ -69,7 +69,6 @@ impl Default for Config {
             quiet: Duration::from_secs(10),
             silence: Duration::from_millis(50),
             cache_bytes: 96 << 20,
-            unmerged_bytes: 640 << 20,
             growth: 16,
         }
     }

@@ -1,18 +1,19 @@
-//! Finds the blocks that may have some keys. Holders probe their own files, and each gets one call.
+//! Finds the blocks that may have some keys. A key's shards of all runs are on the same stores, so it takes one call.
 
-use crate::format::{Entry, Layout, key_of, page_of};
+use crate::format::{Entry, Layout, PAGE_BITS, key_of, page_of};
 use crate::read::{READS_AT_ONCE, Shard, by_shard};
 use crate::{Error, Locator, Spans, overlap};
 use corvid::Span;
-use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
 use ledger::locator::{Run, RunId};
-use ledger::{File, FileId, Segment, State, View};
+use ledger::{File, NodeName, Segment, State, View};
 use segment::Key;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::sync::Arc;
 use store::{Cache, Patience, RemoteTask};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 /// A run's blocks are scanned if the keys are on more than one page in this many.
@@ -76,7 +77,7 @@ pub(crate) fn answers(bytes: u64) -> Answers {
 }
 
 /// A shard, under its run's number in the question.
-type Item = (usize, FileId, Layout);
+type Item = (usize, RunId, Layout);
 
 /// The reply has what was found in each shard, or `None` where that is too much.
 #[derive(Serialize, Deserialize)]
@@ -86,12 +87,8 @@ pub(crate) struct Probe {
     shards: Vec<Item>,
 }
 
-/// Pages by their numbers, or else by their blocks if the shard has the whole run's table of those.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Hits {
-    numbers: Vec<u32>,
-    spans: Vec<Span>,
-}
+/// The blocks of the pages that were found.
+type Hits = Vec<Span>;
 
 type Probed = Result<Vec<(usize, Option<Hits>)>, Error>;
 
@@ -104,6 +101,12 @@ struct Probing<'a> {
     locator: &'a Locator,
     view: &'a State,
     keys: &'a [Entry],
+    /// How many of the shards each store has.
+    shares: HashMap<&'a NodeName, usize>,
+}
+
+fn file_of<'a>(view: &'a State, (_, run, layout): &Item) -> Option<&'a File> {
+    Some(Shard::of(view, view.locator.by_id.get(run)?, layout.shard).ok()?.file)
 }
 
 impl RemoteTask for Probing<'_> {
@@ -112,9 +115,14 @@ impl RemoteTask for Probing<'_> {
     type Error = Error;
     type Call = Probe;
 
-    /// The writer is asked first, whose memory has a new run.
-    fn file<'a>(&'a self, &(_, id, _): &'a Item) -> Option<(&'a File, usize)> {
-        self.view.files.get(id).filter(|file| file.copy_on(self.locator.remote.here()).is_none()).map(|file| (file, 0))
+    /// The holder with the most shards is asked first, so copies that stand in for an owner's add no call. Among equals,
+    /// keys take turns.
+    fn file<'a>(&'a self, item: &'a Item) -> Option<(&'a File, usize)> {
+        let file = file_of(self.view, item).filter(|file| file.copy_on(self.locator.remote.here()).is_none())?;
+        let holders = store::holders(&self.view.nodes, file).into_iter().map(|node| &node.info.name).enumerate();
+        let best = holders.sorted_unstable_by_key(|&(_, name)| name).max_set_by_key(|(_, name)| self.shares[name]);
+        let turn = (self.keys[0] >> PAGE_BITS) as usize % best.len().max(1);
+        Some((file, best.get(turn).map_or(0, |&(nth, _)| nth)))
     }
 
     fn patience(&self) -> Patience {
@@ -166,6 +174,9 @@ impl Locator {
     /// Equal questions are answered once. An answer that a failure made wider is not kept.
     async fn shared(self: &Arc<Self>, view: &View, question: Question) -> Arc<Found> {
         let finding = async {
+            if Handle::try_current().is_ok_and(|current| current.id() == self.home.id()) {
+                return self.find(view, &question).boxed().await;
+            }
             let (mut task, locator, view, asked) = (JoinSet::new(), self.clone(), view.clone(), question.clone());
             task.spawn_on(async move { locator.find(&view, &asked).await }, &self.home);
             let cut_short = || Err(Arc::new(Found { to_scan: question.runs.to_vec(), ..Found::default() }));
@@ -185,13 +196,8 @@ impl Locator {
             self.probe_runs(view, &runs, keys, &mut hits).await;
             count *= ROUND_GROWTH;
         }
-        let spans = runs.into_iter().zip(hits).map(|(run, hits)| async move {
-            let Some(Hits { numbers, spans }) = hits? else { return Ok(None) };
-            let numbers = numbers.into_iter().sorted_unstable().dedup().collect_vec();
-            Ok::<_, Error>(Some([spans, self.files.spans(view, run.shape, &run.shards, &numbers).await?].concat()))
-        });
         let (mut pages, mut to_scan, mut failure) = (Vec::new(), Vec::new(), None);
-        for (id, spans) in ids.iter().zip(join_all(spans.collect::<Vec<_>>()).await) {
+        for (id, spans) in ids.iter().zip(hits) {
             match spans {
                 Ok(Some(spans)) => pages.extend(spans),
                 unnamed => {
@@ -211,20 +217,20 @@ impl Locator {
         let (mut shards, mut awaited, mut failure) = (Vec::new(), vec![0; runs.len()], Error::Unlisted);
         for (nth, run) in runs.iter().enumerate().filter(|&(nth, _)| matches!(hits[nth], Ok(Some(_)))) {
             for (shard, _) in by_shard(run, keys) {
-                shards.push((nth, run.shards[shard as usize], Layout { shape: run.shape, shard }));
+                shards.push((nth, run.shards[0], Layout { shape: run.shape, shard }));
                 awaited[nth] += 1;
             }
         }
-        let probing = Probing { locator: self, view, keys };
+        let copies = shards.iter().filter_map(|item| file_of(view, item)).flat_map(|file| &file.copies);
+        let probing = Probing { locator: self, view, keys, shares: copies.map(|copy| &copy.node).counts() };
         let mut replies = store::on_holders(&self.remote, view, &probing, shards);
         while let Some(reply) = replies.next().await {
             for (nth, more) in reply.map_err(|error| failure = error).unwrap_or_default() {
                 awaited[nth] -= 1;
                 if let Ok(so_far) = &mut hits[nth] {
                     *so_far = so_far.take().zip(more).and_then(|(mut all, more)| {
-                        all.numbers.extend(more.numbers);
-                        all.spans.extend(more.spans);
-                        (all.numbers.len() + all.spans.len() <= most_hits(runs[nth].shape.pages)).then_some(all)
+                        all.extend(more);
+                        (all.len() <= most_hits(runs[nth].shape.pages)).then_some(all)
                     });
                 }
             }
@@ -236,17 +242,13 @@ impl Locator {
 
     pub(crate) async fn probe(&self, view: &State, Probe { keys, shards }: &Probe) -> Probed {
         let probe = async |(nth, id, layout): Item| {
-            let (file, most) = (view.files.get(id).ok_or(Error::Unlisted)?, most_hits(layout.shape.pages));
-            let entries = self.files.probe(Shard { file, layout }, layout.own(keys), most).await?;
+            let (run, most) = (view.locator.by_id.get(&id).ok_or(Error::Unlisted)?, most_hits(layout.shape.pages));
+            let entries = self.files.probe(Shard::of(view, run, layout.shard)?, layout.own(keys), most).await?;
             if entries.len() > most {
                 return Ok((nth, None));
             }
             let numbers = entries.into_iter().map(page_of).sorted_unstable().dedup().collect_vec();
-            let hits = match layout.shape.shards() {
-                1 => Hits { numbers: Vec::new(), spans: self.files.spans(view, layout.shape, &[id], &numbers).await? },
-                _ => Hits { numbers, spans: Vec::new() },
-            };
-            Ok((nth, Some(hits)))
+            Ok((nth, Some(self.files.spans(view, run, layout.shard, &numbers).await?)))
         };
         let probes: Vec<_> = shards.iter().map(|&item| probe(item).boxed()).collect();
         stream::iter(probes).buffer_unordered(READS_AT_ONCE).try_collect().boxed().await

@@ -51,7 +51,7 @@ impl RemoteTask for Fetching<'_> {
     type Call = Fetch;
 
     fn file<'a>(&'a self, &(_, id, ..): &'a Item) -> Option<(&'a File, usize)> {
-        Some((self.1.files.get(id)?, 0))
+        self.1.files.get(id).filter(|file| file.copy_on(self.0.remote.here()).is_none()).map(|file| (file, 0))
     }
 
     fn patience(&self) -> Patience {
@@ -82,8 +82,9 @@ impl Locator {
             let input = view.locator.merges.get(&merge).ok_or(Error::Taken)?.inputs[0];
             let first = view.locator.by_id[&input].cover[0];
             let (bytes, checksum) = self.merged(&view, merge, shard).await?;
+            let layout = Layout { shape: view.locator.merges[&merge].shape, shard };
             drop(view);
-            self.publish(grant, &bytes, |file| LocatorWork::Shard(file, checksum)).await?;
+            self.publish(grant, &[(layout, bytes)], |files| LocatorWork::Shard(files[0], checksum)).await?;
             // The ledger discards a merge that does not add up to its inputs.
             let view = self.ledger.view();
             let is_kept = view.locator.merges.contains_key(&merge) || !view.locator.is_uncovered(first);
@@ -122,11 +123,8 @@ impl Locator {
         for (run, (_, rows)) in runs.into_iter().zip(fetched) {
             let own = |page: u32| page.saturating_sub(first_page).min(run.shape.pages);
             let pages = (own(layout.pages().start)..own(layout.pages().end)).collect_vec();
-            inputs.push(Input {
-                first_page,
-                rows,
-                pages: self.files.spans(view, run.shape, &run.shards, &pages).await?,
-            });
+            let pages = self.files.spans(view, run, rows.layout.shard, &pages).await?;
+            inputs.push(Input { first_page, rows, pages });
             (first_page, entries) = (first_page + run.shape.pages, entries + run.checksum.entries.count);
         }
         self.compute(move || merge_shard(layout, &inputs, entries >> shard_bits)).await
@@ -138,17 +136,16 @@ pub(crate) fn merge_shard(layout: Layout, inputs: &[Input], entries: u64) -> Res
     let pages: Vec<Span> = inputs.iter().flat_map(|input| input.pages.iter().copied()).collect();
     let tiles = entries / TILE_ENTRIES.max(TILE_ENTRIES_PER_INPUT * inputs.len() as u64);
     let tile_bits = (u32::from(layout.shape.shard_bits) + tiles.max(1).ilog2()).min(layout.prefix_bits());
+    let mut row = Vec::new();
     let bytes = format::write(layout, &pages, entries, tile_bits, |tile, entries| {
         for Input { first_page, rows, .. } in inputs {
-            for row in rows.layout.rows_of(tile, tile_bits) {
-                rows.each(row, |entry| {
-                    if prefix(entry, tile_bits) == tile {
-                        entries.push(entry.wrapping_add((*first_page).into()));
-                    }
-                })?;
+            for number in rows.layout.rows_of(tile, tile_bits) {
+                rows.read(number, &mut row)?;
+                let own = row.drain(..).filter(|&entry| prefix(entry, tile_bits) == tile);
+                entries.extend(own.map(|entry| entry.wrapping_add((*first_page).into())));
             }
         }
         Ok(())
     })?;
-    Ok((bytes.clone(), format::read_back(layout, &bytes)?))
+    Ok((bytes.clone(), format::read_back(layout, &pages, &bytes)?))
 }

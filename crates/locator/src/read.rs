@@ -5,14 +5,18 @@ use crate::format::{self, Entry, Layout, Malformed, OFFSET_BYTES, Rows, key_of, 
 use bytes::Bytes;
 use corvid::{B256, Span};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use ledger::locator::{Run, Shape};
-use ledger::{File, FileId, State};
-use parking_lot::Mutex;
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
-use store::{CHUNK_BYTES, Cache, Store};
+use ledger::locator::Run;
+use ledger::{File, State};
+use std::{ops::Range, sync::Arc};
+use store::{Cache, LEAF_BYTES, Store};
 
-/// The pages whose spans are read and kept together.
-const PAGES_PER_PIECE: u32 = 1024;
+/// The pages whose spans are read and kept together, and likewise the rows' offsets. A piece that is not kept costs one
+/// small read, so the tables may outgrow the cache.
+const PAGES_PER_PIECE: u32 = 512;
+const ROWS_PER_PIECE: u32 = 1024;
+
+/// Rows that start closer than this are read as one.
+const NEAR_BYTES: u64 = 4 * LEAF_BYTES as u64;
 
 /// The size to which a read may grow by taking in further rows.
 const READ_BYTES: u64 = 1 << 20;
@@ -46,71 +50,45 @@ pub struct Files {
     pub store: Arc<dyn Store>,
     /// The offsets of rows and the spans of pages, by their file's hash and their place in it.
     tables: Cache<(B256, Range<u64>), Bytes>,
-    /// The runs that this node has built and that are yet to be merged. There may be hundreds in the cluster, and each
-    /// look-up probes all, so the disks would limit those.
-    unmerged: Mutex<BTreeMap<FileId, Bytes>>,
 }
 
 impl Files {
     pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
-        Self { store, tables: store::cache(cache_bytes, |_, bytes| bytes.len()), unmerged: Mutex::default() }
-    }
-
-    /// Keeps the bytes that have been committed as `file`, if all that is kept then fits in `room`.
-    pub fn keep(&self, file: FileId, bytes: Bytes, room: usize) {
-        let mut kept = self.unmerged.lock();
-        if kept.values().map(Bytes::len).sum::<usize>() + bytes.len() <= room {
-            kept.insert(file, bytes);
-        }
-    }
-
-    pub fn keep_only(&self, is_wanted: impl Fn(FileId) -> bool) {
-        self.unmerged.lock().retain(|&file, _| is_wanted(file));
-    }
-
-    fn kept(&self, file: &File, range: &Range<u64>) -> Option<Bytes> {
-        let is_within = range.start <= range.end && range.end <= file.bytes;
-        Some(self.unmerged.lock().get(&file.id).filter(|_| is_within)?.slice(range.start as usize..range.end as usize))
-    }
-
-    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, Error> {
-        match self.kept(file, &range) {
-            Some(bytes) => Ok(bytes),
-            None => Ok(self.store.read(file, range).await?),
-        }
+        Self { store, tables: store::cache(cache_bytes, |_, bytes| bytes.len()) }
     }
 
     async fn table(&self, file: &File, range: Range<u64>) -> Result<Bytes, Error> {
-        if let Some(bytes) = self.kept(file, &range) {
-            return Ok(bytes);
-        }
-        // A copy does not keep the rest of the store's chunk alive.
+        // A copy does not keep the rest of the store's buffer alive.
         let read = async { Ok(Bytes::copy_from_slice(&self.store.read(file, range.clone()).await?)) };
         self.tables.get_or_insert_async(&(file.hash, range.clone()), read).await
     }
 
     async fn rows_at(&self, shard: Shard<'_>, first: u32, offsets: Bytes) -> Result<Rows, Error> {
         let end = format::offset_at(&offsets, (offsets.len() / OFFSET_BYTES).saturating_sub(1))?;
-        let bytes = self.read(shard.file, format::offset_at(&offsets, 0)?..end).await?;
+        let bytes = self.store.read(shard.file, format::offset_at(&offsets, 0)?..end).await?;
         Ok(Rows { layout: shard.layout, first, offsets, bytes })
     }
 
     /// Reads rows that are wanted once, and keeps nothing.
     pub async fn rows(&self, shard: Shard<'_>, rows: Range<u32>) -> Result<Rows, Error> {
-        let offsets = self.read(shard.file, shard.layout.offset_bytes(rows.clone())).await?;
+        let offsets = self.store.read(shard.file, shard.layout.offset_bytes(rows.clone())).await?;
         self.rows_at(shard, rows.start, offsets).await
     }
 
     /// The entries of `keys`, which are in order and of this shard. It stops soon after it has more than `most`.
     pub async fn probe(&self, shard: Shard<'_>, keys: &[Entry], most: usize) -> Result<Vec<Entry>, Error> {
-        let layout = shard.layout;
-        let offsets = self.table(shard.file, layout.offset_bytes(layout.rows())).await?;
-        let nth = |key: Entry| (prefix(key, layout.prefix_bits()) - layout.rows().start) as usize;
+        let (layout, Some((&first, &last))) = (shard.layout, keys.first().zip(keys.last())) else {
+            return Ok(Vec::new());
+        };
+        let piece = |key| prefix(key, layout.prefix_bits()) / ROWS_PER_PIECE * ROWS_PER_PIECE;
+        let rows = piece(first).max(layout.rows().start)..layout.rows().end.min(piece(last) + ROWS_PER_PIECE);
+        let offsets = self.table(shard.file, layout.offset_bytes(rows.clone())).await?;
+        let nth = |key: Entry| (prefix(key, layout.prefix_bits()) - rows.start) as usize;
         let (mut reads, mut rest) = (Vec::new(), keys);
         while let Some(&first) = rest.first() {
             let offset = |key| format::offset_at(&offsets, nth(key)).unwrap_or(0);
             let is_near = |&[last, next]: &[Entry; 2]| {
-                offset(next) <= (offset(last) + CHUNK_BYTES as u64).min(offset(first) + READ_BYTES)
+                offset(next) <= (offset(last) + NEAR_BYTES).min(offset(first) + READ_BYTES)
             };
             let keys = rest.split_off(..1 + rest.array_windows().take_while(|pair| is_near(pair)).count());
             let keys = keys.expect("that many are left").to_vec();
@@ -134,25 +112,18 @@ impl Files {
         Ok(found)
     }
 
-    /// The spans of a run's `pages`, which are in order.
-    pub async fn spans(
-        &self,
-        view: &State,
-        shape: Shape,
-        shards: &[FileId],
-        pages: &[u32],
-    ) -> Result<Vec<Span>, Error> {
+    /// The spans of a run's `pages`, which are in order, from the table in the partition of shard `near`.
+    pub async fn spans(&self, view: &State, run: &Run, near: u32, pages: &[u32]) -> Result<Vec<Span>, Error> {
         let piece_of = |page: u32| {
-            let layout = Layout::of_page(shape, page);
+            let layout = Layout { shape: run.shape, shard: near }.with_page(page);
             (layout.shard, page - (page - layout.pages().start) % PAGES_PER_PIECE)
         };
-        if pages.last().is_some_and(|&last| last >= shape.pages) {
+        if pages.last().is_some_and(|&last| last >= run.shape.pages) {
             return Err(Malformed.into());
         }
         let read = async |pages: &[u32]| {
             let (shard, first) = piece_of(pages[0]);
-            let file = shards.get(shard as usize).and_then(|&id| view.files.get(id)).ok_or(Malformed)?;
-            let layout = Layout { shape, shard };
+            let Shard { file, layout } = Shard::of(view, run, shard)?;
             let piece = first..layout.pages().end.min(first + PAGES_PER_PIECE);
             let records = self.table(file, layout.page_bytes(piece)).await?;
             pages
@@ -166,13 +137,12 @@ impl Files {
 }
 
 fn entries_of(rows: &Rows, keys: &[Entry], most: usize) -> Result<Vec<Entry>, Malformed> {
-    let (bits, mut found) = (rows.layout.prefix_bits(), Vec::new());
+    let (bits, mut found, mut row) = (rows.layout.prefix_bits(), Vec::new(), Vec::new());
     for keys in keys.chunk_by(|&a, &b| prefix(a, bits) == prefix(b, bits)) {
-        rows.each(prefix(keys[0], bits), |entry| {
-            if keys.binary_search(&key_of(entry)).is_ok() && found.len() <= most {
-                found.push(entry);
-            }
-        })?;
+        rows.read(prefix(keys[0], bits), &mut row)?;
+        let is_wanted = |key| (keys[0]..=keys[keys.len() - 1]).contains(&key) && keys.binary_search(&key).is_ok();
+        let room = most.saturating_add(1) - found.len();
+        found.extend(row.drain(..).filter(|&entry| is_wanted(key_of(entry))).take(room));
     }
     Ok(found)
 }

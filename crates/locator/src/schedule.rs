@@ -2,8 +2,8 @@
 
 use crate::{Config, format, overlap};
 use corvid::{CHECKPOINT_INTERVAL, Span, ends_on_checkpoint};
-use ledger::locator::{NUMBER_BITS, Run, RunId, Shape};
-use ledger::{NodeName, Segment, State, Task};
+use ledger::locator::{MergeId, Run, RunId, Shape};
+use ledger::{COPIES, NodeName, Segment, State, Task};
 use std::sync::Arc;
 
 /// A merge of small runs makes one at least this many times as large as each. So there are fewer than this many runs of
@@ -11,10 +11,18 @@ use std::sync::Arc;
 const GROWTH: u64 = 3;
 
 /// The most runs in one merge. Each of its shards reads from all of them.
-pub const MOST_INPUTS: usize = 1024;
+const MOST_INPUTS: usize = 1024;
 
 /// What a run counts as beside its entries, so that those with none are merged too.
 const EMPTY_WEIGHT: u64 = 1024;
+
+/// The leading bits of a key that choose its owners. There are about as many ranges as stores, unless each has every file.
+pub fn owner_bits(view: &State) -> u8 {
+    match view.nodes.iter().filter(|node| node.info.roles.store).count() {
+        ..=COPIES => 0,
+        stores => format::PARTITION_BITS.min(stores.next_power_of_two().ilog2() as u8),
+    }
+}
 
 pub fn has_fresh_ranges(view: &State) -> bool {
     view.log.fresh_ranges().next().is_some()
@@ -60,9 +68,20 @@ pub fn shards_owed(view: &State, config: &Config) -> u64 {
 }
 
 /// The worker that sealed a segment, and so knows whether its keys are in memory. Failing that, a holder, or any one.
-pub fn owner<'a>(view: &'a State, workers: &[&'a NodeName], segment: &Segment) -> Option<&'a NodeName> {
+pub fn indexer<'a>(view: &'a State, workers: &[&'a NodeName], segment: &Segment) -> Option<&'a NodeName> {
     let holder = view.workers_with(segment.events).next();
     holder.or(workers.get((segment.events.epoch.0 as usize).checked_rem(workers.len())?).copied())
+}
+
+/// The worker that writes a shard of a merge. The owners of its keys take turns, as they have the inputs. Failing those, all do.
+pub fn merger<'a>(view: &'a State, workers: &[&'a NodeName], id: MergeId, shard: u32) -> Option<&'a NodeName> {
+    let merge = view.locator.merges.get(&id)?;
+    let input = view.locator.by_id.get(merge.inputs.last()?)?;
+    let owners = Vec::from_iter(
+        view.workers_with(input.shards[shard as usize >> (merge.shape.shard_bits - input.shape.shard_bits)]),
+    );
+    let workers = if owners.is_empty() { workers } else { &owners };
+    workers.get((id.0 as usize + shard as usize).checked_rem(workers.len())?).copied()
 }
 
 /// The most of the smallest runs that are worth merging, if there are at least `least`.
@@ -76,7 +95,7 @@ pub fn next_merge(view: &State, least: usize, config: &Config) -> Option<(Vec<Ru
     for (count, (_, run)) in (1..=MOST_INPUTS).zip(&runs) {
         (total, pages) = (total + weight(run), pages + u64::from(run.shape.pages));
         let growth = if total > config.run_entries { config.growth } else { GROWTH };
-        if count >= least && growth * weight(run) <= total && pages <= 1 << NUMBER_BITS {
+        if count >= least && growth * weight(run) <= total && pages <= 1 << format::PAGE_BITS {
             best = Some((&runs[..count], pages as u32));
         }
     }
@@ -84,7 +103,7 @@ pub fn next_merge(view: &State, least: usize, config: &Config) -> Option<(Vec<Ru
     let is_readable = |run: &Run| run.shards.iter().all(|&file| view.file_loss(file).is_none());
     let entries: u64 = inputs.iter().map(|(_, run)| run.checksum.entries.count).sum();
     let needed = entries.div_ceil(config.run_entries).next_power_of_two().ilog2() as u8;
-    let shard_bits = inputs.iter().map(|(_, run)| run.shape.shard_bits).fold(needed, u8::max);
+    let shard_bits = inputs.iter().map(|(_, run)| run.shape.shard_bits).fold(needed.max(owner_bits(view)), u8::max);
     let shape = format::shape_for(pages, entries, shard_bits);
     inputs.iter().all(|(_, run)| is_readable(run)).then(|| (inputs.iter().map(|&(&id, _)| id).collect(), shape))
 }

@@ -1,7 +1,7 @@
 //! A worker's background work on the locator.
 
 use crate::batch::Batch;
-use crate::schedule::{self, MOST_INPUTS, awaits_compaction, is_backfilling, unindexed};
+use crate::schedule::{self, awaits_compaction, is_backfilling, unindexed};
 use crate::{Error, Locator, intake};
 use corvid::Span;
 use futures::future::join_all;
@@ -10,7 +10,6 @@ use jobs::Runner;
 use ledger::locator::{LocatorChange, LocatorTask, MergeId, RunId};
 use ledger::{Command, IngestLog, Loss, Segment, State, Task};
 use segment::Reader;
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +28,9 @@ const SEGMENTS_PER_LOOK: usize = 64;
 /// So many segments without a run mean that more runs are coming, and merging waits for those.
 const MANY_UNINDEXED: usize = 256;
 
+/// So many runs are merged even during backfill. A look-up reads a row of each.
+const MANY_RUNS: usize = 256;
+
 /// After a shard of a large merge, a node rests this many times as long as that took. Questions need its link and disk.
 const MERGE_REST_FACTOR: u32 = 2;
 
@@ -41,7 +43,7 @@ impl Locator {
             sleep(LEAST_REST).await;
         }
         let writers = join_all((0..self.config.threads).map(|_| self.write_runs()).collect::<Vec<_>>());
-        tokio::join!(writers, self.index_stored(), self.plan(), self.write_shards(), self.forget_runs());
+        tokio::join!(writers, self.index_stored(), self.plan(), self.write_shards());
     }
 
     /// Whether the work was done.
@@ -82,7 +84,7 @@ impl Locator {
             let is_mine = |&(segment, span): &(&Arc<Segment>, Span)| {
                 let is_overdue = || ledger::locator::is_settled(&old, span);
                 span.start >= resume
-                    && schedule::owner(&view, &workers, segment) == Some(self.remote.here())
+                    && schedule::indexer(&view, &workers, segment) == Some(self.remote.here())
                     && !self.intake.has(span)
                     && view.file_loss(segment.events).is_none()
                     && ((is_over && !awaits_compaction(&view, segment)) || is_overdue())
@@ -141,8 +143,8 @@ impl Locator {
                     last_folding = started;
                 }
                 let is_quiet = last_busy.max(last_folding).elapsed() >= self.config.quiet;
-                let least = if is_quiet { 0 } else { MOST_INPUTS };
-                if is_quiet || view.locator.by_id.len() >= 2 * MOST_INPUTS {
+                let least = if is_quiet { 0 } else { MANY_RUNS };
+                if is_quiet || view.locator.by_id.len() >= MANY_RUNS {
                     let merge = schedule::next_merge(&view, least, &self.config);
                     changes.extend(merge.map(|(inputs, shape)| LocatorChange::Merge { inputs, shape }));
                 }
@@ -181,19 +183,6 @@ impl Locator {
         runner.run(planner).await
     }
 
-    /// Frees the memory of the runs that are merged, and of all once no more are coming and they are few.
-    async fn forget_runs(&self) {
-        loop {
-            sleep(LONGEST_REST).await;
-            let view = self.ledger.view();
-            let are_many = LazyCell::new(|| {
-                view.locator.uncovered(Span::new(0, view.log.frontier)).next().is_some()
-                    || schedule::shards_owed(&view, &self.config) > 0
-            });
-            self.files.keep_only(|file| view.locator.by_id.contains_key(&file) && *are_many);
-        }
-    }
-
     async fn abandon(&self, merge: MergeId) {
         let view = self.ledger.view();
         for input in view.locator.merges.get(&merge).iter().flat_map(|merge| merge.inputs.iter()) {
@@ -203,14 +192,13 @@ impl Locator {
         }
     }
 
-    /// Shards are dealt round the workers. The newest merges go first: they are small, and keep the tip's runs few.
+    /// The newest merges go first: they are small, and keep the tip's runs few.
     fn own_shards(&self, view: &State) -> Vec<(MergeId, u32)> {
-        let workers = Vec::from_iter(view.workers());
-        let Some(place) = workers.iter().position(|&name| name == self.remote.here()) else { return Vec::new() };
+        let workers = &Vec::from_iter(view.workers());
         let open = view.locator.merges.iter().rev().flat_map(|(&id, merge)| {
-            let first = (place + id.0 as usize) % workers.len();
-            let own = (first as u32..merge.shape.shards()).step_by(workers.len());
-            own.filter(|shard| !merge.shards.contains_key(shard)).map(move |shard| (id, shard))
+            let is_own = move |&shard: &u32| schedule::merger(view, workers, id, shard) == Some(self.remote.here());
+            let open = (0..merge.shape.shards()).filter(|shard| !merge.shards.contains_key(shard));
+            open.filter(is_own).map(move |shard| (id, shard))
         });
         open.filter(|&(id, shard)| view.leases.is_free(&Task::Locate(LocatorTask::Shard(id, shard)))).collect()
     }

@@ -2,6 +2,7 @@
 
 use crate::{Priority, Store, StoreError};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use ledger::{File, Grant, LedgerError, Work};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -14,13 +15,23 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// The files of one write.
 pub struct NewFiles<'a> {
     grant: &'a Grant,
-    named: Vec<(ledger::CopyName, Bytes)>,
+    /// Each with the key that it is placed by, if any.
+    named: Vec<(Option<u64>, ledger::CopyName, Bytes)>,
 }
 
 impl NewFiles<'_> {
     pub fn add(&mut self, bytes: &Bytes) -> ledger::FileId {
+        self.push(None, bytes)
+    }
+
+    /// Adds a file that is written by [`Store::put_keyed`].
+    pub fn add_keyed(&mut self, key: u64, bytes: &Bytes) -> ledger::FileId {
+        self.push(Some(key), bytes)
+    }
+
+    fn push(&mut self, key: Option<u64>, bytes: &Bytes) -> ledger::FileId {
         let name = self.grant.next_name();
-        self.named.push((name, bytes.clone()));
+        self.named.push((key, name, bytes.clone()));
         name
     }
 }
@@ -49,8 +60,15 @@ impl dyn Store {
             if files.named.is_empty() {
                 return Ok((named, Vec::new()));
             }
-            match self.put(files.named, priority).await {
-                Ok(files) => return Ok((named, files)),
+            let puts = Vec::from_iter(files.named.chunk_by(|a, b| a.0 == b.0).map(|alike| {
+                let files = alike.iter().map(|(_, name, bytes)| (*name, bytes.clone())).collect();
+                match alike[0].0 {
+                    Some(key) => self.put_keyed(key, files),
+                    None => self.put(files, priority),
+                }
+            }));
+            match try_join_all(puts).await {
+                Ok(files) => return Ok((named, files.concat())),
                 Err(error) if !pause(&mut attempt).await => return Err(error),
                 Err(_) => {}
             }

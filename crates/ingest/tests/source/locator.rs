@@ -107,7 +107,7 @@ async fn what_nobody_indexed_is_scanned_until_it_is_built_from_the_stored_events
 #[tokio::test]
 async fn a_run_that_cannot_be_read_is_scanned_and_a_lost_one_is_built_again() {
     let rig = history().await;
-    let locator = run(&rig, Config { quiet: NEVER, unmerged_bytes: 0, ..eager() });
+    let locator = run(&rig, Config { quiet: NEVER, ..eager() });
     let view = rig.until("indexed history", |view| covers(view, 1024)).await;
     let victim = *view.locator.by_id.keys().next().unwrap();
     rig.store.lose(victim);
@@ -119,11 +119,10 @@ async fn a_run_that_cannot_be_read_is_scanned_and_a_lost_one_is_built_again() {
 }
 
 #[tokio::test]
-async fn a_merge_that_is_begun_is_owed_and_its_inputs_are_probed_in_their_writers_memory() {
+async fn a_merge_that_is_begun_is_owed() {
     let rig = history().await;
     let locator = run(&rig, Config { quiet: NEVER, growth: 2, ..eager() });
     let view = rig.until("indexed history", |view| covers(view, 1024)).await;
-    view.locator.by_id.keys().for_each(|&run| rig.store.lose(run));
     assert!(misses_nothing(&rig, &locator, &view, 3).await < 0.2);
 
     let pages = view.locator.by_id.values().map(|run| run.shape.pages).sum();
