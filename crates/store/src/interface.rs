@@ -30,6 +30,11 @@ pub trait Store: Send + Sync {
     /// Each copy in the result is hash-checked and synced, with its directory. The results are in the order given.
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError>;
 
+    /// A bulk [`Store::put`] to the stores that own `key`. So files with one key lie together, whoever writes them.
+    async fn put_keyed(&self, _key: u64, files: Vec<(CopyName, Bytes)>) -> Result<Vec<File>, StoreError> {
+        self.put(files, Priority::Bulk).await
+    }
+
     /// Reads part of a file from any copy, the local one first, in a bounded time. Every byte is checked.
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError>;
 

@@ -103,7 +103,12 @@ impl ClusterStore {
 impl Store for ClusterStore {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
         let node = self.node.clone();
-        self.threads(priority).run(async move { node.put(files, priority).await }).await
+        self.threads(priority).run(async move { node.put(files, priority, None).await }).await
+    }
+
+    async fn put_keyed(&self, key: u64, files: Vec<(CopyName, Bytes)>) -> Result<Vec<File>, StoreError> {
+        let node = self.node.clone();
+        self.threads(Priority::Bulk).run(async move { node.put(files, Priority::Bulk, Some(key)).await }).await
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {

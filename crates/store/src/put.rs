@@ -120,14 +120,23 @@ impl Attempt {
 }
 
 impl Local {
-    pub async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+    pub async fn put(
+        &self,
+        files: Vec<(CopyName, Bytes)>,
+        priority: Priority,
+        key: Option<u64>,
+    ) -> Result<Vec<File>, StoreError> {
         if files.is_empty() {
             return Ok(Vec::new());
         }
         let (parcel, sums) = pack(files, priority, self.config.slack);
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
-        let set = if is_large { self.choose_set(lease, parcel.size()).await } else { self.usual_set() };
+        let set = match key {
+            Some(key) => self.owners(key),
+            None if is_large => self.choose_set(lease, parcel.size()).await,
+            None => self.usual_set(),
+        };
         let mut receipts = self.replicate(&parcel, &sums, &set).await?;
         // The writer's copy is listed first even if its disk was slow for a moment, and so was tried last.
         receipts.sort_by_key(|(store, _)| store.info.name != *self.name());
