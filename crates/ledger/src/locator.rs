@@ -254,6 +254,10 @@ impl Runs {
         inputs.iter().flat_map(|input| input.shards.iter().copied()).collect()
     }
 
+    pub(crate) fn discard_all(&mut self) -> Vec<FileId> {
+        self.discard(&self.by_id.keys().copied().collect())
+    }
+
     fn discard(&mut self, runs: &BTreeSet<RunId>) -> Vec<FileId> {
         let mut dropped = Vec::new();
         for (id, merge) in self.merges.clone() {

@@ -7,7 +7,7 @@
 //! - Where a command's effect has changed, [`Rules`] gets a method that names the change, and older rules keep the old effect.
 //!
 //! An earlier release's holdings index is dropped at the first later request, since it counts events by another rule.
-//! Its segments are then marked for conversion.
+//! So is its locator, whose keys are shorter. Its segments are then marked for conversion.
 
 use super::guarded;
 use crate::{Genesis, Outcome, Refusal, Request, State};
@@ -113,6 +113,10 @@ impl State {
         let result = guarded(|| self.apply(request));
         if last < rules {
             self.discard_index(Span::new(0, Height::MAX), |_| true);
+        }
+        if last < rules && rules == Rules::Current {
+            let dropped = self.locator.discard_all();
+            self.files.unlist(dropped, self.revision);
         }
         result
     }

@@ -216,3 +216,29 @@ fn an_old_gap_keeps_its_reason() {
         assert_eq!(convert::gap_reason(&reason.to_string()), reason, "if it was reworded, quote 0.2.0's words here");
     }
 }
+
+#[test]
+fn an_earlier_releases_locator_is_dropped_once() {
+    use crate::locator::{LocatorTask, LocatorWork, Run, Shape};
+    let mut state = replayed(Versioned::default(), &old_log());
+    for (first_id, is_old) in [(2000u128, true), (3000, false)] {
+        let encode = |id: u128, command| {
+            let request = Request { id: first_id + id, command };
+            if is_old { as_of_0_3(&request, ()) } else { request.encode() }
+        };
+        let acquire = Command::Acquire { node: "a".into(), task: Some(crate::Task::Locate(LocatorTask::Build)) };
+        let Outcome::Granted(lease) = state.apply(&encode(0, acquire)).unwrap().unwrap() else { panic!() };
+        let own = CopyName { epoch: lease.epoch, seq: 0 };
+        let mut file = crate::File::clone(state.current().unwrap().files.get(name(1, 0)).unwrap());
+        file.id = own;
+        file.copies.iter_mut().for_each(|copy| copy.name = own);
+        let shape = Shape { pages: 1, shard_bits: 0, row_bits: 0 };
+        let run = Run { cover: vec![BLOCKS], shape, shards: vec![own], checksum: Default::default() };
+        let commit =
+            Command::Commit { epoch: lease.epoch, files: vec![file], work: crate::Work::Locate(LocatorWork::Run(run)) };
+        state.apply(&encode(1, commit)).unwrap().unwrap();
+        state = replayed(state, &[new_request().encode()]);
+        let view = state.current().unwrap();
+        assert_eq!([view.locator.is_uncovered(BLOCKS), view.files.get(own).is_none()], [is_old; 2]);
+    }
+}

@@ -42,6 +42,22 @@ async fn every_file_goes_to_a_copy_set_even_while_a_store_of_its_writers_is_down
 }
 
 #[tokio::test]
+async fn files_with_one_key_go_to_one_set_whoever_writes_them() {
+    let cluster = Cluster::with_slack(&["a1", "a2", "b1", "b2", "c1", "c2"], PATIENCE).await;
+    let owners = async |writer, key| {
+        let files = vec![(cluster.grant(writer).await.next_name(), noise(9))];
+        String::from_iter(BTreeSet::from_iter(nodes_of(&cluster.store(writer).put_keyed(key, files).await.unwrap()[0])))
+    };
+    let mut sets = BTreeSet::new();
+    for key in 0..6 {
+        let set = owners("a1", key).await;
+        assert_eq!(owners("b2", key).await, set);
+        sets.insert(set);
+    }
+    assert_eq!(Vec::from_iter(sets), ["a1b1c1", "a2b2c2"]);
+}
+
+#[tokio::test]
 async fn a_large_file_goes_to_a_whole_other_set_if_a_partner_is_silent() {
     // The write waits all of this slack out.
     let mut cluster = Cluster::with_slack(&["a1", "a2", "b1", "b2", "c1", "c2"], Duration::from_secs(15)).await;
