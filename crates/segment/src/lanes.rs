@@ -53,6 +53,10 @@ fn look_up_first(level: Level, table: [u32; LANES], ids: &[u32]) -> Vec<u32> {
     values
 }
 
+pub fn sum(numbers: &[u32]) -> u64 {
+    dispatch!(Level::new(), _ => numbers.iter().fold(0, |sum, &number| u64::wrapping_add(sum, number.into())))
+}
+
 /// For each lane, the sum of those up to and including it.
 #[inline(always)]
 pub fn sums_through<S: Simd>(mut lanes: u32x16<S>) -> u32x16<S> {

@@ -5,7 +5,7 @@
 
 use crate::decode::Code;
 use crate::error::bad;
-use crate::events::{Page, Unpacked};
+use crate::events::{Layout, Page, Unpacked};
 use crate::pages::{Chunks, File, Writer, nibbles};
 use crate::{Damage, Decode, Decoder, Row, SealError, Shape, antijoin, lanes};
 use corvid::{Height, Span, body::Event};
@@ -129,19 +129,24 @@ pub fn write(file: &mut Writer, version: DecoderVersion, page: &Page, codes: &[C
     let own: Vec<u32> = odd.iter().map(|&number| codes[number as usize].0).collect();
     let column = column(&file.open_page(), version)?;
     file.chunk(column, |out| [usual, steps, own].iter().for_each(|numbers| nibbles::put_numbers(numbers, out)));
-    let stored = read(&file.open_page(), version, page)?;
+    let stored = read(&file.open_page(), version, &page.layouts, &page.shapes)?;
     let is_same = stored.iter().zip(codes).fold(stored.len() == codes.len(), |all, (a, b)| all & (a == b));
     is_same.then_some(()).ok_or_else(|| bad("outcomes"))
 }
 
-/// The outcome of each event of `page`, which must have its shapes.
-pub fn read(chunks: &Chunks<'_>, version: DecoderVersion, page: &Page) -> Result<Vec<Code>, Damage> {
+/// The outcome of each event of a page, from the places of their `shapes` among its `layouts`.
+pub fn read(
+    chunks: &Chunks<'_>,
+    version: DecoderVersion,
+    layouts: &[Layout],
+    shapes: &[u32],
+) -> Result<Vec<Code>, Damage> {
     chunks.read(column(chunks, version)?, |bytes| {
         let mut list = || nibbles::take_numbers(bytes);
         let (usual, steps, own) = (list()?, list()?, list()?);
-        let is_sound = (usual.len(), steps.len()) == (page.layouts.len(), own.len());
+        let is_sound = (usual.len(), steps.len()) == (layouts.len(), own.len());
         (is_sound && usual.iter().chain(&own).all(|&code| Code(code).is_valid())).then_some(())?;
-        let (mut codes, mut number) = (Vec::from_iter(lanes::look_up(&usual, &page.shapes).into_iter().map(Code)), 0);
+        let (mut codes, mut number) = (Vec::from_iter(lanes::look_up(&usual, shapes).into_iter().map(Code)), 0);
         for (step, code) in steps.into_iter().zip(own) {
             number += step as usize;
             *codes.get_mut(number)? = Code(code);

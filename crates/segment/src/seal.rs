@@ -276,7 +276,9 @@ pub(crate) fn audit(
     for (nth, chunks) in events.pages().enumerate() {
         let (page, mut stored) = (Page::read(&chunks, Needs::ALL, contracts)?, Vec::new());
         for ((decoder, _), file) in outcomes.iter().zip(&files) {
-            let codes = file.as_ref().map(|file| outcomes::read(&file.page(nth), decoder.version(), &page));
+            let codes = file
+                .as_ref()
+                .map(|file| outcomes::read(&file.page(nth), decoder.version(), &page.layouts, &page.shapes));
             stored.push((&**decoder, codes.transpose()?));
         }
         for ((decoder, _), codes) in outcomes.iter().zip(audit.page(&page, stored)?) {

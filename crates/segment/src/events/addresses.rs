@@ -9,7 +9,6 @@ use super::{ADDRESS_CELLS, ADDRESS_TAGS, ADDRESSES, CONTRACT_CELLS, CONTRACT_TAG
 use crate::Damage;
 use crate::lanes::{self, LANES};
 use crate::pages::Chunks;
-use corvid::Address;
 use fearless_simd::{Level, dispatch};
 use ledger::Contracts;
 use std::hint::select_unpredictable;
@@ -47,15 +46,15 @@ pub(super) const OF_ADDRESSES: Columns =
 pub struct Addresses {
     /// For each use, its entry.
     pub ids: Vec<u32>,
-    /// A few may be repeated. One that no wanted event uses may be left as zeros.
+    /// A few may be repeated.
     pub entries: Vec<[u8; 20]>,
     /// For each entry, its ID among the ledger's [`Contracts`], or [`INLINE`].
     pub shared: Vec<u32>,
     /// For each entry, its tag, or the low bits of its ID.
     pub tags: Vec<u16>,
-    /// For each entry, the number of its cell in the file. A listed one has some cell of this page.
+    /// For each entry, the number of its cell in the file. That of a listed one is not before `own`.
     cells: Vec<u32>,
-    /// The page's own cells that these entries use.
+    /// The run of cells that is read in one piece.
     own: Range<u32>,
 }
 
@@ -93,7 +92,7 @@ impl Addresses {
         &self.entries[self.ids[nth] as usize]
     }
 
-    /// The entries whose cells are in earlier pages.
+    /// The entries whose cells are before that run, and are read one by one.
     fn earlier(&self) -> Vec<u32> {
         let first = self.own.start;
         lanes::places(self.cells.iter().map(move |&cell| cell < first))
@@ -104,49 +103,61 @@ impl Addresses {
         bytes_of(cell..cell + 1)
     }
 
-    /// Adds the bytes of the file that some entries need, or else all.
-    pub(super) fn add_ranges(&self, entries: Option<&[u32]>, ranges: &mut Vec<Range<u64>>) {
-        let is_inline = |&&entry: &&u32| self.shared[entry as usize] == INLINE;
-        match entries {
-            Some(entries) => ranges.extend(entries.iter().filter(is_inline).map(|&entry| self.cell(entry))),
-            None => {
-                ranges.push(bytes_of(self.own.clone()));
-                ranges.extend(self.earlier().into_iter().map(|entry| self.cell(entry)));
-            }
+    /// Just some uses, each with an entry of its own.
+    pub(super) fn select(&self, uses: impl Iterator<Item = usize>) -> Self {
+        let mut some = Self { own: u32::MAX..u32::MAX, ..Self::default() };
+        for entry in uses.map(|nth| self.ids[nth] as usize) {
+            some.ids.push(some.shared.len() as u32);
+            some.shared.push(self.shared[entry]);
+            some.tags.push(self.tags[entry]);
+            some.cells.push(if self.shared[entry] == INLINE { self.cells[entry] } else { some.own.start });
         }
+        some
     }
 
-    /// Puts some entries together, or else all. Without `contracts`, the listed ones are left as zeros.
-    pub(super) fn fill(
-        &mut self,
-        chunks: &Chunks<'_>,
-        contracts: Option<&Contracts>,
-        some: Option<&[u32]>,
-    ) -> Option<()> {
-        let (shared, tags) = (&self.shared[..], &self.tags[..]);
-        let (mut entries, single, listed): (Vec<_>, Vec<u32>, Vec<u32>);
-        if let Some(some) = some {
-            entries = vec![[0; 20]; shared.len()];
-            (single, listed) = some.iter().partition(|&&entry| shared[entry as usize] == INLINE);
-        } else {
-            // Each entry is first made as if it had one of the page's own cells, which saves a branch.
-            let own = Some(chunks.get(&bytes_of(self.own.clone()))?.as_chunks().0).filter(|own| !own.is_empty());
-            let (own, first) = (own.unwrap_or(&[[0; CELL_BYTES]]), self.own.start);
-            let near = |cell: u32| &own[(cell.wrapping_sub(first) as usize).min(own.len() - 1)];
-            entries = self.cells.iter().zip(tags).map(|(&cell, &tag)| join(near(cell), tag)).collect();
-            (single, listed) = (self.earlier(), lanes::places(shared.iter().map(|&id| id != INLINE)));
-        }
-        for entry in single {
-            entries[entry as usize] =
-                join::<CELL_BYTES, _>(chunks.get(&self.cell(entry))?.first_chunk()?, tags[entry as usize]);
-        }
-        for entry in listed {
-            let id = shared[entry as usize];
-            entries[entry as usize] = contracts.map_or(Some(&Address::ZERO), |contracts| contracts.get(id))?.0.0;
+    /// Adds the bytes of the file that the entries need.
+    pub(super) fn add_ranges(&self, ranges: &mut Vec<Range<u64>>) {
+        ranges.push(bytes_of(self.own.clone()));
+        ranges.extend(self.earlier().into_iter().map(|entry| self.cell(entry)));
+    }
+
+    /// Puts the entries together. Without `contracts`, the listed ones are zeros.
+    pub(super) fn fill(&mut self, chunks: &Chunks<'_>, contracts: Option<&Contracts>) -> Option<()> {
+        // Each entry is first made as if it had a cell of the run, which saves a branch.
+        let own = Some(chunks.get(&bytes_of(self.own.clone()))?.as_chunks().0).filter(|own| !own.is_empty());
+        let (own, first) = (own.unwrap_or(&[[0; CELL_BYTES]]), self.own.start);
+        let near = |cell: u32| &own[(cell.wrapping_sub(first) as usize).min(own.len() - 1)];
+        let mut entries = Vec::from_iter(self.cells.iter().zip(&self.tags).map(|(&cell, &tag)| join(near(cell), tag)));
+        copy_scattered::<CELL_BYTES>(&mut entries, &self.earlier(), |entry| {
+            chunks.get(&self.cell(entry))?.first_chunk()
+        })?;
+        let listed = lanes::places(self.shared.iter().map(|&id| id != INLINE));
+        match contracts {
+            Some(all) => {
+                copy_scattered(&mut entries, &listed, |entry| Some(&all.get(self.shared[entry as usize])?.0.0))?
+            }
+            None => listed.iter().for_each(|&entry| entries[entry as usize] = [0; 20]),
         }
         self.entries = entries;
         Some(())
     }
+}
+
+/// Starts `some` entries with bytes that have left the cache. A loop that only copies waits for many of them at once.
+#[inline(always)]
+fn copy_scattered<'a, const N: usize>(
+    entries: &mut [[u8; 20]],
+    some: &[u32],
+    find: impl Fn(u32) -> Option<&'a [u8; N]>,
+) -> Option<()> {
+    let mut sources = vec![&[0; N]; some.len()];
+    for (source, &entry) in sources.iter_mut().zip(some) {
+        *source = find(entry)?;
+    }
+    for (source, &entry) in sources.into_iter().zip(some) {
+        entries[entry as usize][..N].copy_from_slice(source);
+    }
+    Some(())
 }
 
 /// Turns each [`Source`] into an ID, and each count of new cells before it into a cell's number. The page's own start at

@@ -23,8 +23,8 @@ pub struct Layout {
     pub(super) has_number_for_party: bool,
     /// Whether that is so, it has more than a group of words, or it ends in part of one.
     pub(super) is_unusual: bool,
-    /// How many of its words are addresses, in the low half, and how many are not.
-    pub(super) counts: u64,
+    /// How many of its words are addresses, and how many are not.
+    pub(super) counts: [u32; 2],
 }
 
 impl Layout {
@@ -43,7 +43,7 @@ impl Layout {
     pub(super) fn new(shape: Shape) -> Self {
         let (words, addresses) = (shape.words() as u32, shape.addresses.count_ones());
         let bytes = (EVENT_HEAD_BYTES + usize::from(shape.topics) * WORD) as u64 + u64::from(shape.data_len);
-        let counts = u64::from(words - addresses) << 32 | u64::from(addresses);
+        let counts = [addresses, words - addresses];
         let words_at = (EVENT_HEAD_BYTES + usize::from(shape.topics.min(1)) * WORD) as u8;
         let numbers = places::first(words as usize) & !shape.addresses as u8;
         let has_number_for_party = numbers & places::first(shape.topic_words().min(PARTY_SLOTS)) != 0;

@@ -11,6 +11,7 @@ mod fill;
 mod layout;
 mod needs;
 mod numbers;
+mod outline;
 mod page;
 mod places;
 mod positions;
@@ -24,9 +25,9 @@ mod write;
 
 pub use addresses::{Addresses, INLINE, WINDOW_BYTES, tag};
 pub use columns::{Cells, Part};
-pub use fill::Rows;
 pub use layout::Layout;
 pub use needs::Needs;
+pub use outline::Outline;
 pub use page::Page;
 pub use rows::Unpacked;
 pub use shape::{Shape, is_address};
@@ -60,16 +61,4 @@ columns! {
     16 AMOUNT_FORMS "amount_forms",
     17 AMOUNT_BYTES "amount_bytes",
     18 CONTRACT_CELLS "contract_cells",
-}
-
-/// Those of `numbers` that pass a test. Events of all kinds are mixed at random, so the loop has no branch.
-#[inline(always)]
-pub fn pick(numbers: impl ExactSizeIterator<Item = u32>, passes: impl Fn(u32) -> bool) -> Vec<u32> {
-    let (mut picked, mut len) = (vec![0; numbers.len()], 0usize);
-    for number in numbers {
-        picked[len] = number;
-        len = len.wrapping_add(passes(number).into());
-    }
-    picked.truncate(len);
-    picked
 }

@@ -56,7 +56,7 @@ impl Needs {
         if self.only_transfers { self.has_blocks() } else { self.contract || self.has_shapes() }
     }
 
-    /// The narrow columns, from which [`Page::outline`] tells events apart and finds their values.
+    /// The narrow columns, which make an [`Outline`].
     pub fn narrow_columns(self) -> Vec<usize> {
         let others = !self.only_transfers;
         wanted([
@@ -77,7 +77,7 @@ impl Needs {
         ])
     }
 
-    /// The columns with those values, of which a few events need only a few bytes.
+    /// The columns with the values, of which a few events need only a few bytes.
     pub fn wide_columns(self) -> Vec<usize> {
         wanted([
             (TX_CELLS, self.tx_hash),

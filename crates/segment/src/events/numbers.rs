@@ -49,48 +49,58 @@ pub struct Numbers {
     pub forms: Vec<u8>,
     /// Where each one's bytes start, and then where the last one's end.
     pub offsets: Vec<u32>,
-    /// With a word of zeros after them. Those that no wanted event has may be zeros too.
+    /// With a word of zeros after them.
     pub bytes: Vec<u8>,
-    /// How many are the amounts of transfers.
+    /// Where the file has those.
+    pub(super) ranges: Vec<Range<u64>>,
+    /// In an outline, how many are the amounts of transfers.
     amounts: usize,
 }
 
 impl Numbers {
     /// Reads so many forms from the first column or from both. They must account for just the bytes that are stored.
     pub(super) fn outline(chunks: &Chunks<'_>, counts: &[usize]) -> Result<Self, Damage> {
-        let mut numbers = Self { amounts: counts[0], ..Self::default() };
+        let mut forms = Vec::new();
         for (&count, column) in counts.iter().zip(FORMS) {
-            chunks.read(column, |bytes| take_forms(bytes, count, &mut numbers.forms))?;
+            chunks.read(column, |bytes| take_forms(bytes, count, &mut forms))?;
         }
-        numbers.offsets = lanes::sums_before(numbers.forms.iter().map(|&form| word::length_of_valid(form).into()));
-        let at = numbers.offsets[numbers.forms.len()] as usize;
-        let [first, second] = BYTES.map(|column| chunks.range(column)).map(|it| (it.end - it.start) as usize);
-        let may_wrap = numbers.forms.len() > u32::MAX as usize / WORD;
-        if may_wrap || (numbers.offsets[counts[0]] as usize, at) != (first, first + second * (counts.len() - 1)) {
+        let ranges = BYTES[..counts.len()].iter().map(|&column| chunks.range(column)).collect();
+        let numbers = Self { amounts: counts[0], ..Self::new(forms, ranges) };
+        let (count, stored) =
+            (numbers.forms.len(), |columns: usize| numbers.ranges[..columns].iter().map(|it| it.end - it.start).sum());
+        let may_wrap = count > u32::MAX as usize / WORD;
+        if may_wrap
+            || [counts[0], count].map(|nth| u64::from(numbers.offsets[nth])) != [1, counts.len()].map::<_, u64>(stored)
+        {
             return Err(chunks.damage(NUMBER_BYTES));
         }
         Ok(numbers)
     }
 
-    /// The numbers of each column.
-    pub(super) fn all(&self) -> [Range<usize>; 2] {
-        [0..self.amounts, self.amounts..self.forms.len()]
+    /// Just some runs of an outline's numbers, each within one column.
+    pub(super) fn select(&self, runs: &[Range<usize>]) -> Self {
+        let range = |run: &Range<usize>| {
+            let (column, first) = if run.end <= self.amounts { (0, 0) } else { (1, self.amounts) };
+            let place = |nth: usize| self.ranges[column].start + u64::from(self.offsets[nth] - self.offsets[first]);
+            place(run.start)..place(run.end)
+        };
+        Self::new(
+            runs.iter().flat_map(|run| &self.forms[run.clone()]).copied().collect(),
+            runs.iter().map(range).collect(),
+        )
     }
 
-    /// Where some numbers of one column are in the file.
-    pub(super) fn range(&self, chunks: &Chunks<'_>, numbers: &Range<usize>) -> Range<u64> {
-        let (column, first) = if numbers.start < self.amounts { (BYTES[0], 0) } else { (BYTES[1], self.amounts) };
-        let place = |nth: usize| chunks.range(column).start + u64::from(self.offsets[nth] - self.offsets[first]);
-        place(numbers.start)..place(numbers.end)
+    fn new(forms: Vec<u8>, ranges: Vec<Range<u64>>) -> Self {
+        let offsets = lanes::sums_before(forms.iter().map(|&form| word::length_of_valid(form).into()));
+        Self { forms, offsets, ranges, ..Self::default() }
     }
 
-    /// Takes the bytes of some runs of numbers, each within one column.
-    pub(super) fn fill(&mut self, chunks: &Chunks<'_>, runs: &[Range<usize>]) -> Option<()> {
-        self.bytes = vec![0; self.offsets[self.forms.len()] as usize + WORD];
-        for run in runs {
-            let bytes = chunks.get(&self.range(chunks, run))?;
-            self.bytes[self.offsets[run.start] as usize..][..bytes.len()].copy_from_slice(bytes);
+    pub(super) fn fill(&mut self, chunks: &Chunks<'_>) -> Option<()> {
+        self.bytes.reserve(self.offsets.last().map_or(0, |&len| len as usize) + WORD);
+        for range in &self.ranges {
+            self.bytes.extend_from_slice(chunks.get(range)?);
         }
+        self.bytes.extend([0; WORD]);
         Some(())
     }
 

@@ -1,52 +1,86 @@
 //! Where a page's events stand in their blocks and transactions.
 
-use crate::pages::Cut;
+use super::{TX_COUNT, TX_EVENTS};
+use crate::pages::Chunks;
+use crate::{Damage, lanes};
 use corvid::Height;
+use std::ops::Range;
 
 /// An emitting transaction.
 #[derive(Clone, Copy)]
 pub(super) struct Transaction {
     pub block: Height,
     pub index: u32,
-    pub first_event: u32,
     pub events: u32,
 }
 
-/// Where each block's events start, and then where the last one's end.
-pub fn borders(cut: Cut, tx_count: &[u32], mut tx_events: &[u32]) -> Option<Vec<u32>> {
-    let (mut borders, mut end) = (vec![0], 0u64);
-    for &count in tx_count {
-        end = tx_events.split_off(..count as usize)?.iter().fold(end, |end, &events| end.wrapping_add(events.into()));
-        borders.push(u32::try_from(end).ok()?);
-    }
-    (tx_events.is_empty() && (tx_count.len() as u64, end) == (cut.span.len(), cut.events.into())).then_some(borders)
+/// It numbers all of a page's events, transfers or not.
+#[derive(Default)]
+pub(super) struct Positions {
+    first_block: Height,
+    /// For each block and then the end, the transactions before it.
+    block_starts: Vec<u32>,
+    /// For each transaction and then the end, the events before it.
+    tx_starts: Vec<u32>,
+    /// The transactions that have events.
+    pub emitting: Vec<u32>,
 }
 
-/// The [`borders`], the emitting transactions, and each event's place among those.
-///
-/// Half of all transactions are silent, so no branch asks which.
-pub(super) fn transactions(
-    cut: Cut,
-    tx_count: &[u32],
-    mut tx_events: &[u32],
-) -> Option<(Vec<u32>, Vec<Transaction>, Vec<u32>)> {
-    let borders = borders(cut, tx_count, tx_events)?;
-    let most = tx_events.len().min(cut.events as usize) + 1;
-    let mut transactions = vec![Transaction { block: 0, index: 0, first_event: 0, events: 0 }; most];
-    let mut tx_of = vec![0; cut.events as usize + 1];
-    let (mut len, mut first_event) = (0u32, 0u32);
-    for (block, &count) in cut.span.heights().zip(tx_count) {
-        for (index, &events) in tx_events.split_off(..count as usize)?.iter().enumerate() {
-            transactions[len as usize] = Transaction { block, index: index as u32, first_event, events };
-            tx_of[first_event as usize] = (first_event > 0).into();
-            (len, first_event) = (len.wrapping_add((events > 0).into()), first_event.wrapping_add(events));
+impl Positions {
+    pub fn read(chunks: &Chunks<'_>) -> Result<Self, Damage> {
+        let (cut, blocks, txs) = (chunks.cut, chunks.numbers(TX_COUNT)?, chunks.numbers(TX_EVENTS)?);
+        if [blocks.len() as u64, lanes::sum(&blocks), lanes::sum(&txs)]
+            != [cut.span.len(), txs.len() as u64, cut.events.into()]
+        {
+            return Err(chunks.damage(TX_EVENTS));
         }
+        Ok(Self {
+            first_block: cut.span.start,
+            block_starts: lanes::sums_before(blocks.iter().copied()),
+            tx_starts: lanes::sums_before(txs.iter().copied()),
+            emitting: lanes::places(txs.iter().map(|&events| events > 0)),
+        })
     }
-    transactions.truncate(len as usize);
-    tx_of.pop();
-    tx_of.iter_mut().fold(0, |before, tx| {
-        *tx = u32::wrapping_add(before, *tx);
-        *tx
-    });
-    Some((borders, transactions, tx_of))
+
+    /// Where each block's events start, and then where the last one's end.
+    pub fn borders(&self) -> impl Iterator<Item = u32> {
+        self.block_starts.iter().map(|&tx| self.tx_starts[tx as usize])
+    }
+
+    /// The events of the nth emitting transaction.
+    #[inline]
+    pub fn events_of(&self, nth: usize) -> Range<u32> {
+        let tx = self.emitting[nth] as usize;
+        self.tx_starts[tx]..self.tx_starts[tx + 1]
+    }
+
+    /// The place of an event's transaction among the emitting ones.
+    pub fn transaction_of(&self, event: u32) -> usize {
+        self.emitting.partition_point(|&tx| self.tx_starts[tx as usize] <= event) - 1
+    }
+
+    /// The emitting transactions at these places, which must rise.
+    pub fn transactions(&self, places: impl Iterator<Item = usize>) -> Vec<Transaction> {
+        let mut block = 0;
+        let transaction = |nth: usize| {
+            while self.block_starts[block + 1] <= self.emitting[nth] {
+                block += 1;
+            }
+            let (index, events) = (self.emitting[nth] - self.block_starts[block], self.events_of(nth).len() as u32);
+            Transaction { block: self.first_block + block as u64, index, events }
+        };
+        places.map(transaction).collect()
+    }
+
+    /// For each event, [`Positions::transaction_of`] and its index there.
+    pub fn of_each_event(&self) -> [Vec<u32>; 2] {
+        let firsts = Vec::from_iter(self.emitting.iter().map(|&tx| self.tx_starts[tx as usize]));
+        let mut is_last = vec![0u8; self.tx_starts.last().map_or(0, |&events| events as usize)];
+        firsts.iter().skip(1).for_each(|&first| is_last[first as usize - 1] = 1);
+        let mut tx_of = lanes::sums_before(is_last.iter().map(|&flag| flag.into()));
+        tx_of.pop();
+        let indexes =
+            tx_of.iter().enumerate().map(|(event, &tx)| (event as u32).wrapping_sub(firsts[tx as usize])).collect();
+        [tx_of, indexes]
+    }
 }

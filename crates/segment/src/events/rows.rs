@@ -200,7 +200,8 @@ impl Page {
         })
     }
 
-    /// Checks that each word that counts as an address is stored as one, since a search would miss it otherwise.
+    /// Checks that each word that counts as an address is stored as one, and that any other shows by its form whether it
+    /// could be one. A search relies on both.
     pub fn check_addresses(&self) -> Result<(), Damage> {
         let by_shape = Vec::from_iter(self.layouts.iter().map(|layout| layout.has_number_for_party.into()));
         let mut suspects = lanes::places(lanes::look_up(&by_shape, &self.shapes).iter().map(|&it| it == 1));
@@ -217,6 +218,9 @@ impl Page {
         let is_misplaced = |(slot, nth)| is_address(layout.shape.topics.into(), slot, &self.number(nth));
         if !layout.is_transfer && slots.zip(form..).any(is_misplaced) {
             return Err(Damage("an address is not stored as one".into()));
+        }
+        if self.numbers_of(number).any(|nth| self.numbers.forms[nth] > 20 && self.number(nth)[..12] == [0; 12]) {
+            return Err(Damage("a number has a longer form than it needs".into()));
         }
         Ok(())
     }

@@ -86,6 +86,12 @@ impl Shape {
         starts_with_one || self.words() > ADDRESS_SLOTS || (self.topic0 == TRANSFER && self.addresses & 0b11 != 0b11)
     }
 
+    /// The same for the words of one such event, whose numbers have these `forms`.
+    pub(crate) fn may_hide_a_name_in(&self, forms: &[u8]) -> bool {
+        let parties = if self.topic0 == TRANSFER { (!self.addresses & 0b11).count_ones() as usize } else { 0 };
+        forms.iter().enumerate().any(|(nth, &form)| form > 16 && (form <= 20 || nth < parties))
+    }
+
     #[inline]
     pub(crate) fn topic_words(&self) -> usize {
         usize::from(self.topics.saturating_sub(1))

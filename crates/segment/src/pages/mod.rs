@@ -84,6 +84,12 @@ pub struct Cut {
     pub time: u64,
 }
 
+impl Default for Cut {
+    fn default() -> Self {
+        Self { span: Span::new(0, 0), events: 0, transfers: 0, time: 0 }
+    }
+}
+
 impl Directory {
     /// Which of a segment's files it belongs to, whatever the chain.
     pub fn role(&self) -> Content {

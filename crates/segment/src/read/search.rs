@@ -6,9 +6,9 @@
 use super::fetch::Remote;
 use super::sieve::Sieve;
 use crate::decode::Code;
-use crate::events::{Needs, Page, Rows, WINDOW_BYTES};
+use crate::events::{Needs, Outline, Page, WINDOW_BYTES};
 use crate::pages::{Content, File};
-use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
+use crate::{Damage, Decoder, Outcome, ReadError, Reader, lanes, outcomes};
 use corvid::Span;
 use futures::future::{OptionFuture, try_join};
 use ledger::Contracts;
@@ -87,11 +87,11 @@ pub struct Step {
     query: Arc<Query>,
     events: File,
     contracts: Contracts,
-    pages: std::vec::IntoIter<Outline>,
+    pages: std::vec::IntoIter<Unfilled>,
 }
 
 /// A page without its values, and the events of it that may be wanted.
-struct Outline {
+struct Unfilled {
     nth: usize,
     page: Page,
     numbers: Vec<u32>,
@@ -216,21 +216,19 @@ impl<'a> Search<'a> {
             }
         }
         self.fetch_outlines(&pages).await?;
-        let (mut outlines, mut ranges) = (Vec::new(), Vec::new());
+        let (mut unfilled, mut ranges) = (Vec::new(), Vec::new());
         self.is_dense = false;
         for nth in pages {
-            let outline = self.outline(nth)?;
-            if !outline.numbers.is_empty() {
-                let rows = rows(&outline.page, &outline.numbers);
-                outline.page.add_ranges(&self.events.head.page(nth), rows, &mut ranges);
-                self.is_dense = matches!(rows, Rows::All);
-                outlines.push(outline);
+            if let Some((picked, is_whole)) = self.pick(nth)? {
+                picked.page.add_ranges(&self.events.head.page(nth), &mut ranges);
+                self.is_dense = is_whole;
+                unfilled.push(picked);
             }
         }
         self.fetch(ranges, offered).await?;
-        self.surplus = (self.surplus + 2 * outlines.len() as i32 - offered as i32).clamp(0, 2 * COMMON_SURPLUS);
+        self.surplus = (self.surplus + 2 * unfilled.len() as i32 - offered as i32).clamp(0, 2 * COMMON_SURPLUS);
         let (events, contracts) = (self.events.head.clone(), self.contracts.clone());
-        Ok(Some(Step { query, events, contracts, pages: outlines.into_iter() }))
+        Ok(Some(Step { query, events, contracts, pages: unfilled.into_iter() }))
     }
 
     fn take_pages(&mut self, most: usize) -> Vec<usize> {
@@ -258,27 +256,45 @@ impl<'a> Search<'a> {
         try_join(self.events.fetch(&ranges), outcomes.fetch(&[whole])).await.map(drop)
     }
 
-    fn outline(&self, nth: usize) -> Result<Outline, Damage> {
+    /// Gives a page with any events that may be wanted, and whether it has all its events.
+    fn pick(&self, nth: usize) -> Result<Option<(Unfilled, bool)>, Damage> {
         let Query { span, keep, needs, sieves, .. } = &*self.query;
-        let page = Page::outline(&self.events.head.page(nth), *needs)?;
-        let (mut numbers, mut outcomes) = (Vec::from_iter(page.events_in(*span)), Some(Vec::new()));
-        for passes in sieves.iter().map(|sieve| sieve.candidates(&page)) {
-            numbers = page.pick(numbers.into_iter(), |number| passes[number as usize]);
-        }
+        let outline = Outline::read(&self.events.head.page(nth), *needs)?;
+        let (in_span, mut sieved) = (outline.events_in(*span), sieves.iter().map(|sieve| sieve.candidates(&outline)));
+        let mut numbers = match sieved.next() {
+            Some(first) => first.into_iter().filter(|number| in_span.contains(number)).collect(),
+            None => Vec::from_iter(in_span),
+        };
+        sieved.for_each(|others| numbers.retain(|number| others.binary_search(number).is_ok()));
+        let mut keep_only = |flags: Vec<u32>| match numbers.len() == flags.len() {
+            true => numbers = lanes::places(flags.iter().map(|&flag| flag == 1)),
+            false => numbers.retain(|&number| flags[number as usize] == 1),
+        };
+        let mut outcomes = Some(Vec::new());
         match (&self.outcomes, keep) {
             (Outcomes::Unneeded, _) | (_, None) => {}
             (Outcomes::Decoded, _) => outcomes = None,
             (&Outcomes::ByShape(table), Some((decoder, _))) => {
-                let takes: Vec<_> = page.layouts.iter().map(|layout| decoder.takes_all(table, &layout.shape)).collect();
-                numbers = page.pick(numbers.into_iter(), |number| takes[page.shapes[number as usize] as usize]);
+                let takes = Vec::from_iter(outline.layouts.iter().map(|it| decoder.takes_all(table, &it.shape).into()));
+                keep_only(lanes::look_up(&takes, &outline.shapes()));
             }
             (Outcomes::Stored(_, own), Some((decoder, keep))) => {
-                let file = &own.as_ref().unwrap_or(&self.events).head;
-                let codes = outcomes.insert(outcomes::read(&file.page(nth), decoder.version(), &page)?);
-                numbers = page.pick(numbers.into_iter(), |number| keep.takes(codes[number as usize]));
+                let chunks = own.as_ref().unwrap_or(&self.events).head.page(nth);
+                let codes =
+                    outcomes.insert(outcomes::read(&chunks, decoder.version(), &outline.layouts, &outline.shapes())?);
+                keep_only(codes.iter().map(|&code| keep.takes(code).into()).collect());
             }
         }
-        Ok(Outline { nth, page, numbers, outcomes })
+        if numbers.is_empty() {
+            return Ok(None);
+        }
+        if numbers.len() * DENSE >= outline.cut.events as usize {
+            return Ok(Some((Unfilled { nth, page: outline.into_page(), numbers, outcomes }, true)));
+        }
+        let outcomes =
+            outcomes.map(|all| numbers.iter().filter_map(|&number| all.get(number as usize).copied()).collect());
+        let page = outline.into_page_of(&numbers);
+        Ok(Some((Unfilled { nth, numbers: Vec::from_iter(0..page.cut.events), page, outcomes }, false)))
     }
 
     /// Gives each page's events to `visit`, until `is_enough`. Any heavy work runs on a blocking thread.
@@ -291,7 +307,7 @@ impl<'a> Search<'a> {
         while !is_enough(&found)
             && let Some(mut step) = self.step(self.most_pages).await?
         {
-            let events = step.pages.as_slice().iter().map(|outline| outline.page.cut.events);
+            let events = step.pages.as_slice().iter().map(|it| it.page.cut.events);
             let (is_light, visit) = (events.fold(0, u32::saturating_add) <= FEW_EVENTS, visit.clone());
             let work = move || {
                 while step.visit_next(|picked| visit(&mut found, picked))? {}
@@ -304,15 +320,11 @@ impl<'a> Search<'a> {
     }
 }
 
-fn rows<'n>(page: &Page, numbers: &'n [u32]) -> Rows<'n> {
-    if numbers.len() * DENSE >= page.cut.events as usize { Rows::All } else { Rows::Only(numbers) }
-}
-
 impl Step {
     /// Gives the next page's events to `visit`, still packed, if there are any. It says whether a page was left. Pure CPU.
     pub fn visit_next(&mut self, visit: impl FnOnce(Picked<'_>) -> Result<(), Damage>) -> Result<bool, Damage> {
-        let Some(Outline { nth, mut page, mut numbers, mut outcomes }) = self.pages.next() else { return Ok(false) };
-        page.fill(&self.events.page(nth), &self.contracts, rows(&page, &numbers))?;
+        let Some(Unfilled { nth, mut page, mut numbers, mut outcomes }) = self.pages.next() else { return Ok(false) };
+        page.fill(&self.events.page(nth), &self.contracts)?;
         for sieve in &self.query.sieves {
             numbers = page.pick(numbers.into_iter(), |number| sieve.passes(&page, number));
         }

@@ -1,31 +1,48 @@
 //! Filters that go by a page's narrow columns, and so rule out the page or an event before any value is read.
 
-use crate::Damage;
 use crate::decode::types::{WORD, Word, address};
 use crate::events::{ADDRESS_TAGS, CONTRACT_TAGS, CONTRACTS, SHAPE_LIST, TOKENS, TX_TAGS};
-use crate::events::{Addresses, Layout, Needs, Page, Shape, tag};
+use crate::events::{Addresses, Layout, Needs, Outline, Page, Shape, tag};
 use crate::keys::key_of;
 use crate::pages::Chunks;
 use crate::table::Source;
+use crate::{Damage, lanes};
 use foldhash::HashSet;
 use ledger::Contracts;
 use std::sync::Arc;
 
-/// The most uses of addresses whose events are looked up one by one.
-const FEW_USES: usize = 256;
-
 /// A set of [tags](tag).
 #[derive(Clone)]
-struct Tags(Box<[u64; 1 << 10]>);
+struct Tags {
+    bits: Box<[u64; 1 << 10]>,
+    /// The least and the greatest. Most sets have one, which a vector finds sooner than a table does.
+    bounds: [u16; 2],
+}
 
 impl Tags {
     fn insert(&mut self, tag: u16) {
-        self.0[usize::from(tag / 64)] |= 1 << (tag % 64);
+        self.bits[usize::from(tag / 64)] |= 1 << (tag % 64);
+        self.bounds = [self.bounds[0].min(tag), self.bounds[1].max(tag)];
     }
 
-    #[inline(always)]
-    fn has(&self, tag: u16) -> bool {
-        self.0[usize::from(tag / 64)] >> (tag % 64) & 1 == 1
+    fn places_in(&self, tags: &[u16]) -> Vec<u32> {
+        match (self.bounds, &*self.bits) {
+            ([only, last], _) if only == last => lanes::places(tags.iter().map(move |&tag| tag == only)),
+            (_, bits) => lanes::places(tags.iter().map(move |&tag| bits[usize::from(tag / 64)] >> (tag % 64) & 1 == 1)),
+        }
+    }
+
+    /// The uses of the entries that have one of these tags.
+    fn uses_in(&self, Addresses { ids, tags, .. }: &Addresses) -> Vec<u32> {
+        match self.places_in(tags)[..] {
+            [] => Vec::new(),
+            [only] => lanes::places(ids.iter().map(move |&id| id == only)),
+            ref entries => {
+                let mut flags = vec![false; tags.len()];
+                entries.iter().for_each(|&entry| flags[entry as usize] = true);
+                lanes::places(ids.iter().map(|&id| flags[id as usize]))
+            }
+        }
     }
 }
 
@@ -44,7 +61,7 @@ impl Words {
         let words: HashSet<_> = words.collect();
         let len = words.len().next_power_of_two().clamp(64, 1 << 15);
         let has_small_address = words.iter().any(|word| word[..16] == [0; 16]);
-        let mut tags = Tags(Box::new([0; _]));
+        let mut tags = Tags { bits: Box::new([0; _]), bounds: [u16::MAX, 0] };
         words.iter().for_each(|word| tags.insert(tag(word)));
         let mut new = Self { words, tags, bits: Vec::new(), shift: u64::BITS - (64 * len).ilog2(), has_small_address };
         let mut bits = vec![0; len];
@@ -133,7 +150,7 @@ impl Sieve {
             match place {
                 Place::TxHash => needs.tx_hash = true,
                 Place::Address => needs.addresses = true,
-                Place::Shape => needs.shape = true,
+                Place::Shape => (needs.shape, needs.numbers) = (true, needs.numbers || self.is_by_name),
                 Place::Contract => {
                     (needs.contract, needs.skips_shared) = (true, false);
                     let tags = self.contract_tags.insert(self.values.tags.clone());
@@ -144,8 +161,8 @@ impl Sieve {
         }
     }
 
-    fn may_want_contract(&self, tag: u16) -> bool {
-        self.contract_tags.as_ref().is_none_or(|tags| tags.has(tag))
+    fn contract_tags(&self) -> &Tags {
+        self.contract_tags.as_ref().expect("a sieve is prepared before it is used")
     }
 
     fn wants(&self, shape: &Shape) -> bool {
@@ -167,13 +184,15 @@ impl Sieve {
 
     /// Whether any event of a page may pass.
     pub fn may_pass(&self, page: &Chunks<'_>, only_transfers: bool) -> Result<bool, Damage> {
-        let has_tag = |tags: &[[u8; 2]]| tags.iter().any(|&tag| self.values.tags.has(u16::from_le_bytes(tag)));
+        let has_tag = |tags: &[[u8; 2]]| {
+            !self.values.tags.places_in(&Vec::from_iter(tags.iter().copied().map(u16::from_le_bytes))).is_empty()
+        };
         for place in &self.places {
             if match place {
                 Place::TxHash => has_tag(page.fixed(TX_TAGS)?),
                 Place::Address => has_tag(page.fixed(ADDRESS_TAGS)?),
                 Place::Contract => {
-                    Addresses::of_contracts(page, only_transfers)?.tags.iter().any(|&tag| self.may_want_contract(tag))
+                    !self.contract_tags().places_in(&Addresses::of_contracts(page, only_transfers)?.tags).is_empty()
                 }
                 Place::Shape if only_transfers => self.wants(&Shape::TRANSFER),
                 Place::Shape => Layout::all(page)?.iter().any(|layout| self.wants(&layout.shape)),
@@ -184,36 +203,42 @@ impl Sieve {
         Ok(false)
     }
 
-    /// For each event of a page in outline, whether it may pass.
-    pub fn candidates(&self, page: &Page) -> Vec<bool> {
-        fn add(passes: &mut [bool], ids: &[u32], flags: impl Iterator<Item = bool>) {
-            let flags: Vec<bool> = flags.collect();
-            passes.iter_mut().zip(ids).for_each(|(passes, &id)| *passes |= flags[id as usize]);
-        }
-        let (mut passes, has) = (vec![false; page.cut.events as usize], |&tag: &u16| self.values.tags.has(tag));
-        let Page { contracts, addresses, .. } = page;
+    /// The numbers of a page's events that may pass, in rising order.
+    pub fn candidates(&self, page: &Outline) -> Vec<u32> {
+        let mut numbers = Vec::new();
         for place in &self.places {
-            match place {
-                Place::TxHash => add(&mut passes, &page.tx_of, page.tx_tags.iter().map(has)),
-                Place::Contract => {
-                    add(&mut passes, &contracts.ids, contracts.tags.iter().map(|&it| self.may_want_contract(it)))
+            let ranks = match place {
+                Place::TxHash => {
+                    let transactions = self.values.tags.places_in(&page.tx_tags);
+                    numbers.extend(transactions.into_iter().flat_map(|nth| page.events_of_transaction(nth)));
+                    continue;
                 }
-                Place::Shape => add(&mut passes, &page.shapes, page.layouts.iter().map(|it| self.wants(&it.shape))),
+                Place::Contract => self.contract_tags().uses_in(&page.contracts),
                 Place::Address => {
-                    let flags: Vec<bool> = addresses.tags.iter().map(has).collect();
-                    let uses =
-                        page.pick(0..addresses.ids.len() as u32, |nth| flags[addresses.ids[nth as usize] as usize]);
-                    if uses.len() <= FEW_USES {
-                        uses.into_iter().for_each(|nth| passes[page.event_of_address(nth) as usize] = true);
-                        continue;
-                    }
-                    for (number, passes) in (0..).zip(&mut passes) {
-                        *passes |= addresses.ids[page.addresses_of(number)].iter().any(|&id| flags[id as usize]);
-                    }
+                    self.values.tags.uses_in(&page.addresses).into_iter().map(|nth| page.rank_of_address(nth)).collect()
                 }
-            }
+                Place::Shape => self.ranks_by_shape(page),
+            };
+            numbers.extend(ranks.into_iter().map(|rank| page.number_of(rank)));
         }
-        passes
+        numbers.sort();
+        numbers.dedup();
+        numbers
+    }
+
+    fn ranks_by_shape(&self, page: &Outline) -> Vec<u32> {
+        let wanted = Vec::from_iter(page.layouts.iter().map(|layout| u32::from(self.wants(&layout.shape))));
+        let mut others = lanes::places(lanes::look_up(&wanted, &page.other_shapes).iter().map(|&it| it == 1));
+        if self.is_by_name {
+            others.retain(|&nth| {
+                let (shape, [_, numbers]) = (
+                    &page.layouts[page.other_shapes[nth as usize] as usize].shape,
+                    page.words_of(page.cut.transfers + nth),
+                );
+                self.values.contains(&shape.topic0) || shape.may_hide_a_name_in(&page.numbers.forms[numbers])
+            });
+        }
+        (0..page.cut.transfers * wanted[0]).chain(others.into_iter().map(|nth| page.cut.transfers + nth)).collect()
     }
 
     /// Whether an event passes, once the page has its values.
