@@ -11,6 +11,12 @@ pub const TRANSFER: Word = alloy_primitives::hex!("ddf252ad1be2c89b69c2b068fc378
 const DEPOSIT: Word = alloy_primitives::hex!("e1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c");
 /// Of `Withdrawal(address,uint256)`.
 const WITHDRAWAL: Word = alloy_primitives::hex!("7fcf532c15f0a6db0bd6d0e038bea71d30d808c7d98cb3bf7268a95bf5081b65");
+/// Of ERC-1155's `TransferSingle(address,address,address,uint256,uint256)`.
+pub const TRANSFER_SINGLE: Word =
+    alloy_primitives::hex!("c3d58168c5ae7397731d063d5bbf3d657854427343f4c083240f7aacaa2d0f62");
+/// Of its `TransferBatch(address,address,address,uint256[],uint256[])`.
+pub const TRANSFER_BATCH: Word =
+    alloy_primitives::hex!("4a39dc06d4c0dbc64b70af90fd698a233a518aa5d07e595d983b8c0526c8f7fb");
 
 /// The version of [`HARMLESS`] and [`MOVING`]. Stored indexes depend on both, so a new one needs them built again.
 pub const HARMLESS_VERSION: u64 = 2;
@@ -93,12 +99,14 @@ pub enum Form {
     IndexedTransfer,
     /// A well-formed `Deposit` or `Withdrawal`, which is a wrapped token's mint or burn.
     Wrapping,
+    /// A well-formed `TransferSingle` or `TransferBatch`, as in ERC-1155. It moves only items.
+    MultiToken,
     /// Any other event. It enters no balance under any rule.
     Other,
 }
 
 impl Form {
-    pub const ALL: [Form; 4] = [Form::Transfer, Form::IndexedTransfer, Form::Wrapping, Form::Other];
+    pub const ALL: [Form; 5] = [Form::Transfer, Form::IndexedTransfer, Form::Wrapping, Form::MultiToken, Form::Other];
 }
 
 /// A value that passes from one address to another. The zero address sends a mint and receives a burn.
@@ -109,6 +117,16 @@ pub struct Movement<'a> {
     pub recipient: &'a Address,
     /// An amount, or the ID of a token that is not fungible.
     pub value: &'a Word,
+}
+
+/// The items that an ERC-1155 event moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MultiTransfer<'a> {
+    pub sender: &'a Address,
+    pub recipient: &'a Address,
+    pub ids: &'a [Word],
+    /// One for each ID.
+    pub amounts: &'a [Word],
 }
 
 impl<'a> Event<'a> {
@@ -128,11 +146,36 @@ impl<'a> Event<'a> {
         Some(Movement { form, sender, recipient, value })
     }
 
+    /// A batch counts only if it is laid out as compilers do it, with no gap and nothing after it.
+    #[inline]
+    pub fn multi_transfer(&self) -> Option<MultiTransfer<'a>> {
+        let ([signature, operator, sender, recipient], (words, [])) = (self.topics, self.data.as_chunks()) else {
+            return None;
+        };
+        let (ids, amounts) = match (*signature, words) {
+            (TRANSFER_SINGLE, [_, _]) => words.split_at(1),
+            (TRANSFER_BATCH, [ids_at, amounts_at, arrays @ ..]) => {
+                let ([ids_len, ids @ ..], [amounts_len, amounts @ ..]) = arrays.split_at(arrays.len() / 2) else {
+                    return None;
+                };
+                let is =
+                    |word: &Word, number: usize| word[..24] == [0; 24] && word[24..] == (number as u64).to_be_bytes();
+                let has_offsets = is(ids_at, 64) && is(amounts_at, 96 + 32 * ids.len());
+                let has_lengths = ids.len() == amounts.len() && is(ids_len, ids.len()) && ids_len == amounts_len;
+                (has_offsets && has_lengths).then_some((ids, amounts))?
+            }
+            _ => return None,
+        };
+        padded(operator)?;
+        Some(MultiTransfer { sender: padded(sender)?, recipient: padded(recipient)?, ids, amounts })
+    }
+
     /// `None` if it is harmless.
     #[inline]
     pub fn form(&self) -> Option<Form> {
         match self.movement() {
             Some(movement) => Some(movement.form),
+            None if self.multi_transfer().is_some() => Some(Form::MultiToken),
             None => self.topics.first().is_none_or(|topic0| !is_harmless(topic0)).then_some(Form::Other),
         }
     }
@@ -187,6 +230,35 @@ mod tests {
     fn the_signatures_are_those_of_their_declarations() {
         let declared = ["Transfer(address,address,uint256)", "Deposit(address,uint256)", "Withdrawal(address,uint256)"];
         assert_eq!(declared.map(|text| keccak256(text).0), [TRANSFER, DEPOSIT, WITHDRAWAL]);
+        assert_eq!(MOVING_TOPICS[7..9], [TRANSFER_SINGLE, TRANSFER_BATCH]);
+    }
+
+    #[test]
+    fn only_well_formed_events_move_items() {
+        let words = |numbers: &[u64]| Vec::from_iter(numbers.iter().map(|&it| crate::U256::from(it).to_be_bytes()));
+        let moved = |topics: &[Word], data: &[u64]| {
+            let data = words(data);
+            event(topics, data.as_flattened()).multi_transfer().map(|it| [it.ids, it.amounts].concat())
+        };
+        let [single, batch] = [TRANSFER_SINGLE, TRANSFER_BATCH].map(|it| [it, word(ONE), word(ONE), [0; 32]]);
+        assert_eq!(moved(&single, &[7, 3]), Some(words(&[7, 3])));
+        assert_eq!(moved(&batch, &[64, 160, 2, 7, 8, 2, 3, 4]), Some(words(&[7, 8, 3, 4])));
+        assert_eq!(moved(&batch, &[64, 96, 0, 0]), Some(Vec::new()));
+        let wrong: [&[u64]; 7] = [
+            &[],
+            &[64, 96, 0],
+            &[32, 128, 1, 7, 1, 3],
+            &[64, 64, 1, 7, 1, 3],
+            &[64, 128, 2, 7, 2, 3],
+            &[64, 128, 1, 7, 0, 3],
+            &[64, 128, 1, 7, 1, 3, 4],
+        ];
+        assert!(wrong.iter().all(|data| moved(&batch, data).or(moved(&single, data)).is_none()));
+        for nth in 1..4 {
+            let mut dirty = single;
+            dirty[nth][0] = 1;
+            assert_eq!(moved(&dirty, &[7, 3]).or(moved(&single[..nth], &[7, 3])), None);
+        }
     }
 
     #[test]

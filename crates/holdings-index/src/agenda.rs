@@ -15,6 +15,7 @@ pub struct Agenda {
     lost: Mutex<LostSince>,
     /// How long a file may have copies only on nodes that are down.
     patience: Duration,
+    pub(crate) segments_per_rollup: usize,
 }
 
 /// What the last look at the ledger found.
@@ -27,8 +28,8 @@ struct Look {
 }
 
 impl Agenda {
-    pub fn new(ledger: Arc<dyn Ledger>, patience: Duration) -> Self {
-        Self { ledger, last: Mutex::new(None), lost: Mutex::default(), patience }
+    pub fn new(ledger: Arc<dyn Ledger>, patience: Duration, segments_per_rollup: usize) -> Self {
+        Self { ledger, last: Mutex::new(None), lost: Mutex::default(), patience, segments_per_rollup }
     }
 
     /// `view` as jobs are chosen from it: a file whose holders stay down counts as destroyed. Pure CPU.
@@ -51,7 +52,7 @@ impl Agenda {
                 .min(before.done_below)
                 .min(outdated.map_or(Height::MAX, |it| it.span.start))
         });
-        let owed = schedule::owed(&view, Span::new(start, Height::MAX), oldest_to_patch);
+        let owed = schedule::owed(&view, Span::new(start, Height::MAX), oldest_to_patch, self.segments_per_rollup);
         let done_below = owed.iter().map(|job| job.task().span().start).fold(view.log.watermark_end(), Height::min);
         // Patches go first, since a question may be waiting for one.
         let jobs = [patching::owed(&view, oldest_to_patch), schedule::ready(owed)].concat();

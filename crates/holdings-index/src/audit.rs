@@ -4,7 +4,7 @@
 //! lack a definition or a count. The files are checked in turn, so a wrong one is found even if it has been replaced since it
 //! was summed.
 
-use crate::auditor::{Auditor, Depth, Unchecked, excerpt, verdict};
+use crate::auditor::{Auditor, Depth, Unchecked, verdict};
 use crate::definition::{Definition, Key, Name};
 use crate::first_blocks::Emitter;
 use crate::plan::Detail;
@@ -12,7 +12,7 @@ use crate::posting::{Kind, Posting, Share};
 use crate::roster::{Roster, Touches};
 use crate::section::{self, Excerpt, Malformed};
 use crate::{Amount, HoldingsError, IndexMismatch, audit_segment};
-use corvid::{Height, Span};
+use corvid::{Address, Height, Span, U256};
 use foldhash::{HashSet, quality::FixedState};
 use itertools::Itertools;
 use ledger::index::{Cohort, Rollup};
@@ -115,9 +115,12 @@ impl Auditor<'_> {
             false => Arc::new(self.transfers(segment, patch.decoder, span).await?),
         };
         let (definitions, has_balances) = (self.define(patch.cohort()).await, patch.series.recount.is_none());
+        let contracts = self.view.contracts.clone();
         blocking(move || {
             let joined = |definition: &Arc<Definition>| {
-                let excerpts = heads.iter().map(|(head, sources)| excerpt(head, definition.key, *sources));
+                let excerpts = heads.iter().map(|(head, sources)| {
+                    Ok(Excerpt { section: head.sections([definition.key], &contracts)?.remove(0), sources: *sources })
+                });
                 Ok(Excerpt { section: section::join(&excerpts.collect::<Result<Vec<_>, _>>()?, span)?, sources: span })
             };
             let (lists, funds): (Vec<_>, Vec<_>) = definitions.into_iter().partition(|it| it.name.lists_emitters());
@@ -212,14 +215,18 @@ fn totals(definitions: &[Vec<Excerpt>], span: Span) -> Result<Vec<u64>, Malforme
     let (hasher, group) = (FixedState::default(), |it: &Posting| (it.kind, it.form, it.effective.max(span.last())));
     let total = |excerpts: &Vec<Excerpt>| {
         let mut total = 0u64;
-        section::merge(excerpts, |token, postings| {
+        let mut add = |asset: (Address, Option<U256>), postings: &mut [Posting]| {
             postings.sort_unstable_by_key(group);
             for same in postings.chunk_by(|a, b| group(a) == group(b)) {
                 let amount = same.iter().fold(Amount::ZERO, |sum, it| sum.wrapping_add(it.amount));
                 let count = same.iter().fold(0i64, |sum, it| sum.wrapping_add(it.count));
                 let first = same.iter().map(|it| it.source).min();
-                total = total.wrapping_add(hasher.hash_one((token, group(&same[0]), amount, count, first)));
+                total = total.wrapping_add(hasher.hash_one((asset, group(&same[0]), amount, count, first)));
             }
+        };
+        section::merge_with_items(excerpts, |token, postings, items| {
+            add((token, None), postings);
+            items.drain(..).into_group_map().into_iter().for_each(|(id, mut same)| add((token, Some(id)), &mut same));
         })?;
         Ok(total)
     };

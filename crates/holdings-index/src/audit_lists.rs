@@ -5,7 +5,7 @@ use crate::cpu::blocking_unless_small;
 use crate::definition::{Definition, EMITTER_SHARDS, Name};
 use crate::first_blocks::{Fact, FirstBlocks};
 use crate::plan::Detail;
-use crate::section::{self, Malformed};
+
 use crate::{HoldingsError, IndexMismatch, marks};
 use corvid::{Height, Span};
 use ledger::{DecoderVersion, State};
@@ -82,13 +82,7 @@ impl Listed {
         let shards: Vec<_> = (0..EMITTER_SHARDS).map(define).map(Arc::new).collect();
         for excerpt in auditor.excerpts(&shards, list, span, Detail::SUMS).await?.into_iter().flatten() {
             let (bytes, known, decoder) = (excerpt.section.len(), self.facts.clone(), list.unwrap_or_default());
-            let add = move || {
-                let mut facts = Vec::new();
-                section::merge(&[excerpt], |contract, postings| {
-                    facts.extend(postings.iter().map(|it| Fact::listed(decoder, &contract, it)));
-                })?;
-                Ok::<_, Malformed>(known.note(&facts))
-            };
+            let add = move || Fact::all_in(decoder, &[excerpt]).map(|facts| known.note(&facts));
             blocking_unless_small(bytes, add).await?;
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! Reads postings for an audit: from the stored bytes, on this node, and with no cache.
 
 use crate::cpu::blocking_unless_small;
-use crate::definition::{Definition, EMITTER_SHARDS, Key};
+use crate::definition::{Definition, LIST_KEYS};
 use crate::file::Head;
 use crate::plan::{Detail, Source, Step, plan};
 use crate::posting::Share;
@@ -139,12 +139,12 @@ impl Auditor<'_> {
         let (file, are_lists) = (self.file(id)?, wanted.iter().all(|it| definitions[it.0].name.lists_emitters()));
         let head = if are_lists { self.read_lists(file).await? } else { self.read(id).await? };
         let keys = wanted.iter().map(|it| definitions[it.0].key).collect_vec();
+        let contracts = self.view.contracts.clone();
         let found = blocking_unless_small(head.bytes.len(), move || {
-            let copy = |((nth, share, sources), key)| {
-                let section = Bytes::copy_from_slice(&section::select(excerpt(&head, key, sources)?.section, share)?);
-                Ok((nth, Excerpt { section, sources }))
+            let copy = |((nth, share, sources), section)| {
+                Ok((nth, Excerpt { section: Bytes::copy_from_slice(&section::select(section, share)?), sources }))
             };
-            wanted.into_iter().zip(keys).map(copy).collect::<Result<Vec<_>, Malformed>>()
+            wanted.into_iter().zip(head.sections(keys, &contracts)?).map(copy).collect::<Result<Vec<_>, Malformed>>()
         });
         found.await?.into_iter().for_each(|(nth, excerpt)| excerpts[nth].push(excerpt));
         Ok(())
@@ -155,13 +155,9 @@ impl Auditor<'_> {
         let start = async |end: usize| self.store.read(file, 0..file.bytes.min(end as u64)).await;
         let directory = Head::new(start(Head::directory_end(&start(8).await?)?).await?)?;
         let mut end = directory.bytes.len();
-        for key in 2..2 + 2 * Key::from(EMITTER_SHARDS) {
+        for key in LIST_KEYS {
             end = end.max(directory.find(key)?.end);
         }
         Ok(Head::new(start(end).await?)?)
     }
-}
-
-pub(crate) fn excerpt(head: &Head, key: Key, sources: Span) -> Result<Excerpt, Malformed> {
-    Ok(Excerpt { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources })
 }

@@ -1,15 +1,19 @@
-//! Reads sections from the index's files, through this node's memory.
+//! Reads sections from the index's files, and definitions from the registry, through this node's memory.
 
 use crate::HoldingsError;
-use crate::definition::Key;
+use crate::cpu::compute;
+use crate::definition::{Definition, Key, Name};
 use crate::file::Head;
+use crate::scan::CATCH_UP;
 use crate::section::{self, SectionHead};
 use crate::shard::Shard;
 use bytes::Bytes;
+use foldhash::HashMap;
 use futures::future::try_join_all;
-use ledger::{File, FileId};
+use ledger::{File, FileId, Funds};
+use parking_lot::RwLock;
 use std::{ops::Range, sync::Arc};
-use store::{Cache, Store, cache};
+use store::{Cache, Remote, Store, cache};
 
 /// The first read of a file. It holds the directory of 1,600 funds, and the whole of most files at the tip.
 const HEAD_BYTES: u64 = 32 << 10;
@@ -21,8 +25,43 @@ const WINDOW_BYTES: usize = store::CHUNK_BYTES;
 /// Two wanted sections are read together if no more lies between them. It is about what one more request costs.
 const GAP_BYTES: usize = 64 << 10;
 
+/// Making a definition costs a pass over its wallets.
+pub struct Definitions {
+    /// Each fund's newest. Nearly all share their stakes with the registry.
+    newest: RwLock<HashMap<String, Arc<Definition>>>,
+    others: Cache<Name, Arc<Definition>>,
+}
+
+impl Definitions {
+    pub fn new(cache_bytes: u64) -> Self {
+        Self {
+            newest: RwLock::default(),
+            others: cache(cache_bytes, |_, it: &Arc<Definition>| size_of_val(&*it.stakes)),
+        }
+    }
+
+    pub fn get(&self, name: &Name) -> Option<Arc<Definition>> {
+        let newest = if let Name::Fund { name, .. } = name { self.newest.read().get(name).cloned() } else { None };
+        newest.filter(|it| it.name == *name).or_else(|| self.others.get(name))
+    }
+
+    pub fn get_or_make(&self, name: Name, funds: &Funds) -> Option<Arc<Definition>> {
+        self.get(&name).or_else(|| {
+            let made = Arc::new(Definition::new(name.clone(), funds)?);
+            match name {
+                Name::Fund { name, since } if funds.since(&name, funds.version) == Some(since) => {
+                    self.newest.write().insert(name, made.clone());
+                }
+                other => self.others.insert(other, made.clone()),
+            }
+            Some(made)
+        })
+    }
+}
+
 /// Files never change, so nothing here is ever stale.
 pub struct Sections {
+    remote: Remote,
     store: Arc<dyn Store>,
     /// The whole of the rollups that this node has lately made. It is their first holder, and the store writes large files
     /// past the page cache, to a disk that backfill keeps busy.
@@ -32,9 +71,10 @@ pub struct Sections {
 }
 
 impl Sections {
-    pub fn new(store: Arc<dyn Store>, cache_bytes: u64) -> Self {
+    pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let of_head = |_: &FileId, head: &Head| head.bytes.len();
         Self {
+            remote,
             store,
             written: cache(cache_bytes / 5 * 2, of_head),
             heads: cache(cache_bytes / 5, of_head),
@@ -52,11 +92,17 @@ impl Sections {
     pub async fn read(&self, file: &File, keys: &[Key], shard: Shard) -> Result<Vec<Bytes>, HoldingsError> {
         let head = self.head(file).await?;
         let ranges = keys.iter().map(|&key| head.find(key)).collect::<Result<Vec<_>, _>>()?;
-        if let [range] = &ranges[..] {
-            return Ok(vec![self.look_up_shard(file, &head, range, shard).await?]);
+        let stored = match &ranges[..] {
+            [range] => vec![self.look_up_shard(file, &head, range, shard).await?],
+            _ => self.sweep(file, &head, &ranges).await?.into_iter().map(|section| (section, shard)).collect(),
+        };
+        let bytes = stored.iter().map(|(section, _)| section.len()).sum();
+        if bytes == 0 {
+            return Ok(vec![Bytes::new(); keys.len()]);
         }
-        let sections = self.sweep(file, &head, &ranges).await?;
-        Ok(sections.into_iter().map(|section| section::cut(section, shard)).collect::<Result<_, _>>()?)
+        let view = self.remote.view_with(CATCH_UP, |view| view.contracts.includes(head.contracts())).await?;
+        let read = move |(section, shard)| section::cut(section::with_addresses(section, &view.contracts)?, shard);
+        Ok(compute(bytes, shard, move || stored.into_iter().map(read).collect::<Result<_, _>>()).await?)
     }
 
     /// The size of a key's section.
@@ -71,6 +117,8 @@ impl Sections {
         }
     }
 
+    /// A stored section, and the shard that is still to be cut from it.
+    ///
     /// Of a large section, only the table is kept: the shards of one giant would fill the memory.
     async fn look_up_shard(
         &self,
@@ -78,7 +126,7 @@ impl Sections {
         head: &Head,
         range: &Range<usize>,
         shard: Shard,
-    ) -> Result<Bytes, HoldingsError> {
+    ) -> Result<(Bytes, Shard), HoldingsError> {
         if shard != Shard::ALL && range.len() >= section::TABLED_BYTES {
             let start = self.look_up(file, head, &(range.start..range.start + section::HEAD_BYTES)).await?;
             let start = SectionHead::read(&start)?;
@@ -88,10 +136,10 @@ impl Sections {
                     None if !tokens.is_empty() => self.read_range(file, &tokens).await?,
                     at_hand => at_hand.unwrap_or_default(),
                 };
-                return Ok(section::of_tokens(start.origin, &tokens));
+                return Ok((start.with_entries(&tokens), Shard::ALL));
             }
         }
-        Ok(section::cut(self.look_up(file, head, range).await?, shard)?)
+        Ok((self.look_up(file, head, range).await?, shard))
     }
 
     async fn look_up(&self, file: &File, head: &Head, range: &Range<usize>) -> Result<Bytes, HoldingsError> {

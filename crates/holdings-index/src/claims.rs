@@ -1,93 +1,195 @@
 //! The way from a wallet to the definitions that ever own it.
+//!
+//! It points into the definitions' own stakes, at about 16 bytes a wallet. It is kept in layers, of which a successor
+//! shares all but the smallest, so that a small import costs little however many wallets there are.
 
-use crate::definition::{Definition, end_of};
-use crate::section::rank;
+use crate::definition::{Definition, Key, end_of};
 use corvid::{Address, Span};
+use foldhash::HashMap;
 use itertools::Itertools;
-use segment::{Key, Watch};
-use std::sync::Arc;
+use ledger::Ownership;
+use segment::Watch;
+use std::{hint::black_box, sync::Arc};
+
+/// A layer is merged with the newer ones unless it has this many times their claims, and this many at least.
+const LAYER_RATIO: usize = 4;
+const SMALLEST_LAYER: usize = 4096;
+
+/// Wallets that are looked up together.
+const BATCH: usize = 256;
+
+/// The number of a definition that a layer has, and the roster no longer does.
+const REPLACED: u32 = u32::MAX;
 
 /// The blocks over which one of a roster's definitions owns a wallet.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Claim {
-    wallet: Address,
     pub definition: u32,
     pub blocks: Span,
 }
 
-/// Few of the addresses looked up are claimed, and a filter that fits the processor's cache turns the others away.
+/// Few of the addresses looked up are claimed, and a filter turns the others away.
+#[derive(Default)]
 pub struct Claims {
     pub watch: Arc<Watch>,
-    /// The most claims that any wallet has.
+    /// No wallet has more claims.
     pub most_on_one: usize,
-    /// By the hash of the wallet.
-    claims: Vec<Claim>,
-    /// For each equal part of the hashes' range, the first claim at or above it.
+    /// The largest first, each with the roster's numbers of its definitions.
+    layers: Vec<(Arc<Layer>, Vec<u32>)>,
+}
+
+/// A hash table of some definitions' stakes.
+struct Layer {
+    owners: Vec<(Key, Arc<[Ownership]>)>,
+    /// By bucket.
+    slots: Vec<Slot>,
+    /// For each equal part of the hashes' range, the first slot at or above it.
     buckets: Vec<u32>,
+    most_on_one: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    /// The low bits of the wallet's hash.
+    tag: u32,
+    owner: u32,
+    stake: u32,
+}
+
+#[inline(always)]
+fn hash(wallet: &Address) -> u64 {
+    segment::Key::Address(*wallet).fingerprint()
+}
+
+fn wallets_of(definition: &Definition) -> impl Iterator<Item = Address> {
+    definition.stakes.iter().map(|stake| stake.wallet)
 }
 
 impl Claims {
-    pub fn of(definitions: &[Arc<Definition>]) -> Self {
-        let mut all = Vec::new();
-        for (definition, owner) in (0..).zip(definitions) {
-            all.extend(owner.stakes.iter().map(|stake| {
-                let (wallet, blocks) = (stake.wallet, Span::new(stake.from_block, end_of(stake)));
-                (Key::Address(wallet).fingerprint(), Claim { wallet, definition, blocks })
-            }));
+    /// The claims of `definitions`, with the work that is already done for those of them that `self` has.
+    pub fn successor(&self, definitions: &[Arc<Definition>]) -> Self {
+        let size = |numbers: &[u32]| -> usize {
+            numbers.iter().filter_map(|&nth| definitions.get(nth as usize)).map(|it| it.stakes.len()).sum()
+        };
+        let mut numbers: HashMap<Key, u32> = definitions.iter().map(|it| it.key).zip(0..).collect();
+        let mut renumber = |(key, _): &(Key, _)| numbers.remove(key).unwrap_or(REPLACED);
+        let mut layers: Vec<(Arc<Layer>, Vec<u32>)> =
+            self.layers.iter().map(|(it, _)| (it.clone(), it.owners.iter().map(&mut renumber).collect())).collect();
+        let mut is_new = vec![true; definitions.len()];
+        layers
+            .iter()
+            .flat_map(|it| &it.1)
+            .filter(|&&nth| nth != REPLACED)
+            .for_each(|&nth| is_new[nth as usize] = false);
+        let mut fresh = is_new.into_iter().positions(|is_new| is_new).map(|nth| nth as u32).collect_vec();
+
+        let watch = if self.watch.has_room_for(size(&fresh)) {
+            let mut watch = Watch::clone(&self.watch);
+            watch.extend(fresh.iter().flat_map(|&nth| wallets_of(&definitions[nth as usize])));
+            watch
+        } else {
+            let mut watch = Watch::with_room(definitions.iter().map(|it| it.stakes.len()).sum());
+            watch.extend(definitions.iter().flat_map(|it| wallets_of(it)));
+            watch
+        };
+        let mostly_replaced = layers.extract_if(.., |(layer, numbers)| 2 * size(numbers) < layer.slots.len());
+        fresh.extend(mostly_replaced.flat_map(|(_, numbers)| numbers));
+        while let Some((_, numbers)) = layers.pop_if(|it| size(&it.1) <= SMALLEST_LAYER.max(LAYER_RATIO * size(&fresh)))
+        {
+            fresh.extend(numbers);
         }
-        all.sort_unstable_by_key(|&(hash, claim)| (hash, rank(&claim.wallet), claim.definition, claim.blocks));
-        let (watch, count) = (Arc::new(Watch::new(all.iter().map(|(_, claim)| claim.wallet))), all.len() + 1);
-        let mut buckets = vec![0; count + 1];
-        all.iter().for_each(|&(hash, _)| buckets[part(hash, count) + 1] += 1);
-        (0..count).for_each(|nth| buckets[nth + 1] += buckets[nth]);
-        let most_on_one = all.chunk_by(|a, b| a.1.wallet == b.1.wallet).map(<[_]>::len).max().unwrap_or(0);
-        Self { watch, most_on_one, claims: all.into_iter().map(|(_, claim)| claim).collect(), buckets }
+        fresh.retain(|&nth| nth != REPLACED);
+        let owners = fresh.iter().map(|&nth| &definitions[nth as usize]).map(|it| (it.key, it.stakes.clone()));
+        layers.push((Arc::new(Layer::new(owners.collect())), fresh));
+        Self { watch: watch.into(), most_on_one: layers.iter().map(|it| it.0.most_on_one).sum(), layers }
     }
 
     /// Gives `each` the claims on each of `wallets` that has any, in order, under its place among them.
     ///
     /// It goes in passes with no branch on what they load, so that the processor waits for many cache misses at once.
-    pub fn on_each<'s, 'a>(
-        &'s self,
+    pub fn on_each<'a>(
+        &self,
         wallets: impl ExactSizeIterator<Item = &'a Address>,
-        mut each: impl FnMut(usize, &'s [Claim]),
+        mut each: impl FnMut(usize, &[Claim]),
     ) {
-        let mut wallets = wallets.enumerate();
-        let mut passed = [(0, 0, &Address::ZERO); 256];
-        while wallets.len() > 0 && !self.claims.is_empty() {
+        let (mut wallets, mut claims) = (wallets.enumerate(), Vec::new());
+        let mut passed = [(0, 0, &Address::ZERO); BATCH];
+        // The stakes whose tags match: each with its place in `passed` and its definition.
+        let mut matches = Vec::<(usize, u32, &Ownership)>::new();
+        while wallets.len() > 0 && self.most_on_one > 0 {
             let mut count = 0;
-            for (nth, wallet) in wallets.by_ref().take(passed.len()) {
-                let hash = Key::Address(*wallet).fingerprint();
-                passed[count] = (nth, hash, wallet);
-                count += usize::from(self.watch.may_have(hash));
+            for (nth, wallet) in wallets.by_ref().take(BATCH) {
+                passed[count] = (nth, hash(wallet), wallet);
+                count += usize::from(self.watch.may_have(passed[count].1));
             }
             let passed = &passed[..count];
-            let ends = passed
-                .iter()
-                .map(|&(_, hash, _)| self.bucket(hash))
-                .flat_map(|it| [it.start, it.end.saturating_sub(1)]);
-            let touch = |claim: &Claim| u64::from(claim.wallet[0]) ^ claim.blocks.start;
-            std::hint::black_box(ends.filter_map(|nth| self.claims.get(nth)).fold(0, |all, claim| all ^ touch(claim)));
-            let claimed = passed.iter().map(|&(nth, hash, wallet)| (nth, self.find(hash, wallet)));
-            claimed.filter(|(_, claims)| !claims.is_empty()).for_each(|(nth, claims)| each(nth, claims));
+            matches.clear();
+            for (layer, numbers) in &self.layers {
+                let buckets = &mut [&[][..]; BATCH][..count];
+                buckets.iter_mut().zip(passed).for_each(|(bucket, it)| *bucket = layer.bucket(it.1));
+                black_box(
+                    buckets.iter().filter_map(|it| Some(it.first()?.tag ^ it.last()?.stake)).fold(0, |a, b| a ^ b),
+                );
+                for (place, bucket) in buckets.iter().enumerate() {
+                    for slot in bucket.iter().filter(|slot| slot.tag == passed[place].1 as u32) {
+                        let owner = slot.owner as usize;
+                        matches.push((place, numbers[owner], &layer.owners[owner].1[slot.stake as usize]));
+                    }
+                }
+            }
+            black_box(
+                matches.iter().fold(0, |all, (.., it)| all ^ u64::from(it.wallet[19]) ^ it.from_block ^ end_of(it)),
+            );
+            matches.retain(|&(place, definition, stake)| definition != REPLACED && stake.wallet == *passed[place].2);
+            matches.sort_by_key(|&(place, ..)| place);
+            for same in matches.chunk_by(|a, b| a.0 == b.0) {
+                claims.clear();
+                claims.extend(same.iter().map(|&(_, definition, stake)| Claim {
+                    definition,
+                    blocks: Span::new(stake.from_block, end_of(stake)),
+                }));
+                each(passed[same[0].0].0, &claims);
+            }
         }
     }
+}
 
-    #[inline]
-    fn bucket(&self, hash: u64) -> std::ops::Range<usize> {
+impl Layer {
+    fn new(owners: Vec<(Key, Arc<[Ownership]>)>) -> Self {
+        let count = owners.iter().map(|(_, stakes)| stakes.len()).sum::<usize>();
+        let parts = count / 2 + 1;
+        let all = || {
+            (0..).zip(&owners).flat_map(|(owner, (_, stakes))| {
+                (0..).zip(stakes.iter()).map(move |(stake, it)| {
+                    let hash = hash(&it.wallet);
+                    (part(hash, parts), Slot { tag: hash as u32, owner, stake })
+                })
+            })
+        };
+        // A counting sort. While the slots are placed, a bucket's start stands where its end will.
+        let (mut buckets, mut slots) = (vec![0u32; parts + 2], vec![Slot::default(); count]);
+        all().for_each(|(nth, _)| buckets[nth + 2] += 1);
+        (2..buckets.len()).for_each(|nth| buckets[nth] += buckets[nth - 1]);
+        all().for_each(|(nth, slot)| {
+            slots[buckets[nth + 1] as usize] = slot;
+            buckets[nth + 1] += 1;
+        });
+        buckets.pop();
+        let mut most_on_one = 0;
+        for &[start, end] in buckets.array_windows() {
+            let bucket = &mut slots[start as usize..end as usize];
+            if bucket.len() > most_on_one {
+                bucket.sort_by_key(|slot| slot.tag);
+                most_on_one = bucket.chunk_by(|a, b| a.tag == b.tag).map(<[_]>::len).fold(most_on_one, usize::max);
+            }
+        }
+        Self { owners, slots, buckets, most_on_one }
+    }
+
+    #[inline(always)]
+    fn bucket(&self, hash: u64) -> &[Slot] {
         let nth = part(hash, self.buckets.len() - 1);
-        self.buckets[nth] as usize..self.buckets[nth + 1] as usize
-    }
-
-    #[inline]
-    fn find(&self, hash: u64, wallet: &Address) -> &[Claim] {
-        let mut by_wallet = self.claims[self.bucket(hash)].chunk_by(|a, b| a.wallet == b.wallet);
-        by_wallet.find(|same| same[0].wallet == *wallet).unwrap_or_default()
-    }
-
-    /// Sorted and distinct.
-    pub fn wallets(&self) -> Vec<Address> {
-        self.claims.iter().map(|claim| claim.wallet).dedup().sorted_unstable().collect()
+        &self.slots[self.buckets[nth] as usize..self.buckets[nth + 1] as usize]
     }
 }
 
@@ -95,4 +197,51 @@ impl Claims {
 #[inline]
 pub fn part(hash: u64, count: usize) -> usize {
     ((u128::from(hash) * count as u128) >> 64) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::definition::Name;
+    use ledger::Funds;
+
+    fn wallet(nth: usize) -> Address {
+        Address::left_padding_from(&nth.to_be_bytes())
+    }
+
+    #[test]
+    fn after_each_import_the_claims_are_the_registrys_and_a_small_one_keeps_the_large_layer() {
+        let (mut funds, mut claims) = (Funds::default(), Claims::default());
+        let imports = [
+            ("giant", 0..40_000, false),
+            ("oak", 10..20, true),
+            ("elm", 39_000..45_000, true),
+            ("oak", 15..30, true),
+            ("ash", 44_990..45_010, true),
+            ("oak", 10..20, true),
+            ("giant", 5..12, false),
+            ("elm", 0..70_000, false),
+        ];
+        let sought = (0..71_000).map(wallet).collect_vec();
+        for (name, wallets, keeps_first_layer) in imports {
+            let stake = |nth| Ownership { wallet: wallet(nth), from_block: nth as u64, to_block: None };
+            let version = funds.import([(name.into(), wallets.map(stake).collect())].into());
+            let define = |(name, since): (&str, _)| Definition::new(Name::Fund { name: name.into(), since }, &funds);
+            let definitions = funds.names(version).filter_map(define).map(Arc::new).collect_vec();
+            let next = claims.successor(&definitions);
+            assert_eq!(
+                claims.layers.first().is_some_and(|it| Arc::ptr_eq(&it.0, &next.layers[0].0)),
+                keeps_first_layer
+            );
+            claims = next;
+
+            let (mut found, mut expected) = (Vec::new(), Vec::new());
+            claims.on_each(sought.iter(), |nth, claims| found.extend(claims.iter().sorted().map(|&it| (nth, it))));
+            for (definition, owner) in (0..).zip(&definitions) {
+                let blocks = owner.stakes.iter().map(|stake| Span::new(stake.from_block, u64::MAX));
+                expected.extend(blocks.map(|blocks| (blocks.start as usize, Claim { definition, blocks })));
+            }
+            assert!(found.into_iter().eq(expected.into_iter().sorted()), "after {name}");
+        }
+    }
 }

@@ -31,8 +31,9 @@ impl Crowds {
         }
         let mut legs = vec![0; transfers.accounts.len()];
         transfers.rows.iter().flat_map(|row| [row.sender, row.recipient]).for_each(|id| legs[id as usize] += 1);
-        let movements = transfers.irregular.iter().filter_map(|it| it.movement.as_ref());
-        let parties = movements.flat_map(|(sender, recipient, _)| [sender, recipient]);
+        let movements = || transfers.irregular.iter().filter_map(|it| Some((it.movement.as_ref()?, it.items.len())));
+        let parties = movements().flat_map(|((sender, recipient, _), _)| [sender, recipient]);
+        legs.extend(movements().flat_map(|(_, items)| [1 + items; 2]));
         let undecoded = transfers.undecoded.iter().flat_map(|it| it.parties.iter().flatten());
         let wallets: Vec<_> =
             transfers.accounts.iter().chain(parties).chain(undecoded).chain(&transfers.names).collect();

@@ -5,10 +5,13 @@ use crate::posting::Share;
 use corvid::{Address, Height};
 use ledger::{Funds, FundsVersion, Ownership, State, index::Cohort};
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{fmt, ops::Range, sync::Arc};
 
 /// Names a definition's section in every file. It hashes the definition, so a file is never read as another fund's.
 pub type Key = u128;
+
+/// The lists of emitters lie side by side at the start of a file, so they are read without the rest.
+pub const LIST_KEYS: Range<Key> = 0..2 * EMITTER_SHARDS as Key;
 
 /// Whose balances are asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -130,34 +133,34 @@ pub struct Definition {
     pub name: Name,
     pub key: Key,
     /// Sorted. Those of one wallet neither overlap nor touch, so no balance is counted twice.
-    pub stakes: Vec<Ownership>,
+    pub stakes: Arc<[Ownership]>,
 }
 
 impl Definition {
     /// `None` if this registry does not have the fund's version yet.
     pub fn new(name: Name, funds: &Funds) -> Option<Self> {
-        let stakes = match &name {
-            Name::Fund { name, since } => united(&funds.get(name, *since).filter(|(then, _)| then == since)?.1),
-            Name::Wallet(wallet) => vec![Ownership { wallet: *wallet, from_block: 0, to_block: None }],
-            Name::Emitters(_) | Name::UndecodedEmitters(_) => Vec::new(),
+        let key_of = |hash: &[u8; 32]| Key::from_le_bytes(*hash.first_chunk().expect("16 of 32 bytes"));
+        let (key, stakes) = match &name {
+            Name::Fund { name, since } => {
+                let (_, rows) = funds.get(name, *since).filter(|(then, _)| then == since)?;
+                // Nearly every fund's rows can be shared with the registry.
+                let are_apart = rows.array_windows().all(|[a, b]| !runs_into(a, b)) && rows.iter().all(has_blocks);
+                (key_of(&funds.digest_of([name], *since).0), if are_apart { rows } else { united(&rows).into() })
+            }
+            &Name::Wallet(wallet) => {
+                let key = key_of(blake3::hash(wallet.as_slice()).as_bytes());
+                (key, [Ownership { wallet, from_block: 0, to_block: None }].into())
+            }
+            &Name::Emitters(shard) => (shard.into(), Arc::default()),
+            &Name::UndecodedEmitters(shard) => ((EMITTER_SHARDS + shard).into(), Arc::default()),
         };
-        let (kind, title) = match &name {
-            Name::Fund { name, .. } => (0, name.as_str()),
-            Name::Wallet(_) => (1, ""),
-            Name::Emitters(shard) => (2 + shard, ""),
-            Name::UndecodedEmitters(shard) => (2 + EMITTER_SHARDS + shard, ""),
-        };
-        let mut text = vec![kind];
-        text.extend((title.len() as u64).to_le_bytes());
-        text.extend(title.as_bytes());
-        for stake in &stakes {
-            text.extend(stake.wallet);
-            text.extend(stake.from_block.to_le_bytes());
-            text.extend(end_of(stake).to_le_bytes());
-        }
-        let key = Key::from_le_bytes(*blake3::hash(&text).as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        // The lists lie side by side at the start of a file, so they are read without the rest.
-        Some(Self { key: if name.lists_emitters() { kind.into() } else { key }, name, stakes })
+        Some(Self { name, key, stakes })
+    }
+
+    /// Whether its stakes are the very rows that the registry has for its fund now, and so take no memory of their own.
+    pub fn shares_rows_with(&self, funds: &Funds) -> bool {
+        let Name::Fund { name, .. } = &self.name else { return false };
+        funds.get(name, funds.version).is_some_and(|(_, rows)| Arc::ptr_eq(&rows, &self.stakes))
     }
 
     pub fn stakes_on(&self, wallet: Address) -> impl Iterator<Item = &Ownership> {
@@ -183,12 +186,22 @@ pub fn end_of(stake: &Ownership) -> Height {
     stake.to_block.unwrap_or(Height::MAX)
 }
 
+fn has_blocks(stake: &Ownership) -> bool {
+    stake.from_block < end_of(stake)
+}
+
+/// Whether two stakes in order are on one wallet, and overlap or touch.
+#[inline]
+fn runs_into(last: &Ownership, next: &Ownership) -> bool {
+    last.wallet == next.wallet && next.from_block <= end_of(last)
+}
+
 /// Joins the stakes on one wallet that overlap or touch.
 pub fn united(sorted: &[Ownership]) -> Vec<Ownership> {
     let mut stakes: Vec<Ownership> = Vec::with_capacity(sorted.len());
-    for next in sorted.iter().filter(|stake| stake.from_block < end_of(stake)) {
+    for next in sorted.iter().filter(|stake| has_blocks(stake)) {
         match stakes.last_mut() {
-            Some(last) if last.wallet == next.wallet && next.from_block <= end_of(last) => {
+            Some(last) if runs_into(last, next) => {
                 last.to_block = last.to_block.zip(next.to_block).map(|(a, b)| a.max(b));
             }
             _ => stakes.push(*next),

@@ -5,6 +5,7 @@
 
 use crate::claims::part;
 use crate::posting::{Kind, Posting};
+use crate::section::{Excerpt, Malformed};
 use corvid::{Address, Height, token::Form};
 use ledger::DecoderVersion;
 use parking_lot::RwLock;
@@ -71,9 +72,18 @@ impl Fact {
         Self::of(decoder, Emitter::new(contract), kind, form, block)
     }
 
+    /// All that excerpts of a list of emitters say, in no order.
+    pub fn all_in(decoder: DecoderVersion, excerpts: &[Excerpt]) -> Result<Vec<Self>, Malformed> {
+        let mut facts = Vec::with_capacity(excerpts.iter().map(|it| it.section.len()).sum::<usize>() / 8);
+        for excerpt in excerpts {
+            excerpt.each_posting(|token, _, posting| facts.push(Self::listed(decoder, token, posting)))?;
+        }
+        Ok(facts)
+    }
+
     /// What a list of emitters says by a posting of `token`.
     #[inline]
-    pub fn listed(decoder: DecoderVersion, token: &Address, posting: &Posting) -> Self {
+    fn listed(decoder: DecoderVersion, token: &Address, posting: &Posting) -> Self {
         let hash = u128::from_be_bytes(*token.first_chunk().expect("16 of 20 bytes"));
         Self::of(decoder, Emitter(hash >> CONTRACT_SHIFT << CONTRACT_SHIFT), posting.kind, posting.form, posting.source)
     }
@@ -93,7 +103,7 @@ impl Fact {
     #[inline]
     pub fn kind(self) -> (Kind, Form) {
         let byte = usize::from((self.0 >> BLOCK_BITS) as u8);
-        (Kind::ALL[(byte >> 4) % Kind::ALL.len()], Form::ALL[byte % Form::ALL.len()])
+        (Kind::ALL[(byte >> 4) % Kind::ALL.len()], Form::ALL[(byte & 0xf) % Form::ALL.len()])
     }
 
     pub(crate) fn is_undecoded(self) -> bool {

@@ -1,7 +1,7 @@
 //! Gets the excerpts that a plan names, from files or by scanning. Every answer and every rollup is made from these.
 
 use crate::HoldingsError;
-use crate::cache::Sections;
+use crate::cache::{Definitions, Sections};
 use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Holders, Read};
 use crate::plan::{Detail, Source};
@@ -62,7 +62,7 @@ pub struct Gatherer {
     pub(crate) limits: Limits,
     /// The registry and the patches as a question that waited last saw them, and since when they have been so.
     patching: Mutex<(FundsVersion, Patches, Instant)>,
-    definitions: Arc<Cache<Name, Arc<Definition>>>,
+    definitions: Arc<Definitions>,
     /// The sums of whole questions that needed a long scan, with what the index gave.
     scanned: Cache<(Key, Whole), Bytes>,
     /// Of those that are of certified blocks, the one that goes furthest from each start.
@@ -152,13 +152,16 @@ impl Order {
 impl Gatherer {
     pub fn new(remote: Remote, store: Arc<dyn Store>, locator: Arc<Locator>, cache_bytes: u64, limits: Limits) -> Self {
         Self {
-            holders: Holders { remote: remote.clone(), sections: Sections::new(store.clone(), cache_bytes / 10 * 6) },
+            holders: Holders {
+                remote: remote.clone(),
+                sections: Sections::new(remote.clone(), store.clone(), cache_bytes / 10 * 6),
+            },
             scanner: Scanner::new(remote.clone(), store, cache_bytes / 20 * 3),
             remote,
             locator,
             limits,
             patching: Mutex::new((FundsVersion(0), Patches::default(), Instant::now())),
-            definitions: Arc::new(cache(cache_bytes / 10, |_, each| size_of_val(&*each.stakes))),
+            definitions: Arc::new(Definitions::new(cache_bytes / 10)),
             scanned: cache(cache_bytes / 20 * 3, |_, bytes| bytes.len()),
             furthest: cache(cache_bytes / 100, |_, _| size_of::<Whole>()),
             long_scans: Arc::new(Semaphore::new(LONG_SCANS_AT_ONCE)),
@@ -180,9 +183,7 @@ impl Gatherer {
             return Ok(known);
         }
         let (cache, funds) = (self.definitions.clone(), view.funds.clone());
-        let define = move |name: Name| {
-            cache.get_or_insert_with(&name, || Definition::new(name.clone(), &funds).map(Arc::new).ok_or(())).ok()
-        };
+        let define = move |name| cache.get_or_make(name, &funds);
         blocking(move || names.into_iter().map(define).collect::<Option<_>>()).await.ok_or_else(unlisted)
     }
 
@@ -354,7 +355,7 @@ impl Gatherer {
         if definitions.iter().any(|definition| definition.stakes.is_empty()) {
             return vec![span];
         }
-        let wallets = definitions.iter().flat_map(|definition| &definition.stakes).map(|stake| stake.wallet);
+        let wallets = definitions.iter().flat_map(|definition| &*definition.stakes).map(|stake| stake.wallet);
         let keys = wallets.dedup().map(segment::Key::Address).collect_vec();
         self.locator.locate(view, &keys, span).await.spans.to_vec()
     }

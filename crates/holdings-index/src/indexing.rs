@@ -9,8 +9,10 @@ use crate::roster::Roster;
 use crate::section::{Excerpt, Malformed};
 use bytes::Bytes;
 use corvid::Span;
+use foldhash::HashMap;
+use itertools::Itertools;
 use ledger::index::{LeftOut, SegmentIndex};
-use ledger::{DecoderVersion, FileId, Funds, FundsVersion, Segment, State};
+use ledger::{Contracts, DecoderVersion, FileId, Funds, FundsVersion, Segment, State};
 use parking_lot::Mutex;
 use segment::{Transfers, Watch};
 use std::sync::Arc;
@@ -48,12 +50,17 @@ pub enum NotIndexed {
 pub struct Indexer {
     roster: Arc<Roster>,
     funds: FundsVersion,
+    contracts: Contracts,
 }
 
 impl Indexer {
     /// For every fund that `view` has, and has not left out. Pure CPU.
     pub fn new(view: &State) -> Self {
-        Self { roster: roster_of(view, view.funds.version), funds: view.funds.version }
+        Self {
+            roster: roster_of(view, view.funds.version),
+            funds: view.funds.version,
+            contracts: view.contracts.clone(),
+        }
     }
 
     /// It passes all the events that [`Indexer::index`] needs whole.
@@ -71,7 +78,7 @@ impl Indexer {
         transfers: &Transfers,
         earlier: Option<&FirstBlocks>,
     ) -> Result<Indexed, NotIndexed> {
-        let Self { roster, funds } = self;
+        let Self { roster, funds, contracts } = self;
         let crowds = Crowds::of(&roster.claims, span.start, transfers);
         if crowds.excess() > MOST_EXCESS {
             return Err(NotIndexed::Crowded(crowds.funds_to_leave_out(roster)));
@@ -79,8 +86,9 @@ impl Indexer {
         let touches = roster.touches(transfers);
         let keys = roster.definitions.iter().map(|definition| definition.key);
         let earlier = earlier.map(|earlier| (earlier, decoder));
-        let bytes = file::write(&keys.zip(roster.sections(span, transfers, &touches, earlier)).collect::<Vec<_>>());
-        check(roster, span, &bytes, |sections| roster.agrees(sections, &touches))?;
+        let sections = keys.zip(roster.sections(span, transfers, &touches, earlier)).collect_vec();
+        let bytes = file::write(&sections, contracts).or(Err(IndexMismatch(span)))?;
+        check(roster, span, (&bytes, contracts), |sections| roster.agrees(sections, &touches))?;
         Ok(Indexed { bytes, funds: *funds, decoder })
     }
 }
@@ -97,7 +105,7 @@ pub fn audit_segment(
 ) -> Result<(), IndexMismatch> {
     let Some(index) = &segment.index else { return Ok(()) };
     let roster = roster_of(view, index.funds);
-    check(&roster, segment.span(), bytes, |sections| {
+    check(&roster, segment.span(), (bytes, &view.contracts), |sections| {
         let is_checked = |kind| kind != Kind::Undecoded || decoder == index.decoder;
         let touches = roster.touches(transfers);
         Ok(roster.agrees(sections, &touches)? && roster.postings_agree(sections, (transfers, &touches), is_checked)?)
@@ -108,32 +116,37 @@ pub fn audit_segment(
 fn check(
     roster: &Roster,
     span: Span,
-    bytes: &Bytes,
+    (bytes, contracts): (&Bytes, &Contracts),
     agrees: impl FnOnce(&[Excerpt]) -> Result<bool, Malformed>,
 ) -> Result<(), IndexMismatch> {
     let verdict = Head::new(bytes.clone()).and_then(|head| {
-        let excerpt = |key| Ok(Excerpt { section: head.slice(&head.find(key)?).ok_or(Malformed)?, sources: span });
-        agrees(&roster.definitions.iter().map(|each| excerpt(each.key)).collect::<Result<Vec<_>, _>>()?)
+        let sections = head.sections(roster.definitions.iter().map(|it| it.key), contracts)?;
+        agrees(&sections.into_iter().map(|section| Excerpt { section, sources: span }).collect_vec())
     });
     if verdict == Ok(true) { Ok(()) } else { Err(IndexMismatch(span)) }
 }
 
 /// Every fund of a version, in the order of their keys.
 fn roster_of(view: &State, version: FundsVersion) -> Arc<Roster> {
-    /// Making a roster costs as much as indexing a segment, and nearly every call wants the newest.
+    /// Nearly every call wants the newest, and any other is made from it.
     static NEWEST: Mutex<Option<(Funds, LeftOut, Arc<Roster>)>> = Mutex::new(None);
     let State { funds, left_out, .. } = view;
-    let make = || {
-        let cohort = whole_registry(version);
-        let members = Name::members(&cohort, view).filter_map(|name| Definition::new(name, funds));
-        let mut definitions: Vec<Arc<Definition>> = members.map(Arc::new).collect();
-        definitions.sort_unstable_by_key(|definition| definition.key);
-        Arc::new(Roster::new(definitions))
+    let make_from = |last: &Roster| {
+        let known: HashMap<&Name, _> = last.definitions.iter().map(|it| (&it.name, it)).collect();
+        let define = |name: Name| match known.get(&name) {
+            Some(&known) if known.shares_rows_with(funds) => Some(known.clone()),
+            _ => Definition::new(name, funds).map(Arc::new),
+        };
+        let mut definitions = Name::members(&whole_registry(version), view).filter_map(define).collect_vec();
+        definitions.sort_by_cached_key(|definition| definition.key);
+        Arc::new(last.successor(definitions))
     };
-    if version != funds.version {
-        return make();
-    }
     let mut newest = NEWEST.lock();
-    newest.take_if(|known| (&known.0, &known.1) != (funds, left_out));
-    newest.get_or_insert_with(|| (funds.clone(), left_out.clone(), make())).2.clone()
+    let last = newest.as_ref().map(|known| known.2.clone()).unwrap_or_default();
+    if version != funds.version {
+        drop(newest);
+        return make_from(&last);
+    }
+    newest.take_if(|known| known.0.version != version || (&known.0, &known.1) != (funds, left_out));
+    newest.get_or_insert_with(|| (funds.clone(), left_out.clone(), make_from(&last))).2.clone()
 }

@@ -16,7 +16,7 @@ mod claims;
 pub mod cpu;
 mod crowding;
 pub mod definition;
-mod drafts;
+
 mod error;
 pub mod file;
 pub mod first_blocks;

@@ -25,21 +25,21 @@ pub fn of_wallets(claims: &Claims, transfers: &Transfers) -> Vec<Mark> {
         undecoded.iter().enumerate().flat_map(|(nth, it)| it.parties.iter().flatten().map(move |it| (nth, it)));
     let (events, parties): (Vec<usize>, Vec<&Address>) = parties.unzip();
     let (mut of_parties, mut of_names) = (Vec::new(), Vec::new());
-    claims.on_each(parties.into_iter(), |nth, claims| of_parties.push((nth, claims)));
-    claims.on_each(names.iter(), |nth, claims| of_names.push((nth, claims)));
-    let undecoded = of_parties.into_iter().map(|(nth, claims)| {
+    claims.on_each(parties.into_iter(), |nth, claims| of_parties.extend(claims.iter().map(|&claim| (nth, claim))));
+    claims.on_each(names.iter(), |nth, claims| of_names.extend(claims.iter().map(|&claim| (nth, claim))));
+    let undecoded = of_parties.into_iter().map(|(nth, claim)| {
         let block = undecoded[events[nth]].position.block;
-        ((events[nth], Address::ZERO, Kind::Undecoded, Form::Other, block), claims)
+        ((events[nth], Address::ZERO, Kind::Undecoded, Form::Other, block), claim)
     });
     let mut event = 0;
-    let irregular = of_names.into_iter().filter_map(|(nth, claims)| {
+    let irregular = of_names.into_iter().filter_map(|(nth, claim)| {
         event += irregular[event..].iter().take_while(|it| it.names.end <= nth).count();
         let it = irregular.get(event).filter(|it| it.names.contains(&nth))?;
-        Some(((event, it.contract, Kind::Irregular, it.form, it.position.block), claims))
+        Some(((event, it.contract, Kind::Irregular, it.form, it.position.block), claim))
     });
     let (mut marks, mut owners) = (Vec::new(), Vec::new());
     for ((_, token, kind, form, source), named) in &undecoded.chain(irregular).chunk_by(|(event, _)| *event) {
-        let claims = named.flat_map(|(_, claims)| claims).filter(|claim| source < claim.blocks.end);
+        let claims = named.map(|(_, claim)| claim).filter(|claim| source < claim.blocks.end);
         owners.extend(claims.map(|claim| (claim.definition, source.max(claim.blocks.start))));
         owners.sort_unstable();
         owners.dedup_by_key(|&mut (definition, _)| definition);
@@ -102,9 +102,7 @@ pub fn without_earlier(list: Excerpt, mut earlier: Vec<Excerpt>) -> Result<Bytes
         postings.sort_unstable();
         postings.dedup_by_key(|posting| (posting.kind, posting.form));
         postings.retain(|posting| posting.source >= start);
-        if !postings.is_empty() {
-            writer.push(contract, postings.iter().copied());
-        }
+        writer.push(&contract, postings, &[]);
     })?;
     Ok(writer.finish())
 }

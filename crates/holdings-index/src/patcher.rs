@@ -48,7 +48,7 @@ impl RollupWorker {
             span.end = view.log.segment_at(span.start).map_or(span.end, |first| first.span().end.min(span.end));
         }
         let replaces = view.index.patches.iter().any(|it| it.series.overlaps(series) && it.span().overlaps(span));
-        let mut tiler = Tiler::new(definitions.clone(), span.start, self.batch_bytes as usize);
+        let mut tiler = Tiler::new(definitions.clone(), view.contracts.clone(), span.start, self.batch_bytes as usize);
         let whole =
             Order { view: view.clone(), definitions, decoder, span, detail: Detail::Legs, shard: Shard::ALL, share };
         let (mut files, mut rest, mut width, mut widest) = (Vec::new(), span, FIRST_WINDOW, WIDEST_WINDOW);
@@ -140,7 +140,8 @@ impl RollupWorker {
             let sums = section::sum_each(excerpts, span).await?;
             sections.extend(batch.iter().map(|definition| definition.key).zip(sums));
         }
-        let (file, bytes) = (grant.next_name(), blocking(move || file::write(&sections)).await);
+        let contracts = view.contracts.clone();
+        let (file, bytes) = (grant.next_name(), blocking(move || file::write(&sections, &contracts)).await?);
         let files = self.store.put(vec![(file, bytes.clone())], Priority::Bulk).await?;
         self.gatherer.holders.sections.keep(file, bytes)?;
         Ok((files, IndexWork::Join(Sum { at, decoder, file })))

@@ -5,7 +5,7 @@
 //! any order. Nor does it know a token's rule: it keeps the event's form and both measures, and an answer picks.
 
 use crate::Amount;
-use corvid::{Height, token::Form};
+use corvid::{Height, U256, token::Form};
 use ledger::TokenRule;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,9 @@ pub struct Posting {
     pub count: i64,
 }
 
+/// A posting of one ERC-721 or ERC-1155 item of a token, under the item's ID.
+pub type ItemPosting = (U256, Posting);
+
 impl Posting {
     pub fn one_event(kind: Kind, form: Form, source: Height, effective: Height) -> Self {
         Self { kind, form, source, effective, amount: Amount::ZERO, count: 1 }
@@ -102,6 +105,12 @@ impl Posting {
     #[inline]
     pub fn change_under(&self, rule: TokenRule) -> Amount {
         measure(rule, self.change())
+    }
+
+    /// What it adds to the balance of its item.
+    #[inline]
+    pub fn change_of_item(&self) -> Amount {
+        self.change_under(if self.form == Form::MultiToken { TokenRule::Standard } else { TokenRule::NonFungible })
     }
 
     #[inline]

@@ -138,12 +138,13 @@ impl RollupWorker {
         let view = self.ledger.view();
         let (agenda, newest) = (self.agenda.clone(), view.clone());
         let scheduled = blocking(move || agenda.outlook(&newest)).await;
+        let segments_per_rollup = self.agenda.segments_per_rollup;
         let job = blocking(move || match job {
             // More imports may have come since. They are left to the next patch, or none would ever start.
             Job::Patch { series, span, .. } => patching::is_needed(&scheduled, series, span).then_some(job),
             Job::Join { series, span, .. } => scheduled.index.patches.joinable(series, span).map(|_| job),
             Job::Retire { .. } => Some(job),
-            _ => schedule::job_of(&scheduled, job.task()),
+            _ => schedule::job_of(&scheduled, job.task(), segments_per_rollup),
         });
         let done = match job.await {
             None => return Ok(()),
@@ -206,8 +207,8 @@ impl RollupWorker {
             }
             let name = grant.next_name();
             part.files.push((if part.files.is_empty() { 0 } else { sections[0].0 }, name));
-            let full = std::mem::take(&mut sections);
-            let bytes = blocking(move || file::write(&full)).await;
+            let (full, contracts) = (std::mem::take(&mut sections), view.contracts.clone());
+            let bytes = blocking(move || file::write(&full, &contracts)).await?;
             files.extend(self.store.put(vec![(name, bytes.clone())], Priority::Bulk).await?);
             self.gatherer.holders.sections.keep(name, bytes)?;
         }
@@ -253,11 +254,13 @@ fn spans_before(view: &View, level: usize, span: Span) -> Vec<Span> {
     if before.len() < most { before.into_iter().coalesce(join).collect() } else { Vec::new() }
 }
 
-/// The size of the rollups that a rollup of `span` is made from. Segments' files are small enough to read all at once.
+/// About the memory that the inputs of a rollup of `span` take. With addresses in place of IDs, a file is twice as large.
 fn input_bytes(view: &View, level: usize, span: Span) -> u64 {
-    let Some(below) = level.checked_sub(1) else { return 0 };
-    let files = view.index.levels[below].range(span.heights()).flat_map(|(_, rollup)| rollup.part.file_ids());
-    files.filter_map(|id| view.files.get(id)).map(|file| file.bytes).sum()
+    let files = match level.checked_sub(1) {
+        None => view.log.segments_in(span).filter_map(|segment| Some(segment.index.as_ref()?.file)).collect_vec(),
+        Some(below) => view.index.levels[below].range(span.heights()).flat_map(|it| it.1.part.file_ids()).collect(),
+    };
+    files.into_iter().filter_map(|id| view.files.get(id)).map(|file| 2 * file.bytes).sum()
 }
 
 fn versions(view: &View) -> (FundsVersion, DecoderVersion) {

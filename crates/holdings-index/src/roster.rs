@@ -3,10 +3,10 @@
 use crate::Amount;
 use crate::claims::{Claim, Claims};
 use crate::definition::{Definition, EMITTER_SHARDS, Name, emitter_shard};
-use crate::drafts::Drafts;
+
 use crate::marks::{self, Earlier, Mark};
 use crate::posting::{Kind, Posting};
-use crate::section::{self, Excerpt, Malformed, rank};
+use crate::section::{Drafts, Excerpt, Malformed, rank};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, U256, token::Form};
 use foldhash::fast::FixedState;
@@ -16,6 +16,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 /// The definitions that are indexed together.
+#[derive(Default)]
 pub struct Roster {
     pub definitions: Vec<Arc<Definition>>,
     pub claims: Claims,
@@ -34,6 +35,7 @@ type Side = (u32, u32);
 
 struct Touch<'a> {
     token: &'a Address,
+    item: Option<&'a U256>,
     form: Form,
     block: Height,
     amount: &'a U256,
@@ -49,8 +51,8 @@ impl Touches<'_> {
         (start, self.claims.len() as u32)
     }
 
-    /// Gives each leg's postings, with the number of their definition and their token.
-    fn each_leg(&self, mut take: impl FnMut(u32, Address, &Posting)) {
+    /// Gives each leg's postings, with the number of their definition, their token and their item.
+    fn each_leg(&self, mut take: impl FnMut(u32, &Address, Option<&U256>, &Posting)) {
         self.all.iter().for_each(|touch| touch.draft(self, &mut take));
     }
 
@@ -62,12 +64,19 @@ impl Touches<'_> {
 
 impl Roster {
     pub fn new(definitions: Vec<Arc<Definition>>) -> Self {
-        Self { claims: Claims::of(&definitions), definitions }
+        Self::default().successor(definitions)
+    }
+
+    /// The same, at a cost that follows the wallets of the definitions that `self` lacks.
+    pub fn successor(&self, definitions: Vec<Arc<Definition>>) -> Self {
+        Self { claims: self.claims.successor(&definitions), definitions }
     }
 
     /// The wallets whose events it needs, or `None` if it needs every event.
     pub fn wallets(&self) -> Option<Vec<Address>> {
-        self.definitions.iter().all(|definition| !definition.name.lists_emitters()).then(|| self.claims.wallets())
+        let wallets = self.definitions.iter().flat_map(|it| &*it.stakes).map(|stake| stake.wallet);
+        let needs_all = self.definitions.iter().any(|definition| definition.name.lists_emitters());
+        (!needs_all).then(|| wallets.sorted_unstable_by_key(rank).dedup().collect())
     }
 
     fn number_of(&self, name: &Name) -> Option<u32> {
@@ -82,7 +91,8 @@ impl Roster {
             let [sender, recipient] = [row.sender, row.recipient].map(|id| sides[id as usize]);
             if sender.1 | recipient.1 != 0 {
                 let (token, block) = (&transfers.contracts[row.token as usize], row.position.block);
-                touches.all.push(Touch { token, form: Form::Transfer, block, amount: &row.amount, sender, recipient });
+                let (form, amount) = (Form::Transfer, &row.amount);
+                touches.all.push(Touch { token, item: None, form, block, amount, sender, recipient });
             }
         }
 
@@ -93,15 +103,14 @@ impl Roster {
             sides[nth / 2][nth % 2] = touches.keep(claims, movements[nth / 2].0.position.block);
         });
         for ((event, (.., amount)), [sender, recipient]) in movements.into_iter().zip(sides) {
-            let (token, form, block) = (&event.contract, event.form, event.position.block);
-            touches.all.extend((sender.1 | recipient.1 != 0).then_some(Touch {
-                token,
-                form,
-                block,
-                amount,
-                sender,
-                recipient,
-            }));
+            if sender.1 | recipient.1 != 0 {
+                let (token, form, block) = (&event.contract, event.form, event.position.block);
+                let touch = |item, amount| Touch { token, item, form, block, amount, sender, recipient };
+                touches.all.extend((form != Form::MultiToken).then(|| touch(None, amount)));
+                touches
+                    .all
+                    .extend(transfers.items[event.items.clone()].iter().map(|it| touch(Some(&it.id), &it.amount)));
+            }
         }
         touches
     }
@@ -116,8 +125,8 @@ impl Roster {
     ) -> Vec<Bytes> {
         let marks = self.marks(transfers, earlier);
         let mut drafts = Drafts::new(span.start, self.definitions.len(), 2 * touches.all.len() + marks.len());
-        touches.each_leg(|definition, token, posting| drafts.push(definition, token, posting));
-        marks.iter().for_each(|(token, definition, posting)| drafts.push(*definition, *token, posting));
+        touches.each_leg(|definition, token, item, posting| drafts.push(definition, token, item, posting));
+        marks.iter().for_each(|(token, definition, posting)| drafts.push(*definition, token, None, posting));
         drafts.sections()
     }
 
@@ -144,12 +153,15 @@ impl Roster {
         };
         // An event of no amount still changes the count.
         let digest = |(amount, count): (Amount, i64)| amount.digest().wrapping_add((count as u64).wrapping_mul(2));
+        let asset = |token: &Address, item: Option<&U256>, form: Form| {
+            hasher.hash_one((rank(token), form as u8)) ^ item.map_or(0, |id| hasher.hash_one(id))
+        };
         let mut difference = 0u64;
         for touch in &touches.all {
             let (block, amount) = (touch.block, digest(((*touch.amount).into(), 1)));
-            let token = hasher.hash_one((rank(touch.token), touch.form as u8));
+            let token = asset(touch.token, touch.item, touch.form);
             for (side, amount) in [(touch.recipient, amount), (touch.sender, amount.wrapping_neg())] {
-                for &Claim { definition, blocks, .. } in
+                for &Claim { definition, blocks } in
                     touches.claims(side).iter().filter(|claim| block < claim.blocks.end)
                 {
                     difference =
@@ -161,9 +173,9 @@ impl Roster {
             }
         }
         for (definition, excerpt) in (0..).zip(sections) {
-            section::merge(std::slice::from_ref(excerpt), |token, postings| {
-                for posting in postings.iter().filter(|posting| !posting.kind.is_count()) {
-                    let token = hasher.hash_one((rank(&token), posting.form as u8));
+            excerpt.each_posting(|token, item, posting| {
+                if !posting.kind.is_count() {
+                    let token = asset(token, item, posting.form);
                     let change = hash(definition, token, posting.source, posting.effective, digest(posting.change()));
                     difference = difference.wrapping_sub(change);
                 }
@@ -181,35 +193,34 @@ impl Roster {
     ) -> Result<bool, Malformed> {
         let mut written = Vec::new();
         for (definition, excerpt) in (0..).zip(sections) {
-            section::merge(std::slice::from_ref(excerpt), |token, postings| {
-                let checked = postings.iter().filter(|posting| is_checked(posting.kind));
-                written.extend(checked.map(|&posting| (token, definition, posting)));
+            excerpt.each_posting(|&token, item, &posting| {
+                written.extend(is_checked(posting.kind).then_some(((token, definition, posting), item.copied())));
             })?;
         }
         written.sort_unstable();
-        let is_due = |mark: &Mark| {
-            let (_, definition, Posting { kind, .. }) = *mark;
+        let is_due = |mark: &(Mark, _)| {
+            let (_, definition, Posting { kind, .. }) = mark.0;
             // An earlier block's may say the same.
             let is_optional = self.definitions[definition as usize].name.lists_emitters();
             is_checked(kind) && (!is_optional || written.binary_search(mark).is_ok())
         };
-        let mut due = self.marks(transfers, None);
-        touches.each_leg(|definition, token, posting| due.push((token, definition, *posting)));
+        let mut due = self.marks(transfers, None).into_iter().map(|mark| (mark, None)).collect_vec();
+        touches.each_leg(|definition, &token, item, &posting| due.push(((token, definition, posting), item.copied())));
         Ok(due.into_iter().filter(is_due).sorted_unstable().eq(written.iter().copied()))
     }
 }
 
 impl Touch<'_> {
     /// A leg counts from when its wallet is owned, and is taken back out when the wallet leaves.
-    fn draft(&self, touches: &Touches<'_>, take: &mut impl FnMut(u32, Address, &Posting)) {
-        let (Touch { token, form, block, .. }, amount) = (self, Amount::from(*self.amount));
+    fn draft(&self, touches: &Touches<'_>, take: &mut impl FnMut(u32, &Address, Option<&U256>, &Posting)) {
+        let (Touch { token, item, form, block, .. }, amount) = (self, Amount::from(*self.amount));
         let (form, block, [sender, recipient]) =
             (*form, *block, [self.sender, self.recipient].map(|side| touches.claims(side)));
         for (is_sender, claims, opposite) in [(true, sender, recipient), (false, recipient, sender)] {
-            for &Claim { definition, blocks, .. } in claims.iter().filter(|claim| block < claim.blocks.end) {
+            for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
                 let mut draft = |kind, effective, is_negated: bool| {
                     let (amount, count) = if is_negated { (-amount, -1) } else { (amount, 1) };
-                    take(definition, **token, &Posting { kind, form, source: block, effective, amount, count })
+                    take(definition, token, *item, &Posting { kind, form, source: block, effective, amount, count })
                 };
                 let is_internal =
                     opposite.iter().any(|other| other.definition == definition && other.blocks.contains(block));

@@ -9,7 +9,7 @@ use ledger::patch::Series;
 use ledger::{DecoderVersion, Funds, FundsVersion, NodeName, State, Task};
 use std::collections::BTreeSet;
 
-/// The spans that one rollup sums. A look-up reads fewer than this many files from each level.
+/// The rollups that one of the next level sums. A look-up reads fewer than this many from each level.
 pub const FAN_IN: usize = 8;
 
 /// Lower rollups leave out the lists of emitters, which date from version 0. So few segments' lists have little in common.
@@ -84,18 +84,21 @@ impl Job {
 /// How many background jobs the index could start now. It is 0 once the rollups have caught up.
 ///
 /// This walks all of history. [`Holdings::backlog`](crate::Holdings::backlog) gives the same far more cheaply.
-pub fn backlog(view: &State) -> u64 {
+pub fn backlog(view: &State, segments_per_rollup: usize) -> u64 {
     let oldest = oldest_to_patch(&view.funds);
-    (ready(owed(view, Span::new(0, Height::MAX), oldest)).len() + patching::owed(view, oldest).len()) as u64
+    (ready(owed(view, Span::new(0, Height::MAX), oldest, segments_per_rollup)).len()
+        + patching::owed(view, oldest).len()) as u64
 }
 
 /// What a task on a segment or a rollup has to do now, if anything.
-pub fn job_of(view: &State, task: IndexTask) -> Option<Job> {
-    ready(owed(view, task.span(), oldest_to_patch(&view.funds))).into_iter().find(|job| job.task() == task)
+pub fn job_of(view: &State, task: IndexTask, segments_per_rollup: usize) -> Option<Job> {
+    ready(owed(view, task.span(), oldest_to_patch(&view.funds), segments_per_rollup))
+        .into_iter()
+        .find(|job| job.task() == task)
 }
 
 /// Every job on a segment or a rollup that overlaps `within`, and perhaps others, lowest level first.
-pub fn owed(view: &State, within: Span, oldest_to_patch: FundsVersion) -> Vec<Job> {
+pub fn owed(view: &State, within: Span, oldest_to_patch: FundsVersion, segments_per_rollup: usize) -> Vec<Job> {
     let horizon = view.log.pending.keys().nth(PENDING_PLANNED).map_or(view.log.frontier, |&start| start);
     let leased = view.leases.iter().filter_map(|lease| match lease.task {
         Task::Range(span) => Some(span),
@@ -103,7 +106,8 @@ pub fn owed(view: &State, within: Span, oldest_to_patch: FundsVersion) -> Vec<Jo
     });
     let unstored = leased.chain(view.log.pending.range(..horizon).map(|(_, pending)| pending.span));
     let unstored = unstored.sorted_unstable_by_key(|span| span.start).collect();
-    let mut schedule = Schedule { view, within, oldest_to_patch, horizon, unstored, jobs: Vec::new() };
+    let mut schedule =
+        Schedule { view, within, oldest_to_patch, segments_per_rollup, horizon, unstored, jobs: Vec::new() };
     schedule.fix_segments();
     (0..LEVELS).for_each(|level| schedule.roll_up(level));
     schedule.jobs
@@ -132,6 +136,7 @@ struct Schedule<'a> {
     view: &'a State,
     within: Span,
     oldest_to_patch: FundsVersion,
+    segments_per_rollup: usize,
     /// The end of the settled blocks that rollups are planned for.
     horizon: Height,
     /// The ranges that backfill has yet to store, in order.
@@ -190,14 +195,15 @@ impl Schedule<'_> {
         }
         let inputs =
             level.checked_sub(1).map_or_else(|| self.segments(uncovered), |below| self.rollups(below, uncovered));
+        let fan_in = if level == 0 { self.segments_per_rollup } else { FAN_IN };
         let is_hole = self.view.index.levels[level].contains_key(&uncovered.end);
         let join = |inputs: &[Place]| {
             let span = Span::new(inputs[0].span.start, inputs[inputs.len() - 1].span.end);
             let is_whole = inputs.array_windows().all(|[a, b]| a.span.end == b.span.start);
             let is_filled = is_whole && inputs.iter().all(|input| input.is_filled);
-            (inputs.len() == FAN_IN || (is_hole && span.end == uncovered.end)).then_some(Place { span, is_filled })
+            (inputs.len() == fan_in || (is_hole && span.end == uncovered.end)).then_some(Place { span, is_filled })
         };
-        inputs.chunks(FAN_IN).filter_map(join).collect()
+        inputs.chunks(fan_in).filter_map(join).collect()
     }
 
     /// The places of segments, cut to `span`. The tip's one-block segments count as the one that they will become.

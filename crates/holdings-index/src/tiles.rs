@@ -7,6 +7,7 @@ use crate::section::{self, Excerpt, Malformed, SectionWriter};
 use bytes::Bytes;
 use corvid::{Height, Span};
 use itertools::Itertools;
+use ledger::Contracts;
 use std::sync::Arc;
 
 /// About the most that one fund has in a tile of legs. A look-up may have to add up all of it.
@@ -26,6 +27,7 @@ type Sections = (Span, Vec<Bytes>);
 pub struct Tiler {
     /// In the order of their keys.
     definitions: Vec<Arc<Definition>>,
+    contracts: Contracts,
     file_bytes: usize,
     /// The blocks that are in no tile yet, and each definition's excerpts of them.
     open: Span,
@@ -36,9 +38,9 @@ pub struct Tiler {
 }
 
 impl Tiler {
-    pub fn new(definitions: Vec<Arc<Definition>>, start: Height, file_bytes: usize) -> Self {
+    pub fn new(definitions: Vec<Arc<Definition>>, contracts: Contracts, start: Height, file_bytes: usize) -> Self {
         let (open, excerpts) = (Span::new(start, start), vec![Vec::new(); definitions.len()]);
-        Self { definitions, file_bytes, open, excerpts, unsummed: Vec::new(), written: Vec::new() }
+        Self { definitions, contracts, file_bytes, open, excerpts, unsummed: Vec::new(), written: Vec::new() }
     }
 
     /// Takes the excerpts of the next blocks, up to `end`, and gives the files that they complete.
@@ -75,15 +77,16 @@ impl Tiler {
         }
         self.open.start = self.open.end;
         for tile in tiles {
-            self.write(&tile, false);
+            self.write(&tile, false)?;
             self.hold(0, tile)?;
         }
         Ok(())
     }
 
-    fn write(&mut self, (span, sections): &Sections, is_sum: bool) {
+    fn write(&mut self, (span, sections): &Sections, is_sum: bool) -> Result<(), Malformed> {
         let keyed: Vec<_> = self.definitions.iter().map(|it| it.key).zip(sections.iter().cloned()).collect();
-        self.written.push(Written { span: *span, is_sum, bytes: file::write(&keyed) });
+        self.written.push(Written { span: *span, is_sum, bytes: file::write(&keyed, &self.contracts)? });
+        Ok(())
     }
 
     fn hold(&mut self, level: usize, tile: Sections) -> Result<(), Malformed> {
@@ -103,7 +106,7 @@ impl Tiler {
             tiles.iter().map(|(span, all)| Excerpt { section: all[nth].clone(), sources: *span }).collect_vec()
         };
         let sums = (span, (0..self.definitions.len()).map(|nth| section::sum(&excerpts(nth), span)).try_collect()?);
-        self.write(&sums, true);
+        self.write(&sums, true)?;
         self.hold(level + 1, sums)
     }
 }
@@ -111,14 +114,19 @@ impl Tiler {
 /// A section for each of `spans`, which follow one another and hold all of the excerpts' postings.
 fn split(excerpts: &[Excerpt], spans: &[Span]) -> Result<Vec<Bytes>, Malformed> {
     let mut writers: Vec<SectionWriter> = spans.iter().map(|span| SectionWriter::new(span.start)).collect();
-    section::merge(excerpts, |token, postings| {
+    section::merge_with_items(excerpts, |token, postings, items| {
         postings.sort_by_key(|posting| posting.source);
-        let mut rest = &postings[..];
-        while let Some(first) = rest.first() {
-            let nth = spans.partition_point(|span| span.end <= first.source);
-            let (these, later) = rest.split_at(rest.partition_point(|posting| posting.source < spans[nth].end));
-            writers[nth].push(token, these.iter().copied());
-            rest = later;
+        items.sort_by_key(|(_, posting)| posting.source);
+        let (mut postings, mut items) = (&postings[..], &items[..]);
+        while let Some(first) =
+            postings.first().into_iter().chain(items.first().map(|it| &it.1)).map(|it| it.source).min()
+        {
+            let nth = spans.partition_point(|span| span.end <= first);
+            let end = spans[nth].end;
+            let (own, of_items);
+            (own, postings) = postings.split_at(postings.partition_point(|posting| posting.source < end));
+            (of_items, items) = items.split_at(items.partition_point(|(_, posting)| posting.source < end));
+            writers[nth].push(&token, own, of_items);
         }
     })?;
     Ok(writers.into_iter().map(SectionWriter::finish).collect())

@@ -12,7 +12,7 @@ use holdings_index::first_blocks::{Emitter, Fact, FirstBlocks};
 use holdings_index::gather::{Gatherer, Order, PATIENCE};
 use holdings_index::plan::{self, Detail};
 use holdings_index::posting::Share;
-use holdings_index::section;
+
 use holdings_index::shard::Shard;
 use itertools::Itertools;
 use ledger::{DecoderVersion, IndexGeneration, Node, State, View};
@@ -29,10 +29,10 @@ const LISTS_KEPT: u64 = 6 * (1 + EMITTER_SHARDS as u64);
 const LIST_WEIGHT: usize = 64 << 10;
 
 /// A list is read a rollup of this level at a time, or a higher one, so that memory does not follow the length of history.
-const LEVEL_READ: usize = 2;
+const LEVEL_READ: usize = 1;
 const READS_AT_ONCE: usize = 3;
 
-/// Facts that are taken from a file before they are added to the list.
+/// Facts that are added to a list together.
 const FACTS_AT_ONCE: usize = 1 << 16;
 
 /// The most news that is kept at hand for other nodes. Older news costs a pass over the list.
@@ -382,18 +382,9 @@ impl Reader {
             Order { view: view.clone(), definitions, decoder, span, detail, shard: Shard::ALL, share: Share::All };
         let shards = gatherer.for_question(order).await?;
         blocking(move || {
-            let mut facts = Vec::new();
             for excerpts in shards {
-                section::merge(&excerpts, |contract, postings| {
-                    postings.sort_unstable();
-                    postings.dedup_by_key(|posting| (posting.kind, posting.form));
-                    facts.extend(postings.iter().map(|it| Fact::listed(decoder, &contract, it)));
-                    if facts.len() >= FACTS_AT_ONCE {
-                        known.add(&std::mem::take(&mut facts));
-                    }
-                })?;
+                Fact::all_in(decoder, &excerpts)?.chunks(FACTS_AT_ONCE).for_each(|facts| known.add(facts));
             }
-            known.add(&facts);
             Ok(())
         })
         .await

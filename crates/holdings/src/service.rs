@@ -23,6 +23,8 @@ use store::{RemoteTask, Store, blocking};
 pub struct Config {
     /// Whether this node rolls up the index. The work is shared out among the workers, so each of those must.
     pub rollups: bool,
+    /// The segments that a rollup of the lowest level sums. A look-up reads fewer than this many segments' files.
+    pub segments_per_rollup: usize,
     /// Memory for excerpts of the index. What a scan or a rollup holds at once follows from it.
     pub cache_bytes: u64,
     /// How long a node may be silent before its work is begun another way as well. One that works on a call says so
@@ -41,6 +43,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             rollups: true,
+            segments_per_rollup: 32,
             cache_bytes: 640 << 20,
             look_up_silence: Duration::from_millis(120),
             scan_silence: Duration::from_millis(1500),
@@ -71,7 +74,7 @@ impl Holdings {
     ) -> Arc<Self> {
         let remote = Remote::new(ledger.clone(), peers, [config.look_up_silence, config.scan_silence]);
         let gatherer = Arc::new(Gatherer::new(remote, store.clone(), locator, config.cache_bytes / 2, config.limits));
-        let agenda = Arc::new(Agenda::new(ledger.clone(), config.stranded));
+        let agenda = Arc::new(Agenda::new(ledger.clone(), config.stranded, config.segments_per_rollup));
         if config.rollups {
             let (store, batch_bytes) = (store.clone(), config.cache_bytes.div_ceil(20));
             let (gatherer, agenda) = (gatherer.clone(), agenda.clone());

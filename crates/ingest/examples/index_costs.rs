@@ -1,23 +1,23 @@
 //! Prints what the holdings index costs for each event, in CPU time and bytes, with the full chain's population.
 //!
-//! `cargo run --release -p ingest --example index_costs -- [SEGMENTS] [PROFILE_KEYS]`
+//! `cargo run --release -p ingest --example index_costs -- [SEGMENTS] [LOWEST_FAN_IN] [PROFILE_KEYS]`
 //!
-//! One worker indexes every segment in turn, as each of 100 does 220 on the full chain. Nothing is stored or sent.
+//! Three workers index the segments in turn. Nothing is stored or sent.
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use corvid::Span;
 use corvid_sim::{Profile, Simulator};
-use holdings_index::definition::{Definition, Name, whole_registry};
-use holdings_index::file::Head;
+use holdings_index::definition::{Definition, Key, LIST_KEYS, Name, whole_registry};
+use holdings_index::file::{self, Head};
+use holdings_index::first_blocks::Fact;
 use holdings_index::section::{self, Excerpt};
 use holdings_index::{FirstBlocks, Indexer};
 use ledger::{Abi, Ownership, State};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
-use segment::{Decoder, Sealer, Transfers};
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use segment::{Decoder, Sealed, Sealer};
+use std::collections::{BTreeMap, HashSet};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,10 +25,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const FULL_POPULATION: &str = "accounts = 200_000_000\ncontracts = 1_000_000";
 const BLOCKS: u64 = 2048;
 const EVENTS: u64 = BLOCKS * 244;
-const FAN_IN: usize = 8;
+const WORKERS: usize = 3;
 
-/// A span, with a section for each definition.
-type Sections = (Span, Vec<Bytes>);
+/// A file, and its blocks.
+type File = (Span, Head);
 
 fn cpu_nanos() -> f64 {
     let time = clock_gettime(ClockId::ThreadCPUTime);
@@ -47,65 +47,87 @@ fn registries(chain: &Simulator) -> Result<State> {
     Ok(state)
 }
 
-fn transfers(chain: &Simulator, decoder: &Arc<Decoder>, indexer: &Indexer, span: Span) -> Result<(Span, Transfers)> {
-    let mut sealer = Sealer::watching(std::slice::from_ref(decoder), EVENTS as usize, indexer.watch(), None);
+fn seal(chain: &Simulator, state: &State, span: Span) -> Result<Sealed> {
+    let decoders = [Decoder::of(&state.decoders, state.decoders.newest())?];
+    let mut sealer = Sealer::watching(&decoders, EVENTS as usize, Indexer::new(state).watch(), None);
+    sealer.use_contracts(&state.contracts);
     chain.blocks(span).try_for_each(|block| sealer.push(&block))?;
-    Ok((span, sealer.finish(&[])?.transfers))
+    Ok(sealer.finish(&[])?)
 }
 
-fn report(stage: &str, nanos: f64, definitions: &[Definition], made: &[Sections]) {
-    let events = made.iter().map(|(span, _)| span.len() / BLOCKS * EVENTS).sum::<u64>() as f64;
-    let bytes = |of_funds: bool| {
-        let sections = made.iter().flat_map(|(_, sections)| sections.iter().zip(definitions));
-        let chosen = sections.filter(|(_, definition)| matches!(definition.name, Name::Fund { .. }) == of_funds);
-        chosen.map(|(section, _)| section.len()).sum::<usize>() as f64 / events
-    };
-    println!("{stage:<20}{:>6.1} ns; bytes: funds {:.2}, emitters {:.2}", nanos / events, bytes(true), bytes(false));
+fn report(stage: &str, nanos: f64, files: &[File]) {
+    let events = files.iter().map(|(span, _)| span.len() / BLOCKS * EVENTS).sum::<u64>() as f64;
+    let bytes = |of: fn(&Head) -> usize| files.iter().map(|(_, head)| of(head)).sum::<usize>() as f64 / events;
+    let all = bytes(|head| head.bytes.len());
+    let lists = bytes(|head| LIST_KEYS.flat_map(|key| head.find(key)).map(|range| range.len()).sum());
+    println!("{stage:<20}{:>6.1} ns; bytes: funds {:.2}, emitters {lists:.2}", nanos / events, all - lists);
 }
 
-fn roll_up(inputs: &[Sections]) -> Result<Sections> {
+/// For each key, its sections in the files.
+fn excerpts(state: &State, keys: &[Key], files: &[File]) -> Result<Vec<Vec<Excerpt>>> {
+    let mut excerpts = vec![Vec::new(); keys.len()];
+    for &(sources, ref head) in files {
+        let sections = head.sections(keys.iter().copied(), &state.contracts)?;
+        excerpts.iter_mut().zip(sections).for_each(|(all, section)| all.push(Excerpt { section, sources }));
+    }
+    Ok(excerpts)
+}
+
+fn roll_up(state: &State, keys: &[Key], inputs: &[File]) -> Result<File> {
     let span = Span::new(inputs[0].0.start, inputs[inputs.len() - 1].0.end);
-    let sum = |nth: usize| {
-        let excerpts = inputs.iter().map(|(sources, all)| Excerpt { section: all[nth].clone(), sources: *sources });
-        section::sum(&excerpts.collect::<Vec<_>>(), span)
-    };
-    Ok((span, (0..inputs[0].1.len()).map(sum).collect::<Result<_, _>>()?))
+    let sum = |(&key, excerpts): (&Key, Vec<_>)| Ok((key, section::sum(&excerpts, span)?));
+    let sums: Vec<(Key, Bytes)> = keys.iter().zip(excerpts(state, keys, inputs)?).map(sum).collect::<Result<_>>()?;
+    Ok((span, Head::new(file::write(&sums, &state.contracts)?)?))
+}
+
+/// What each node that takes questions does.
+fn read_lists(state: &State, files: &[File]) -> Result<()> {
+    let (known, decoder) = (FirstBlocks::default(), state.decoders.newest());
+    for some in files.chunks(16) {
+        for list in excerpts(state, &Vec::from_iter(LIST_KEYS), some)? {
+            known.note(&Fact::all_in(decoder, &list)?);
+        }
+    }
+    Ok(())
 }
 
 fn main() -> Result<()> {
     let mut args = std::env::args().skip(1);
-    let count = args.next().map_or(Ok(64), |arg| arg.parse::<u64>())?;
+    let count = args.next().map_or(Ok(192), |arg| arg.parse::<u64>())?;
+    let mut fan_in = args.next().map_or(Ok(32), |arg| arg.parse())?;
     let keys = args.next().unwrap_or(FULL_POPULATION.into());
     let size = format!("history_blocks = {}\nhistory_events = {}", (count + 1) * BLOCKS, (count + 1) * EVENTS);
     let dir = tempfile::tempdir()?;
     let chain = Simulator::open(Profile::parse(&format!("{size}\ndensity = [[0, 1], [1, 1]]\n{keys}"))?, dir.path())?;
-    let state = registries(&chain)?;
-    let decoder = Decoder::of(&state.decoders, state.decoders.newest())?;
+    let mut state = registries(&chain)?;
     let cohort = whole_registry(state.funds.version);
-    let names = Name::members(&cohort, &state);
-    let definitions: Vec<Definition> = names.filter_map(|name| Definition::new(name, &state.funds)).collect();
-    let indexer = Indexer::new(&state);
+    let funds = Name::members(&cohort, &state).filter(|name| !name.lists_emitters());
+    let mut keys = Vec::from_iter(funds.filter_map(|name| Some(Definition::new(name, &state.funds)?.key)));
+    keys.sort_unstable();
 
     let spans: Vec<Span> = (1..=count).map(|nth| Span::new(nth * BLOCKS, (nth + 1) * BLOCKS)).collect();
-    let (earlier, mut level, mut nanos, mut last) = (FirstBlocks::default(), Vec::new(), 0.0, 0.0);
-    for batch in spans.chunks(FAN_IN) {
-        let sealed =
-            batch.par_iter().map(|&span| transfers(&chain, &decoder, &indexer, span)).collect::<Result<Vec<_>>>()?;
-        let started = cpu_nanos();
-        for (span, transfers) in &sealed {
-            let head = Head::new(indexer.index(*span, decoder.version(), transfers, Some(&earlier))?.bytes)?;
-            let section = |it: &Definition| head.slice(&head.find(it.key)?).context("a whole file");
-            level.push((*span, definitions.iter().map(section).collect::<Result<_>>()?));
+    let mut workers: [(_, HashSet<_>); WORKERS] = Default::default();
+    let (mut level, mut nanos) = (Vec::new(), 0.0);
+    for batch in spans.chunks(WORKERS) {
+        let sealed = batch.par_iter().map(|&span| seal(&chain, &state, span)).collect::<Result<Vec<_>>>()?;
+        for ((sealed, &span), (earlier, met)) in sealed.into_iter().zip(batch).zip(&mut workers) {
+            let (indexer, started) = (Indexer::new(&state), cpu_nanos());
+            let indexed = indexer.index(span, state.decoders.newest(), &sealed.transfers, Some(earlier))?;
+            nanos += cpu_nanos() - started;
+            level.push((span, Head::new(indexed.bytes)?));
+            let room = state.room_for_contracts() as usize;
+            state.contracts.extend(sealed.unlisted.into_iter().filter(|&it| !met.insert(it)).take(room));
         }
-        last = cpu_nanos() - started;
-        nanos += last;
     }
-    report("segments' files", nanos, &definitions, &level);
-    report("  the last eight", last, &definitions, &level[level.len().saturating_sub(FAN_IN)..]);
-    while level.len() >= FAN_IN {
+    report("segments' files", nanos, &level);
+    let started = cpu_nanos();
+    read_lists(&state, &level)?;
+    println!("{:<20}{:>6.1} ns", "reading the lists", (cpu_nanos() - started) / (count * EVENTS) as f64);
+    while level.len() >= fan_in {
         let started = cpu_nanos();
-        level = level.chunks(FAN_IN).map(roll_up).collect::<Result<_>>()?;
-        report("a level of rollups", cpu_nanos() - started, &definitions, &level);
+        level = level.chunks(fan_in).map(|inputs| roll_up(&state, &keys, inputs)).collect::<Result<_>>()?;
+        report("a level of rollups", cpu_nanos() - started, &level);
+        fan_in = 8;
     }
     Ok(())
 }

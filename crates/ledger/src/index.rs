@@ -13,7 +13,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
-/// Levels of rollups. With eight spans to a rollup, the highest sums 262,144 segments.
+/// Levels of rollups. The highest sums about a million segments.
 pub const LEVELS: usize = 6;
 
 /// The part of the index that is written with a segment.

@@ -31,7 +31,7 @@ impl TokenRule {
             Form::Transfer => self != TokenRule::Unread,
             Form::IndexedTransfer => matches!(self, TokenRule::NonFungible | TokenRule::IndexedAmount),
             Form::Wrapping => self == TokenRule::Wrapped,
-            Form::Other => false,
+            Form::MultiToken | Form::Other => false,
         }
     }
 }

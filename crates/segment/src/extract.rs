@@ -6,8 +6,9 @@ use crate::decode::{Code, types::address};
 use crate::events::{Layout, Page, Unpacked};
 use crate::transfers::{Emission, Signs};
 use crate::{Damage, Key, PageKeys, Transfers, Watch};
+use corvid::Address;
 use corvid::body::{Event, MAX_TOPICS};
-use corvid::{Address, token::Form};
+use corvid::token::{Form, TRANSFER_BATCH, TRANSFER_SINGLE};
 use std::sync::Arc;
 
 /// The contracts whose signs are remembered from page to page: one for each value of so many bits of a fingerprint.
@@ -36,6 +37,8 @@ struct Traits {
     /// It may name an address that is not stored as one, whatever its numbers.
     hides_names: bool,
     is_wrapping: bool,
+    /// It has a signature of ERC-1155. Its form, and so its signs, depend on its numbers.
+    may_move_items: bool,
 }
 
 impl Traits {
@@ -49,6 +52,7 @@ impl Traits {
             is_irregular: irregular.is_some(),
             hides_names: has_number_for_topic || (form.is_some() && shape.may_hide_a_name()),
             is_wrapping: form == Some(Form::Wrapping),
+            may_move_items: [TRANSFER_SINGLE, TRANSFER_BATCH].contains(&shape.topic0),
         }
     }
 }
@@ -83,7 +87,12 @@ impl Extract {
             None => Vec::from_iter(0..page.cut.events),
             Some(Watching { watch, recent }) => {
                 let (of_addresses, of_contracts) = fingerprints.split_at(addresses.len());
-                let signs = |number| traits_of(number).signs.with_undecoded(is_skipped(number));
+                let mut signs = Vec::from_iter((0..page.cut.events).map(|number| traits_of(number).signs));
+                let doubtful = page.pick(0..page.cut.events, |number| traits_of(number).may_move_items);
+                for (&number, event) in doubtful.iter().zip(page.events(&doubtful, &mut self.room)?) {
+                    signs[number as usize] = Signs::new(true, event.form());
+                }
+                let signs = |number: u32| signs[number as usize].with_undecoded(is_skipped(number));
                 add_emissions(self.transfers.emissions.get_or_insert_default(), page, of_contracts, recent, signs);
                 let flags = watch.may_have_each(of_addresses);
                 let before = running_count(page.addresses.ids.iter().map(|&id| flags[id as usize]));

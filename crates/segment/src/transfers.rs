@@ -1,6 +1,6 @@
 //! The events of a segment that bear on balances, in the form that the holdings index wants.
 
-use crate::decode::types::address;
+use crate::decode::types::{Word, address};
 use crate::events::Page;
 use corvid::body::{Event, MAX_TOPICS};
 use corvid::{Address, Height, Position, U256, token::Form};
@@ -19,6 +19,8 @@ pub struct Transfers {
     pub irregular: Vec<Irregular>,
     /// The addresses that those name, end to end.
     pub names: Vec<Address>,
+    /// The items that they move, end to end.
+    pub items: Vec<Item>,
     /// The events that the decoder skipped, in chain order. Unlike `rows`, they depend on its version.
     pub undecoded: Vec<Undecoded>,
     /// Set if those have only the events that a [`Watch`](crate::Watch) passed. It has at least each contract's first event
@@ -99,10 +101,20 @@ pub struct Irregular {
     pub form: Form,
     /// Whether it shows its contract to be a token.
     pub is_of_token: bool,
-    /// Its sender, recipient and value, unless its form is [`Form::Other`].
+    /// Its sender, recipient and value, unless its form is [`Form::Other`]. In [`Form::MultiToken`] the value is zero.
     pub movement: Option<(Address, Address, U256)>,
     /// Its part of [`Transfers::names`].
     pub names: Range<usize>,
+    /// Its part of [`Transfers::items`].
+    pub items: Range<usize>,
+}
+
+/// What an event moves of one ERC-721 or ERC-1155 item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Item {
+    pub id: U256,
+    /// Zero in ERC-721, whose measure is the number of events.
+    pub amount: U256,
 }
 
 /// An event that has no ABI or failed to decode.
@@ -124,6 +136,7 @@ impl Transfers {
             rows: Vec::with_capacity(events / 2),
             irregular: Vec::with_capacity(events / 5),
             names: Vec::with_capacity(events / 3),
+            items: Vec::new(),
             undecoded: Vec::with_capacity(events / 8),
             emissions: None,
         }
@@ -157,8 +170,18 @@ impl Transfers {
             self.undecoded.push(Undecoded { position, contract: event.contract.into(), parties: parties(event, form) });
         }
         let Some(form) = form.filter(|&form| form != Form::Transfer) else { return };
-        let movement =
-            event.movement().map(|it| (it.sender.into(), it.recipient.into(), U256::from_be_bytes(*it.value)));
+        let (number, first_item) = (|word: &Word| U256::from_be_bytes(*word), self.items.len());
+        let movement = if let Some(moved) = event.movement() {
+            let value = number(moved.value);
+            self.items.extend((form == Form::IndexedTransfer).then_some(Item { id: value, amount: U256::ZERO }));
+            Some((moved.sender.into(), moved.recipient.into(), value))
+        } else {
+            event.multi_transfer().map(|moved| {
+                let items = moved.ids.iter().zip(moved.amounts);
+                self.items.extend(items.map(|(id, amount)| Item { id: number(id), amount: number(amount) }));
+                (moved.sender.into(), moved.recipient.into(), U256::ZERO)
+            })
+        };
         event.names().for_each(|name| self.names.push(name.into()));
         self.irregular.push(Irregular {
             position,
@@ -167,6 +190,7 @@ impl Transfers {
             is_of_token: event.is_of_token(),
             movement,
             names: start..self.names.len(),
+            items: first_item..self.items.len(),
         });
     }
 }

@@ -3,37 +3,63 @@
 use crate::Key;
 use corvid::Address;
 
-/// A Bloom filter of about 16 bits an address, which fits the processor's cache. It passes one in a hundred of the others.
-pub struct Watch(Vec<u64>);
+/// A Bloom filter of about 16 bits an address. It passes one in a hundred of the others.
+#[derive(Clone)]
+pub struct Watch {
+    words: Vec<u64>,
+    len: usize,
+}
+
+impl Default for Watch {
+    fn default() -> Self {
+        Self::with_room(0)
+    }
+}
+
+impl Extend<Address> for Watch {
+    fn extend<I: IntoIterator<Item = Address>>(&mut self, addresses: I) {
+        addresses.into_iter().for_each(|address| {
+            let (word, bits) = self.place(Key::Address(address).fingerprint());
+            self.words[word] |= bits;
+            self.len += 1;
+        });
+    }
+}
 
 impl Watch {
     pub fn new(addresses: impl ExactSizeIterator<Item = Address>) -> Self {
-        let mut watch = Self(vec![0; addresses.len() / 4 + 1]);
-        for address in addresses {
-            let (word, bits) = watch.place(Key::Address(address).fingerprint());
-            watch.0[word] |= bits;
-        }
+        let mut watch = Self::with_room(addresses.len());
+        watch.extend(addresses);
         watch
+    }
+
+    pub fn with_room(addresses: usize) -> Self {
+        Self { words: vec![0; addresses / 4 + 1], len: 0 }
+    }
+
+    /// Whether it would still pass few others.
+    pub fn has_room_for(&self, more: usize) -> bool {
+        self.len + more <= 5 * self.words.len()
     }
 
     /// Takes the fingerprint of a [`Key::Address`].
     #[inline]
     pub fn may_have(&self, fingerprint: u64) -> bool {
         let (word, bits) = self.place(fingerprint);
-        self.0[word] & bits == bits
+        self.words[word] & bits == bits
     }
 
     /// The same for many. The filter has left the cache since the last page, and a loop that only loads waits for most at once.
     pub(crate) fn may_have_each(&self, fingerprints: &[u64]) -> Vec<bool> {
         let places: Vec<usize> = fingerprints.iter().map(|&it| self.place(it).0).collect();
-        let words: Vec<u64> = places.into_iter().map(|word| self.0[word]).collect();
+        let words: Vec<u64> = places.into_iter().map(|word| self.words[word]).collect();
         words.iter().zip(fingerprints).map(|(word, &it)| !word & self.place(it).1 == 0).collect()
     }
 
     /// An address's three bits are in one word.
     #[inline]
     fn place(&self, hash: u64) -> (usize, u64) {
-        let word = (u128::from(hash).wrapping_mul(self.0.len() as u128) >> 64) as usize;
+        let word = (u128::from(hash).wrapping_mul(self.words.len() as u128) >> 64) as usize;
         (word, 1 << (hash & 63) | 1 << (hash >> 6 & 63) | 1 << (hash >> 12 & 63))
     }
 }

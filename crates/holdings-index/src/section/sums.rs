@@ -1,6 +1,6 @@
 //! Makes one section from excerpts of several.
 
-use super::{Excerpt, Malformed, SectionWriter, merge};
+use super::{Excerpt, Malformed, SectionWriter, merge, merge_with_items};
 use crate::posting::{Kind, Posting};
 use crate::shard::Shard;
 use bytes::Bytes;
@@ -9,25 +9,44 @@ use corvid::{Height, Span};
 /// Joins excerpts of `span` into one section that keeps every posting.
 pub fn join(excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
     let mut writer = SectionWriter::new(span.start);
-    merge(excerpts, |token, postings| writer.push(token, postings.iter().copied()))?;
+    merge_with_items(excerpts, |token, postings, items| writer.push(&token, postings, items))?;
     Ok(writer.finish())
 }
 
 /// Sums excerpts of `span` into one section, which is right for any block from the span's last on.
 ///
-/// Each token keeps one posting of each kind and form, and one more for each later block at which some take effect.
+/// Each token and item keeps one posting of each kind and form, and one more for each later block at which some take effect.
 pub fn sum(excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
-    sum_as(excerpts, span, Height::MAX, |posting| *posting, |_| true)
+    let (mut writer, mut adder, mut of_items) = (writer_for(excerpts, span), Adder::new(span, Height::MAX), Vec::new());
+    merge_with_items(excerpts, |token, postings, items| {
+        of_items.clear();
+        items.sort_unstable_by_key(|it| it.0);
+        for same in items.chunk_by(|a, b| a.0 == b.0) {
+            of_items.extend(adder.sums(same.iter().map(|it| it.1)).iter().map(|&sum| (same[0].0, sum)));
+        }
+        writer.push(&token, adder.sums(postings.iter().copied()), &of_items);
+    })?;
+    Ok(writer.finish())
 }
 
 /// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`] of each form, or nothing if that
-/// is zero. What takes effect only after `until` is left out.
+/// is zero. Items are left out, and so is what takes effect only after `until`.
 pub fn net(excerpts: &[Excerpt], span: Span, until: Height) -> Result<Bytes, Malformed> {
     let counted_as = |posting: &Posting| {
         let (amount, count) = posting.change();
-        if posting.kind.is_count() { *posting } else { Posting { kind: Kind::In, amount, count, ..*posting } }
+        if posting.kind.is_count() || posting.effective >= span.end {
+            *posting
+        } else {
+            Posting { kind: Kind::In, amount, count, ..*posting }
+        }
     };
-    sum_as(excerpts, span, until, counted_as, |sum| !sum.amount.is_zero() || sum.count != 0)
+    let (mut writer, mut adder) = (writer_for(excerpts, span), Adder::new(span, until));
+    merge(excerpts, |token, postings| {
+        let sums = adder.sums(postings.iter().map(counted_as));
+        sums.retain(|sum| !sum.amount.is_zero() || sum.count != 0);
+        writer.push(&token, sums, &[]);
+    })?;
+    Ok(writer.finish())
 }
 
 /// The [`sum`] of each definition's excerpts, for a file of the index.
@@ -45,23 +64,33 @@ pub async fn combine_each<T: Send + 'static>(
     crate::cpu::compute(bytes, shard, move || excerpts.iter().map(|excerpts| combine(excerpts)).collect()).await
 }
 
-fn sum_as(
-    excerpts: &[Excerpt],
-    span: Span,
+fn writer_for(excerpts: &[Excerpt], span: Span) -> SectionWriter {
+    SectionWriter::with_room(span.start, excerpts.iter().map(|it| it.section.len()).max().unwrap_or(0))
+}
+
+/// Sums the postings of one token or item after another.
+struct Adder {
+    end: Height,
     until: Height,
-    counted_as: impl Fn(&Posting) -> Posting,
-    is_kept: impl Fn(&Posting) -> bool,
-) -> Result<Bytes, Malformed> {
-    let mut writer =
-        SectionWriter::with_room(span.start, excerpts.iter().map(|it| it.section.len()).max().unwrap_or(0));
-    let (mut sums, mut later) = (Vec::<Posting>::new(), Vec::new());
-    merge(excerpts, |token, postings| {
-        for posting in postings.iter() {
-            if posting.effective >= span.end {
-                later.extend((posting.effective <= until).then_some(*posting));
+    sums: Vec<Posting>,
+    /// Those that take effect from `end` on.
+    later: Vec<Posting>,
+}
+
+impl Adder {
+    fn new(span: Span, until: Height) -> Self {
+        Self { end: span.end, until, sums: Vec::new(), later: Vec::new() }
+    }
+
+    #[inline(always)]
+    fn sums(&mut self, postings: impl Iterator<Item = Posting>) -> &mut Vec<Posting> {
+        let Self { end, until, sums, later } = self;
+        sums.clear();
+        for posting in postings {
+            if posting.effective >= *end {
+                later.extend((posting.effective <= *until).then_some(posting));
                 continue;
             }
-            let posting = counted_as(posting);
             match sums.iter_mut().find(|sum| (sum.kind, sum.form) == (posting.kind, posting.form)) {
                 Some(sum) => sum.add(&posting),
                 None => sums.push(posting),
@@ -76,10 +105,6 @@ fn sum_as(
             sums.push(sum);
         }
         later.clear();
-        sums.retain(&is_kept);
-        if !sums.is_empty() {
-            writer.push(token, sums.drain(..));
-        }
-    })?;
-    Ok(writer.finish())
+        sums
+    }
 }

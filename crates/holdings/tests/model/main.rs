@@ -162,6 +162,9 @@ impl Trial {
         let as_of = AsOf { decoder, ..world::as_of(view.clone(), blocks, block, version) };
         let naive = Naive::new(&stakes, &transfers);
         self.check_subject(&as_of, &subject, &naive).await;
+        let node = &self.world.nodes[block as usize % self.world.nodes.len()];
+        let items = ready(async || node.items(&as_of, &subject).await).await;
+        assert_eq!(items, naive.items(&blocks[..=block as usize]), "the items of {subject:?} at {block}");
         self.check_reconciliation(&as_of, &transfers).await;
         let is_replaced = view.funds.get(name, version) != view.funds.get(name, view.funds.version);
         // Some node has just scanned a replaced definition from block 0, and may recall that for a statement.
@@ -405,7 +408,7 @@ async fn answers_do_not_wait_for_rollups() {
     trial.world.backfill(20).await;
     trial.import(&FUNDS);
     trial.world.backfill(20).await;
-    assert!(holdings_index::backlog(&trial.world.view()) > 0);
+    assert!(holdings_index::backlog(&trial.world.view(), world::SEGMENTS_PER_ROLLUP) > 0);
     trial.check().await;
 }
 

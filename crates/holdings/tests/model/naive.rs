@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use corvid::{Block, Height, Position};
-use holdings::{Amount, MovementKind};
+use holdings::{Amount, ItemHolding, MovementKind};
 use ledger::Ownership;
 use segment::Decoder;
 use std::collections::{BTreeMap, BTreeSet};
@@ -105,6 +105,27 @@ impl<'a> Naive<'a> {
 
     pub fn holdings(&self, block: Height) -> BTreeMap<Address, Amount> {
         self.balances(&self.owned(block), block + 1)
+    }
+
+    /// The ERC-721 and ERC-1155 items that are held after `blocks`.
+    pub fn items(&self, blocks: &[Block]) -> Vec<ItemHolding> {
+        let (owned, mut held) = (self.owned(blocks.len() as Height - 1), BTreeMap::<_, Amount>::new());
+        for event in blocks.iter().flat_map(|block| block.events().map(Result::unwrap)) {
+            let mut add = |[sender, recipient]: [&[u8; 20]; 2], id: &[u8; 32], amount: Amount| {
+                for (_, change) in [(sender, -amount), (recipient, amount)].iter().filter(|it| owned.contains(it.0)) {
+                    *held.entry((Address::from(event.contract), U256::from_be_bytes(*id))).or_default() += *change;
+                }
+            };
+            if let Some(moved) = event.movement().filter(|_| event.topics.len() == 4) {
+                add([moved.sender, moved.recipient], moved.value, Amount::ONE);
+            } else if let Some(moved) = event.multi_transfer() {
+                for (id, amount) in moved.ids.iter().zip(moved.amounts) {
+                    add([moved.sender, moved.recipient], id, U256::from_be_bytes(*amount).into());
+                }
+            }
+        }
+        held.retain(|_, amount| !amount.is_zero());
+        held.into_iter().map(|((token, token_id), amount)| ItemHolding { token, token_id, amount }).collect()
     }
 
     pub fn opening(&self, first: Height) -> BTreeMap<Address, Amount> {

@@ -23,6 +23,9 @@ use store::{MemoryStore, Priority, Store, StoreError};
 
 pub const HISTORY: Height = 64 * 150;
 
+/// Fewer than usual, so that such a history has two levels of rollups.
+pub const SEGMENTS_PER_ROLLUP: usize = 8;
+
 pub const FURTHER_STORES: [&str; 8] = ["d", "e", "f", "g", "h", "i", "j", "k"];
 
 const STORE: Roles = Roles { ledger: false, worker: false, store: true, query: false };
@@ -94,7 +97,7 @@ impl Layout {
         };
         // Stores stay down for a number of steps, and what the index owes must not depend on how long those take.
         let stranded = if self == Layout::Uneven { Duration::MAX } else { ledger::STRANDED };
-        let usual = Config { rollups, limits, stranded, ..Config::default() };
+        let usual = Config { rollups, segments_per_rollup: SEGMENTS_PER_ROLLUP, limits, stranded, ..Config::default() };
         // One node has next to no memory, so it forgets everything, sums its scans as they come and cuts its rollups small.
         let usual = if node == "c" && self != Layout::Patient { Config { cache_bytes: 4096, ..usual } } else { usual };
         let silence = match (self, node) {
@@ -407,7 +410,7 @@ impl World {
         loop {
             let (view, counted) = (self.view(), self.nodes[0].backlog().await);
             if view.revision == self.view().revision {
-                assert_eq!(counted, holdings_index::backlog(&view));
+                assert_eq!(counted, holdings_index::backlog(&view, SEGMENTS_PER_ROLLUP));
                 return counted;
             }
         }

@@ -1,0 +1,206 @@
+//! Walks a section's entries. Each has its length, so only the wanted ones are decoded.
+
+use super::codec::{take_item_id, take_posting, take_varint};
+use super::{Excerpt, FLAG_BITS, HALF_BYTES, HAS_IDS, HAS_TABLE, Malformed, TABLE_BYTES, put_origin, rank};
+use crate::posting::{ItemPosting, Posting};
+use crate::shard::Shard;
+use bytes::Bytes;
+use corvid::{Address, Height, Span, U256};
+use std::ops::Range;
+
+/// How a run of postings names its token.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Spelling {
+    Whole,
+    /// The first half of an address whose second is zero, as in the lists of emitters.
+    Half,
+    /// Its place in the contract dictionary. Only files have these.
+    Id,
+    /// The run has the items of the token before it.
+    Items,
+}
+
+impl Spelling {
+    pub const BITS: u32 = 2;
+
+    #[inline(always)]
+    fn of(head: u64) -> Self {
+        [Self::Whole, Self::Half, Self::Id, Self::Items][head as usize % 4]
+    }
+
+    #[inline(always)]
+    pub fn bytes(self) -> usize {
+        [size_of::<Address>(), HALF_BYTES, 3, 0][self as usize]
+    }
+}
+
+/// What comes before a section's entries.
+pub(crate) struct SectionHead<'a> {
+    pub origin: Height,
+    pub has_ids: bool,
+    table: Option<&'a [u8; TABLE_BYTES]>,
+    len: usize,
+    rest: &'a [u8],
+}
+
+impl<'a> SectionHead<'a> {
+    pub fn read(start: &'a [u8]) -> Result<Self, Malformed> {
+        let mut rest = start;
+        let first = take_varint(&mut rest)?;
+        let table = match first as u8 & HAS_TABLE {
+            0 => None,
+            _ => rest.split_off(..TABLE_BYTES).ok_or(Malformed)?.first_chunk(),
+        };
+        let (origin, has_ids) = (first >> FLAG_BITS, first as u8 & HAS_IDS != 0);
+        Ok(Self { origin, has_ids, table, len: start.len() - rest.len(), rest })
+    }
+
+    /// Where a shard's entries are in a section of `len` bytes, if it has a table.
+    pub fn find(&self, shard: Shard, len: usize) -> Result<Option<Range<usize>>, Malformed> {
+        let Some(table) = self.table else { return Ok(None) };
+        let end_of = |nth: u8| table.as_chunks().0.get(usize::from(nth)).map(|&end| u32::from_le_bytes(end) as usize);
+        let (start, end) =
+            shard.first.checked_sub(1).map_or(Some(0), end_of).zip(end_of(shard.last)).ok_or(Malformed)?;
+        let is_sound = start <= end && self.len + end <= len && end_of(Shard::ALL.last) == Some(len - self.len);
+        if is_sound { Ok(Some(self.len + start..self.len + end)) } else { Err(Malformed) }
+    }
+
+    /// A section of some whole entries of this one.
+    pub fn with_entries(&self, entries: &[u8]) -> Bytes {
+        if entries.is_empty() {
+            return Bytes::new();
+        }
+        let mut bytes = Vec::with_capacity(self.len + entries.len());
+        put_origin(self.origin, HAS_IDS * u8::from(self.has_ids), &mut bytes);
+        bytes.extend_from_slice(entries);
+        bytes.into()
+    }
+
+    /// All of them, if it was read from the whole section.
+    pub(super) fn entries(&self) -> Entries<'a> {
+        Entries { rest: self.rest }
+    }
+}
+
+pub struct Entries<'a> {
+    pub rest: &'a [u8],
+}
+
+/// A token with its postings.
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    name: &'a [u8],
+    pub postings: Run<'a>,
+    pub items: Run<'a>,
+}
+
+/// The first `len` bytes of `onward`. The rest lets their last number be loaded as a whole word.
+#[derive(Clone, Copy, Default)]
+pub struct Run<'a> {
+    pub onward: &'a [u8],
+    pub len: usize,
+}
+
+impl<'a> Entries<'a> {
+    #[inline(always)]
+    pub fn take(&mut self) -> Result<Option<Entry<'a>>, Malformed> {
+        if self.rest.is_empty() {
+            return Ok(None);
+        }
+        let (name, postings) = self.run()?;
+        let has_items = self.rest.first().is_some_and(|&head| Spelling::of(head.into()) == Spelling::Items);
+        let items = if has_items { self.run()?.1 } else { Run::default() };
+        Ok(Some(Entry { name, postings, items }))
+    }
+
+    #[inline(always)]
+    fn run(&mut self) -> Result<(&'a [u8], Run<'a>), Malformed> {
+        let head = take_varint(&mut self.rest)?;
+        let (spelling, len) = (Spelling::of(head), (head >> Spelling::BITS) as usize);
+        let (name, onward) = self.rest.split_at_checked(spelling.bytes()).ok_or(Malformed)?;
+        self.rest = onward.get(len..).ok_or(Malformed)?;
+        Ok((name, Run { onward, len }))
+    }
+}
+
+impl Entry<'_> {
+    /// Fails if it has only an ID.
+    #[inline(always)]
+    pub fn token(&self) -> Result<Address, Malformed> {
+        if let Some(&whole) = self.name.first_chunk() {
+            return Ok(Address::new(whole));
+        }
+        let mut token = Address::ZERO;
+        token[..HALF_BYTES].copy_from_slice(self.name.first_chunk::<HALF_BYTES>().ok_or(Malformed)?);
+        Ok(token)
+    }
+
+    #[inline(always)]
+    pub fn id(&self) -> Option<u32> {
+        if let &[low, middle, high] = self.name { Some(u32::from_le_bytes([low, middle, high, 0])) } else { None }
+    }
+
+    /// Appends the token's own postings from the blocks of `sources`.
+    #[inline(always)]
+    pub fn read_postings(&self, origin: Height, sources: Span, into: &mut Vec<Posting>) -> Result<(), Malformed> {
+        self.postings.each(origin, |posting, _| {
+            if sources.contains(posting.source) {
+                into.push(posting);
+            }
+            Ok(())
+        })
+    }
+
+    /// The same for those of its items.
+    #[inline(always)]
+    pub fn read_items(&self, origin: Height, sources: Span, into: &mut Vec<ItemPosting>) -> Result<(), Malformed> {
+        self.items.each(origin, |posting, rest| {
+            let id = take_item_id(rest)?;
+            if sources.contains(posting.source) {
+                into.push((id, posting));
+            }
+            Ok(())
+        })
+    }
+}
+
+impl Excerpt {
+    /// Gives each posting with its token and its item.
+    pub fn each_posting(&self, mut each: impl FnMut(&Address, Option<&U256>, &Posting)) -> Result<(), Malformed> {
+        if self.section.is_empty() {
+            return Ok(());
+        }
+        let head = SectionHead::read(&self.section)?;
+        let (mut entries, mut last) = (head.entries(), None);
+        while let Some(entry) = entries.take()? {
+            let token = entry.token()?;
+            if last.replace(rank(&token)) >= Some(rank(&token)) {
+                return Err(Malformed);
+            }
+            let mut give = |item: Option<&U256>, posting: Posting| {
+                if self.sources.contains(posting.source) {
+                    each(&token, item, &posting);
+                }
+                Ok(())
+            };
+            entry.postings.each(head.origin, |posting, _| give(None, posting))?;
+            entry.items.each(head.origin, |posting, rest| give(Some(&take_item_id(rest)?), posting))?;
+        }
+        Ok(())
+    }
+}
+
+impl Run<'_> {
+    #[inline(always)]
+    fn each(
+        self,
+        mut last: Height,
+        mut each: impl FnMut(Posting, &mut &[u8]) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        let (mut rest, after) = (self.onward, self.onward.len() - self.len);
+        while rest.len() > after {
+            each(take_posting(&mut rest, &mut last)?, &mut rest)?;
+        }
+        if rest.len() == after { Ok(()) } else { Err(Malformed) }
+    }
+}
