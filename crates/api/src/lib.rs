@@ -7,7 +7,7 @@ pub mod status;
 
 pub use csv::{Csv, csv_cell};
 
-/// The largest request body: room for books or funds of a million rows.
+/// The largest request body that is held in memory.
 pub const MAX_BODY_BYTES: usize = 128 << 20;
 /// The header of a reply that lists the title rows of the file that was sent.
 pub const SKIPPED_LINES: &str = "skipped-lines";
@@ -16,5 +16,5 @@ pub const SKIPPED_FUNDS: &str = "skipped-funds";
 /// The header in which `/v1/me` gives the ledger's revision. A change that repeats it cannot undo one made after that.
 pub const LEDGER_REVISION: &str = "ledger-revision";
 
-/// The same for the books of a reconciliation, which are not held in memory.
-pub const MAX_BOOKS_BYTES: usize = 1 << 30;
+/// The largest file of books or funds. Those are not held in memory.
+pub const MAX_TABLE_BYTES: usize = 1 << 30;

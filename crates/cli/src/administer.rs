@@ -203,7 +203,7 @@ impl Administer {
         Ok(match self {
             A::Funds(Funds::List) => (Call::get("funds"), List("funds", "fund wallets")),
             A::Funds(Funds::Import { file, options }) => {
-                (upload("funds", file, options)?.fenced(), Fields("funds_version funds wallets"))
+                (crate::files::upload_funds(file, options)?.fenced(), Fields("funds_version funds wallets"))
             }
             A::Tokens(Tokens::Import { file, options }) => {
                 (upload("tokens", file, options)?.fenced(), Fields("tokens_version tokens"))

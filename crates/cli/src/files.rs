@@ -2,7 +2,7 @@
 
 use super::client::{Call, read_up_to, read_upload};
 use anyhow::Result;
-use api::{MAX_BODY_BYTES, MAX_BOOKS_BYTES};
+use api::{MAX_BODY_BYTES, MAX_TABLE_BYTES};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use import::{Options, Unit};
 use serde_json::{Value, json};
@@ -24,6 +24,10 @@ pub fn upload(path: &str, file: &Path, options: &Options) -> Result<Call> {
     upload_up_to(path, file, options, MAX_BODY_BYTES)
 }
 
+pub fn upload_funds(file: &Path, options: &Options) -> Result<Call> {
+    upload_up_to("funds", file, options, MAX_TABLE_BYTES)
+}
+
 fn upload_up_to(path: &str, file: &Path, options: &Options, most_bytes: usize) -> Result<Call> {
     let call = Call::post(path, read_up_to(file, most_bytes)?);
     Ok(said(options).into_iter().fold(call, |call, (name, value)| call.with(name, value)))
@@ -41,7 +45,7 @@ fn said(options: &Options) -> [(&'static str, Option<String>); 3] {
 
 impl BooksOptions {
     pub fn upload(&self, path: &str, books: &Path) -> Result<Call> {
-        let call = upload_up_to(path, books, &self.file, MAX_BOOKS_BYTES)?;
+        let call = upload_up_to(path, books, &self.file, MAX_TABLE_BYTES)?;
         Ok(call.with("unit", self.unit).with("exact_digits", self.exact_digits.then_some(true)))
     }
 

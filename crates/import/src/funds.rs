@@ -4,8 +4,8 @@ use crate::cell::{self, Cell};
 use crate::header::{Column, Holds};
 use crate::names::{as_typed, outline};
 use crate::stand_ins::{NO_NAME, is_stand_in, may_be_stand_in};
-use crate::table::read_rows;
-use crate::{ImportError, Options, TitleLines};
+
+use crate::{ImportError, Input, Options, TitleLines};
 use corvid::Height;
 use foldhash::HashMap;
 use ledger::{Funds, Ownership};
@@ -21,12 +21,15 @@ const COLUMNS: [Column; 4] = [
     Column::optional("to_block", &["to_block"]).of(Holds::Blocks),
 ];
 
+type FundsFile = BTreeMap<String, Vec<Ownership>>;
+
 /// Reads a file for [`ledger::Command::ImportFunds`]. A new name must not be another spelling of one in `registry`.
-pub fn funds(
-    bytes: &[u8],
-    options: &Options,
-    registry: &Funds,
-) -> Result<(BTreeMap<String, Vec<Ownership>>, TitleLines), ImportError> {
+pub fn funds(bytes: &[u8], options: &Options, registry: &Funds) -> Result<(FundsFile, TitleLines), ImportError> {
+    funds_from(Input::Memory(bytes), options, registry)
+}
+
+/// The same for a file that may be on disk.
+pub fn funds_from(input: Input, options: &Options, registry: &Funds) -> Result<(FundsFile, TitleLines), ImportError> {
     let is_registered = |name: &str| registry.since(name, registry.version).is_some();
     let mut spellings: HashMap<_, _> =
         registry.names(registry.version).map(|(name, _)| (outline(name), name.to_owned())).collect();
@@ -48,7 +51,7 @@ pub fn funds(
         }
     };
     let mut by_written = HashMap::<String, (String, Vec<Ownership>)>::default();
-    let header = read_rows(bytes, options, &COLUMNS, |_, [fund, wallet, from, to]| {
+    let read_row = |_, [fund, wallet, from, to]: [Cell<'_>; 4]| {
         if !by_written.contains_key(fund.text) {
             let name = name_of(if is_registered(fund.text) { fund.text } else { fund.parse(cell::name)? })?;
             by_written.insert(fund.text.to_owned(), (name, Vec::new()));
@@ -70,7 +73,8 @@ pub fn funds(
         let (_, wallets) = by_written.get_mut(fund.text).expect("it was just added");
         wallets.push(Ownership { wallet, from_block, to_block });
         Ok(())
-    })?;
+    };
+    let header = input.read(options, &COLUMNS, vec![read_row])?;
     let mut funds = BTreeMap::<_, Vec<_>>::new();
     for (fund, wallets) in BTreeMap::from_iter(by_written).into_values() {
         funds.entry(fund).or_default().extend(wallets);

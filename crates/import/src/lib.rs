@@ -22,7 +22,7 @@ mod workbook;
 
 pub use books::{AsOfHeading, BooksFile, DigitsCheck, Lists, Unit, UnitCheck, books, books_from, token_named};
 pub use cell::address;
-pub use funds::funds;
+pub use funds::{funds, funds_from};
 pub use large::Input;
 pub use names::plain as plain_name;
 pub use tokens::tokens;

@@ -3,7 +3,7 @@
 //! A change is checked against one state and committed to a later one, and it may arrive long after its sender has given
 //! up. So it names the revision that it was checked against, and is refused if another change has had its subject since.
 
-use crate::{Command, NodeName, Refusal, Revision, State};
+use crate::{Command, NodeName, Outcome, Refusal, Revision, State};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -107,10 +107,15 @@ impl State {
     fn is_in_force(&self, command: &Command) -> bool {
         match command {
             // One that waits for the record may yet change what these are compared with.
-            Command::ImportFunds(_) | Command::ImportTokens(_) if self.record.last_held().is_some() => {
+            Command::ImportFunds(_) | Command::ImportStagedFunds(_) | Command::ImportTokens(_)
+                if self.record.last_held().is_some() =>
+            {
                 self.record.last_held() == Some(command)
             }
             Command::ImportFunds(funds) => self.funds.clone().import(funds.clone()) == self.funds.version,
+            Command::ImportStagedFunds(import) => {
+                self.clone().import_staged(*import) == Ok(Outcome::Funds(self.funds.version))
+            }
             Command::ImportTokens(tokens) => self.tokens.clone().import(tokens.clone()) == self.tokens.version,
             Command::PutUser(user) => self.access.users.get(&user.name) == Some(user),
             Command::RemoveUser(name) => !self.access.users.contains_key(name),

@@ -117,6 +117,10 @@ pub enum Command {
     Noop,
     /// Gives the next IDs to those of these contracts that have none, as far as the dictionary has room.
     AddContracts(Vec<Address>),
+    /// A part of a large import, which changes no fund yet. See [`Command::in_parts`].
+    StageFunds(crate::FundsPart),
+    /// Does what [`Command::ImportFunds`] does, with the funds of those parts.
+    ImportStagedFunds(crate::StagedImport),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

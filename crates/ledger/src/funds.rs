@@ -21,6 +21,19 @@ impl Ownership {
     }
 }
 
+/// A fund's rows, sorted and distinct, with their digest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Wallets(Arc<[Ownership]>, B256);
+
+impl Wallets {
+    pub fn new(mut rows: Vec<Ownership>) -> Self {
+        rows.sort_unstable();
+        rows.dedup();
+        let digest = digest(&rows);
+        Self(rows.into(), digest)
+    }
+}
+
 /// What one version did to a fund.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Change {
@@ -146,19 +159,21 @@ impl Funds {
 
     /// Redefines the funds named, and leaves the others. An import that changes nothing makes no version.
     pub fn import(&mut self, funds: BTreeMap<String, Vec<Ownership>>) -> FundsVersion {
+        self.redefine(funds.into_iter().map(|(name, rows)| (name, Wallets::new(rows))))
+    }
+
+    pub(crate) fn redefine(&mut self, funds: impl IntoIterator<Item = (String, Wallets)>) -> FundsVersion {
         let after = FundsVersion(self.numbering.number(self.count() + 1));
-        for (name, mut wallets) in funds {
-            wallets.sort_unstable();
-            wallets.dedup();
+        for (name, Wallets(wallets, digest)) in funds {
             let (change, changes) = match self.by_name.get(&name) {
                 None => Default::default(),
-                Some(fund) if *fund.wallets == *wallets => continue,
+                Some(fund) if fund.digest == digest => continue,
                 Some(Fund { wallets: known, changes, .. }) => {
                     (Change { added: without(&wallets, known), removed: without(known, &wallets) }, changes.clone())
                 }
             };
-            let (digest, changes) = (digest(&wallets), changes.update(after, Arc::new(change)));
-            self.by_name.insert(name, Fund { wallets: wallets.into(), digest, changes });
+            let changes = changes.update(after, Arc::new(change));
+            self.by_name.insert(name, Fund { wallets, digest, changes });
             self.version = after;
         }
         if self.version == after {

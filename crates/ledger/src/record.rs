@@ -93,7 +93,14 @@ struct Waiting {
 impl Command {
     /// Whether it makes a version or a key that answers name.
     fn is_held_back(&self) -> bool {
-        matches!(self, Self::ImportFunds(_) | Self::ImportTokens(_) | Self::AddAbi(_) | Self::RotateSigningKey { .. })
+        matches!(
+            self,
+            Self::ImportFunds(_)
+                | Self::ImportStagedFunds(_)
+                | Self::ImportTokens(_)
+                | Self::AddAbi(_)
+                | Self::RotateSigningKey { .. }
+        )
     }
 
     /// Whether it is acknowledged only once it is recorded.

@@ -73,6 +73,7 @@ pub struct State {
     // The fields from here on are not in a snapshot of 0.4.0: see `stored::migrations`.
     pub record: Recording,
     pub contracts: crate::Contracts,
+    pub(crate) staging: crate::staging::Staging,
 }
 
 impl Serialize for State {
@@ -243,6 +244,8 @@ impl State {
                 self.files.unlist(dropped, self.revision);
             }
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
+            Command::StageFunds(part) => self.staging.add(part, self.revision)?,
+            Command::ImportStagedFunds(import) => return self.import_staged(import),
             Command::ImportTokens(tokens) => return Ok(Outcome::Tokens(self.tokens.import(tokens))),
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
             Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
@@ -268,6 +271,7 @@ impl State {
             self.decoders.newest_decoded_to = self.log.watermark_end();
         }
         self.collect_outcomes();
+        self.staging.drop_stale(self.revision);
         self.advance_restore();
     }
 

@@ -79,8 +79,8 @@ impl Rules {
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.4.0.
 fn added_to_state_since_0_4() -> impl Serialize {
-    let State { record, contracts, .. } = State::default();
-    (record, contracts)
+    let State { record, contracts, staging, .. } = State::default();
+    (record, contracts, staging)
 }
 
 /// The same from 0.3.0.

@@ -48,6 +48,10 @@ impl Change {
         let checked_at = named.unwrap_or(view.revision);
         drop(view);
         entry.note(node, &admin.name, request).await?;
+        let (parts, command) = store::blocking(move || command.in_parts()).await;
+        for part in parts {
+            node.ledger.submit(part).await?;
+        }
         let change = AdminChange { admin: admin.name.clone(), checked_at, subjects, command };
         let outcome = node.ledger.submit(Command::Admin(change.into())).await?;
         Ok(outcome)

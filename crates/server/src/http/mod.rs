@@ -24,12 +24,13 @@ mod request;
 mod stall;
 mod status;
 mod taken;
+mod upload;
 
 pub use admitting::Admission;
 pub use connections::serve;
 
 use crate::node::Node;
-use api::{LEDGER_REVISION, MAX_BODY_BYTES, MAX_BOOKS_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
+use api::{LEDGER_REVISION, MAX_BODY_BYTES, MAX_TABLE_BYTES, SKIPPED_FUNDS, SKIPPED_LINES};
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};

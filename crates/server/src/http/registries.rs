@@ -1,14 +1,15 @@
 //! Funds, tokens and ABIs.
 
 use super::App;
-use super::answers::with_file;
+use super::answers::{with_file, with_sha256};
 use super::change::Change;
 use super::error::{ApiError, Result};
 use super::files::{FileParams, with_titles};
 use super::request::{Caller, NoParams, Params, Upload};
+use super::upload::TableFile;
 use crate::node::Node;
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::response::Response;
 use corvid::{Height, Span};
 use holdings::SharedWallet;
@@ -67,15 +68,12 @@ struct FundsImported {
         `from_block` and `to_block`."),
     responses((status = OK, body = FundsImported), ApiError),
 )]
-async fn import_funds(
-    State(node): App,
-    Params(params): Params<FileParams>,
-    Upload(change, file): Upload<Change>,
-) -> Result<Response> {
+async fn import_funds(State(node): App, Params(params): Params<FileParams>, request: Request) -> Result<Response> {
+    let (change, file) = TableFile::receive::<Change>(request, &node, |_, _, _, _| None).await?;
     let options = params.options_for(&change.view.log);
-    let (import, titles) = block_in_place(|| import::funds(&file, &options, &change.view.funds))?;
+    let (import, titles) = block_in_place(|| import::funds_from(file.input(), &options, &change.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
-    let request = with_file(params.noted_on("import funds"), &file);
+    let request = with_sha256(params.noted_on("import funds"), file.sha256);
     let subjects = import.keys().map(|fund| Subject::Fund(import::plain_name(fund))).collect();
     let names: BTreeSet<String> = import.keys().cloned().collect();
     let outcome = change.make(&node, request, subjects, Command::ImportFunds(import)).await?;

@@ -1,0 +1,175 @@
+//! A large import of funds, which reaches the ledger in small parts and takes effect in one step.
+//!
+//! No request is then large enough to hold up heartbeats or the tip's commits. Each fund is sorted and hashed as its last
+//! part arrives, so the last step has little to do. Staged funds are in no version, and no answer reads them.
+
+use crate::command::require;
+use crate::digest::digest;
+use crate::funds::Wallets;
+use crate::{Command, Outcome, Ownership, Refusal, Revision, State};
+use corvid::B256;
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// A request of so many rows has less than a megabyte.
+const ROWS_PER_PART: usize = 1 << 15;
+
+/// An import whose sender has gone is dropped after this many requests, or once this many others are staged.
+const STALE_AFTER: u64 = 50_000;
+const MOST_IMPORTS: usize = 8;
+
+/// Names an import by a digest of its rows, so that a retry stages nothing twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StagedImport {
+    digest: B256,
+    rows: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FundsPart {
+    import: StagedImport,
+    /// The rows in the parts before it.
+    offset: usize,
+    /// The funds that end in it. The first begins with what earlier parts left open.
+    ended: Vec<(String, Vec<Ownership>)>,
+    open: Arc<[Ownership]>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Staging(OrdMap<StagedImport, Staged>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Staged {
+    rows: usize,
+    funds: OrdMap<String, Wallets>,
+    open: Vector<Arc<[Ownership]>>,
+    last_part: Revision,
+}
+
+impl Command {
+    /// The commands to submit first, one after another, and the one that then stands for this. Only a large import has any.
+    pub fn in_parts(self) -> (impl Iterator<Item = Command> + Send, Command) {
+        let is_large = |funds: &BTreeMap<_, Vec<_>>| {
+            funds.values().map(Vec::len).sum::<usize>() > ROWS_PER_PART && !funds.values().any(Vec::is_empty)
+        };
+        let (parts, last) = match self {
+            Self::ImportFunds(funds) if is_large(&funds) => {
+                let (parts, import) = cut(funds);
+                (Some(parts), Self::ImportStagedFunds(import))
+            }
+            whole => (None, whole),
+        };
+        (parts.into_iter().flatten().map(Self::StageFunds), last)
+    }
+}
+
+fn cut(mut funds: BTreeMap<String, Vec<Ownership>>) -> (impl Iterator<Item = FundsPart>, StagedImport) {
+    // Every node sorts them again, which then takes one pass.
+    funds.values_mut().for_each(|rows| rows.sort_unstable());
+    let digests = Vec::from_iter(funds.iter().map(|(name, rows)| (name, digest(rows))));
+    let import = StagedImport { digest: digest(&digests), rows: funds.values().map(Vec::len).sum() };
+    let mut sent = 0;
+    let part = move |offset| {
+        let (mut part, mut room) = (FundsPart { import, offset, ended: Vec::new(), open: [].into() }, ROWS_PER_PART);
+        while let Some(fund) = funds.first_entry() {
+            let rest = &fund.get()[sent..];
+            if rest.len() > room {
+                (part.open, sent) = (rest[..room].into(), sent + room);
+                break;
+            }
+            (room, sent) = (room - rest.len(), 0);
+            part.ended.push((fund.key().clone(), rest.to_vec()));
+            fund.remove();
+        }
+        part
+    };
+    ((0..import.rows).step_by(ROWS_PER_PART).map(part), import)
+}
+
+const DROPPED: &str =
+    "nothing was imported, since other large imports came between the parts of this one: send it again";
+
+impl Staging {
+    pub fn add(&mut self, FundsPart { import, offset, ended, open }: FundsPart, now: Revision) -> Result<(), Refusal> {
+        let staged = self.0.entry(import).or_default();
+        require!(offset <= staged.rows, "{DROPPED}");
+        staged.last_part = now;
+        if offset == staged.rows {
+            for (name, last) in ended {
+                staged.rows += last.len();
+                let earlier = std::mem::take(&mut staged.open);
+                let all = Vec::from_iter(earlier.iter().map(|rows| &rows[..]).chain([&last[..]]));
+                staged.funds.insert(name, Wallets::new(all.concat()));
+            }
+            staged.rows += open.len();
+            staged.open.push_back(open);
+        }
+        Ok(())
+    }
+
+    pub fn drop_stale(&mut self, now: Revision) {
+        if let Some((&import, oldest)) = self.0.iter().min_by_key(|(_, staged)| staged.last_part)
+            && (self.0.len() > MOST_IMPORTS || oldest.last_part.0 + STALE_AFTER < now.0)
+        {
+            self.0.remove(&import);
+        }
+    }
+}
+
+impl State {
+    pub(crate) fn import_staged(&mut self, import: StagedImport) -> Result<Outcome, Refusal> {
+        let staged = self.staging.0.remove(&import).unwrap_or_default();
+        require!(staged.rows == import.rows, "{DROPPED}");
+        Ok(Outcome::Funds(self.funds.redefine(staged.funds)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FundsVersion, Request};
+    use corvid::Address;
+
+    fn import(sizes: &[usize]) -> Command {
+        let row = |nth: usize| Ownership {
+            wallet: Address::right_padding_from(&nth.to_le_bytes()),
+            from_block: 0,
+            to_block: None,
+        };
+        let fund = |(nth, &size): (usize, &usize)| (format!("fund-{nth}"), (nth..nth + size).map(row).collect());
+        Command::ImportFunds(sizes.iter().enumerate().map(fund).collect())
+    }
+
+    fn apply(state: &mut State, command: Command) -> Result<Outcome, Refusal> {
+        state.apply(Request { id: state.revision.0.into(), command })
+    }
+
+    #[test]
+    fn a_staged_import_takes_effect_at_once_and_as_a_whole_one_does() {
+        let whole = import(&[5, ROWS_PER_PART - 5, 2 * ROWS_PER_PART + 1, 3]);
+        let (mut state, mut expected) = (State::default(), State::default());
+        // The first attempt is cut short, and another import comes before the second.
+        let other = import(&[ROWS_PER_PART + 1]).in_parts().0;
+        let (parts, last) = whole.clone().in_parts();
+        for part in whole.clone().in_parts().0.take(2).chain(other).chain(parts) {
+            assert!(postcard::to_stdvec(&part).unwrap().len() < 1 << 20);
+            assert_eq!((apply(&mut state, part), state.funds.version), (Ok(Outcome::Done), FundsVersion(0)));
+        }
+        assert_eq!(apply(&mut state, last), apply(&mut expected, whole));
+        assert!(state.funds == expected.funds && state.staging.0.len() == 1);
+        state.revision.0 += STALE_AFTER;
+        apply(&mut state, Command::Noop).unwrap();
+        assert!(state.staging.0.is_empty());
+    }
+
+    #[test]
+    fn an_import_that_lacks_a_part_changes_nothing() {
+        for lost in 0..3 {
+            let (mut state, (parts, last)) = (State::default(), import(&[7, 2 * ROWS_PER_PART]).in_parts());
+            parts.enumerate().filter(|it| it.0 != lost).for_each(|(_, part)| _ = apply(&mut state, part));
+            assert_eq!(apply(&mut state, last), Err(Refusal::Invalid(DROPPED.into())));
+            assert_eq!(state.funds.version, FundsVersion(0));
+        }
+    }
+}
