@@ -38,9 +38,7 @@ impl Listed {
     ) -> Result<Result<(), IndexMismatch>, HoldingsError> {
         let events = transfers.rows.len() + transfers.irregular.len() + transfers.undecoded.len();
         let due = blocking_unless_small(events * size_of::<Fact>(), move || {
-            let emissions = marks::emissions(&transfers).into_iter();
-            let facts = emissions.map(|(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
-            facts.partition::<Vec<_>, _>(|fact| fact.is_undecoded())
+            marks::facts(&transfers, decoder, None).into_iter().partition::<Vec<_>, _>(|fact| fact.is_undecoded())
         });
         let (auditor, (undecoded, others)) = (Auditor { store, view, depth }, due.await);
         for (list, due) in [(None, others), (Some(decoder), undecoded)] {

@@ -60,18 +60,12 @@ impl Emitter {
 }
 
 /// That a contract emitted a kind of event in a block. It is never zero.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fact(u128);
 
 const NONE: Fact = Fact(0);
 
 impl Fact {
-    /// `kind` is one that only counts events.
-    #[inline]
-    pub fn new(decoder: DecoderVersion, contract: &Address, kind: Kind, form: Form, block: Height) -> Self {
-        Self::of(decoder, Emitter::new(contract), kind, form, block)
-    }
-
     /// All that excerpts of a list of emitters say, in no order.
     pub fn all_in(decoder: DecoderVersion, excerpts: &[Excerpt]) -> Result<Vec<Self>, Malformed> {
         let mut facts = Vec::with_capacity(excerpts.iter().map(|it| it.section.len()).sum::<usize>() / 8);
@@ -88,8 +82,24 @@ impl Fact {
         Self::of(decoder, Emitter(hash >> CONTRACT_SHIFT << CONTRACT_SHIFT), posting.kind, posting.form, posting.source)
     }
 
+    /// The tokens and postings by which lists of emitters say the earliest of `facts`, in order.
+    pub(crate) fn to_list(
+        decoder: DecoderVersion,
+        mut facts: Vec<Self>,
+    ) -> impl ExactSizeIterator<Item = (Address, Posting)> {
+        let salt = Emitter(0).salted(decoder).0;
+        facts.iter_mut().filter(|fact| fact.is_undecoded()).for_each(|fact| fact.0 ^= salt);
+        facts.sort_unstable();
+        facts.dedup_by_key(|fact| fact.0 >> BLOCK_BITS);
+        facts.into_iter().map(|fact| {
+            let ((kind, form), block) = (fact.kind(), fact.block());
+            (fact.emitter().token(), Posting::one_event(kind, form, block, block))
+        })
+    }
+
+    /// `kind` is one that only counts events.
     #[inline]
-    fn of(decoder: DecoderVersion, emitter: Emitter, kind: Kind, form: Form, block: Height) -> Self {
+    pub(crate) fn of(decoder: DecoderVersion, emitter: Emitter, kind: Kind, form: Form, block: Height) -> Self {
         assert!(block >> BLOCK_BITS == 0, "no ledger holds 2^40 blocks");
         let emitter = if kind == Kind::Undecoded { emitter.salted(decoder) } else { emitter };
         Self(emitter.0 | u128::from((kind as u8) << 4 | form as u8) << BLOCK_BITS | u128::from(block))
@@ -121,19 +131,18 @@ impl Fact {
 pub struct FirstBlocks([RwLock<Table>; SHARDS]);
 
 impl FirstBlocks {
-    /// Gives, in no order, the places in `facts` of those that no earlier block was known for when their turn came.
-    pub fn note(&self, facts: &[Fact]) -> Vec<usize> {
-        let mut shares: [Vec<(Fact, usize)>; SHARDS] =
-            std::array::from_fn(|_| Vec::with_capacity(facts.len() / (SHARDS - 2)));
-        facts.iter().enumerate().for_each(|(nth, &fact)| shares[fact.emitter().shard()].push((fact, nth)));
+    /// Gives, in no order, those of `facts` that no earlier block was known for when their turn came.
+    pub fn note(&self, facts: &[Fact]) -> Vec<Fact> {
+        let mut shares: [Vec<Fact>; SHARDS] = std::array::from_fn(|_| Vec::with_capacity(facts.len() / (SHARDS - 2)));
+        facts.iter().for_each(|&fact| shares[fact.emitter().shard()].push(fact));
         let mut firsts = Vec::new();
         for (shard, share) in self.0.iter().zip(&shares) {
             for batch in share.chunks(BATCH) {
                 let mut table = shard.write();
                 table.reserve(batch.len());
-                let homes = batch.iter().map(|(fact, _)| table.slots[fact.emitter().home(table.slots.len())].0);
+                let homes = batch.iter().map(|fact| table.slots[fact.emitter().home(table.slots.len())].0);
                 std::hint::black_box(homes.fold(0, |all, one| all ^ one));
-                firsts.extend(batch.iter().filter(|&&(fact, _)| table.note(fact)).map(|&(_, nth)| nth));
+                firsts.extend(batch.iter().filter(|&&fact| table.note(fact)));
             }
         }
         firsts
@@ -218,6 +227,7 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use itertools::Itertools;
     use proptest::{collection::vec, prelude::*};
     use std::collections::BTreeMap;
 
@@ -226,7 +236,7 @@ mod tests {
         fn it_keeps_the_first_block_of_each_kind(batches in vec(vec((0..400u64, 0..4usize, 0..50u64), 0..300), 1..8)) {
             let contract = |nth: u64| Address::left_padding_from(&nth.to_be_bytes());
             let fact = |&(nth, form, block): &(u64, usize, Height)| {
-                Fact::new(DecoderVersion(0), &contract(nth), Kind::Irregular, Form::ALL[form], block)
+                Fact::of(DecoderVersion(0), Emitter::new(&contract(nth)), Kind::Irregular, Form::ALL[form], block)
             };
             let (table, mut model) = (FirstBlocks::default(), BTreeMap::new());
             for batch in batches {
@@ -238,7 +248,7 @@ mod tests {
                     *first = block.min(*first);
                     *first == block
                 });
-                prop_assert_eq!(firsts, expected.collect::<Vec<_>>());
+                prop_assert_eq!(firsts, expected.map(|nth| fact(&batch[nth])).sorted().collect_vec());
             }
             let mut found = BTreeMap::new();
             let emitters: Vec<_> = (0..2000).rev().map(|nth| Emitter::new(&contract(nth))).collect();

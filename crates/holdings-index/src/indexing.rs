@@ -1,9 +1,9 @@
 //! The file of the index that is written with each segment.
 
+use crate::SeenEmitters;
 use crate::crowding::{Crowds, MOST_EXCESS};
 use crate::definition::{Definition, Name, whole_registry};
 use crate::file::{self, Head};
-use crate::first_blocks::FirstBlocks;
 use crate::posting::Kind;
 use crate::roster::Roster;
 use crate::section::{Excerpt, Malformed};
@@ -76,9 +76,12 @@ impl Indexer {
         span: Span,
         decoder: DecoderVersion,
         transfers: &Transfers,
-        earlier: Option<&FirstBlocks>,
+        earlier: Option<&SeenEmitters>,
     ) -> Result<Indexed, NotIndexed> {
         let Self { roster, funds, contracts } = self;
+        // The dictionary has grown while the segment was sealed.
+        let newer = transfers.emissions.as_ref().map(|it| &it.contracts).filter(|it| it.len() > contracts.len());
+        let contracts = newer.unwrap_or(contracts);
         let crowds = Crowds::of(&roster.claims, span.start, transfers);
         if crowds.excess() > MOST_EXCESS {
             return Err(NotIndexed::Crowded(crowds.funds_to_leave_out(roster)));

@@ -1,20 +1,21 @@
 //! The postings behind an answer's marks: counts of the events that name a definition, and the lists of emitters.
 
+use crate::SeenEmitters;
 use crate::claims::Claims;
-use crate::first_blocks::{Emitter, Fact, FirstBlocks};
+use crate::first_blocks::{Emitter, Fact};
 use crate::posting::{Kind, Posting};
-use crate::section::{self, Excerpt, Malformed, SectionWriter, rank};
+use crate::section::{self, Excerpt, Malformed, SectionWriter};
 use bytes::Bytes;
 use corvid::{Address, Height, token::Form};
 use itertools::Itertools;
 use ledger::DecoderVersion;
-use segment::Transfers;
+use segment::{Emission, Emissions, Transfers};
 
 /// A posting, under the number of its definition and its token.
 pub type Mark = (Address, u32, Posting);
 
 /// The facts of the signed blocks that a worker has indexed, and the version that the next transfers come from.
-pub type Earlier<'a> = (&'a FirstBlocks, DecoderVersion);
+pub type Earlier<'a> = (&'a SeenEmitters, DecoderVersion);
 
 /// Counts an event once for each definition that owns one of the addresses that it names, then or later.
 ///
@@ -49,48 +50,55 @@ pub fn of_wallets(claims: &Claims, transfers: &Transfers) -> Vec<Mark> {
     marks
 }
 
-/// That a contract emitted an event of some kind and form in a block.
-pub type Emission<'a> = (&'a Address, Kind, Form, Height);
-
 /// At least each contract's first sign of being a token, its first irregular event of each form, and its first undecoded one.
-pub fn emissions(transfers: &Transfers) -> Vec<Emission<'_>> {
+///
+/// Some that `seen` has from an earlier block are left out.
+pub fn facts(transfers: &Transfers, decoder: DecoderVersion, seen: Option<&SeenEmitters>) -> Vec<Fact> {
     let mut all = Vec::new();
-    if let Some(emissions) = &transfers.emissions {
-        all.reserve(emissions.len() * 3 / 2);
-        for segment::Emission { contract, signs, block } in emissions {
-            all.extend(signs.is_token().then_some((contract, Kind::Token, Form::Other, *block)));
-            all.extend(signs.irregular().map(|form| (contract, Kind::Irregular, form, *block)));
-            all.extend(signs.is_undecoded().then_some((contract, Kind::Undecoded, Form::Other, *block)));
+    let mut add = |contract: &Address, block, (is_token, irregular, is_undecoded): (bool, Option<Form>, bool)| {
+        let emitter = Emitter::new(contract);
+        let fact = |kind, form| Fact::of(decoder, emitter, kind, form, block);
+        all.extend(is_token.then(|| fact(Kind::Token, Form::Other)));
+        all.extend(irregular.map(|form| fact(Kind::Irregular, form)));
+        all.extend(is_undecoded.then(|| fact(Kind::Undecoded, Form::Other)));
+    };
+    if let Some(emissions @ Emissions { listed, unlisted, contracts }) = &transfers.emissions {
+        let resolve = |Emission { contract, signs, block }| Emission {
+            contract: *contracts.get(contract).expect("it was sealed with this dictionary"),
+            signs,
+            block,
+        };
+        let listed = seen.map_or_else(|| listed.clone(), |seen| seen.sift(emissions));
+        for Emission { contract, signs, block } in listed.into_iter().map(resolve).collect_vec().iter().chain(unlisted)
+        {
+            add(contract, *block, (signs.is_token(), signs.irregular(), signs.is_undecoded()));
         }
         return all;
     }
     let mut first_rows = vec![Height::MAX; transfers.contracts.len()];
     transfers.rows.iter().rev().for_each(|row| first_rows[row.token as usize] = row.position.block);
     let tokens = transfers.contracts.iter().zip(first_rows).filter(|&(_, block)| block != Height::MAX);
-    all.extend(tokens.map(|(contract, block)| (contract, Kind::Token, Form::Other, block)));
-    for it in &transfers.irregular {
-        all.extend(it.is_of_token.then_some((&it.contract, Kind::Token, Form::Other, it.position.block)));
-        all.push((&it.contract, Kind::Irregular, it.form, it.position.block));
-    }
-    all.extend(transfers.undecoded.iter().map(|it| (&it.contract, Kind::Undecoded, Form::Other, it.position.block)));
+    tokens.for_each(|(contract, block)| add(contract, block, (true, None, false)));
+    transfers
+        .irregular
+        .iter()
+        .for_each(|it| add(&it.contract, it.position.block, (it.is_of_token, Some(it.form), false)));
+    transfers.undecoded.iter().for_each(|it| add(&it.contract, it.position.block, (false, None, true)));
     all
 }
 
 /// What the lists of emitters need of the transfers. Only the first in all of history matters, so those that `earlier` has
 /// from a lower block are left out: nine in ten on a long chain.
-pub fn of_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<(Address, Posting)> {
-    let (events, none) = (emissions(transfers), FirstBlocks::default());
-    let (known, decoder) = earlier.unwrap_or((&none, DecoderVersion(0)));
-    let facts = events.iter().map(|&(contract, kind, form, block)| Fact::new(decoder, contract, kind, form, block));
-    let places = known.note(&facts.collect_vec()).into_iter().sorted_unstable();
-    let mut firsts = places
-        .map(|nth| events[nth])
-        .map(|(it, kind, form, block)| (Emitter::new(it).token(), kind, form, block))
-        .collect_vec();
-    firsts.sort_unstable_by_key(|&(contract, kind, form, block)| (rank(&contract), kind, form, block));
-    firsts.dedup_by_key(|&mut (contract, kind, form, _)| (contract, kind, form));
-    let mark = |(contract, kind, form, at)| (contract, Posting::one_event(kind, form, at, at));
-    firsts.into_iter().map(mark).collect()
+pub fn of_emitters(
+    transfers: &Transfers,
+    earlier: Option<Earlier<'_>>,
+) -> impl Iterator<Item = (Address, Posting)> + use<> {
+    let (seen, decoder) = earlier.unzip();
+    let mut facts = facts(transfers, decoder.unwrap_or_default(), seen);
+    if let Some(seen) = seen {
+        facts = seen.firsts.note(&facts);
+    }
+    Fact::to_list(decoder.unwrap_or_default(), facts)
 }
 
 /// A list of emitters, without the facts that lists of earlier blocks have.

@@ -124,23 +124,21 @@ impl Roster {
         earlier: Option<Earlier<'_>>,
     ) -> Vec<Bytes> {
         let marks = self.marks(transfers, earlier);
-        let mut drafts = Drafts::new(span.start, self.definitions.len(), 2 * touches.all.len() + marks.len());
+        let mut drafts = Drafts::new(span.start, self.definitions.len(), 2 * touches.all.len() + marks.size_hint().0);
         touches.each_leg(|definition, token, item, posting| drafts.push(definition, token, item, posting));
-        marks.iter().for_each(|(token, definition, posting)| drafts.push(*definition, token, None, posting));
+        marks.for_each(|(token, definition, posting)| drafts.push(definition, &token, None, &posting));
         drafts.sections()
     }
 
-    fn marks(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<Mark> {
-        let mut marks = marks::of_wallets(&self.claims, transfers);
+    fn marks(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> impl Iterator<Item = Mark> {
         let lists = [Name::Emitters, Name::UndecodedEmitters]
             .map(|name| (0..EMITTER_SHARDS).map(|shard| self.number_of(&name(shard))).collect_vec());
-        if lists.iter().flatten().any(Option::is_some) {
-            marks.extend(marks::of_emitters(transfers, earlier).into_iter().filter_map(|(contract, posting)| {
-                let list = &lists[usize::from(posting.kind == Kind::Undecoded)];
-                Some((contract, list[usize::from(emitter_shard(&contract))]?, posting))
-            }));
-        }
-        marks
+        let emitters = lists.iter().flatten().any(Option::is_some).then(|| marks::of_emitters(transfers, earlier));
+        let of_lists = emitters.into_iter().flatten().filter_map(move |(contract, posting)| {
+            let list = &lists[usize::from(posting.kind == Kind::Undecoded)];
+            Some((contract, list[usize::from(emitter_shard(&contract))]?, posting))
+        });
+        marks::of_wallets(&self.claims, transfers).into_iter().chain(of_lists)
     }
 
     /// Whether written sections change every balance, at every block, just as the transfers do.
@@ -204,7 +202,7 @@ impl Roster {
             let is_optional = self.definitions[definition as usize].name.lists_emitters();
             is_checked(kind) && (!is_optional || written.binary_search(mark).is_ok())
         };
-        let mut due = self.marks(transfers, None).into_iter().map(|mark| (mark, None)).collect_vec();
+        let mut due = self.marks(transfers, None).map(|mark| (mark, None)).collect_vec();
         touches.each_leg(|definition, &token, item, &posting| due.push(((token, definition, posting), item.copied())));
         Ok(due.into_iter().filter(is_due).sorted_unstable().eq(written.iter().copied()))
     }

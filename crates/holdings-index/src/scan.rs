@@ -34,7 +34,7 @@ pub const CATCH_UP: Duration = Duration::from_secs(3);
 
 /// Memory for rosters, from one call to the next. After an import, every call wants the same one.
 const ROSTERS_BYTES: u64 = 96 << 20;
-const BYTES_PER_WALLET: usize = 128;
+const BYTES_PER_WALLET: usize = 80;
 
 /// A roster of fewer wallets is made anew for each call, which costs less than to keep it.
 const SMALL_ROSTER: usize = 256;
@@ -200,7 +200,11 @@ impl Scanner {
         let segments = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
         let slots = [PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE]
             .map(|width| (width, Arc::new(Semaphore::new(width))));
-        let rosters = cache(ROSTERS_BYTES, |_, it: &Arc<Wanted>| BYTES_PER_WALLET * stakes(&it.roster.definitions));
+        // The cache would refuse a heavier one, and every call would make it again.
+        let weight = |_: &_, it: &Arc<Wanted>| {
+            (BYTES_PER_WALLET * stakes(&it.roster.definitions)).min(ROSTERS_BYTES as usize * 2 / 5)
+        };
+        let rosters = cache(ROSTERS_BYTES, weight);
         Self { remote, store, slots, rosters, found: cache(cache_bytes, |_, bytes| bytes.len()) }
     }
 }

@@ -269,7 +269,7 @@ impl Emitters {
 impl Known {
     /// Pure CPU.
     fn add(&self, facts: &[Fact]) {
-        let news: Vec<Fact> = self.firsts.note(facts).into_iter().map(|nth| facts[nth]).collect();
+        let news = self.firsts.note(facts);
         let mut progress = self.progress.lock();
         progress.recent.extend((!news.is_empty()).then_some(news));
         while progress.recent.len() > RECENT_READS || progress.recent.iter().map(Vec::len).sum::<usize>() > RECENT_FACTS

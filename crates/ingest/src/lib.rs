@@ -135,7 +135,7 @@ pub struct Ingest {
     workers: usize,
     watch_checkpoints: bool,
     /// What this node's backfill has seen contracts emit.
-    emitters: holdings_index::FirstBlocks,
+    emitters: holdings_index::SeenEmitters,
     /// A node with no tasks leaves the endpoints alone until it first examines a gap.
     tending: std::sync::Once,
 }

@@ -5,7 +5,7 @@ use crate::{Class, Ingest};
 use bytes::Bytes;
 use chain::{Block, VerifiedBlock};
 use corvid::{Checkpoint, Span};
-use holdings_index::{FirstBlocks, Indexer};
+use holdings_index::{Indexer, SeenEmitters};
 use ledger::{DecoderVersion, File, Gap, Grant, Segment, State, Summary, Work};
 use segment::{Decode, Outcomes, SealError, Sealed};
 use std::sync::Arc;
@@ -46,7 +46,7 @@ pub(crate) struct Packed {
 
 impl Packed {
     /// Indexes a sealed segment. Pure CPU. Only a signed one may come with `earlier`.
-    pub fn new(indexer: &Indexer, sealed: Sealed, earlier: Option<&FirstBlocks>) -> Self {
+    pub fn new(indexer: &Indexer, sealed: Sealed, earlier: Option<&SeenEmitters>) -> Self {
         let Sealed { summary, records, events, outcomes, transfers, .. } = sealed;
         let index = indexer.index(summary.span(), outcomes[0].version, &transfers, earlier);
         // The index is derived data, and a segment without one gets it later.

@@ -3,16 +3,14 @@
 //! It goes by the page's dictionaries and shapes, and puts together only the few events of which those do not tell enough.
 
 use crate::decode::{Code, types::address};
-use crate::events::{Layout, Page, Unpacked};
-use crate::transfers::{Emission, Signs};
+use crate::events::{Addresses, Layout, Page, Unpacked};
+use crate::transfers::{Emission, Emissions, Signs};
 use crate::{Damage, Key, PageKeys, Transfers, Watch};
 use corvid::Address;
 use corvid::body::{Event, MAX_TOPICS};
 use corvid::token::{Form, TRANSFER_BATCH, TRANSFER_SINGLE};
+use ledger::Contracts;
 use std::sync::Arc;
-
-/// The contracts whose signs are remembered from page to page: one for each value of so many bits of a fingerprint.
-const RECENT_BITS: u32 = 13;
 
 pub struct Extract {
     pub transfers: Transfers,
@@ -24,7 +22,8 @@ pub struct Extract {
 
 struct Watching {
     watch: Arc<Watch>,
-    recent: Vec<(Address, Signs)>,
+    /// By ID, the signs that earlier pages have shown.
+    seen: Vec<Signs>,
 }
 
 /// What holds for all events of one shape.
@@ -66,8 +65,22 @@ impl Extract {
     /// Keeps only the events that may name a watched address, and for all others what they show of their contracts.
     pub fn watching(watch: Arc<Watch>, events: usize) -> Self {
         let mut extract = Self::new(events / 4);
-        extract.transfers.emissions = Some(Vec::with_capacity(events / 4));
-        Self { watching: Some(Watching { watch, recent: vec![Default::default(); 1 << RECENT_BITS] }), ..extract }
+        extract.transfers.emissions = Some(Emissions {
+            listed: Vec::with_capacity(events / 4),
+            unlisted: Vec::with_capacity(events / 8),
+            contracts: Contracts::default(),
+        });
+        Self { watching: Some(Watching { watch, seen: Vec::new() }), ..extract }
+    }
+
+    /// The next pages have IDs of this dictionary, which includes that of the earlier ones.
+    pub fn use_contracts(&mut self, contracts: &Contracts) {
+        if let Some((watching, emissions)) = self.watching.as_mut().zip(self.transfers.emissions.as_mut())
+            && emissions.contracts.len() < contracts.len()
+        {
+            watching.seen.resize(contracts.len() as usize, Signs::default());
+            emissions.contracts = contracts.clone();
+        }
     }
 
     /// The page was read whole. `outcomes` has a code for each event, or none.
@@ -85,16 +98,15 @@ impl Extract {
         let zero = Key::Address(Address::ZERO).fingerprint();
         let kept = match &mut self.watching {
             None => Vec::from_iter(0..page.cut.events),
-            Some(Watching { watch, recent }) => {
-                let (of_addresses, of_contracts) = fingerprints.split_at(addresses.len());
+            Some(Watching { watch, seen }) => {
                 let mut signs = Vec::from_iter((0..page.cut.events).map(|number| traits_of(number).signs));
                 let doubtful = page.pick(0..page.cut.events, |number| traits_of(number).may_move_items);
                 for (&number, event) in doubtful.iter().zip(page.events(&doubtful, &mut self.room)?) {
                     signs[number as usize] = Signs::new(true, event.form());
                 }
                 let signs = |number: u32| signs[number as usize].with_undecoded(is_skipped(number));
-                add_emissions(self.transfers.emissions.get_or_insert_default(), page, of_contracts, recent, signs);
-                let flags = watch.may_have_each(of_addresses);
+                add_emissions(self.transfers.emissions.get_or_insert_default(), page, seen, signs);
+                let flags = watch.may_have_each(&fingerprints[..addresses.len()]);
                 let before = running_count(page.addresses.ids.iter().map(|&id| flags[id as usize]));
                 let wants_zero = watch.may_have(zero);
                 let mut kept = page.pick(0..page.cut.events, |number| {
@@ -176,31 +188,25 @@ fn running_count(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
     counts
 }
 
-/// Adds at least each contract's first event with each sign, unless `recent` has that from an earlier page.
+/// Adds each contract's first event with each sign, unless `by_id` has that from an earlier page.
 #[inline(always)]
-fn add_emissions(
-    emissions: &mut Vec<Emission>,
-    page: &Page,
-    fingerprints: &[u64],
-    recent: &mut [(Address, Signs)],
-    signs: impl Fn(u32) -> Signs,
-) {
-    let slot = |id: usize| (fingerprints[id] >> (u64::BITS - RECENT_BITS)) as usize;
-    // Loaded in a loop of their own, as they have left the cache.
-    let recalled: Vec<_> = (0..fingerprints.len()).map(|id| recent[slot(id)]).collect();
-    let recalled = recalled.iter().zip(&page.contracts.entries);
-    let mut seen: Vec<Signs> =
-        recalled.map(|((known, signs), contract)| signs.keep_if(known.0.0 == *contract)).collect();
-    let (mut news, mut len) = (vec![(0, Signs::default()); page.cut.events as usize], 0usize);
-    for (number, &id) in (0..page.cut.events).zip(&page.contracts.ids) {
-        let new = seen[id as usize].add(signs(number));
-        news[len] = (number, new);
+fn add_emissions(emissions: &mut Emissions, page: &Page, by_id: &mut [Signs], signs: impl Fn(u32) -> Signs) {
+    let Addresses { ids: places, entries, shared, .. } = &page.contracts;
+    let mut seen = Vec::from_iter(shared.iter().map(|&id| *by_id.get(id as usize).unwrap_or(&Signs(0))));
+    let (mut news, mut len) = (vec![(0, 0, Signs::default()); page.cut.events as usize], 0usize);
+    for (number, &place) in (0..page.cut.events).zip(places) {
+        let new = seen[place as usize].add(signs(number));
+        news[len] = (number, place, new);
         len = len.wrapping_add((new != Signs::default()).into());
     }
-    emissions.extend(news[..len].iter().map(|&(number, signs)| {
-        let id = page.contracts.ids[number as usize] as usize;
-        let contract = Address::from(page.contracts.entries[id]);
-        recent[slot(id)] = (contract, seen[id]);
-        Emission { contract, signs, block: page.position(number).block }
-    }));
+    for &(number, place, signs) in &news[..len] {
+        let (place, block) = (place as usize, page.position(number).block);
+        match by_id.get_mut(shared[place] as usize) {
+            Some(known) => {
+                *known = seen[place];
+                emissions.listed.push(Emission { contract: shared[place], signs, block });
+            }
+            None => emissions.unlisted.push(Emission { contract: entries[place].into(), signs, block }),
+        }
+    }
 }

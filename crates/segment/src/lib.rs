@@ -34,7 +34,7 @@ pub use records::Record;
 pub use scalars::whole;
 pub use seal::{Outcomes, Sealed, Sealer, Verified, checkpoints, redecode, seal, unseal, verify};
 pub use table::{Column, Kind, Table};
-pub use transfers::{Emission, Irregular, Item, Signs, Transfer, Transfers, Undecoded};
+pub use transfers::{Emission, Emissions, Irregular, Item, Signs, Transfer, Transfers, Undecoded};
 pub use watch::Watch;
 
 /// The events that a segment of history should hold. Larger ones make a shorter catalogue; smaller ones take less

@@ -120,6 +120,7 @@ impl<D: Decode + ?Sized> Sealer<D> {
     /// dictionary so far is ignored.
     pub fn use_contracts(&mut self, contracts: &Contracts) {
         self.events.use_contracts(contracts);
+        self.read_back.audit.extract.use_contracts(self.events.contracts());
     }
 
     /// The contracts that were stored as addresses since the last call, about once for each page that has them.

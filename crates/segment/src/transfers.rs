@@ -4,10 +4,11 @@ use crate::decode::types::{Word, address};
 use crate::events::Page;
 use corvid::body::{Event, MAX_TOPICS};
 use corvid::{Address, Height, Position, U256, token::Form};
+use ledger::Contracts;
 use std::ops::Range;
 
 /// Transfers whose addresses are dense IDs, so that an address is looked up about once for each page that has it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Transfers {
     /// The rows' tokens, in no order, and repeated for each page.
     pub contracts: Vec<Address>,
@@ -23,21 +24,29 @@ pub struct Transfers {
     pub items: Vec<Item>,
     /// The events that the decoder skipped, in chain order. Unlike `rows`, they depend on its version.
     pub undecoded: Vec<Undecoded>,
-    /// Set if those have only the events that a [`Watch`](crate::Watch) passed. It has at least each contract's first event
-    /// with each sign, of all.
-    pub emissions: Option<Vec<Emission>>,
+    /// Set if those have only the events that a [`Watch`](crate::Watch) passed.
+    pub emissions: Option<Emissions>,
+}
+
+/// At least each contract's first event with each sign.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Emissions {
+    /// Of the contracts that the pages name by their IDs in `contracts`.
+    pub listed: Vec<Emission<u32>>,
+    pub unlisted: Vec<Emission<Address>>,
+    pub contracts: Contracts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Emission {
-    pub contract: Address,
+pub struct Emission<Contract> {
+    pub contract: Contract,
     pub signs: Signs,
     pub block: Height,
 }
 
 /// What events show of their contract: that it is a token, that it emits undecoded ones, or irregular ones of some forms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Signs(u8);
+pub struct Signs(pub u8);
 
 impl Signs {
     const TOKEN: u8 = 1 << Form::ALL.len();
@@ -50,11 +59,6 @@ impl Signs {
     #[inline(always)]
     pub(crate) fn with_undecoded(self, is_undecoded: bool) -> Self {
         Self(self.0 | u8::from(is_undecoded).wrapping_mul(Self::UNDECODED))
-    }
-
-    #[inline(always)]
-    pub(crate) fn keep_if(self, is_kept: bool) -> Self {
-        Self(self.0.wrapping_mul(is_kept.into()))
     }
 
     /// Gives those that are new.

@@ -7,7 +7,7 @@ use alloy_primitives::{Address, B256, U256, hex, keccak256};
 use corvid::token::{HARMLESS, MOVING};
 use corvid::{Block, Height, Position};
 use holdings::{Amount, AsOf, Cursor, Subject};
-use holdings_index::FirstBlocks;
+use holdings_index::SeenEmitters;
 use holdings_index::first_blocks::Emitter;
 use ledger::{Command, FundsVersion, Ownership, Token, TokenRule};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -241,7 +241,7 @@ async fn a_contract_is_listed_with_its_first_block_in_whatever_order_segments_ar
     let rebase = |block: Height| json!({"block": block, "address": token, "topics": [topic("Rebase()")], "data": "0x"});
     let mut world = World::new(2, &format!("{}\n{}\n{}\n", rebase(70), rebase(130), rebase(200)), false).await;
     world.backfill(4).await;
-    let (view, earlier) = (world.view(), FirstBlocks::default());
+    let (view, earlier) = (world.view(), SeenEmitters::default());
     let decoder = segment::Decoder::of(&view.decoders, view.decoders.active).unwrap();
     let mut listed = Vec::new();
     for segment in [128, 64, 192, 64].map(|start| &view.log.segments[&start]) {
