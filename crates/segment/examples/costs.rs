@@ -39,7 +39,7 @@ const CHUNK_EVENTS: usize = 2600;
 /// The reads and bytes of the last run.
 static READS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
-/// Copies and hashes the whole pieces that a read touches, as a disk's store does.
+/// Copies and hashes the whole leaves that a read touches, as a disk's store does.
 struct Checking(Arc<dyn Store>);
 
 #[async_trait::async_trait]
@@ -53,10 +53,10 @@ impl Store for Checking {
     }
 
     fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
-        let chunk = 4096u64;
+        let chunk = store::LEAF_BYTES as u64;
         let (start, end) = (range.start / chunk * chunk, range.end.next_multiple_of(chunk).min(file.bytes));
         let copy = Bytes::copy_from_slice(&self.0.read_cached(file, start..end)?);
-        copy.chunks(chunk as usize).for_each(|it| _ = std::hint::black_box(corvid::Header::hash_content(it)));
+        copy.chunks(store::CHUNK_BYTES).for_each(|it| _ = std::hint::black_box(corvid::Header::hash_content(it)));
         READS.iter().zip([1, end - start]).for_each(|(sum, more)| _ = sum.fetch_add(more, Relaxed));
         Some(copy.slice((range.start - start) as usize..(range.end - start) as usize))
     }

@@ -154,8 +154,10 @@ impl Dictionary {
 
     /// For each hash, how far before the cell `end` one with that hash may be, or 0.
     fn guess_distances(&self, hashes: &[u32], end: u32) -> Vec<u32> {
-        let Some(history) = &self.history else { return vec![0; hashes.len()] };
-        let reach = end.min((WINDOW_BYTES / CELL_BYTES as u64) as u32);
+        // A slot must name a cell of this dictionary's columns. An unused one names cell 0, and a number may not wrap.
+        let history = self.history.as_ref().filter(|_| end.leading_zeros() >= CHECK_BITS);
+        let Some(history) = history else { return vec![0; hashes.len()] };
+        let reach = (end - 1).min((WINDOW_BYTES / CELL_BYTES as u64) as u32);
         let mut slots: Vec<u32> = hashes.iter().map(|&hash| history[slot(hash)]).collect();
         for (slot, hash) in slots.iter_mut().zip(hashes) {
             let distance = (end << CHECK_BITS | CHECK).wrapping_sub(*slot) >> CHECK_BITS;

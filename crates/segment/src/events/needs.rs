@@ -77,6 +77,11 @@ impl Needs {
         ])
     }
 
+    /// The wide columns that later pages use too.
+    pub fn shared_columns(self) -> Vec<usize> {
+        wanted([(ADDRESS_CELLS, self.addresses), (CONTRACT_CELLS, self.contract)])
+    }
+
     /// The columns with the values, of which a few events need only a few bytes.
     pub fn wide_columns(self) -> Vec<usize> {
         wanted([

@@ -8,6 +8,9 @@ use ledger::Contracts;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// The most bytes of a part that are kept just to spare a copy of the rest.
+const SPARE_BYTES: usize = 8 << 10;
+
 /// What the end of a file tells.
 pub enum Tail {
     Found(Directory),
@@ -103,9 +106,25 @@ impl File {
         self.parts.insert(self.parts.partition_point(|(start, _)| *start < at), (at, bytes));
     }
 
-    /// Drops the parts that end by `offset`.
-    pub fn forget_before(&mut self, offset: u64) {
-        self.parts.retain(|(start, part)| start + part.len() as u64 > offset);
+    /// Drops the parts that end by `offset`, but for their bytes in `kept`, which must rise.
+    ///
+    /// Those are copied out of a part that is much larger, so that the next read gets its buffer, still in the cache.
+    pub fn forget_before(&mut self, offset: u64, kept: &[Range<u64>]) {
+        for (start, part) in std::mem::take(&mut self.parts) {
+            let end = start + part.len() as u64;
+            let overlapping = kept[kept.partition_point(|it| it.end <= start)..].iter().take_while(|it| it.start < end);
+            let own = overlapping.map(|it| it.start.saturating_sub(start) as usize..(it.end.min(end) - start) as usize);
+            let bytes: usize = own.clone().map(|range| range.len()).sum();
+            if end > offset || (bytes > 0 && part.len() <= bytes + SPARE_BYTES) {
+                self.parts.push((start, part));
+            } else {
+                let copy = |range: Range<usize>| (start + range.start as u64, Bytes::copy_from_slice(&part[range]));
+                self.parts.extend(own.filter(|range| !range.is_empty()).map(copy));
+            }
+        }
+        // Parts may overlap, so a copy may lie inside another.
+        self.parts.sort_by_key(|(start, part)| (*start, std::cmp::Reverse(part.len())));
+        self.parts.dedup_by(|next, before| next.0 + next.1.len() as u64 <= before.0 + before.1.len() as u64);
     }
 
     #[inline]

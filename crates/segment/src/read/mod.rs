@@ -5,6 +5,7 @@ mod pick;
 mod scan;
 mod search;
 mod sieve;
+mod step;
 
 pub use pick::WholeTransfer;
 pub use scan::{AnyOf, Scan, scan};

@@ -5,10 +5,12 @@
 
 use super::fetch::Remote;
 use super::sieve::Sieve;
+pub use super::step::Picked;
+use super::step::Step;
 use crate::decode::Code;
-use crate::events::{Needs, Outline, Page, WINDOW_BYTES};
+use crate::events::{Needs, WINDOW_BYTES};
 use crate::pages::{Content, File};
-use crate::{Damage, Decoder, Outcome, ReadError, Reader, lanes, outcomes};
+use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
 use corvid::Span;
 use futures::future::{OptionFuture, try_join};
 use ledger::Contracts;
@@ -27,8 +29,6 @@ const GROWTH: usize = 4;
 const FEW_EVENTS: u32 = 16_384;
 /// Sieves' columns are not read first while so many more pages have passed than not.
 const COMMON_SURPLUS: i32 = 3;
-/// All of a page's values are read if one in so many of its events is wanted.
-const DENSE: usize = 12;
 
 /// Which outcomes a search wants.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +39,7 @@ pub enum Keep {
 
 impl Keep {
     #[inline]
-    fn takes(self, code: Code) -> bool {
+    pub fn takes(self, code: Code) -> bool {
         match self {
             Keep::Table(table) => code == Outcome::Decoded(table).code(),
             Keep::Skipped => code.is_skip(),
@@ -59,19 +59,22 @@ pub struct Query {
 }
 
 /// Where a search finds the outcomes that it goes by.
-enum Outcomes<'a> {
+#[derive(Clone, Copy)]
+pub(super) enum Outcomes {
     /// It wants all events that its pages have.
     Unneeded,
     /// The shapes tell which events are of this table.
     ByShape(u32),
     /// In this column of the events file, or of their own.
-    Stored(usize, Option<Remote<'a>>),
+    Stored(usize),
     Decoded,
 }
 
 pub struct Search<'a> {
     events: Remote<'a>,
-    outcomes: Outcomes<'a>,
+    outcomes: Outcomes,
+    /// Their file, unless they are in that of the events.
+    apart: Option<Remote<'a>>,
     contracts: &'a Contracts,
     query: Arc<Query>,
     pages: VecDeque<usize>,
@@ -82,46 +85,24 @@ pub struct Search<'a> {
     is_dense: bool,
 }
 
-/// Some pages, with all that the search needs of them.
-pub struct Step {
-    query: Arc<Query>,
-    events: File,
-    contracts: Contracts,
-    pages: std::vec::IntoIter<Unfilled>,
-}
-
-/// A page without its values, and the events of it that may be wanted.
-struct Unfilled {
-    nth: usize,
-    page: Page,
-    numbers: Vec<u32>,
-    /// `None` if they can be told only from the values.
-    outcomes: Option<Vec<Code>>,
-}
-
-/// Some events of one page, by their numbers in it.
-#[derive(Clone, Copy)]
-pub struct Picked<'a> {
-    pub page: &'a Page,
-    pub numbers: &'a [u32],
-    /// By the events' numbers, if the search keeps the skipped ones.
-    pub outcomes: &'a [Code],
-}
-
-impl<'a> Outcomes<'a> {
-    /// Adds to the query's needs what that takes.
-    async fn find(reader: Reader<'a>, events: &File, query: &mut Query) -> Result<Self, ReadError> {
-        let Some((decoder, keep)) = &query.keep else { return Ok(Self::Unneeded) };
+impl Outcomes {
+    /// Opens any file of their own, and adds to the query's needs what they take.
+    async fn find<'a>(
+        reader: Reader<'a>,
+        events: &File,
+        query: &mut Query,
+    ) -> Result<(Self, Option<Remote<'a>>), ReadError> {
+        let Some((decoder, keep)) = &query.keep else { return Ok((Self::Unneeded, None)) };
         if let Keep::Table(table) = *keep
             && decoder.is_told_by_shape(table)
         {
             query.needs.only_transfers = Outcome::Decoded(table) == Outcome::TRANSFER;
             query.needs.shape |= !query.needs.only_transfers;
-            return Ok(if query.needs.only_transfers { Self::Unneeded } else { Self::ByShape(table) });
+            return Ok((if query.needs.only_transfers { Self::Unneeded } else { Self::ByShape(table) }, None));
         }
         let Some(decoding) = reader.segment.decodings.get(&decoder.version()).filter(|_| !events.is_converted) else {
             query.needs = Needs { tx_hash: query.needs.tx_hash, ..Needs::ALL };
-            return Ok(Self::Decoded);
+            return Ok((Self::Decoded, None));
         };
         query.needs.shape = true;
         let is_apart = decoding.outcomes != reader.segment.events;
@@ -129,7 +110,7 @@ impl<'a> Outcomes<'a> {
         let own = own.await.transpose()?;
         let file = own.as_ref().map_or(events, |own| &own.head);
         outcomes::check_cuts(file, events)?;
-        Ok(Self::Stored(outcomes::column(&file.page(0), decoder.version())?, own))
+        Ok((Self::Stored(outcomes::column(&file.page(0), decoder.version())?), own))
     }
 }
 
@@ -144,9 +125,9 @@ impl<'a> Search<'a> {
             || own.last().is_some_and(|last| last.span.end > query.span.end);
         query.needs.blocks |= is_cut;
         query.sieves.iter_mut().for_each(|sieve| sieve.prepare(contracts, &mut query.needs));
-        let mut outcomes = Outcomes::Unneeded;
+        let (mut outcomes, mut apart) = (Outcomes::Unneeded, None);
         if !pages.is_empty() {
-            outcomes = Outcomes::find(reader, &events.head, &mut query).await?;
+            (outcomes, apart) = Outcomes::find(reader, &events.head, &mut query).await?;
             if query.needs.narrow_columns().is_empty() {
                 // A count reads no page, but must not vouch for events that are lost just because their directory is cached.
                 reader.store.read(events.listed, 0..1).await?;
@@ -157,6 +138,7 @@ impl<'a> Search<'a> {
         Ok(Self {
             events,
             outcomes,
+            apart,
             contracts,
             query: query.into(),
             pages: pages.collect(),
@@ -192,7 +174,7 @@ impl<'a> Search<'a> {
 
     fn outline_columns(&self) -> Vec<usize> {
         let mut columns = self.query.needs.narrow_columns();
-        if let Outcomes::Stored(column, None) = self.outcomes {
+        if let (Outcomes::Stored(column), None) = (self.outcomes, &self.apart) {
             columns.push(column);
         }
         if self.is_dense {
@@ -205,8 +187,7 @@ impl<'a> Search<'a> {
         let (query, is_rare, first_columns) = (self.query.clone(), self.is_rare(), self.first_columns());
         let mut pages = self.take_pages(most_pages);
         let (Some(&first), offered) = (pages.first(), pages.len()) else { return Ok(None) };
-        let reach = if query.needs.addresses || query.needs.contract { WINDOW_BYTES } else { 0 };
-        self.events.head.forget_before(self.events.directory().range(first, 0).start.saturating_sub(reach));
+        self.forget_before(first);
         if is_rare {
             self.fetch(self.events.ranges(pages.iter().copied(), &first_columns), offered).await?;
             for sieve in &query.sieves {
@@ -215,20 +196,47 @@ impl<'a> Search<'a> {
                 pages = passing.collect::<Result<_, _>>()?;
             }
         }
-        self.fetch_outlines(&pages).await?;
-        let (mut unfilled, mut ranges) = (Vec::new(), Vec::new());
+        // The last page is always looked at here, to learn whether the next ones will be needed whole.
+        let (whole, others) = pages.split_at(if self.is_dense { pages.len().saturating_sub(1) } else { 0 });
+        let mut ranges = self.events.ranges(pages.iter().copied(), &self.outline_columns());
+        if let Some(&last) = whole.last() {
+            ranges.extend(self.events.ranges(self.window_start(first)..last, &query.needs.shared_columns()));
+        }
+        self.fetch_with_outcomes(ranges, offered).await?;
+        let mut step = Step {
+            query,
+            outcomes: self.outcomes,
+            events: self.events.head.clone(),
+            apart: self.apart.as_ref().map(|file| file.head.clone()),
+            contracts: self.contracts.clone(),
+            whole: whole.iter().copied().collect(),
+            picked: VecDeque::new(),
+        };
+        let mut ranges = Vec::new();
         self.is_dense = false;
-        for nth in pages {
-            if let Some((picked, is_whole)) = self.pick(nth)? {
-                picked.page.add_ranges(&self.events.head.page(nth), &mut ranges);
+        for &nth in others {
+            if let Some((picked, is_whole)) = step.pick(nth)? {
+                picked.page.add_ranges(&step.events.page(nth), &mut ranges);
                 self.is_dense = is_whole;
-                unfilled.push(picked);
+                step.picked.push_back(picked);
             }
         }
         self.fetch(ranges, offered).await?;
-        self.surplus = (self.surplus + 2 * unfilled.len() as i32 - offered as i32).clamp(0, 2 * COMMON_SURPLUS);
-        let (events, contracts) = (self.events.head.clone(), self.contracts.clone());
-        Ok(Some(Step { query, events, contracts, pages: unfilled.into_iter() }))
+        let passed = (step.whole.len() + step.picked.len()) as i32;
+        self.surplus = (self.surplus + 2 * passed - offered as i32).clamp(0, 2 * COMMON_SURPLUS);
+        Ok(Some(Step { events: self.events.head.clone(), ..step }))
+    }
+
+    /// A page before which `page` uses no cell.
+    fn window_start(&self, page: usize) -> usize {
+        let start = |page| self.events.directory().range(page, 0).start;
+        (0..page).rfind(|&earlier| start(earlier + 1) + WINDOW_BYTES <= start(page)).unwrap_or(0)
+    }
+
+    /// Drops what was read of the pages before this one, but for the cells that it may use.
+    fn forget_before(&mut self, page: usize) {
+        let cells = self.events.ranges(self.window_start(page)..page, &self.query.needs.shared_columns());
+        self.events.head.forget_before(self.events.directory().range(page, 0).start, &cells);
     }
 
     fn take_pages(&mut self, most: usize) -> Vec<usize> {
@@ -246,55 +254,11 @@ impl<'a> Search<'a> {
         if pages == 1 && self.events.fetch_cached(&ranges) { Ok(()) } else { self.events.fetch(&ranges).await }
     }
 
-    async fn fetch_outlines(&mut self, pages: &[usize]) -> Result<(), ReadError> {
-        let ranges = self.events.ranges(pages.iter().copied(), &self.outline_columns());
-        let Outcomes::Stored(_, Some(outcomes)) = &mut self.outcomes else {
-            return self.fetch(ranges, pages.len()).await;
-        };
+    async fn fetch_with_outcomes(&mut self, ranges: Vec<Range<u64>>, pages: usize) -> Result<(), ReadError> {
+        let Some(outcomes) = &mut self.apart else { return self.fetch(ranges, pages).await };
         // A file of outcomes has a few hundred bytes for each page, so it is read whole.
         let whole = 0..outcomes.listed.bytes;
         try_join(self.events.fetch(&ranges), outcomes.fetch(&[whole])).await.map(drop)
-    }
-
-    /// Gives a page with any events that may be wanted, and whether it has all its events.
-    fn pick(&self, nth: usize) -> Result<Option<(Unfilled, bool)>, Damage> {
-        let Query { span, keep, needs, sieves, .. } = &*self.query;
-        let outline = Outline::read(&self.events.head.page(nth), *needs)?;
-        let (in_span, mut sieved) = (outline.events_in(*span), sieves.iter().map(|sieve| sieve.candidates(&outline)));
-        let mut numbers = match sieved.next() {
-            Some(first) => first.into_iter().filter(|number| in_span.contains(number)).collect(),
-            None => Vec::from_iter(in_span),
-        };
-        sieved.for_each(|others| numbers.retain(|number| others.binary_search(number).is_ok()));
-        let mut keep_only = |flags: Vec<u32>| match numbers.len() == flags.len() {
-            true => numbers = lanes::places(flags.iter().map(|&flag| flag == 1)),
-            false => numbers.retain(|&number| flags[number as usize] == 1),
-        };
-        let mut outcomes = Some(Vec::new());
-        match (&self.outcomes, keep) {
-            (Outcomes::Unneeded, _) | (_, None) => {}
-            (Outcomes::Decoded, _) => outcomes = None,
-            (&Outcomes::ByShape(table), Some((decoder, _))) => {
-                let takes = Vec::from_iter(outline.layouts.iter().map(|it| decoder.takes_all(table, &it.shape).into()));
-                keep_only(lanes::look_up(&takes, &outline.shapes()));
-            }
-            (Outcomes::Stored(_, own), Some((decoder, keep))) => {
-                let chunks = own.as_ref().unwrap_or(&self.events).head.page(nth);
-                let codes =
-                    outcomes.insert(outcomes::read(&chunks, decoder.version(), &outline.layouts, &outline.shapes())?);
-                keep_only(codes.iter().map(|&code| keep.takes(code).into()).collect());
-            }
-        }
-        if numbers.is_empty() {
-            return Ok(None);
-        }
-        if numbers.len() * DENSE >= outline.cut.events as usize {
-            return Ok(Some((Unfilled { nth, page: outline.into_page(), numbers, outcomes }, true)));
-        }
-        let outcomes =
-            outcomes.map(|all| numbers.iter().filter_map(|&number| all.get(number as usize).copied()).collect());
-        let page = outline.into_page_of(&numbers);
-        Ok(Some((Unfilled { nth, numbers: Vec::from_iter(0..page.cut.events), page, outcomes }, false)))
     }
 
     /// Gives each page's events to `visit`, until `is_enough`. Any heavy work runs on a blocking thread.
@@ -307,7 +271,8 @@ impl<'a> Search<'a> {
         while !is_enough(&found)
             && let Some(mut step) = self.step(self.most_pages).await?
         {
-            let events = step.pages.as_slice().iter().map(|it| it.page.cut.events);
+            let whole = step.whole.iter().map(|&page| step.events.directory.cuts[page].events);
+            let events = whole.chain(step.picked.iter().map(|it| it.page.cut.events));
             let (is_light, visit) = (events.fold(0, u32::saturating_add) <= FEW_EVENTS, visit.clone());
             let work = move || {
                 while step.visit_next(|picked| visit(&mut found, picked))? {}
@@ -317,24 +282,5 @@ impl<'a> Search<'a> {
             tokio::task::coop::consume_budget().await;
         }
         Ok(found)
-    }
-}
-
-impl Step {
-    /// Gives the next page's events to `visit`, still packed, if there are any. It says whether a page was left. Pure CPU.
-    pub fn visit_next(&mut self, visit: impl FnOnce(Picked<'_>) -> Result<(), Damage>) -> Result<bool, Damage> {
-        let Some(Unfilled { nth, mut page, mut numbers, mut outcomes }) = self.pages.next() else { return Ok(false) };
-        page.fill(&self.events.page(nth), &self.contracts)?;
-        for sieve in &self.query.sieves {
-            numbers = page.pick(numbers.into_iter(), |number| sieve.passes(&page, number));
-        }
-        if let (None, Some((decoder, keep))) = (&outcomes, &self.query.keep) {
-            let codes = outcomes.insert(outcomes::decode(decoder, &page, &numbers)?);
-            numbers = page.pick(numbers.into_iter(), |number| keep.takes(codes[number as usize]));
-        }
-        if !numbers.is_empty() {
-            visit(Picked { page: &page, numbers: &numbers, outcomes: &outcomes.unwrap_or_default() })?;
-        }
-        Ok(true)
     }
 }

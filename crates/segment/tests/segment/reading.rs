@@ -135,6 +135,28 @@ async fn pushdown_changes_no_answer() {
     }
 }
 
+/// The file is longer than the window, and each page uses addresses that were last stored at the window's far end.
+#[tokio::test]
+async fn a_read_from_any_page_on_finds_the_addresses_of_earlier_ones() {
+    let noise = |block: u64, nth: u64| corvid::Header::hash_content(&(block << 32 | nth).to_le_bytes());
+    let party = |block, nth| Address::from_word(noise(block, nth)).into_word().0;
+    let block = |block: u64| {
+        let transfer = |nth| {
+            chain::log(TRANSFER, &[party(block, nth), party(block.saturating_sub(nth % 8), nth)], &[chain::word(nth)])
+        };
+        let filler = chain::Log { data: [[7; 32], [0; 32]].repeat(1 << 15).concat(), ..chain::Log::default() };
+        vec![(0..64).map(transfer).chain([filler]).collect()]
+    };
+    let (blocks, decoder) = (chain::blocks(&Vec::from_iter((0..9).map(block))), decoder(&[]).unwrap());
+    let stored = Stored::new(&seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap()).await;
+    let all = rows(&stored, whole(&decoder, "transfers")).await;
+    for first in [0, 3, 5, 8] {
+        let span = Span::new(blocks[first].header.height, u64::MAX);
+        check_transfers(&blocks[first..], &stored.reader().transfers(&decoder, span, None).await.unwrap(), None);
+        assert!(rows(&stored, Scan { span, ..whole(&decoder, "transfers") }).await == all[64 * first..]);
+    }
+}
+
 #[tokio::test]
 async fn huge_events_are_not_joined_into_one_batch() {
     let huge = chain::Log { data: vec![7; 5 << 20], ..chain::Log::default() };
