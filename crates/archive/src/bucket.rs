@@ -10,6 +10,7 @@ use object_store::{
     BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
 };
 use std::io::{self, Result};
+use std::ops::Range;
 use std::time::Duration;
 
 /// Enough to ride out a throttled request. Callers try again for as long as it takes, and say why they wait.
@@ -26,12 +27,14 @@ const RETRIES: RetryConfig = RetryConfig {
 pub struct Bucket {
     store: AmazonS3,
     prefix: String,
+    name: String,
+    settings: AmazonS3Builder,
 }
 
 impl Bucket {
     pub fn new(settings: AmazonS3Builder, name: &str, prefix: &str) -> Result<Self> {
         check(&settings).map_err(io::Error::other)?;
-        let store = settings
+        let store = settings.clone()
             .with_http_connector(SpawnedReqwestConnector::new(tokio::runtime::Handle::current()))
             .with_bucket_name(name)
             .with_retry(RETRIES)
@@ -40,7 +43,7 @@ impl Bucket {
             .with_config(Setting::Client(ClientConfigKey::Timeout), "1h")
             .with_disable_bulk_delete(true)
             .build();
-        Ok(Self { store: store.map_err(explain)?, prefix: prefix.into() })
+        Ok(Self { store: store.map_err(explain)?, prefix: prefix.into(), name: name.into(), settings })
     }
 
     fn path(&self, name: &str) -> Path {
@@ -95,15 +98,15 @@ impl Storage for Bucket {
         self.store.put(&self.path(name), bytes.into()).await.map(drop).map_err(explain)
     }
 
-    async fn get(&self, name: &str, most: Option<u64>) -> Result<Option<Download>> {
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
         let path = self.path(name);
-        match self.store.get_opts(&path, GetOptions::new().with_range(most.map(|most| 0..most))).await {
+        match self.store.get_opts(&path, GetOptions::new().with_range(range)).await {
             Ok(reply) => {
                 let size = reply.range.end - reply.range.start;
                 Ok(Some(Download { size, bytes: Box::pin(async { reply.bytes().await.map_err(explain) }) }))
             }
             Err(Error::NotFound { source, .. }) if !source.to_string().contains("NoSuchBucket") => Ok(None),
-            // An empty object has no range at all.
+            // It ends before the range begins.
             Err(error) if error.to_string().contains("InvalidRange") => Ok(Some(Bytes::new().into())),
             Err(error) => Err(explain(error)),
         }
@@ -120,6 +123,16 @@ impl Storage for Bucket {
         let listing = self.store.list_with_delimiter(Some(&self.path(folder))).await.map_err(explain)?;
         let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
         Ok(paths.filter_map(|path| path.filename().map(String::from)).collect())
+    }
+
+    fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>> {
+        let parts = Vec::from_iter(self.prefix.split('/'));
+        let prefix = parts[..parts.len().saturating_sub(levels_up)].join("/");
+        Ok(Box::new(Self::new(self.settings.clone(), &self.name, &prefix)?))
+    }
+
+    fn is_bucket(&self) -> bool {
+        true
     }
 }
 

@@ -5,13 +5,14 @@
 //! had cached as absent.
 
 use crate::marker;
-use crate::storage::{Download, Storage};
+use crate::storage::{Blocks, Download, Storage};
 use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::fs::{self, AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
-use std::io::{Error, ErrorKind, Read, Result, Write};
+use std::io::{Error, ErrorKind, Read, Result, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +20,18 @@ use tokio::sync::Semaphore;
 
 /// A call on a hung mount holds its thread for good, so it may hold only so many.
 const MOST_THREADS: usize = 32;
+
+/// The room that large objects leave to the record: this much, or a twentieth of a small disk.
+const RESERVE_BYTES: u64 = 1 << 30;
+
+/// A large object is written in pieces of about this size, whose addresses and lengths are aligned for the device.
+const WRITE_BYTES: usize = 2 << 20;
+const ALIGNMENT: usize = 4096;
+
+#[cfg(target_os = "linux")]
+const DIRECT: OFlags = OFlags::DIRECT;
+#[cfg(not(target_os = "linux"))]
+const DIRECT: OFlags = OFlags::empty();
 
 #[derive(Clone)]
 pub struct Folder {
@@ -70,9 +83,7 @@ impl Folder {
     async fn write(&self, name: &str, bytes: Bytes, publish: fn(&File, &str, &str) -> Result<bool>) -> Result<bool> {
         let written = self.at(name, true, move |dir, name| {
             let temporary = format!(".{:032x}.partial", rand::random::<u128>());
-            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-            let mut file = File::from(fs::openat(dir, &temporary, flags, Mode::from(0o600))?);
-            inherit(&file, dir, 0o666)?;
+            let mut file = make_file(dir, &temporary)?;
             let synced = file.write_all(&bytes).and_then(|()| file.sync_all());
             drop(file);
             let published = synced.and_then(|()| publish(dir, &temporary, name));
@@ -101,6 +112,29 @@ fn open(dir: &File, name: &str) -> Result<Option<File>> {
         Err(Errno::NOENT) => Ok(None),
         opened => Ok(Some(opened?.into())),
     }
+}
+
+fn make_file(dir: &File, name: &str) -> Result<File> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let file = File::from(fs::openat(dir, name, flags, Mode::from(0o600))?);
+    inherit(&file, dir, 0o666).map(|()| file)
+}
+
+/// Writes past the kernel's page cache where that is allowed, since filling it costs more CPU than the encryption.
+fn write_blocks(mut file: &File, size: u64, blocks: &mut dyn Blocks) -> Result<()> {
+    let mut buffer = vec![0; ALIGNMENT + WRITE_BYTES.min(size as usize)];
+    let start = buffer.as_ptr().align_offset(ALIGNMENT);
+    let (buffer, mut filled) = (&mut buffer[start..], 0);
+    fs::fcntl_setfl(file, DIRECT).ok();
+    while let added @ 1.. = blocks.fill(&mut buffer[filled..]) {
+        filled += added;
+        let aligned = filled - filled % ALIGNMENT;
+        file.write_all(&buffer[..aligned])?;
+        buffer.copy_within(aligned..filled, 0);
+        filled -= aligned;
+    }
+    fs::fcntl_setfl(file, OFlags::empty())?;
+    file.write_all(&buffer[..filled])
 }
 
 fn make_folder(dir: &File, name: &str) -> Result<File> {
@@ -138,15 +172,31 @@ impl Storage for Folder {
         self.write(name, bytes, rename).await.map(drop)
     }
 
-    async fn get(&self, name: &str, most: Option<u64>) -> Result<Option<Download>> {
+    async fn create_large(&self, name: &str, size: u64, mut blocks: Box<dyn Blocks>) -> Result<()> {
+        let write = move |dir: &File, name: &str| {
+            let disk = fs::fstatvfs(dir)?;
+            let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20);
+            if disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < size + reserve {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            let file = make_file(dir, name)?;
+            let written = write_blocks(&file, size, &mut *blocks).and_then(|()| file.sync_all());
+            written.and_then(|()| dir.sync_all()).inspect_err(|_| _ = fs::unlinkat(dir, name, AtFlags::empty()))
+        };
+        self.at(name, true, write).await?.ok_or(ErrorKind::NotFound.into())
+    }
+
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
         let opened = self.at(name, false, move |dir, name| {
-            let Some(file) = open(dir, name)? else { return Ok(None) };
+            let Some(mut file) = open(dir, name)? else { return Ok(None) };
             let metadata = file.metadata()?;
             // The temporary name stays until the folder is synced. Nobody may rely on an object that can still vanish.
             if metadata.nlink() > 1 {
                 dir.sync_all()?;
             }
-            Ok(Some(file.take(metadata.len().min(most.unwrap_or(u64::MAX)))))
+            let Range { start, end } = range.unwrap_or(0..u64::MAX);
+            file.seek(SeekFrom::Start(start))?;
+            Ok(Some(file.take(metadata.len().min(end).saturating_sub(start))))
         });
         let Some(mut file) = opened.await?.flatten() else { return Ok(None) };
         let (folder, size) = (self.clone(), file.limit());
@@ -172,5 +222,13 @@ impl Storage for Folder {
             names.filter(|name: &Result<String>| !name.as_ref().is_ok_and(|name| name.starts_with('.'))).collect()
         });
         Ok(names.await?.unwrap_or_default())
+    }
+
+    fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>> {
+        Ok(Box::new(Self::new(self.path.ancestors().nth(levels_up).ok_or(ErrorKind::NotFound)?)))
+    }
+
+    fn is_bucket(&self) -> bool {
+        false
     }
 }

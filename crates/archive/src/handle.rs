@@ -3,12 +3,13 @@
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::marker::{self, Marker};
-use crate::storage::Storage;
+use crate::storage::{Blocks, Storage};
 use crate::{Error, Key, Location, Log, Result};
 use bytes::Bytes;
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -79,6 +80,15 @@ impl Archive {
         Self(Arc::new(Shared { location, storage, key, is_probed: false.into(), problems: Mutex::default() }))
     }
 
+    pub(crate) fn reopen(&self, levels_up: usize) -> Result<Self> {
+        let storage = self.0.storage.reopen(levels_up).map_err(|error| self.unreachable(error))?;
+        Ok(Self::new(self.0.location.clone(), storage, self.key().clone()))
+    }
+
+    pub fn is_bucket(&self) -> bool {
+        self.0.storage.is_bucket()
+    }
+
     pub fn log(&self, name: &str) -> Log {
         Log::new(self.clone(), name)
     }
@@ -143,7 +153,7 @@ impl Archive {
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {
-        self.check().await?;
+        self.identify().await?;
         self.request(Aspect::Writes, 0, self.0.storage.delete(checked(name))).await
     }
 
@@ -234,12 +244,17 @@ impl Archive {
         self.request(Aspect::Writes, sealed.len() as u64, self.0.storage.create(checked(name), sealed)).await
     }
 
+    pub(crate) async fn create_large(&self, name: &str, size: u64, blocks: Box<dyn Blocks>) -> Result<()> {
+        self.identify().await?;
+        self.request(Aspect::Writes, size, self.0.storage.create_large(checked(name), size, blocks)).await
+    }
+
     pub(crate) async fn put_sealed(&self, name: &str, sealed: Bytes) -> Result<()> {
         self.request(Aspect::Writes, sealed.len() as u64, self.0.storage.put(checked(name), sealed)).await
     }
 
-    pub(crate) async fn download(&self, name: &str, most: Option<u64>) -> Result<Option<Bytes>> {
-        let Some(download) = self.request(Aspect::Reads, 0, self.0.storage.get(checked(name), most)).await? else {
+    pub(crate) async fn download(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
+        let Some(download) = self.request(Aspect::Reads, 0, self.0.storage.get(checked(name), range)).await? else {
             return Ok(None);
         };
         self.request(Aspect::Reads, download.size, download.bytes).await.map(Some)

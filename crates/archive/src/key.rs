@@ -4,7 +4,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
 const SALT_BYTES: usize = 24;
-const TAG_BYTES: usize = 16;
+pub(crate) const TAG_BYTES: usize = 16;
 
 /// What sealing adds to an object.
 pub(crate) const SEAL_BYTES: usize = SALT_BYTES + TAG_BYTES;
@@ -52,7 +52,39 @@ impl Key {
 
     /// Each salt gives a key that is used once. So the nonce is fixed, and there is no limit on the number of objects.
     fn cipher(&self, salt: &[u8; SALT_BYTES]) -> (LessSafeKey, Nonce) {
-        let key = UnboundKey::new(&AES_256_GCM, &self.hash("LedgerProof archive object", &[salt]));
-        (LessSafeKey::new(key.expect("the key has 256 bits")), Nonce::assume_unique_for_key([0; 12]))
+        (aes(&self.hash("LedgerProof archive object", &[salt])), nonce(0))
     }
+
+    /// A key that opens packs, and no other object.
+    pub(crate) fn of_packs(&self) -> Self {
+        Self(self.hash("LedgerProof archive packs", &[]))
+    }
+
+    /// `id` fixes the part's bytes, so one key and nonce never meet two plaintexts, and a reader needs no salt.
+    pub(crate) fn of_part(&self, id: &[u8; 32]) -> PartCipher {
+        PartCipher(aes(&self.hash("LedgerProof archive part", &[id])))
+    }
+}
+
+/// Encrypts the numbered blocks of one part of a pack, from one buffer into another.
+pub(crate) struct PartCipher(LessSafeKey);
+
+impl PartCipher {
+    pub fn seal(&self, block: u64, plain: &[u8], sealed: &mut [u8]) {
+        self.0.seal_in_place_scatter(nonce(block), Aad::empty(), &mut [], plain, sealed).expect("the lengths agree");
+    }
+
+    /// Whether the block is authentic.
+    pub fn open(&self, block: u64, sealed: &[u8], plain: &mut [u8]) -> bool {
+        let (text, tag) = sealed.split_at(plain.len());
+        self.0.open_separate_gather(nonce(block), Aad::empty(), text, tag, plain).is_ok()
+    }
+}
+
+fn aes(key: &[u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits"))
+}
+
+fn nonce(number: u64) -> Nonce {
+    Nonce::assume_unique_for_key(*u128::from(number).to_le_bytes().first_chunk().expect("it has 16 bytes"))
 }

@@ -1,5 +1,5 @@
 //! A cluster's memory outside its own disks: encrypted objects in a shared folder or an S3-compatible bucket, and a
-//! hash-chained [`Log`] on top of them.
+//! hash-chained [`Log`] and [`Packs`] of files on top of them.
 //!
 //! An archive is recognised by its marker, the one object that is not encrypted. Where the marker is not found, nothing
 //! is written and nothing is reported absent, so a folder that is not mounted never passes for an empty archive.
@@ -12,6 +12,7 @@ mod location;
 mod log;
 mod marker;
 mod memory;
+mod packs;
 mod roll_call;
 mod storage;
 
@@ -20,6 +21,7 @@ pub use key::Key;
 pub use location::Location;
 pub use log::{Appended, Entry, Log, Position};
 pub use memory::{Fault, Image, Memory};
+pub use packs::{Packs, Part};
 
 pub type Result<T> = std::result::Result<T, Error>;
 

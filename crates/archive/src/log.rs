@@ -162,7 +162,7 @@ impl Log {
         if position == Position::START {
             return self.archive.identify().await;
         }
-        let Some(start) = self.archive.download(&name, Some(GLANCE_BYTES as u64)).await? else {
+        let Some(start) = self.archive.download(&name, Some(0..GLANCE_BYTES as u64)).await? else {
             return self.archive.identify().await.and(Err(Error::Lacks { number }));
         };
         let hash = match start.len() {

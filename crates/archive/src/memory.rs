@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Error, Result};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -143,9 +144,10 @@ impl Storage for Memory {
         self.write(|objects| drop(objects.insert(name.into(), bytes))).await
     }
 
-    async fn get(&self, name: &str, most: Option<u64>) -> Result<Option<Download>> {
-        let start = |bytes: &Bytes| bytes.slice(..bytes.len().min(most.map_or(usize::MAX, |most| most as usize)));
-        let found = self.read(|objects| objects.get(name).map(start)).await?;
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+        let Range { start, end } = range.unwrap_or(0..u64::MAX);
+        let part = |bytes: &Bytes| bytes.slice(bytes.len().min(start as usize)..bytes.len().min(end as usize));
+        let found = self.read(|objects| objects.get(name).map(part)).await?;
         Ok(found.inspect(|bytes| *self.bytes_read.lock() += bytes.len()).map(Download::from))
     }
 
@@ -161,5 +163,13 @@ impl Storage for Memory {
             children.into_iter().map(String::from).collect()
         })
         .await
+    }
+
+    fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>> {
+        if levels_up == 0 { Ok(Box::new(self.clone())) } else { Err(Error::other("it lies in no other")) }
+    }
+
+    fn is_bucket(&self) -> bool {
+        true
     }
 }

@@ -3,7 +3,8 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use std::io::Result;
+use std::io::{ErrorKind, Result};
+use std::ops::Range;
 
 /// A name is a path of plain parts. A write that has returned survives a power loss, and one that failed or was
 /// dropped leaves the object whole or as it was. Any call may hang.
@@ -14,14 +15,46 @@ pub trait Storage: Send + Sync {
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()>;
 
-    /// The object, or only its first `most` bytes.
-    async fn get(&self, name: &str, most: Option<u64>) -> Result<Option<Download>>;
+    /// Writes `size` bytes under a name that has never been used. If that fails, some of them may be left there.
+    async fn create_large(&self, name: &str, size: u64, mut blocks: Box<dyn Blocks>) -> Result<()> {
+        let gather = move || {
+            let mut bytes = vec![0; size as usize];
+            blocks.fill(&mut bytes);
+            bytes.into()
+        };
+        let is_new = self.create(name, tokio::task::spawn_blocking(gather).await?).await?;
+        if is_new { Ok(()) } else { Err(ErrorKind::AlreadyExists.into()) }
+    }
+
+    /// The object, or what it has of `range`.
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Download>>;
 
     /// Succeeds if the object is absent, too.
     async fn delete(&self, name: &str) -> Result<()>;
 
     /// The last parts of the objects and folders that are directly in `folder`, in any order. The top folder is "".
     async fn list(&self, folder: &str) -> Result<Vec<String>>;
+
+    /// The place so many folders above this one, with connections and threads of its own.
+    fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>>;
+
+    /// Whether it keeps each object on several devices by itself.
+    fn is_bucket(&self) -> bool;
+}
+
+/// An object's bytes, which are made as they are written.
+pub trait Blocks: Send {
+    /// Puts the next block at the start of `buffer`, and gives its length. `None` if there is none, or it does not fit.
+    fn next_into(&mut self, buffer: &mut [u8]) -> Option<usize>;
+
+    /// The same for as many blocks as fit.
+    fn fill(&mut self, buffer: &mut [u8]) -> usize {
+        let mut filled = 0;
+        while let Some(length) = self.next_into(&mut buffer[filled..]) {
+            filled += length;
+        }
+        filled
+    }
 }
 
 /// The size comes first, so that the time allowed can depend on it.
