@@ -44,7 +44,7 @@ pub struct Status {
     pub lag_blocks: Option<u64>,
     /// The last block that a provisional answer can use.
     pub provisional_tip: Option<Height>,
-    /// Files with fewer than three copies on nodes that are up.
+    /// Files that are in no bucket, and have fewer than three copies in the archive and on nodes that are up.
     pub under_replicated: usize,
     /// The rows of `/v1/gaps`.
     pub gaps: u64,
@@ -82,6 +82,13 @@ pub struct ArchiveStatus {
     pub wait: Option<String>,
     /// Admins' changes that the archive does not have yet. Those of users and nodes show already, but could be lost.
     pub waiting_changes: usize,
+    /// Files that it does not have yet, and their size. The blocks since the last checkpoint are always among them.
+    pub waiting_files: usize,
+    pub waiting_bytes: u64,
+    /// Blocks through W that it lacks, after an upgrade or damage. A restore would need a source for them.
+    pub missing_blocks: u64,
+    /// Files that no store which is up has, and that are read from the archive.
+    pub uncached_files: usize,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -34,7 +34,8 @@ pub struct Bucket {
 impl Bucket {
     pub fn new(settings: AmazonS3Builder, name: &str, prefix: &str) -> Result<Self> {
         check(&settings).map_err(io::Error::other)?;
-        let store = settings.clone()
+        let store = settings
+            .clone()
             .with_http_connector(SpawnedReqwestConnector::new(tokio::runtime::Handle::current()))
             .with_bucket_name(name)
             .with_retry(RETRIES)

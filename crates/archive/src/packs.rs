@@ -128,6 +128,17 @@ impl Packs {
     }
 }
 
+impl Error {
+    pub fn damaged_pack(name: &str) -> Self {
+        Self::Damaged { name: path(name) }
+    }
+
+    /// Whether a pack is absent or altered, in an archive that is otherwise known to be there.
+    pub fn is_damaged_pack(&self) -> bool {
+        matches!(self, Self::Damaged { name } if name.starts_with(&path("")))
+    }
+}
+
 fn path(name: &str) -> String {
     format!("{FOLDER}/{name}")
 }

@@ -50,6 +50,10 @@ fn summary(status: &Status) -> Vec<String> {
     });
     let (ranges, stored) = (status.ranges_left, HumanCount(status.stored_events));
     let archive_wait = if status.archive.wait.is_some() { ": changes and W wait for it" } else { "" };
+    let history = match status.archive.missing_blocks {
+        0 => "archived through W".into(),
+        blocks => format!("{} blocks through W are not archived yet", HumanCount(blocks)),
+    };
     lines.extend([
         format!("Lag          {lag}, {ranges} ranges left to backfill"),
         format!(
@@ -60,6 +64,7 @@ fn summary(status: &Status) -> Vec<String> {
         format!("Gaps         {}", status.gaps),
         format!("Copies       {} files under-replicated", status.under_replicated),
         format!("Archive      {}{archive_wait}", status.archive.location),
+        format!("History      {history}, {} files on no store", status.archive.uncached_files),
         format!("Leader       {}, tip owner {}", or_none(&status.leader), or_none(&status.tip_owner)),
         format!("Versions     fund list {}, decoder {}", status.funds_version, status.decoder_version),
     ]);

@@ -63,6 +63,7 @@ async fn store_range(ledger: Arc<dyn Ledger>) -> Result<Duration, LedgerError> {
         let copy =
             |node: &ledger::Node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name: id };
         File {
+            archived: None,
             id,
             hash: hash_before(span.end + id.seq),
             bytes: 10 << 20,

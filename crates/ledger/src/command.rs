@@ -121,6 +121,7 @@ pub enum Command {
     StageFunds(crate::FundsPart),
     /// Does what [`Command::ImportFunds`] does, with the funds of those parts.
     ImportStagedFunds(crate::StagedImport),
+    ReportArchive(crate::ArchiveReport),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -220,6 +221,8 @@ pub enum Work {
     },
     QueryLog(Box<crate::query_log::Change>),
     Locate(LocatorWork),
+    /// Copies of listed files that are now in the archive.
+    Upload(Vec<(FileId, crate::ArchiveCopy)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -259,12 +262,18 @@ pub enum Refusal {
     /// Store the files again, under new names.
     #[error("the copies of file {0} are all in one zone")]
     InOneZone(FileId),
+    /// Store the files again, under new names.
+    #[error("file {0} is not in the archive, and those that it replaces are")]
+    NotArchived(FileId),
 }
 
 impl Refusal {
     /// Whether the same work would be taken with its files stored again.
     pub fn needs_new_copies(&self) -> bool {
-        matches!(self, Self::StaleIncarnation(_) | Self::TooFewCopies { .. } | Self::InOneZone(_))
+        matches!(
+            self,
+            Self::StaleIncarnation(_) | Self::TooFewCopies { .. } | Self::InOneZone(_) | Self::NotArchived(_)
+        )
     }
 }
 

@@ -4,8 +4,7 @@ use crate::command::require;
 use crate::merkle::CompactRange;
 use crate::segment::files_of;
 use crate::{
-    COPIES, DecoderVersion, Decoding, Epoch, File, FileCopy, FileId, Gap, Lease, NodeName, Refusal, Segment, State,
-    Task, Work,
+    DecoderVersion, Decoding, Epoch, File, FileCopy, FileId, Gap, Lease, NodeName, Refusal, Segment, State, Task, Work,
 };
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use std::sync::Arc;
@@ -20,7 +19,7 @@ impl Work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
             Work::Index(work) => work.files(),
             Work::Locate(work) => work.files(),
-            Work::Copy { .. } => Vec::new(),
+            Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             Work::QueryLog(change) => change.piece.iter().map(|(id, _)| *id).collect(),
         }
     }
@@ -61,6 +60,10 @@ impl State {
                 self.commit_copies(&lease, added, dropped)?;
                 Vec::new()
             }
+            (Task::Copy, Work::Upload(uploads)) => {
+                self.commit_uploads(&lease, uploads)?;
+                Vec::new()
+            }
             (Task::Archive, Work::QueryLog(change)) => {
                 self.note_round(change.spools.as_ref());
                 self.query_log.commit(*change)?
@@ -76,8 +79,9 @@ impl State {
         given.sort_unstable();
         expected.sort_unstable();
         require!(given == expected, "a commit must list exactly the files that its work refers to");
-        let required = self.nodes.copies_required();
+        self.check_archived(lease, &files)?;
         for file in files {
+            let required = self.nodes.copies_required().min(file.copies_wanted());
             for (nth, copy) in file.copies.iter().enumerate() {
                 self.check_receipt(lease, copy)?;
                 let is_first_there = file.copies[..nth].iter().all(|other| other.node != copy.node);
@@ -86,7 +90,7 @@ impl State {
             if file.copies.len() < required {
                 return Err(Refusal::TooFewCopies { file: file.id, copies: file.copies.len(), required });
             }
-            if !self.are_apart_enough(&file.copies) {
+            if !self.are_apart_enough(&file, &file.copies) {
                 return Err(Refusal::InOneZone(file.id));
             }
             self.files.list(file)?;
@@ -96,11 +100,7 @@ impl State {
     }
 
     fn check_receipt(&self, lease: &Lease, copy: &FileCopy) -> Result<(), Refusal> {
-        require!(
-            copy.name.epoch == lease.epoch && copy.name.seq >= lease.next_seq,
-            "{} cannot be published",
-            copy.name
-        );
+        lease.check_name(copy.name)?;
         self.nodes.check_current(&copy.node, copy.incarnation)
     }
 
@@ -242,9 +242,10 @@ impl State {
             self.files.add_copy(id, copy);
         }
         for (id, node) in dropped {
-            let others = self.files.get(id).into_iter().flat_map(|file| &file.copies).filter(|copy| copy.node != node);
+            let Some(file) = self.files.get(id) else { continue };
+            let others = file.copies.iter().filter(|copy| copy.node != node);
             let up = Vec::from_iter(others.filter(|copy| self.nodes.is_up(&copy.node)));
-            if up.len() >= COPIES && self.are_apart_enough(up) {
+            if up.len() >= file.copies_wanted() && self.are_apart_enough(file, up) {
                 self.files.drop_copies(id, |copy| copy.node == node, self.revision);
             }
         }

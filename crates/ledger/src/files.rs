@@ -1,13 +1,17 @@
 //! The catalogue of files and where their copies are. A copy that is not listed here is not read.
 
 use crate::inventory::LastInventory;
-use crate::{CopyName, FileId, Incarnation, NodeName, Nodes, Refusal, Revision};
+use crate::{ArchiveCopy, CopyName, FileId, Incarnation, NodeName, Nodes, Refusal, Revision};
 use corvid::B256;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 /// The copies that every file should have.
 pub const COPIES: usize = 3;
+
+/// The copies on stores that suffice once the archive has one.
+pub const COPIES_BESIDE_FOLDER: usize = COPIES - 1;
+pub const COPIES_BESIDE_BUCKET: usize = 1;
 
 /// A store's receipt for one synced, hash-checked copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,8 +26,10 @@ pub struct File {
     pub id: FileId,
     pub hash: B256,
     pub bytes: u64,
-    /// On distinct nodes, the writer's own first. Empty while every copy is reported lost.
+    /// On distinct nodes, the writer's own first. Empty if every copy is reported lost, or only the archive has it.
     pub copies: Vec<FileCopy>,
+    #[serde(deserialize_with = "crate::stored::added_since_0_4")]
+    pub archived: Option<ArchiveCopy>,
 }
 
 impl File {
@@ -33,6 +39,19 @@ impl File {
 
     pub fn copies_up(&self, nodes: &Nodes) -> usize {
         self.copies.iter().filter(|copy| nodes.is_up(&copy.node)).count()
+    }
+
+    /// The copies that it should have on stores. It may keep up to [`COPIES`].
+    pub fn copies_wanted(&self) -> usize {
+        self.archive_copy().map_or(COPIES, |it| if it.in_bucket { COPIES_BESIDE_BUCKET } else { COPIES_BESIDE_FOLDER })
+    }
+
+    pub fn is_under_replicated(&self, nodes: &Nodes) -> bool {
+        self.is_short_with(self.copies_up(nodes))
+    }
+
+    pub(crate) fn is_short_with(&self, copies_up: usize) -> bool {
+        copies_up < self.copies_wanted() && !self.is_in_bucket()
     }
 }
 

@@ -3,7 +3,7 @@
 //! They are a pure function of a state, and no part of it: a node that goes down would otherwise cost every node a pass
 //! over all files in the middle of applying requests.
 
-use crate::{COPIES, File, FileId, Loss, NodeName, Nodes, State};
+use crate::{File, FileId, Loss, NodeName, Nodes, State};
 use imbl::{OrdMap, OrdSet, ordmap::DiffItem};
 use parking_lot::Mutex;
 use std::{fmt, sync::Arc};
@@ -18,10 +18,15 @@ pub struct Usage {
 #[derive(Clone, Debug, Default)]
 pub struct Inventory {
     pub usage: OrdMap<NodeName, Usage>,
-    /// Files with fewer than [`COPIES`] copies on nodes that are up.
+    /// See [`File::is_under_replicated`].
     pub under_replicated: usize,
-    /// Those with none.
+    /// Those that cannot be read.
     pub lost: OrdMap<FileId, Loss>,
+    /// Those that can be read only from the archive.
+    pub uncached: OrdSet<FileId>,
+    /// Those that the archive has yet to get, and their size.
+    pub unarchived: OrdSet<FileId>,
+    pub unarchived_bytes: u64,
     /// What the totals are of. Unlike a view, this keeps no file from being collected.
     files: OrdMap<FileId, File>,
     down: OrdSet<NodeName>,
@@ -53,6 +58,10 @@ impl State {
             inventory.lost.remove(id);
             inventory.under_replicated -= 1;
         }
+        for piece in self.query_log.pieces.keys() {
+            inventory.unarchived_bytes -=
+                inventory.unarchived.remove(piece).map_or(0, |id| self.files.all()[&id].bytes);
+        }
         inventory
     }
 }
@@ -72,6 +81,7 @@ impl Inventory {
         let down: OrdSet<NodeName> = self.usage.keys().filter(|node| !nodes.is_up(node)).cloned().collect();
         if down != self.down {
             (self.down, self.under_replicated, self.lost) = (down, 0, OrdMap::new());
+            self.uncached.clear();
             files.values().for_each(|file| self.note_shortage(file));
         }
         self
@@ -83,7 +93,8 @@ impl Inventory {
 
     fn note_shortage(&mut self, file: &File) {
         let copies_up = self.copies_up(file);
-        self.under_replicated += usize::from(copies_up < COPIES);
+        self.under_replicated += usize::from(file.is_short_with(copies_up));
+        self.uncached.extend(file.archive_copy().filter(|_| copies_up == 0).map(|_| file.id));
         self.lost.extend(file.loss_with(copies_up).map(|loss| (file.id, loss)));
     }
 
@@ -91,6 +102,10 @@ impl Inventory {
         for copy in &file.copies {
             let usage = self.usage.entry(copy.node.clone()).or_default();
             (usage.files, usage.bytes) = (usage.files + 1, usage.bytes + file.bytes);
+        }
+        if file.archive_copy().is_none() {
+            self.unarchived.insert(file.id);
+            self.unarchived_bytes += file.bytes;
         }
         self.note_shortage(file);
     }
@@ -100,7 +115,9 @@ impl Inventory {
             let usage = &mut self.usage[&copy.node];
             (usage.files, usage.bytes) = (usage.files - 1, usage.bytes - file.bytes);
         }
-        self.under_replicated -= usize::from(self.copies_up(file) < COPIES);
+        self.under_replicated -= usize::from(file.is_short_with(self.copies_up(file)));
+        self.unarchived_bytes -= self.unarchived.remove(&file.id).map_or(0, |_| file.bytes);
+        self.uncached.remove(&file.id);
         self.lost.remove(&file.id);
     }
 }

@@ -1,5 +1,6 @@
 //! Who may write what. Every grant has a new epoch, and only a live epoch can commit.
 
+use crate::command::require;
 use crate::{CopyName, DecoderVersion, Epoch, NodeName, Refusal, index::IndexTask, locator::LocatorTask};
 use corvid::Span;
 use imbl::OrdMap;
@@ -16,7 +17,7 @@ pub enum Task {
     /// Add a decoder version's outcomes to the settled segments of exactly this span.
     Decode(DecoderVersion, Span),
     Index(IndexTask),
-    /// Add and drop copies of listed files. Any number of nodes may at once.
+    /// Add and drop copies of listed files, or upload them to the archive. Any number of nodes may at once.
     Copy,
     /// Add to the query log. Any number of nodes may at once.
     Archive,
@@ -42,6 +43,14 @@ pub struct Lease {
     pub task: Task,
     /// Names with a lower sequence number have been published or never can be.
     pub next_seq: u64,
+}
+
+impl Lease {
+    /// Refuses a name that its commit may not list, since what has that name may have been collected.
+    pub(crate) fn check_name(&self, name: CopyName) -> Result<(), Refusal> {
+        require!(name.epoch == self.epoch && name.seq >= self.next_seq, "{name} cannot be published");
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -33,13 +33,17 @@ impl LostSince {
 }
 
 impl File {
-    /// `None` while a node that is up has a copy.
+    /// `None` while the archive or a node that is up has a copy.
     pub fn loss(&self, nodes: &Nodes) -> Option<Loss> {
         self.loss_with(self.copies_up(nodes))
     }
 
     pub(crate) fn loss_with(&self, copies_up: usize) -> Option<Loss> {
-        (copies_up == 0).then_some(if self.copies.is_empty() { Loss::Destroyed } else { Loss::Unreachable })
+        (copies_up == 0 && self.archive_copy().is_none()).then_some(if self.copies.is_empty() {
+            Loss::Destroyed
+        } else {
+            Loss::Unreachable
+        })
     }
 }
 
@@ -63,7 +67,10 @@ impl State {
 
     /// Whether W may pass it, as far as its files go.
     pub(crate) fn is_certifiable(&self, segment: &Segment) -> bool {
-        !self.rules.stops_at_lost_files() || self.segment_loss(segment).is_none()
+        match self.record.has_begun() {
+            true => self.is_archived(segment),
+            false => !self.rules.stops_at_lost_files() || self.segment_loss(segment).is_none(),
+        }
     }
 
     /// The blocks of each lost segment that overlaps `span`, in order. It looks at none while no file is lost.

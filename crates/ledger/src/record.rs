@@ -8,7 +8,7 @@
 
 use crate::command::require;
 use crate::stored::guarded;
-use crate::{Command, DecoderVersion, Genesis, NodeName, Outcome, Refusal, Revision, State, Subject, Watermark};
+use crate::{Command, DecoderVersion, NodeName, Outcome, Refusal, Revision, State, Subject, Watermark};
 use corvid::{B256, Height};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
@@ -180,22 +180,6 @@ impl State {
         }
     }
 
-    /// The first state of a cluster that is restored from this one's record. Its counters go on from here.
-    pub fn successor(&self, id: u128, entry: u64, genesis: Genesis) -> Result<Self, Refusal> {
-        let mut next = Self::default();
-        (next.revision, next.lineage) = (self.revision.next(), self.lineage);
-        next.last_changes = self.last_changes.clone();
-        (next.leases.last_epoch, next.nodes.last_incarnation) = (self.leases.last_epoch, self.nodes.last_incarnation);
-        next.record.generation = Generation { number: self.record.generation.number + 1, id };
-        next.record.head = Mark { number: entry, revision: next.revision, lineage: next.lineage };
-        let numberings = genesis.numberings.clone();
-        next.found(id, genesis)?;
-        // The record had every version, so none needs to be skipped.
-        next.numberings = numberings;
-        next.hand_out_numberings();
-        Ok(next)
-    }
-
     /// Notes that the request being applied is not to be acknowledged yet.
     pub(crate) fn await_record(&mut self, id: u128) {
         if self.record.has_begun() && self.record.waiting.last().is_none_or(|last| last.id != id) {
@@ -243,7 +227,9 @@ impl State {
     fn begin(&mut self, generation: Generation, above: Revision) {
         let skip = |counter: &mut u64| *counter = (above.0.max(*counter) + 1).next_multiple_of(COUNTS_PER_GENERATION);
         skip(&mut self.revision.0);
+        let granted = self.leases.last_epoch;
         skip(&mut self.leases.last_epoch.0);
+        self.pack_folders.begin(generation, granted, self.leases.last_epoch.next());
         skip(&mut self.nodes.last_incarnation.0);
         skip(&mut self.index_generation.0);
         self.revoke_where(|_| true);

@@ -64,7 +64,8 @@ impl State {
     }
 
     fn only_copy_on(&self, node: &NodeName) -> Option<String> {
-        let mut held = self.files.all().values().filter(|file| file.copy_on(node).is_some());
+        let is_no_help = |file: &File| file.archive_copy().is_some() && !self.nodes.is_up(node);
+        let mut held = self.files.all().values().filter(|file| file.copy_on(node).is_some() && !is_no_help(file));
         let file =
             held.find(|file| file.copies.iter().all(|copy| copy.node == *node || !self.nodes.is_up(&copy.node)))?;
         let is_down = !self.nodes.is_up(node) && self.rules.guards_removals();
@@ -74,7 +75,9 @@ impl State {
 
     /// A node that is down is no help to such a file, and may go.
     fn second_copy_on(&self, node: &NodeName) -> Option<String> {
-        let is_one_of_two = |file: &&File| file.copy_on(node).is_some() && file.copies_up(&self.nodes) == 2;
+        let is_one_of_two = |file: &&File| {
+            file.copy_on(node).is_some() && file.copies_up(&self.nodes) == 2 && file.archive_copy().is_none()
+        };
         let file = self.files.all().values().find(is_one_of_two).filter(|_| self.nodes.is_up(node))?;
         Some(format!("without {node}, file {} would have a single copy that may be read: drain it", file.id))
     }
@@ -82,7 +85,7 @@ impl State {
     fn second_zone_on(&self, node: &NodeName) -> Option<String> {
         let is_needed = |file: &&File| {
             let up = || file.copies.iter().filter(|copy| self.nodes.is_up(&copy.node));
-            self.are_apart_enough(up()) && !self.are_apart_enough(up().filter(|copy| copy.node != *node))
+            self.are_apart_enough(file, up()) && !self.are_apart_enough(file, up().filter(|copy| copy.node != *node))
         };
         let file = self.files.all().values().find(is_needed)?;
         Some(format!("without {node}, the copies of file {} would all be in one zone: drain it", file.id))

@@ -31,8 +31,13 @@ impl Segment {
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileId> + '_ {
+        self.history_files().chain(self.index.iter().flat_map(SegmentIndex::files))
+    }
+
+    /// All but its part of the holdings index.
+    pub fn history_files(&self) -> impl Iterator<Item = FileId> + '_ {
         let outcomes = self.decodings.values().filter_map(|decoding| self.own_file_of(decoding));
-        [self.records, self.events].into_iter().chain(outcomes).chain(self.index.iter().flat_map(SegmentIndex::files))
+        [self.records, self.events].into_iter().chain(outcomes)
     }
 }
 

@@ -74,6 +74,7 @@ pub struct State {
     pub record: Recording,
     pub contracts: crate::Contracts,
     pub(crate) staging: crate::staging::Staging,
+    pub pack_folders: crate::PackFolders,
 }
 
 impl Serialize for State {
@@ -255,6 +256,7 @@ impl State {
             Command::Attest(_) | Command::Noop => {}
             Command::AcceptLoss(millisecond) => self.accept_loss(millisecond),
             Command::Record(step) => self.take_step(id, step)?,
+            Command::ReportArchive(report) => self.take_report(report),
             Command::Admin(_) => return Err(Refusal::Invalid("an admin's change cannot hold another".into())),
         }
         Ok(Outcome::Done)

@@ -71,7 +71,11 @@ impl State {
         if let Some(loss) = self.segment_loss(segment) {
             return Some(loss.to_string());
         }
-        (!segment.decodings.contains_key(&version)).then(|| format!("it is not decoded under version {version} yet"))
+        if !segment.decodings.contains_key(&version) {
+            return Some(format!("it is not decoded under version {version} yet"));
+        }
+        let is_due = segment.span().end <= self.log.frontier && !self.is_certifiable(segment);
+        is_due.then(|| "it is stored, and waits to be uploaded to the archive".into())
     }
 
     fn hold_on_tip(&self) -> String {

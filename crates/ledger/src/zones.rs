@@ -1,6 +1,6 @@
 //! Which nodes fail together, and whether a file's holders are far enough apart.
 
-use crate::{FileCopy, Node, NodeInfo, NodeName, Nodes, State};
+use crate::{File, FileCopy, Node, NodeInfo, NodeName, Nodes, State};
 use std::collections::BTreeSet;
 
 /// Nodes that may be lost at one stroke: a zone, or a node that has none.
@@ -39,8 +39,10 @@ impl Nodes {
 }
 
 impl State {
-    pub(crate) fn are_apart_enough<'a>(&self, copies: impl IntoIterator<Item = &'a FileCopy>) -> bool {
-        !self.rules.spreads_over_zones() || self.nodes.are_apart_enough(copies.into_iter().map(|copy| &copy.node))
+    pub(crate) fn are_apart_enough<'a>(&self, file: &File, copies: impl IntoIterator<Item = &'a FileCopy>) -> bool {
+        !self.rules.spreads_over_zones()
+            || file.is_in_bucket()
+            || self.nodes.are_apart_enough(copies.into_iter().map(|copy| &copy.node))
     }
 }
 

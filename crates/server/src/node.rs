@@ -185,7 +185,11 @@ fn start(
     routes: &mut Routes,
 ) -> Result<Node> {
     let roles = config.info().roles;
-    let store_config = store::Config::new(config.store_dir(), roles.store);
+    let store_config = store::Config {
+        archive: Some(archive.clone()),
+        cache_bytes: config.cache_mib.map(|mib| mib.saturating_mul(1 << 20)),
+        ..store::Config::new(config.store_dir(), roles.store)
+    };
     let store = store::start(store_config, ledger.clone(), peers.clone(), routes)?;
 
     let locator_config = locator::Config { builds: workers > 0, threads: 1 + workers / 8, ..Default::default() };

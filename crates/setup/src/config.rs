@@ -44,6 +44,8 @@ pub struct Config {
     pub workers: Option<usize>,
     /// The most blocks in a segment. Only tests of scale lower it, to make a large catalogue of thin blocks.
     pub segment_blocks: Option<u64>,
+    /// With a bucket, the room in MiB that its store's copies are fitted into. By default, all that the disk has.
+    pub cache_mib: Option<u64>,
     pub data: PathBuf,
     pub keys: PathBuf,
     /// A folder with the `node.pem` and `node.key` to show clients, and their issuer's `ca.pem`. By default, `keys`.
@@ -216,6 +218,7 @@ impl NodeSpec {
             roles: self.roles.unwrap_or_else(|| usual.collect()),
             workers: self.workers,
             segment_blocks: None,
+            cache_mib: None,
             sources: sources.to_vec(),
             chain,
             ledger: BTreeMap::new(),

@@ -92,7 +92,7 @@ impl Founding {
     }
 
     /// Its key is saved first, so that a run that is killed can be repeated on the same archive.
-    async fn new_archive(&self) -> Result<(Archive, Keys)> {
+    pub async fn new_archive(&self) -> Result<(Archive, Keys)> {
         let is_repeat = WrappingKey::is_in(&self.dir.join(UNFINISHED));
         let wrapping = if is_repeat { WrappingKey::load(&self.dir.join(UNFINISHED))? } else { WrappingKey::generate() };
         let archive = Archive::open(&self.location, wrapping.archive_key())?;

@@ -89,8 +89,20 @@ impl Restore {
 
     async fn rehearse(&self, old: &Predecessor) -> Result<ClusterFile> {
         let place = old.location.join(&format!("rehearsals/{}", Timestamp::now().strftime("%Y%m%dT%H%M%S%.6fZ")));
-        let copy = self.revive(old.backup_of(&old.record().await?)?);
-        let cluster = found(&self.layout, &Choice { archive: Some(place.clone()) }, copy, ADMIN).await?;
+        let record = old.record().await?;
+        ensure!(
+            record.state.pack_folders.iter().all(|it| !it.is_lent),
+            "a rehearsal cannot be rehearsed: name the real archive"
+        );
+        let mut copy = self.revive(old.backup_of(&record)?);
+        let founding = Founding::plan(&self.layout, &Choice { archive: Some(place.clone()) }, copy.genesis.chain)?;
+        let (archive, keys) = founding.new_archive().await?;
+        old.archive.lend_packs(&archive).await?;
+        query_log::restore(&archive, None).await?;
+        let admin = Admin::add(&mut copy, ADMIN, &keys.wrapping)?;
+        let is_ours = record.for_rehearsal().take_over(&archive, founding.cluster(), copy.genesis.clone()).await?;
+        ensure!(is_ours, "another rehearsal has just begun in {place}");
+        let cluster = founding.write(copy, admin, &keys)?;
         println!("The rehearsal's own archive is {place}. Delete it when you are done.");
         Ok(cluster)
     }

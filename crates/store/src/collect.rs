@@ -13,7 +13,7 @@ use crate::refill::Refill;
 use crate::repair::GRACE;
 use crate::spares::Spares;
 use imbl::OrdMap;
-use ledger::{COPIES, Command, CopyName, Epoch, File, FileId, Incarnation, LedgerError, NodeName, Revision, State};
+use ledger::{Command, CopyName, Epoch, File, FileId, Incarnation, LedgerError, NodeName, Revision, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::{io, sync::Arc, time::Duration};
@@ -103,7 +103,7 @@ async fn report(
 fn is_short(file: &File, node: &NodeName, lost: &Losses, state: &State) -> bool {
     match file.copy_on(node) {
         Some(own) => lost.contains(&(file.id, own.name)),
-        None => file.copies_up(&state.nodes) < COPIES,
+        None => file.is_under_replicated(&state.nodes),
     }
 }
 
@@ -177,7 +177,7 @@ impl Collector {
         self.unreadable_since = None;
         let absent = self.listed.values().filter(|copy| inventory.get(&copy.name) != Some(&Some(copy.bytes)));
         self.lost.extend(absent.map(|copy| (copy.file, copy.name)));
-        self.refill.begin(inventory.is_empty() || !self.lost.is_empty());
+        self.refill.begin(inventory.is_empty(), !self.lost.is_empty());
         let is_known = |name| self.listed.contains_key(&name) || self.unlisted.contains_key(&name);
         let copies = inventory.iter().filter_map(|(&name, &bytes)| Some((name, bytes?)));
         let strangers = Vec::from_iter(copies.filter(|&(name, _)| !is_known(name) && !state.leases.can_publish(name)));

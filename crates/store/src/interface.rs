@@ -18,6 +18,9 @@ pub enum StoreError {
     /// Try again later, under new names. What was written is unlisted, and is collected.
     #[error("too few stores took the write: {0}")]
     TooFewStores(String),
+    /// The files replace some that the archive has, and it did not take them. Try again later, under new names.
+    #[error(transparent)]
+    NotArchived(archive::Error),
     /// No copy could be reached and found whole.
     #[error("no copy of file {file} could be read: {cause}")]
     Unreadable { file: FileId, cause: String },
@@ -25,7 +28,8 @@ pub enum StoreError {
 
 #[async_trait]
 pub trait Store: Send + Sync {
-    /// Writes the files to as many nodes as a commit needs, all to the same nodes, in a bounded time.
+    /// Writes the files to as many nodes as a commit needs, all to the same nodes, in a bounded time. The archive may
+    /// stand in for some of those.
     ///
     /// Each copy in the result is hash-checked and synced, with its directory. The results are in the order given.
     async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError>;
@@ -51,6 +55,10 @@ pub trait Store: Send + Sync {
     /// `None` until this node's disk is open.
     fn strays(&self) -> Option<&Strays> {
         None
+    }
+
+    fn archive_traffic(&self) -> crate::Traffic {
+        crate::Traffic::default()
     }
 
     async fn read_all(&self, file: &File) -> Result<Bytes, StoreError> {

@@ -3,8 +3,9 @@
 //! `put` and `read` are the callers' side, and `calls` is what a node answers from its `disk`. A write goes where
 //! `placement` allows and a `survey` finds the least `load`, and one that is held up raises `complaints`. In the
 //! background each node looks after the copies that it holds, as the ledger directs: `collect` with its `spares`,
-//! `strays` and `refill`, `repair` and `scrub`.
+//! `strays` and `refill`, `repair` and `scrub`. All that concerns the archive's copies is in `archived`.
 
+mod archived;
 mod cache;
 mod calls;
 mod changes;
@@ -35,6 +36,7 @@ mod survey;
 mod threads;
 mod tree;
 
+pub use archived::Traffic;
 pub use cache::{Cache, cache};
 pub use checksums::Checksums;
 pub use chunks::file_hash;

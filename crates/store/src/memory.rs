@@ -41,7 +41,13 @@ impl MemoryStore {
 impl Store for MemoryStore {
     async fn put(&self, files: Vec<(CopyName, Bytes)>, _: Priority) -> Result<Vec<File>, StoreError> {
         let put = |(id, bytes): (CopyName, Bytes)| {
-            let file = File { id, hash: file_hash(&bytes), bytes: bytes.len() as u64, copies: self.receipts(id) };
+            let file = File {
+                id,
+                hash: file_hash(&bytes),
+                bytes: bytes.len() as u64,
+                copies: self.receipts(id),
+                archived: None,
+            };
             match *self.files.lock().entry(id).or_insert(bytes.clone()) == bytes {
                 true => Ok(file),
                 false => Err(StoreError::TooFewStores(format!("the name {id} is taken"))),

@@ -1,5 +1,6 @@
 //! A node's store: what its parts share, and how they start.
 
+use crate::archived::Archived;
 use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::hedging::Hedges;
 use crate::load::Meter;
@@ -34,6 +35,8 @@ const SUSPICION: Duration = Duration::from_secs(3);
 const CORES_PER_BULK_THREAD: usize = 3;
 const BULK_NICENESS: i32 = 5;
 
+const PACK_RETENTION: Duration = Duration::from_secs(600);
+
 pub struct Config {
     /// The store's own folder.
     pub dir: PathBuf,
@@ -41,11 +44,24 @@ pub struct Config {
     pub keeps_files: bool,
     /// Added to each time after which a write passes a slow store over. Only tests of where copies go have any.
     pub slack: Duration,
+    /// Only tests and benchmarks go without.
+    pub archive: Option<archive::Archive>,
+    /// With a bucket, the room that copies are fitted into if the disk has more.
+    pub cache_bytes: Option<u64>,
+    /// How long the archive keeps a pack that nothing lists, for a rehearsal or a copy of it that began earlier.
+    pub pack_retention: Duration,
 }
 
 impl Config {
     pub fn new(dir: PathBuf, keeps_files: bool) -> Self {
-        Self { dir, keeps_files, slack: Duration::ZERO }
+        Self {
+            dir,
+            keeps_files,
+            slack: Duration::ZERO,
+            archive: None,
+            cache_bytes: None,
+            pack_retention: PACK_RETENTION,
+        }
     }
 }
 
@@ -55,11 +71,14 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
     let (meter, choice, listed, is_refilled, probing, suspects) = Default::default();
     let read_hedges = Hedges::after(crate::read::HEDGE_AFTER);
     let disk = SetOnce::new();
+    let archived = config.archive.clone().map(|archive| Archived::new(archive, ledger.clone()).map(Arc::new));
+    let archived = archived.transpose().map_err(io::Error::other)?;
     let node = Arc::new(Local {
         config,
         ledger,
         peers,
         read_hedges,
+        archived,
         meter,
         choice,
         listed,
@@ -77,6 +96,9 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
         let disk = repairing.disk.wait().await;
         restarting("repair", || repair::run(&repairing, disk)).await;
     }));
+    if let Some(archived) = node.archived.clone() {
+        background.spawn(bulk_threads.run(archived.tend(node.clone())));
+    }
     background.spawn(vital("store", node.clone().run()));
     let complaining = node.clone();
     background.spawn(tip_thread.run(async move { restarting("complaints", || complaining.review_complaints()).await }));
@@ -114,7 +136,7 @@ impl Store for ClusterStore {
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
         match self.read_cached(file, range.clone()) {
             Some(bytes) => Ok(bytes),
-            None => self.node.read(file, range).await,
+            None => self.node.read(file, range).await.inspect(|_| self.node.note_read(file)),
         }
     }
 
@@ -128,7 +150,12 @@ impl Store for ClusterStore {
 
     fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
         crate::interface::check_range(file, &range).ok()?;
-        self.node.disk.get()?.read_cached(&Stored::named(file.copy_on(self.node.name())?.name, file), range)
+        let copy = Stored::on(self.node.name(), file)?;
+        self.node.disk.get()?.read_cached(&copy, range).inspect(|_| self.node.note_read(file))
+    }
+
+    fn archive_traffic(&self) -> crate::Traffic {
+        self.node.archived.as_ref().map(|archived| archived.traffic()).unwrap_or_default()
     }
 }
 
@@ -138,6 +165,7 @@ pub(crate) struct Local {
     pub ledger: Arc<dyn Ledger>,
     pub peers: Peers,
     pub read_hedges: Hedges,
+    pub archived: Option<Arc<Archived>>,
     pub meter: Meter,
     /// Where large writes go for now.
     pub choice: Mutex<Option<Choice>>,
@@ -146,7 +174,7 @@ pub(crate) struct Local {
     pub is_refilled: AtomicBool,
     /// Held during a test write for a caller.
     pub probing: Arc<tokio::sync::Mutex<()>>,
-    disk: SetOnce<Arc<Disk>>,
+    pub disk: SetOnce<Arc<Disk>>,
     suspects: Mutex<HashMap<NodeName, Instant>>,
 }
 
@@ -159,6 +187,10 @@ impl Local {
         timeout(OPENING_PATIENCE + self.config.slack, self.disk.wait())
             .await
             .map_err(|_| "its data folder is not open".into())
+    }
+
+    pub fn note_read(&self, file: &File) {
+        self.archived.iter().for_each(|archived| archived.heat.note_read(file.id));
     }
 
     pub fn suspect(&self, node: &NodeName) {

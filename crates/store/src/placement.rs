@@ -4,7 +4,7 @@
 //! only if they include a whole set, so the sets are as few as can be: most stores are in one.
 
 use jobs::rendezvous_hash;
-use ledger::{COPIES, File, Node, NodeName, Nodes};
+use ledger::{COPIES, Epoch, File, Node, NodeName, Nodes};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The ways in which a group that lacks a store is completed. Each has other lenders, who share the load.
@@ -16,7 +16,21 @@ pub(crate) type CopySet<'a> = Vec<&'a Node>;
 /// The nodes that are up and hold a copy of `file`, best first, for sending computation to the data.
 ///
 /// Every node finds the same order, so one cache serves a file. Its writer leads, unless its disk is in trouble.
+/// A file that only the archive can give has its home stores instead.
 pub fn holders<'a>(nodes: &'a Nodes, file: &File) -> Vec<&'a Node> {
+    let stores = stores_with(nodes, file);
+    if stores.is_empty() && file.archive_copy().is_some() { homes(nodes, file.id.epoch) } else { stores }
+}
+
+/// The stores that are up and look after the archive's files of one lease, best first.
+pub(crate) fn homes(nodes: &Nodes, lease: Epoch) -> Vec<&Node> {
+    let mut stores = Vec::from_iter(nodes.iter().filter(|node| node.info.roles.store && node.health.up));
+    stores.sort_by_cached_key(|store| (store.draining, rendezvous_hash(lease.0, &store.info.name)));
+    stores.truncate(COPIES);
+    stores
+}
+
+pub(crate) fn stores_with<'a>(nodes: &'a Nodes, file: &File) -> Vec<&'a Node> {
     let mut holders: Vec<_> =
         file.copies.iter().filter_map(|copy| nodes.get(&copy.node)).filter(|node| node.health.up).collect();
     holders.sort_by_key(|node| !node.takes_writes());
@@ -75,9 +89,10 @@ pub(crate) fn includes(set: &[&Node], node: &NodeName) -> bool {
 pub(crate) fn write_order<'a>(set: &[NodeName], writer: &NodeName, nodes: &'a Nodes) -> Vec<&'a Node> {
     let seed = set.iter().fold(0, |seed, name| seed ^ rendezvous_hash(0, name));
     let mut stores: Vec<&Node> = nodes.iter().filter(|node| node.takes_writes()).collect();
-    stores.sort_by_cached_key(|store| match &store.info.name {
-        name if set.contains(name) => (false, u64::from(name != writer)),
-        name => (true, rendezvous_hash(seed, name)),
+    stores.sort_by_cached_key(|store| match set.iter().position(|name| *name == store.info.name) {
+        Some(_) if store.info.name == *writer => (false, 0),
+        Some(nth) => (false, 1 + nth as u64),
+        None => (true, rendezvous_hash(seed, &store.info.name)),
     });
     stores
 }

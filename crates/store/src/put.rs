@@ -9,6 +9,7 @@ use crate::placement::{names, write_order, zone_mates};
 use crate::{Priority, StoreError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use jobs::rendezvous_hash;
 use ledger::{CopyName, File, FileCopy, Incarnation, Node, NodeName, Nodes};
 use net::Pulse;
 use std::{sync::Arc, time::Duration};
@@ -31,6 +32,8 @@ pub(crate) const BULK_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// A bulk write of this size is worth the calls that it takes to choose its stores.
 const LARGE_BYTES: u64 = 1 << 20;
+
+pub(crate) type Receipts = Vec<(Node, Incarnation)>;
 
 /// Files and their bytes, on the way to stores.
 pub(crate) struct Parcel {
@@ -64,7 +67,7 @@ impl Parcel {
     }
 
     /// The time after which a store counts as stalled although it is alive. It allows 10 MB/s.
-    fn allowance(&self) -> Duration {
+    pub fn allowance(&self) -> Duration {
         let base = if self.priority == Priority::Tip { Duration::from_millis(350) } else { Duration::from_secs(5) };
         base + Duration::from_micros(self.size() / 10) + self.slack
     }
@@ -132,23 +135,31 @@ impl Local {
         let (parcel, sums) = pack(files, priority, self.config.slack);
         let is_large = priority == Priority::Bulk && parcel.size() >= LARGE_BYTES;
         let lease = parcel.copies[0].name.epoch;
-        let set = match key {
+        let mut set = match key {
             Some(key) => self.owners(key),
             None if is_large => self.choose_set(lease, parcel.size()).await,
             None => self.usual_set(),
         };
-        let mut receipts = self.replicate(&parcel, &sums, &set).await?;
+        // If the archive stands in for some of the set, each store is left out equally often.
+        set.sort_by_cached_key(|store| key.is_none().then(|| rendezvous_hash(lease.0, store)));
+        let (mut receipts, archived) = self.write_everywhere(&parcel, &sums, &set).await?;
         // The writer's copy is listed first even if its disk was slow for a moment, and so was tried last.
         receipts.sort_by_key(|(store, _)| store.info.name != *self.name());
-        let file = |&Stored { name, hash, bytes, .. }| {
+        let file = |(nth, &Stored { name, hash, bytes, .. })| {
             let replica = |(store, incarnation): &(Node, Incarnation)| FileCopy {
                 node: store.info.name.clone(),
                 incarnation: *incarnation,
                 name,
             };
-            File { id: name, hash, bytes, copies: receipts.iter().map(replica).collect() }
+            File {
+                id: name,
+                hash,
+                bytes,
+                copies: receipts.iter().map(replica).collect(),
+                archived: archived.get::<usize>(nth).copied(),
+            }
         };
-        Ok(parcel.copies.iter().map(file).collect())
+        Ok(parcel.copies.iter().enumerate().map(file).collect())
     }
 
     /// Sends to one store, and gives up if that falls silent.
@@ -175,29 +186,34 @@ impl Local {
         reply.map_err(|error| error.to_string())?
     }
 
-    async fn replicate(
+    /// Adds to `receipts` until they are as many as a commit needs, or `most`.
+    pub async fn replicate(
         &self,
         parcel: &Parcel,
         sums: &[Sums],
         set: &[NodeName],
-    ) -> Result<Vec<(Node, Incarnation)>, StoreError> {
+        most: usize,
+        receipts: Receipts,
+    ) -> Result<Receipts, StoreError> {
         let started = Instant::now();
         let mut last_news = started;
         // This leaves out the time in which the writer itself stood still.
         let (mut waited, mut looked, mut second) = (Duration::ZERO, started, None);
-        let mut attempts = Vec::<Attempt>::new();
+        let done =
+            |(store, incarnation)| Attempt { store, since: started, pulse: None, outcome: Some(Ok(incarnation)) };
+        let mut attempts = Vec::from_iter(receipts.into_iter().map(done));
         let mut running = FuturesUnordered::new();
         loop {
             let nodes = self.ledger.view().nodes.clone();
             let receipts: Vec<_> =
                 attempts.iter().filter_map(|attempt| Some((attempt.store.clone(), attempt.receipt(&nodes)?))).collect();
-            if are_enough(&Vec::from_iter(receipts.iter().map(|(store, _)| store)), &nodes) {
+            if are_enough(&Vec::from_iter(receipts.iter().map(|(store, _)| store)), &nodes, most) {
                 let stalled = attempts.iter().filter(|attempt| attempt.is_running() && !attempt.is_promising(parcel));
                 stalled.for_each(|attempt| self.suspect(&attempt.store.info.name));
                 return Ok(receipts);
             }
             while running.len() < MOST_RUNNING
-                && let Some(store) = self.next_store(set, &nodes, &attempts, parcel)
+                && let Some(store) = self.next_store(set, &nodes, &attempts, parcel, most)
             {
                 let (nth, pulse) = (attempts.len(), (store.info.name != *self.name()).then(Arc::default));
                 let write = self.write_to(store.info.callee(), pulse.clone(), parcel, sums);
@@ -206,7 +222,7 @@ impl Local {
             }
             waited += std::mem::replace(&mut looked, Instant::now()).elapsed().min(parcel.patience());
             second = second.or((receipts.len() >= 2).then_some(waited));
-            if !are_enough(&counted(&attempts, &nodes, parcel), &nodes) {
+            if !are_enough(&counted(&attempts, &nodes, parcel), &nodes, most) {
                 let has_receipt = |store: &NodeName| receipts.iter().any(|(other, _)| other.info.name == *store);
                 let late = attempts.iter().filter(|attempt| attempt.holds_up(parcel, waited, second));
                 let late = late.map(|attempt| &attempt.store.info.name).filter(|store| !has_receipt(store));
@@ -214,7 +230,7 @@ impl Local {
             }
             let is_stuck = running.is_empty() && last_news.elapsed() > LEDGER_PATIENCE;
             if is_stuck || started.elapsed() > parcel.limit() {
-                return Err(shortfall(&attempts, receipts.len(), nodes.copies_required()));
+                return Err(shortfall(&attempts, receipts.len(), nodes.copies_required().min(most)));
             }
             if running.is_empty() {
                 tokio::time::sleep(parcel.tick()).await;
@@ -238,13 +254,14 @@ impl Local {
         nodes: &'a Nodes,
         attempts: &[Attempt],
         parcel: &Parcel,
+        most: usize,
     ) -> Option<&'a Node> {
         let counted = counted(attempts, nodes, parcel);
-        if are_enough(&counted, nodes) {
+        if are_enough(&counted, nodes, most) {
             return None;
         }
         // The last place is kept for another zone, however suspect its stores are.
-        let is_last = counted.len() + 1 >= nodes.copies_required();
+        let is_last = most > 1 && counted.len() + 1 >= nodes.copies_required().min(most);
         let helps = |store: &&Node| !is_last || nodes.are_apart_enough(names(&counted).chain([&store.info.name]));
         let is_free = |store: &&Node| {
             !attempts.iter().any(|attempt| attempt.store.info.name == store.info.name && attempt.bars_retry())
@@ -268,9 +285,9 @@ impl Local {
     }
 }
 
-/// Whether the ledger would list a file with copies on these stores.
-fn are_enough(stores: &[&Node], nodes: &Nodes) -> bool {
-    stores.len() >= nodes.copies_required() && nodes.are_apart_enough(names(stores))
+/// Whether the ledger would list a file with copies on these stores, if it wants `most`.
+fn are_enough(stores: &[&Node], nodes: &Nodes, most: usize) -> bool {
+    stores.len() >= nodes.copies_required().min(most) && (most == 1 || nodes.are_apart_enough(names(stores)))
 }
 
 /// The stores that have answered or are likely to.

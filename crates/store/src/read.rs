@@ -1,12 +1,13 @@
 //! Reading from whichever copy answers. Its holder checks the bytes, and TLS guards them from there.
 
+use crate::archived::Archived;
 use crate::calls::{READ_BYTES, Read};
 use crate::disk::Stored;
 use crate::node::Local;
 use crate::{StoreError, chunks, interface::check_range};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledger::{File, NodeName};
+use ledger::{ArchiveCopy, File, NodeName};
 use std::{ops::Range, time::Duration};
 use tokio::time::timeout;
 
@@ -21,10 +22,21 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// Pieces of a long read that are asked for at once, to cover the round trip.
 const PIECES_IN_FLIGHT: usize = 4;
 
-struct Source {
+enum Source<'a> {
+    Store(Holder),
+    Archive(&'a Archived, ArchiveCopy),
+}
+
+struct Holder {
     node: NodeName,
     address: String,
     copy: Stored,
+}
+
+impl Source<'_> {
+    fn node(&self) -> Option<&NodeName> {
+        if let Self::Store(holder) = self { Some(&holder.node) } else { None }
+    }
 }
 
 impl Local {
@@ -38,17 +50,27 @@ impl Local {
         let attempt = |nth: usize| {
             let (source, range) = (&sources[nth], range.clone());
             async move {
-                let read =
-                    timeout(limit, self.read_from(source, range)).await.unwrap_or_else(|_| Err("no answer".into()));
-                read.map(|bytes| (nth, bytes)).map_err(|cause| format!("{}: {cause}", source.node))
+                let read = async {
+                    match source {
+                        Source::Store(holder) => self.read_from(holder, range).await,
+                        // Boxed, since most reads never need its large future.
+                        Source::Archive(archived, copy) => {
+                            Box::pin(archived.read(file, *copy, range)).await.map_err(|error| error.to_string())
+                        }
+                    }
+                };
+                let read = timeout(limit, read).await.unwrap_or_else(|_| Err("no answer".into()));
+                let name = source.node().map_or("archive", NodeName::as_str);
+                read.map(|bytes| (nth, bytes)).map_err(|cause| format!("{name}: {cause}"))
             }
         };
         let attempts = (0..sources.len()).map(attempt).collect();
         let mut causes = match self.read_hedges.race(attempts, 1, |time| time.saturating_sub(transfer)).await {
             Ok(mut first) => {
                 let (nth, bytes) = first.remove(0);
-                let overtaken = sources[..nth].iter().filter(|earlier| earlier.node != *self.name());
-                overtaken.for_each(|earlier| self.suspect(&earlier.node));
+                let overtaken =
+                    sources[..nth].iter().filter_map(Source::node).filter(|earlier| *earlier != self.name());
+                overtaken.for_each(|earlier| self.suspect(earlier));
                 return Ok(bytes);
             }
             Err(causes) => causes,
@@ -58,7 +80,7 @@ impl Local {
     }
 
     /// Best first. Repair may have added copies since the caller's view, and a node listed as down may be back.
-    fn sources(&self, file: &File) -> Vec<Source> {
+    fn sources(&self, file: &File) -> Vec<Source<'_>> {
         let view = self.ledger.view();
         let newest = view.files.get(file.id).filter(|newest| newest.hash == file.hash).unwrap_or(file);
         let former = file.copies.iter().filter(|copy| newest.copy_on(&copy.node).is_none());
@@ -68,14 +90,17 @@ impl Local {
                 let (node, is_here) = (view.nodes.get(&replica.node)?, replica.node == *self.name());
                 let rank = (!node.health.up && !is_here, is_former, self.is_suspect(&replica.node), !is_here);
                 let copy = Stored::named(replica.name, file);
-                Some((rank, Source { node: replica.node.clone(), address: node.info.callee(), copy }))
+                Some((rank, Source::Store(Holder { node: replica.node.clone(), address: node.info.callee(), copy })))
             })
             .collect();
+        // After the stores that are up. A damaged copy is the last hope, since it may be whole in this range.
+        let archived = self.archived.as_deref().zip(newest.archived);
+        sources.extend(archived.map(|(it, copy)| ((copy.is_damaged, true, true, true), Source::Archive(it, copy))));
         sources.sort_by_key(|(rank, _)| *rank);
         sources.into_iter().map(|(_, source)| source).collect()
     }
 
-    async fn read_from(&self, source: &Source, range: Range<u64>) -> Result<Bytes, String> {
+    async fn read_from(&self, source: &Holder, range: Range<u64>) -> Result<Bytes, String> {
         if source.node == *self.name() {
             return self.read_here(source.copy, range).await;
         }

@@ -12,11 +12,13 @@ pub(crate) struct Refill {
     mark: PathBuf,
     /// `None` until the folder has been compared with the ledger.
     is_waiting: Option<bool>,
+    /// False for a store that is only new, as all are after a restore. It does not wait for what the archive has.
+    has_lost: bool,
 }
 
 impl Refill {
     pub fn new(mark: PathBuf) -> Self {
-        Self { mark, is_waiting: None }
+        Self { mark, is_waiting: None, has_lost: false }
     }
 
     pub fn is_waiting(&self) -> Option<bool> {
@@ -24,8 +26,10 @@ impl Refill {
     }
 
     /// Takes the outcome of a sweep, before any loss is reported. Only the first one counts.
-    pub fn begin(&mut self, lacks_copies: bool) {
+    pub fn begin(&mut self, is_empty: bool, has_lost: bool) {
         if self.is_waiting.is_none() {
+            let lacks_copies = is_empty || has_lost;
+            self.has_lost = has_lost || self.mark.exists();
             if lacks_copies && let Err(error) = durable::write(&self.mark, &[]) {
                 tracing::warn!(%error, "cannot note that this store lacks copies");
             }
@@ -43,7 +47,9 @@ impl Refill {
         let is_up = |holder: &NodeName| state.nodes.get(holder).is_some_and(|holder| holder.health.up);
         let is_awaited = |file: &File| {
             let counts = [file.copies.len(), file.copies.iter().filter(|copy| is_up(&copy.node)).count()];
-            file.copy_on(node).is_none() && counts.iter().any(|count| (1..wanted).contains(count))
+            let short = 1..wanted.min(file.copies_wanted());
+            let is_safe = if self.has_lost { file.is_in_bucket() } else { file.archive_copy().is_some() };
+            file.copy_on(node).is_none() && !is_safe && counts.iter().any(|count| short.contains(count))
         };
         if !state.files.all().values().any(is_awaited) {
             fs::remove_file(&self.mark).ok();

@@ -14,7 +14,7 @@ pub(crate) fn kept_free(store: &NodeInfo, file: &File, nodes: &Nodes) -> f64 {
     let holders = file.copies.iter().filter_map(|copy| nodes.get(&copy.node));
     let up = || holders.clone().filter(|node| node.health.up).map(|node| &node.info);
     let is_needed = up().count() == 1 || (!are_spread(up()) && are_spread(up().chain([store])));
-    if is_needed { KEPT_FREE_IN_NEED } else { KEPT_FREE }
+    if is_needed && file.archive_copy().is_none() { KEPT_FREE_IN_NEED } else { KEPT_FREE }
 }
 
 impl Local {

@@ -4,7 +4,7 @@ use crate::disk::{Disk, ReadError, Stored};
 use crate::node::Local;
 use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
 use jobs::rendezvous_hash;
-use ledger::{COPIES, FileId, Ledger, LedgerError, Node, NodeName};
+use ledger::{File, FileId, Ledger, LedgerError, Node, NodeName, Nodes};
 use net::{Call, Peers};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -12,13 +12,13 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// The scrubber's pace. It covers a terabyte in three days, for about 0.2% of a core.
-const SCRUB_BYTES_PER_MICROSECOND: u64 = 4;
+pub(crate) const SCRUB_BYTES_PER_MICROSECOND: u64 = 4;
 
 /// What even the smallest file counts as, for its seek.
 const LEAST_BYTES: u64 = 128 << 10;
 
 /// The rest between two rounds of a disk.
-const SCRUB_REST: Duration = Duration::from_secs(60);
+pub(crate) const SCRUB_REST: Duration = Duration::from_secs(60);
 
 /// Catalogue entries looked at in one go, which keeps an async thread for well under a millisecond.
 const PAGE_FILES: usize = 1024;
@@ -36,19 +36,22 @@ const REPORT_PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckReport {
     pub files: u64,
-    /// Files that were listed with fewer than three copies on nodes that are up, when the check began.
+    /// Files that were listed with too few copies, when the check began.
     pub short_of_copies: u64,
     /// Files that were listed with no copy.
     pub lost: Vec<FileId>,
     /// How many of those are pieces of the query log, which itself says that they are missing.
     pub beyond_repair: usize,
     pub nodes: Vec<NodeCheck>,
+    /// The same of the archive's copies, which the stores read between them.
+    pub archive: NodeCheck,
 }
 
 impl CheckReport {
     /// Whether every file has a copy, and every copy was read and found whole.
     pub fn is_clean(&self) -> bool {
-        self.lost.is_empty() && self.nodes.iter().all(|node| node.damaged.is_empty() && node.error.is_none())
+        self.lost.is_empty()
+            && self.nodes.iter().chain([&self.archive]).all(|node| node.damaged.is_empty() && node.error.is_none())
     }
 }
 
@@ -64,8 +67,24 @@ pub struct NodeCheck {
     pub error: Option<String>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Check;
+impl NodeCheck {
+    fn of(node: NodeName) -> Self {
+        Self { node, copies: 0, bytes: 0, damaged: Vec::new(), error: None }
+    }
+
+    fn and(mut self, other: Self) -> Self {
+        self.damaged.extend(other.damaged);
+        let (copies, bytes) = (self.copies + other.copies, self.bytes + other.bytes);
+        Self { copies, bytes, error: self.error.or(other.error), ..self }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Check {
+    Disk,
+    /// The node's share of it.
+    Archive,
+}
 
 impl Call for Check {
     const NAME: &'static str = "store.check";
@@ -80,28 +99,32 @@ pub async fn check(ledger: &dyn Ledger, peers: &Peers) -> Result<CheckReport, Le
     let repairable = files().filter(|file| !view.is_beyond_repair(file));
     let report = CheckReport {
         files: files().len() as u64,
-        short_of_copies: repairable.filter(|file| file.copies_up(&view.nodes) < COPIES).count() as u64,
-        lost: files().filter(|file| file.copies.is_empty()).map(|file| file.id).collect(),
+        short_of_copies: repairable.filter(|file| file.is_under_replicated(&view.nodes)).count() as u64,
+        lost: files()
+            .filter(|file| file.loss(&view.nodes) == Some(ledger::Loss::Destroyed))
+            .map(|file| file.id)
+            .collect(),
         beyond_repair: files().filter(|file| view.is_beyond_repair(file)).count(),
         nodes: Vec::new(),
+        archive: NodeCheck::of("archive".into()),
     };
     let nodes = view.nodes.clone();
     // A node that has given up the store role keeps its copies until they are moved.
     let holds_copies = |node: &Node| files().any(|file| file.copy_on(&node.info.name).is_some());
     let stores: Vec<&Node> = nodes.iter().filter(|node| node.info.roles.store || holds_copies(node)).collect();
     drop(view);
-    Ok(CheckReport {
-        nodes: join_all(stores.into_iter().map(|store| check_node(ledger, peers, store))).await,
-        ..report
-    })
+    let disks = join_all(stores.iter().map(|store| check_node(ledger, peers, store, Check::Disk)));
+    let up = stores.iter().filter(|store| store.health.up);
+    let (nodes, shares) = tokio::join!(disks, join_all(up.map(|it| check_node(ledger, peers, it, Check::Archive))));
+    Ok(CheckReport { nodes, archive: shares.into_iter().fold(report.archive, NodeCheck::and), ..report })
 }
 
-async fn check_node(ledger: &dyn Ledger, peers: &Peers, store: &Node) -> NodeCheck {
-    let mut report = NodeCheck { node: store.info.name.clone(), copies: 0, bytes: 0, damaged: Vec::new(), error: None };
+async fn check_node(ledger: &dyn Ledger, peers: &Peers, store: &Node, what: Check) -> NodeCheck {
+    let mut report = NodeCheck::of(store.info.name.clone());
     if !store.health.up {
         return NodeCheck { error: Some("it is down".into()), ..report };
     }
-    let (mut copies, mut damaged) = (peers.stream(&store.info.callee(), &Check, CHECK_PATIENCE), Vec::new());
+    let (mut copies, mut damaged) = (peers.stream(&store.info.callee(), &what, CHECK_PATIENCE), Vec::new());
     while let Some(checked) = copies.next().await {
         match checked.map_err(|error| error.to_string()).flatten() {
             Ok((copy, is_whole)) => {
@@ -111,9 +134,15 @@ async fn check_node(ledger: &dyn Ledger, peers: &Peers, store: &Node) -> NodeChe
             }
             Err(error) => report.error = Some(error),
         }
+        // An archive that cannot be reached would take seconds over each file.
+        if what == Check::Archive && report.error.is_some() {
+            break;
+        }
     }
     report.damaged = damaged.iter().map(|copy| copy.file).collect();
-    timeout(REPORT_PATIENCE, until_unlisted(ledger, &store.info.name, damaged)).await.ok();
+    if what == Check::Disk {
+        timeout(REPORT_PATIENCE, until_unlisted(ledger, &store.info.name, damaged)).await.ok();
+    }
     report
 }
 
@@ -129,14 +158,24 @@ async fn until_unlisted(ledger: &dyn Ledger, store: &NodeName, mut copies: Vec<S
     }
 }
 
-pub(crate) fn check_here(node: Arc<Local>, _: Check) -> impl Stream<Item = <Check as Call>::Reply> {
+pub(crate) fn check_here(node: Arc<Local>, what: Check) -> impl Stream<Item = <Check as Call>::Reply> {
     let checks = async move {
         if let Err(error) = node.ledger.confirmed_view().await {
             return stream::iter([Err(error.to_string())]).left_stream();
         }
-        let check = own_copies(node.clone()).map(move |copy| {
+        let copies = match what {
+            Check::Disk => share(node.clone(), |node, _, file| Stored::on(node, file)),
+            Check::Archive => share(node.clone(), crate::archived::scrub::checked_by),
+        };
+        let check = copies.map(move |copy| {
             let node = node.clone();
-            async move { Ok((copy, is_whole(&node, node.disk().await?, copy).await?)) }
+            async move {
+                let is_whole = match node.archived.as_ref().filter(|_| what == Check::Archive) {
+                    Some(archived) => archived.examine(copy.file).await.map_err(|error| error.to_string())?,
+                    None => is_whole(&node, node.disk().await?, copy).await?,
+                };
+                Ok((copy, is_whole))
+            }
         });
         check.buffered(CONCURRENT_CHECKS).right_stream()
     };
@@ -171,8 +210,11 @@ async fn is_whole(node: &Local, disk: &Arc<Disk>, copy: Stored) -> Result<bool, 
     }
 }
 
-/// This node's copies of the files up to the file that is the last now.
-fn own_copies(node: Arc<Local>) -> impl Stream<Item = Stored> {
+/// The copies that `pick` gives this node, of the files up to the one that is the last now.
+pub(crate) fn share(
+    node: Arc<Local>,
+    pick: fn(&NodeName, &Nodes, &File) -> Option<Stored>,
+) -> impl Stream<Item = Stored> {
     let end = node.ledger.view().files.all().get_max().map(|(id, _)| *id);
     let pages = stream::unfold(None::<FileId>, move |after| {
         let node = node.clone();
@@ -181,7 +223,8 @@ fn own_copies(node: Arc<Local>) -> impl Stream<Item = Stored> {
             let view = node.ledger.view();
             let files = view.files.all().range((after.map_or(Unbounded, Excluded), Unbounded));
             let page: Vec<_> = files.take_while(|(id, _)| Some(**id) <= end).take(PAGE_FILES).collect();
-            let copies: Vec<Stored> = page.iter().filter_map(|(_, file)| Stored::on(node.name(), file)).collect();
+            let copies: Vec<Stored> =
+                page.iter().filter_map(|(_, file)| pick(node.name(), &view.nodes, file)).collect();
             Some((stream::iter(copies), Some(*page.last()?.0)))
         }
     });

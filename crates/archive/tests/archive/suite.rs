@@ -2,7 +2,7 @@
 
 use crate::places::Place;
 use anyhow::Result;
-use archive::{Appended, Created, Entry, Error, Key, Log, Position};
+use archive::{Appended, Created, Entry, Error, Key, Log, Part, Position};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -39,6 +39,7 @@ everywhere!(
     the_last_entry_is_found_past_holes,
     a_damaged_marker_is_mended_only_by_its_own_cluster,
     a_roll_call_finds_only_a_node_that_still_runs,
+    a_pack_gives_any_range_of_a_part_as_it_was_written_or_not_at_all,
 );
 
 /// Appends each of `contents`, and returns every position, `after` first.
@@ -229,5 +230,39 @@ async fn a_roll_call_finds_only_a_node_that_still_runs(place: Place) -> Result<(
         () = answers => panic!("the node could not answer"),
     }
     assert_eq!(caller.call_roll().await?, None);
+    Ok(())
+}
+
+async fn a_pack_gives_any_range_of_a_part_as_it_was_written_or_not_at_all(place: Place) -> Result<()> {
+    const BLOCK: u64 = 64 << 10;
+    let (packs, mut parts, mut offset) = (place.open().packs()?, Vec::new(), 0);
+    for (nth, bytes) in [1, 0, BLOCK, 5_000_000, BLOCK + 1].into_iter().enumerate() {
+        let text = (0..).flat_map(|number: u32| format!("secret {number}").into_bytes());
+        parts.push((Part { id: [nth as u8; 32], offset, bytes }, Bytes::from_iter(text.take(bytes as usize))));
+        offset = parts[nth].0.end();
+    }
+    packs.create("a/1", parts.iter().map(|(part, bytes)| (part.id, bytes.clone())).collect()).await?;
+    assert!(packs.create("a/1", vec![([9; 32], "other".into())]).await.is_err());
+    for (part, bytes) in &parts {
+        for start in [0, part.bytes / BLOCK * BLOCK] {
+            assert!(packs.read("a/1", *part, start..part.bytes).await? == bytes[start as usize..]);
+        }
+    }
+    let raw = place.raw("files/a/1").await?;
+    assert!(raw.len() as u64 == offset && !raw.windows(6).any(|bytes| bytes == b"secret"));
+
+    let (large, sealed_block) = (parts[3].0, BLOCK as usize + 16);
+    let is_damaged = async || packs.read("a/1", large, 0..1).await.is_err_and(|error| error.is_damaged_pack());
+    let (start, mut flipped, mut swapped) = (large.offset as usize, raw.clone(), raw.clone());
+    flipped[start + 9] ^= 1;
+    swapped[start..start + 2 * sealed_block].rotate_left(sealed_block);
+    for altered in [flipped, swapped, raw[..start + 9].into(), raw[..9].into()] {
+        place.replace("files/a/1", altered).await?;
+        assert!(is_damaged().await);
+    }
+    packs.delete("a/1").await?;
+    assert!(is_damaged().await && !packs.exists("a/1").await?);
+    place.set_gone(true)?;
+    assert!(!is_damaged().await && packs.exists("a/1").await.is_err());
     Ok(())
 }

@@ -43,6 +43,11 @@ impl Record {
         Ok(())
     }
 
+    /// The same state as the start of a rehearsal's record, which [`Self::take_over`] then writes in an empty archive.
+    pub fn for_rehearsal(self) -> Self {
+        Self { state: self.state.for_rehearsal(), position: Position::START, overrules: 0, ..self }
+    }
+
     /// Hands the record to the new cluster `cluster`, whose founders start from `genesis`. The old one stops for good.
     ///
     /// False if the old one has appended meanwhile. Read the record again then.

@@ -121,6 +121,7 @@ fn files(old::Files { by_id, bytes, last_unlisted, reader_floor }: old::Files) -
         hash,
         bytes,
         copies: copies.into_iter().map(replica).collect(),
+        archived: None,
     });
     Files { by_id, bytes, last_unlisted, reader_floor, ..Files::default() }
 }

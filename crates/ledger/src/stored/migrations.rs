@@ -1,7 +1,7 @@
 //! How the ledgers of 0.3.0 and 0.4.0 differ from this version's.
 //!
 //! Their types have only been extended, so their bytes are read as the live ones:
-//! - An enum gets new variants at its end, and no released variant or inner struct gets a field.
+//! - An enum gets new variants at its end, and an inner struct gets a field only through [`added_since_0_4`].
 //! - [`State`] gets new fields at its end, which [`added_to_state_since_0_4`] lists. No earlier request may change them,
 //!   since members replay an old log from different snapshots.
 //! - Where a command's effect has changed, [`Rules`] gets a method that names the change, and older rules keep the old effect.
@@ -13,7 +13,9 @@ use super::guarded;
 use crate::{Genesis, Outcome, Refusal, Request, State};
 use corvid::{Height, Span};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::cell::Cell;
+use std::panic::{catch_unwind, resume_unwind};
 
 /// Which release's effects a command has. It is stored, so a new one goes at the end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,7 +61,23 @@ impl Rules {
 
 /// Decodes a value whose last fields its writer did not have, and gives those the values in `added`.
 fn decode_with<T: DeserializeOwned>(bytes: &[u8], added: impl Serialize) -> postcard::Result<T> {
-    postcard::from_bytes(&postcard::to_extend(&added, bytes.to_vec())?)
+    let bytes = postcard::to_extend(&added, bytes.to_vec())?;
+    READS_RELEASED.set(true);
+    let decoded = catch_unwind(|| postcard::from_bytes(&bytes));
+    READS_RELEASED.set(false);
+    decoded.unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+thread_local! {
+    /// Whether this thread is decoding the bytes of an earlier release. Serde has no other way to tell a field.
+    static READS_RELEASED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Reads a field that 0.4.0 did not have. In the bytes of a release it takes up nothing, and has its default.
+pub(crate) fn added_since_0_4<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    if READS_RELEASED.get() { Ok(T::default()) } else { T::deserialize(input) }
 }
 
 impl Rules {
@@ -73,14 +91,18 @@ impl Rules {
 
     /// Decodes a [`Genesis`], or a request, which may end with one.
     pub(crate) fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> postcard::Result<T> {
-        if self == Self::V0_3 { decode_with(bytes, added_to_genesis()) } else { postcard::from_bytes(bytes) }
+        match self {
+            Self::V0_3 => decode_with(bytes, added_to_genesis()),
+            Self::V0_4 => decode_with(bytes, ()),
+            Self::Current => postcard::from_bytes(bytes),
+        }
     }
 }
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.4.0.
 fn added_to_state_since_0_4() -> impl Serialize {
-    let State { record, contracts, staging, .. } = State::default();
-    (record, contracts, staging)
+    let State { record, contracts, staging, pack_folders, .. } = State::default();
+    (record, contracts, staging, pack_folders)
 }
 
 /// The same from 0.3.0.

@@ -14,7 +14,7 @@ mod released;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use migrations::Rules;
+pub(crate) use migrations::{Rules, added_since_0_4};
 
 use crate::{Command, Genesis, IndexGeneration, Mark, Outcome, RecordStep, Refusal, Request, Revision, State};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};

@@ -200,7 +200,14 @@ fn the_holdings_index_of_0_3_is_dropped_once_wherever_a_snapshot_stands() {
         let view = state.current().unwrap();
         [view.log.segments[&0].index.is_some(), view.files.get(file).is_some()]
     };
-    let old = index(&mut state, |request| as_of_0_3(request, ()));
+    let old = index(&mut state, |request| {
+        let mut bytes = as_of_0_3(request, ());
+        if let Command::Commit { work, .. } = &request.command {
+            // Its one file ends with the byte that says that it is not archived.
+            bytes.remove(bytes.len() - postcard::to_stdvec(work).unwrap().len() - 1);
+        }
+        bytes
+    });
     assert_eq!(has(&state, old), [true; 2]);
     let mut state = after_a_request(&state);
     assert_eq!(has(&state, old), [false; 2]);

@@ -200,7 +200,7 @@ impl Fixture {
         FileCopy { node: node.into(), incarnation: self.state.nodes.get(&node.into()).unwrap().incarnation, name }
     }
 
-    /// The files of `work`, each with a copy on every one of the three nodes.
+    /// The files of `work`, each with a copy on every one of the three nodes, and in the archive if there is a record.
     pub fn files_of(&self, work: &Work) -> Vec<File> {
         let ids: Vec<FileId> = match work {
             Work::Decode(decodings) => decodings.iter().map(|(_, decoding)| decoding.outcomes).collect(),
@@ -209,10 +209,19 @@ impl Fixture {
             Work::Index(IndexWork::Patch(patch)) => patch.file_ids().collect(),
             Work::Locate(LocatorWork::Run(run)) => run.shards.clone(),
             Work::Locate(LocatorWork::Shard(file, _)) => vec![*file],
-            Work::Copy { .. } => Vec::new(),
+            Work::Copy { .. } | Work::Upload(_) => Vec::new(),
             other => segments_of(&mut other.clone()).iter().flat_map(Segment::files).collect(),
         };
-        let file = |id| File { id, hash: B256::ZERO, bytes: 100, copies: NODES.map(|on| self.receipt(on, id)).into() };
+        let is_recorded = self.state.record.has_begun();
+        let archived =
+            |pack| is_recorded.then_some(ledger::ArchiveCopy { pack, offset: 0, in_bucket: false, is_damaged: false });
+        let file = |id| File {
+            id,
+            hash: B256::ZERO,
+            bytes: 100,
+            archived: archived(id),
+            copies: NODES.map(|on| self.receipt(on, id)).into(),
+        };
         ids.into_iter().map(file).collect()
     }
 

@@ -1,6 +1,7 @@
 //! The pure state machine, driven by commands over a small made-up chain.
 
 mod admin_changes;
+mod archived;
 mod backfill;
 mod conflicts;
 mod contracts;

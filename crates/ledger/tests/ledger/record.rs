@@ -8,7 +8,14 @@ use ledger::{
 };
 
 impl Fixture {
-    fn begin(&mut self) {
+    /// With three pending ranges, and a record.
+    pub fn recording() -> Self {
+        let mut ledger = Self::with_ranges(&[64, 128, 192]);
+        ledger.begin();
+        ledger
+    }
+
+    pub fn begin(&mut self) {
         let (entry, generation) = (self.state.record.head.number + 1, self.state.record.generation.number + 1);
         let step = RecordStep::Begin { entry, generation, voters: Default::default(), above: Revision(0) };
         self.run(Command::Record(step)).unwrap();
@@ -38,15 +45,9 @@ impl Fixture {
     }
 }
 
-fn recording() -> Fixture {
-    let mut ledger = Fixture::with_ranges(&[64, 128, 192]);
-    ledger.begin();
-    ledger
-}
-
 #[test]
 fn w_moves_only_as_far_as_a_recorded_cut() {
-    let mut ledger = recording();
+    let mut ledger = Fixture::recording();
     ledger.store_next();
     assert_eq!((ledger.watermark_end(), ledger.state.urgency()), (0, Urgency::High));
     assert!(ledger.state.awaited().unwrap().cause.contains("waits to be recorded"));
@@ -66,7 +67,7 @@ fn w_moves_only_as_far_as_a_recorded_cut() {
 
 #[test]
 fn a_dispute_keeps_w_from_a_cut_that_came_before_it() {
-    let mut ledger = recording();
+    let mut ledger = Fixture::recording();
     ledger.store_next();
     let cut = ledger.cut();
     ledger.settle(ledger.branch.fork_at(10).checkpoint(64)).unwrap();
@@ -77,7 +78,7 @@ fn a_dispute_keeps_w_from_a_cut_that_came_before_it() {
 
 #[test]
 fn a_version_appears_once_it_is_recorded_and_no_change_passes_that_could_not_see_it() {
-    let mut ledger = recording();
+    let mut ledger = Fixture::recording();
     let first = ledger.import(1, ledger.state.revision).unwrap();
     assert_eq!((ledger.state.funds.version, ledger.state.recorded_result(first)), (FundsVersion(0), None));
     let unseen = ledger.state.revision;
@@ -95,7 +96,7 @@ fn a_version_appears_once_it_is_recorded_and_no_change_passes_that_could_not_see
 
 #[test]
 fn a_revocation_bites_from_its_commit_and_is_acknowledged_once_it_is_recorded() {
-    let mut ledger = recording();
+    let mut ledger = Fixture::recording();
     for (name, token) in [("root", 1), ("leaver", 2)] {
         let user = User { name: name.into(), role: Role::Admin, funds: None, token_hash: B256::repeat_byte(token) };
         ledger.run(Command::PutUser(user)).unwrap();
@@ -109,7 +110,7 @@ fn a_revocation_bites_from_its_commit_and_is_acknowledged_once_it_is_recorded() 
 
 #[test]
 fn a_generation_shows_all_that_the_record_has_and_reuses_no_name_of_a_lost_tail() {
-    let mut ledger = recording();
+    let mut ledger = Fixture::recording();
     ledger.store_next();
     ledger.import(1, ledger.state.revision).unwrap();
     let holder = ledger.next_range();
@@ -126,7 +127,7 @@ fn a_generation_shows_all_that_the_record_has_and_reuses_no_name_of_a_lost_tail(
 
 #[test]
 fn no_file_is_let_go_that_the_recorded_state_lists() {
-    let mut ledger = recording();
+    let mut ledger = Fixture::recording();
     ledger.store_next();
     ledger.record();
     let rewriter = ledger.acquire(Task::Rewrite(span(0, 64)));

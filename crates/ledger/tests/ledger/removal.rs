@@ -28,7 +28,13 @@ fn lose_everywhere(ledger: &mut Fixture, file: FileId) {
 fn archive_a_piece(ledger: &mut Fixture) -> FileId {
     let archiver = ledger.acquire(Task::Archive);
     let id = archiver.name();
-    let file = File { id, hash: Default::default(), bytes: 1, copies: NODES.map(|on| ledger.receipt(on, id)).into() };
+    let file = File {
+        id,
+        hash: Default::default(),
+        bytes: 1,
+        copies: NODES.map(|on| ledger.receipt(on, id)).into(),
+        archived: None,
+    };
     let work = Work::QueryLog(Change { piece: Some((id, Default::default())), ..Default::default() }.into());
     ledger.run(Command::Commit { epoch: archiver.epoch, files: vec![file], work }).unwrap();
     id

@@ -85,6 +85,17 @@ async fn metrics(
     ] {
         registry.register(name, help, ConstGauge::new(u64::from(holds)));
     }
+    let traffic = node.store.archive_traffic();
+    for (name, help, count) in [
+        ("file_reads", "Reads of stored files by this node", traffic.file_reads),
+        ("file_cache_misses", "Those that went to the archive", traffic.cache_misses),
+        ("archive_file_reads", "Requests to read files from the archive", traffic.reads),
+        ("archive_file_read_bytes", "The bytes that they asked for", traffic.read_bytes),
+        ("archive_file_writes", "Objects of files written to the archive", traffic.writes),
+        ("archive_file_written_bytes", "Their size", traffic.written_bytes),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
     if let Some(status) = status {
         register_status(&mut registry, &status);
         registry.register("http_request_seconds", "Time to a reply's first byte", requests.0.clone());
@@ -107,10 +118,13 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("lag_blocks", "Blocks from W to the settled tip. Absent while unknown", status.lag_blocks),
         ("conflict", "1 if two signed checkpoints conflict", Some(status.conflict.is_some().into())),
         ("archive_wait", "1 if changes and W wait for the archive", Some(status.archive.wait.is_some().into())),
+        ("archive_waiting_bytes", "The size of the files that the archive lacks", Some(status.archive.waiting_bytes)),
+        ("archive_missing_blocks", "Blocks through W that the archive lacks", Some(status.archive.missing_blocks)),
+        ("uncached_files", "Files that are read from the archive", Some(count(status.archive.uncached_files))),
         ("is_leader", "1 on the ledger's leader", Some((status.leader.as_ref() == Some(&status.node)).into())),
         ("gaps", "Open gaps", Some(status.gaps)),
         ("lost_blocks", "Blocks through W that cannot be read", Some(status.lost_blocks)),
-        ("under_replicated_files", "Files with fewer than three copies up", Some(count(status.under_replicated))),
+        ("under_replicated_files", "Files with too few copies up", Some(count(status.under_replicated))),
         ("stored_events", "Events stored, certified or not", Some(status.stored_events)),
         ("stored_bytes", "The size of one copy of everything", Some(status.stored_bytes)),
         ("segments", "Segments in the catalogue", Some(count(status.segments))),

@@ -95,7 +95,7 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
 pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
     let standstill = node.ledger.vitals().standstills.note(&view, Instant::now());
     let index_backlog = node.holdings.backlog().await + locator::backlog(&view);
-    let Survey { nodes, under_replicated, losses } = tokio::task::block_in_place(|| survey(node, &view));
+    let Survey { nodes, inventory, missing_blocks, losses } = tokio::task::block_in_place(|| survey(node, &view));
     let (log, decoders) = (&view.log, &view.decoders);
     let certified_losses = &losses[..losses.partition_point(|(blocks, _)| blocks.start < log.watermark_end())];
     let reported_gaps = log.gaps.values().flatten().map(|gap| gap.events.map_or(1, |run| u64::from(run.count)));
@@ -116,12 +116,16 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
             location: node.archive.location().into(),
             wait,
             waiting_changes: view.record.waiting_changes(),
+            waiting_files: inventory.unarchived.len(),
+            waiting_bytes: inventory.unarchived_bytes,
+            missing_blocks,
+            uncached_files: inventory.uncached.len(),
         },
         watermark: watermark_of(&view).ok(),
         restoring: check_restored(&view).err().map(|refusal| refusal.message),
         lag_blocks: lag(&view),
         provisional_tip: log.linked_end().checked_sub(1),
-        under_replicated,
+        under_replicated: inventory.under_replicated,
         gaps: reported_gaps.sum::<u64>() + losses.len() as u64,
         lost_blocks: certified_losses.iter().map(|(blocks, _)| blocks.len()).sum(),
         first_lost_block: certified_losses.first().map(|(blocks, _)| blocks.start),
@@ -146,7 +150,8 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
 struct Survey {
     /// Each with what it holds.
     nodes: Vec<NodeStatus>,
-    under_replicated: usize,
+    inventory: ledger::Inventory,
+    missing_blocks: u64,
     /// The lost segments, in order.
     losses: Vec<(Span, Loss)>,
 }
@@ -175,7 +180,7 @@ fn survey(this: &Node, view: &ledger::State) -> Survey {
     };
     let (nodes, losses) =
         (view.nodes.iter().map(describe).collect(), view.losses_in(Span::new(0, Height::MAX)).collect());
-    Survey { nodes, under_replicated: inventory.under_replicated, losses }
+    Survey { nodes, inventory, missing_blocks: view.unarchived_blocks(), losses }
 }
 
 fn lag(view: &ledger::State) -> Option<u64> {

@@ -188,7 +188,7 @@ fn names_in(folder: &Path) -> io::Result<Vec<CopyName>> {
     names.filter_map(Result::transpose).collect()
 }
 
-fn parse_name(text: &str) -> Option<CopyName> {
+pub(crate) fn parse_name(text: &str) -> Option<CopyName> {
     let (epoch, seq) = text.split_once('-')?;
     Some(CopyName { epoch: Epoch(epoch.parse().ok()?), seq: seq.parse().ok()? })
 }

@@ -1,7 +1,7 @@
 //! Moving files in quiet times: those whose holders are no copy set into one, and others from fuller sets to emptier.
 
 use super::plan::{QUIET, RepairPlanner, Round, Step};
-use crate::placement::{CopySet, holders, includes, names, zone_mates};
+use crate::placement::{CopySet, includes, names, stores_with, zone_mates};
 use jobs::rendezvous_hash;
 use ledger::{COPIES, File, FileId, Node, NodeName, State};
 use std::collections::BTreeMap;
@@ -52,6 +52,7 @@ impl RepairPlanner {
         let steps = self.movable(state, due).filter_map(|file| {
             let rank =
                 |set: &&CopySet| (newcomers(file, set).count(), names(set).fold(file.id.epoch.0, rendezvous_hash));
+            let sets = Vec::from_iter(sets.iter().map(|set| places_for(file, set, |_| 0.0)));
             Some(move_to(file, sets.iter().filter(|set| self.may_move(file, set)).min_by_key(rank)?))
         });
         steps.take_while(|step| round.takes(step)).collect()
@@ -89,7 +90,9 @@ impl RepairPlanner {
         let (mut steps, mut round) = (Vec::new(), Round::of(ROUND_BYTES));
         let bounds: Amounts = excess.iter().map(|(&store, &it)| (store, self.tolerance(store, it))).collect();
         let mut owed: f64 = debts.values().sum();
-        let have_same_holders = |a: &File, b: &File| a.copies.iter().all(|copy| b.copy_on(&copy.node).is_some());
+        let have_same_holders = |a: &File, b: &File| {
+            a.copies.len() == b.copies.len() && a.copies.iter().all(|copy| b.copy_on(&copy.node).is_some())
+        };
         for files in files.chunk_by(|a, b| a.id.epoch == b.id.epoch && have_same_holders(a, b)) {
             if owed <= 0.0 {
                 break;
@@ -109,6 +112,10 @@ impl RepairPlanner {
                     && !newcomers(file, set).any(|store| is_beyond(store, 1.0, bytes))
                     && !leavers(file, set).any(|store| is_beyond(store, -1.0, bytes))
             };
+            let load = |store: &NodeName| {
+                if *store == self.node { f64::INFINITY } else { excess.get(store).copied().unwrap_or(0.0) }
+            };
+            let sets = Vec::from_iter(sets.iter().map(|set| places_for(file, set, load)));
             let takers = sets.iter().filter(|set| !includes(set, &self.node) && due(set) > 0.0);
             let takers = takers.filter(|set| gain(set) > 0.0 || rescues(set));
             // A draw by what each is owed, so that the heavy stores do not all choose the lightest.
@@ -134,7 +141,7 @@ impl RepairPlanner {
     /// Those that this node alone would move. The files of a live lease are the tip's, which are soon replaced.
     fn movable<'a>(&self, state: &'a State, ids: impl Iterator<Item = FileId>) -> impl Iterator<Item = &'a File> {
         let files = ids.filter(|id| state.leases.get(id.epoch).is_none()).filter_map(|id| state.files.get(id));
-        let is_whole = |file: &File| file.copies_up(&self.nodes) == COPIES;
+        let is_whole = |file: &File| (file.copies_wanted()..=COPIES).contains(&file.copies_up(&self.nodes));
         files.filter(move |file| is_whole(file) && self.looks_after(file))
     }
 
@@ -142,13 +149,24 @@ impl RepairPlanner {
     fn may_move(&self, file: &File, set: &CopySet) -> bool {
         let crowding = |set: &[&Node]| set.iter().map(|node| zone_mates(node, set.iter().copied())).sum::<usize>();
         let has_room = |store: &&Node| file.copy_on(&store.info.name).is_some() || self.has_room(store, file);
-        set.iter().all(has_room) && crowding(set) <= crowding(&holders(&self.nodes, file))
+        set.iter().all(has_room) && crowding(set) <= crowding(&stores_with(&self.nodes, file))
     }
 }
 
 /// A hash as a number from 0 to 1.
 pub(super) fn share_of(hash: u64) -> f64 {
     hash as f64 / u64::MAX as f64
+}
+
+/// As many stores of `set` as `file` has copies: those with the least `load`, and among equals its holders.
+fn places_for<'a>(file: &File, set: &CopySet<'a>, load: impl Fn(&NodeName) -> f64) -> CopySet<'a> {
+    let rank = |store: &Node| (load(&store.info.name) as i64, file.copy_on(&store.info.name).is_none());
+    let mut places = set.clone();
+    if file.copies.len() < set.len() {
+        places.sort_by_key(|store| rank(store));
+        places.truncate(file.copies.len());
+    }
+    places
 }
 
 fn newcomers<'a>(file: &File, set: &[&'a Node]) -> impl Iterator<Item = &'a NodeName> {

@@ -18,7 +18,7 @@ use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use crate::put::Parcel;
 use futures::{StreamExt, future::join_all, stream};
-use ledger::{COPIES, File, FileCopy, FileId, Grant, LedgerError, NodeName, Nodes, Task, Work};
+use ledger::{File, FileCopy, FileId, Grant, LedgerError, NodeName, Nodes, Task, Work};
 use parking_lot::Mutex;
 use plan::{RepairPlanner, Step};
 use std::collections::{BTreeMap, BTreeSet};
@@ -104,7 +104,7 @@ async fn add_copies(
     grant: &Grant,
     steps: &[Step],
 ) -> (BTreeMap<(FileId, NodeName), FileCopy>, BTreeSet<NodeName>) {
-    let is_urgent = steps.iter().any(|step| step.file.copies_up(nodes) < COPIES);
+    let is_urgent = steps.iter().any(|step| step.file.is_under_replicated(nodes));
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let urgent_pace = URGENT_BYTES_PER_MICROSECOND * cores.clamp(*URGENT_CORES.start(), *URGENT_CORES.end());
     let pace = if is_urgent { urgent_pace } else { CALM_BYTES_PER_MICROSECOND };

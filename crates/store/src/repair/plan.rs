@@ -8,7 +8,7 @@ use super::balance::share_of;
 use super::handover::{Awaited, PATIENCE};
 use super::space::Space;
 use crate::changes::Seen;
-use crate::placement::{copy_sets, holders, names, zone_mates};
+use crate::placement::{copy_sets, names, stores_with, zone_mates};
 use jobs::rendezvous_hash;
 use ledger::{COPIES, File, FileId, Node, NodeName, Nodes, State, Task};
 use std::collections::{BTreeMap, BTreeSet};
@@ -134,7 +134,7 @@ impl RepairPlanner {
             if let Some(holder) = self.line(file).first().filter(|_| is_awaited) {
                 self.awaited.insert((*holder).clone(), id);
             }
-            if self.is_set(names(&holders(&self.nodes, file))) {
+            if self.share_a_set(names(&stores_with(&self.nodes, file))) {
                 self.strays.remove(&id);
             } else {
                 self.strays.entry(id).or_insert(now);
@@ -211,27 +211,26 @@ impl RepairPlanner {
         (self.gone, self.nodes) = (gone, nodes.clone());
     }
 
-    fn is_set<'a>(&self, stores: impl Iterator<Item = &'a NodeName>) -> bool {
-        let mut stores: Vec<NodeName> = stores.cloned().collect();
-        stores.sort();
-        self.sets.contains(&stores)
+    fn share_a_set<'a>(&self, stores: impl Iterator<Item = &'a NodeName>) -> bool {
+        let stores = Vec::from_iter(stores);
+        self.sets.iter().any(|set| stores.iter().all(|store| set.contains(store)))
     }
 
-    /// Whether it has three copies, in three zones or in none, on stores that are up and staying.
+    /// Whether it has enough copies and no more than three, no two in one zone, on stores that are up and staying.
     fn is_in_order(&self, file: &File) -> bool {
-        let up = holders(&self.nodes, file);
+        let up = stores_with(&self.nodes, file);
         let is_well = |node: &&Node| !is_leaving(node) && zone_mates(node, up.iter().copied()) == 0;
-        file.copies.len() == COPIES && up.len() == COPIES && up.iter().all(is_well)
+        (file.copies_wanted()..=COPIES).contains(&up.len()) && up.len() == file.copies.len() && up.iter().all(is_well)
     }
 
-    /// The next step towards three copies, in as many zones as can be had, on stores that are staying.
+    /// The next step towards enough copies, in as many zones as can be had, on stores that are staying.
     fn mend(&self, file: &File) -> Result<Step, Idle> {
         if self.is_in_order(file) {
             return Err(Idle::Settled);
         }
         let all: Vec<&Node> = file.copies.iter().filter_map(|copy| self.nodes.get(&copy.node)).collect();
         // A last copy cannot wait for the others to come back.
-        let is_last = all.iter().filter(|node| node.health.up).count() == 1;
+        let is_last = all.iter().filter(|node| node.health.up).count() == 1 && file.archive_copy().is_none();
         let is_gone = |node: &Node| self.gone.contains(&node.info.name) || (is_last && !node.health.up);
         let staying: Vec<&Node> = all.iter().copied().filter(|node| !is_leaving(node) && !is_gone(node)).collect();
         let leaving = all.iter().copied().find(|node| is_leaving(node));
@@ -239,15 +238,16 @@ impl RepairPlanner {
         let crowded = staying.iter().copied().max_by_key(|node| zone_mates(node, staying.iter().copied()));
         let up = staying.iter().filter(|node| node.health.up).count();
         let are_apart_with = |added: Option<&Node>| {
-            self.nodes.are_apart_enough(names(&staying).chain(added.map(|store| &store.info.name)))
+            file.is_in_bucket()
+                || self.nodes.are_apart_enough(names(&staying).chain(added.map(|store| &store.info.name)))
         };
-        let (add, drop) = if staying.len() < COPIES {
+        let (add, drop) = if staying.len() < file.copies_wanted() {
             let target = self.target(file, &staying, |_| true)?;
-            (Some(target), leaving.filter(|_| up + 1 == COPIES && are_apart_with(Some(target))))
+            (Some(target), leaving.filter(|_| up + 1 == file.copies_wanted() && are_apart_with(Some(target))))
         } else if up < staying.len() {
             return Err(Idle::Settled);
         } else if (leaving.is_some() || up > COPIES) && are_apart_with(None) {
-            let is_surplus = |node: &&Node| self.is_set(names(&staying).filter(|name| **name != node.info.name));
+            let is_surplus = |node: &&Node| self.share_a_set(names(&staying).filter(|name| **name != node.info.name));
             (None, leaving.or(staying.iter().copied().rfind(is_surplus)).or(crowded))
         } else {
             crowded.filter(|node| zone_mates(node, staying.iter().copied()) > 0).ok_or(Idle::Settled)?;
@@ -263,7 +263,7 @@ impl RepairPlanner {
 
     /// The holders that are up, in the order of their turns. The files of one lease have the same order, and so stay together.
     fn line(&self, file: &File) -> Vec<&NodeName> {
-        let mut line = holders(&self.nodes, file);
+        let mut line = stores_with(&self.nodes, file);
         line.sort_by_key(|node| (!node.health.writable, rendezvous_hash(file.id.epoch.0, &node.info.name)));
         line.into_iter().map(|node| &node.info.name).collect()
     }

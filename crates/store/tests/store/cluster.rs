@@ -18,7 +18,7 @@ pub struct Cluster {
     pub ledger: Arc<LocalLedger>,
     pub credentials: Credentials,
     dir: tempfile::TempDir,
-    slack: Duration,
+    configure: Box<dyn Fn(&mut Config) + Send + Sync>,
     running: BTreeMap<String, Running>,
 }
 
@@ -34,12 +34,18 @@ impl Cluster {
         Self::with_slack(names, Duration::ZERO).await
     }
 
-    /// Its writers wait so much longer for a slow store. Every store has opened its folder when this returns.
+    /// Its writers wait so much longer for a slow store.
     pub async fn with_slack(names: &[&str], slack: Duration) -> Self {
+        Self::with(names, move |config| config.slack = slack).await
+    }
+
+    /// Every store has opened its folder when this returns.
+    pub async fn with(names: &[&str], configure: impl Fn(&mut Config) + Send + Sync + 'static) -> Self {
         let ledger = LocalLedger::new(info("w0", String::new()));
-        ledger.apply(Command::Found(Box::default())).unwrap();
+        let chain = corvid::Chain { id: 0, key: chain_key().verifying_key().to_bytes().into() };
+        ledger.apply(Command::Found(ledger::Genesis { chain, ..Default::default() }.into())).unwrap();
         let (credentials, dir) = (net::testing::credentials(), tempfile::tempdir().unwrap());
-        let mut cluster = Self { ledger, credentials, dir, slack, running: BTreeMap::new() };
+        let mut cluster = Self { ledger, credentials, dir, configure: Box::new(configure), running: BTreeMap::new() };
         for name in names {
             cluster.start(name).await;
         }
@@ -65,7 +71,8 @@ impl Cluster {
     ) {
         let (listener, address) = net::testing::listener().await;
         let info = NodeInfo { roles, ..info(name, address) };
-        let config = Config { dir: self.dir(name), keeps_files: info.roles.store, slack: self.slack };
+        let mut config = Config::new(self.dir(name), info.roles.store);
+        (self.configure)(&mut config);
         let (ledger, mut routes) = (wrap(self.ledger.join(info)), Routes::default());
         let store = store::start(config, ledger.clone(), self.peers(), &mut routes).unwrap();
         let server = routes.serve(listener, &self.credentials).unwrap();
@@ -100,6 +107,10 @@ impl Cluster {
 
     pub fn store(&self, name: &str) -> &Arc<dyn Store> {
         &self.running[name].store
+    }
+
+    pub fn ledger_of(&self, name: &str) -> &Arc<dyn Ledger> {
+        &self.running[name].ledger
     }
 
     pub fn vitals(&self, name: &str) -> &ledger::Vitals {
@@ -168,6 +179,10 @@ impl Cluster {
         bytes[offset] ^= 1;
         fs::write(path, bytes).unwrap();
     }
+}
+
+pub fn chain_key() -> ed25519_dalek::SigningKey {
+    ed25519_dalek::SigningKey::from_bytes(&[3; 32])
 }
 
 pub fn info(name: &str, address: String) -> NodeInfo {

@@ -1,5 +1,6 @@
 //! The store, with real sockets and disks.
 
+mod archived;
 mod cluster;
 mod collection;
 mod contract;

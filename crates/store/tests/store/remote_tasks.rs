@@ -65,7 +65,7 @@ async fn a_scan_whose_holders_are_all_slow_stays_with_them() {
     let (view, name) = (ledger.view(), CopyName { epoch: Epoch(1), seq: 0 });
     let stores = view.nodes.iter().filter(|node| node.info.roles.store);
     let copies = stores.map(|node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name });
-    let scan = ScanOf(File { id: name, hash: Default::default(), bytes: 1, copies: copies.collect() });
+    let scan = ScanOf(File { id: name, hash: Default::default(), bytes: 1, copies: copies.collect(), archived: None });
     assert_eq!(store::holders(&view.nodes, &scan.0).len(), 3);
     let remote = Remote::new(ledger, net::Peers::new(&credentials).unwrap(), [Duration::from_millis(20); 2]);
 

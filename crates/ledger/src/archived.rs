@@ -1,0 +1,162 @@
+//! The copies of files that the archive holds.
+//!
+//! Two rules keep every recorded state readable through its W from the archive alone. W passes a segment only once its
+//! files are there, and a settled segment whose files are there is replaced only by one whose files are there too.
+
+use crate::command::require;
+use crate::{
+    COUNTS_PER_GENERATION, CopyName, Epoch, File, FileId, Generation, Lease, NodeName, Refusal, Segment, State, Task,
+};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
+
+/// Where a file is in the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveCopy {
+    /// The object that has it, beside other files of the same write.
+    pub pack: CopyName,
+    pub offset: u64,
+    /// A bucket keeps several copies by itself. A folder is one disk more.
+    pub in_bucket: bool,
+    /// It was found absent or altered, and counts for nothing. It stays listed, and so is kept, in case it comes right.
+    pub is_damaged: bool,
+}
+
+/// What a store has found out about the archive. Each file comes with the pack that was read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ArchiveReport {
+    Damaged(Vec<(FileId, CopyName)>),
+    Whole(Vec<(FileId, CopyName)>),
+    /// It is short of room, and gives up its copies of these files, which it has just read back whole from a bucket.
+    Evicted(NodeName, Vec<(FileId, CopyName)>),
+    /// An operator has moved the archive between a folder and a bucket.
+    Moved {
+        in_bucket: bool,
+    },
+}
+
+/// The packs of one generation. They have a folder of their own, so no other ledger ever uses their names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PackFolder {
+    generation: Generation,
+    /// The leases that this ledger knows of. Any other pack there is of a tail that was lost, or of a rival history.
+    pub epochs: RangeInclusive<Epoch>,
+    /// It belongs to the cluster that this one rehearses, and is only read.
+    pub is_lent: bool,
+}
+
+impl PackFolder {
+    pub fn name(&self) -> String {
+        format!("{}-{:016x}", self.generation.number, self.generation.id as u64)
+    }
+}
+
+/// By first epoch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PackFolders(OrdMap<Epoch, PackFolder>);
+
+impl PackFolders {
+    pub fn iter(&self) -> impl Iterator<Item = &PackFolder> {
+        self.0.values()
+    }
+
+    /// Ends the last folder at `granted`, and begins the next at `first`.
+    pub(crate) fn begin(&mut self, generation: Generation, granted: Epoch, first: Epoch) {
+        if let Some(&(start, _)) = self.0.get_max() {
+            self.0[&start].epochs = start..=granted;
+        }
+        self.0.insert(first, PackFolder { generation, epochs: first..=Epoch(u64::MAX), is_lent: false });
+    }
+
+    pub(crate) fn lend(&mut self) {
+        self.0 = self.0.iter().map(|(first, it)| (*first, PackFolder { is_lent: true, ..it.clone() })).collect();
+    }
+}
+
+impl File {
+    /// The archive's copy, unless it is known to be damaged.
+    pub fn archive_copy(&self) -> Option<ArchiveCopy> {
+        self.archived.filter(|copy| !copy.is_damaged)
+    }
+
+    /// Whether it is safe with no copy on any store.
+    pub fn is_in_bucket(&self) -> bool {
+        self.archive_copy().is_some_and(|copy| copy.in_bucket)
+    }
+}
+
+impl State {
+    /// `None` for a lease from before the record began, or of a generation that this state has yet to reach.
+    pub fn pack_folder(&self, pack: CopyName) -> Option<&PackFolder> {
+        let is_reached = pack.epoch.0 <= (self.leases.last_epoch.0 + 1).next_multiple_of(COUNTS_PER_GENERATION);
+        self.pack_folders.0.get_prev(&pack.epoch).map(|(_, folder)| folder).filter(|_| is_reached)
+    }
+
+    /// Whether the archive has all that is needed to read `segment`.
+    pub fn is_archived(&self, segment: &Segment) -> bool {
+        segment.history_files().all(|id| self.files.get(id).is_some_and(|file| file.archive_copy().is_some()))
+    }
+
+    /// How many blocks through W the archive lacks. It looks at no segment while only the tip's files wait.
+    pub fn unarchived_blocks(&self) -> u64 {
+        let (waiting, end) = (self.inventory().unarchived, self.log.watermark_end());
+        let above = self.log.segments.range(end..).flat_map(|(_, segment)| segment.files());
+        let older = waiting.relative_complement(above.collect());
+        let suspects = (!older.is_empty()).then(|| self.log.segments.range(..end)).into_iter().flatten();
+        suspects.filter(|(_, it)| it.history_files().any(|id| older.contains(&id))).map(|(_, it)| it.span().len()).sum()
+    }
+
+    /// Whether the files that `task` commits must be in the archive already, since they stand in for some that are.
+    pub fn must_archive(&self, task: &Task) -> bool {
+        let (Task::Rewrite(span) | Task::Decode(_, span)) = task else { return false };
+        self.log.segments_in(*span).any(|segment| self.is_archived(segment))
+    }
+
+    pub(crate) fn check_archived(&self, lease: &Lease, files: &[File]) -> Result<(), Refusal> {
+        files.iter().flat_map(|file| &file.archived).try_for_each(|copy| lease.check_name(copy.pack))?;
+        match files.iter().find(|file| file.archive_copy().is_none()) {
+            Some(file) if self.must_archive(&lease.task) => Err(Refusal::NotArchived(file.id)),
+            _ => Ok(()),
+        }
+    }
+
+    /// A file that has gone meanwhile, or has a sound copy there already, is left as it is.
+    pub(crate) fn commit_uploads(&mut self, lease: &Lease, uploads: Vec<(FileId, ArchiveCopy)>) -> Result<(), Refusal> {
+        for (id, copy) in uploads {
+            lease.check_name(copy.pack)?;
+            require!(!self.query_log.pieces.contains_key(&id), "the query log goes to the archive by itself");
+            let file = self.files.by_id.get_mut(&id).filter(|file| file.archive_copy().is_none());
+            if file.and_then(|file| file.archived.replace(copy)).is_some() {
+                self.files.last_unlisted = self.revision;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn take_report(&mut self, report: ArchiveReport) {
+        match report {
+            ArchiveReport::Damaged(read) => self.change_copies(self.still_there(read), |it| it.is_damaged = true),
+            ArchiveReport::Whole(read) => self.change_copies(self.still_there(read), |it| it.is_damaged = false),
+            ArchiveReport::Evicted(node, read) => {
+                for id in self.still_there(read) {
+                    let is_safe = self.files.by_id[&id].is_in_bucket();
+                    self.files.drop_copies(id, |copy| is_safe && copy.node == node, self.revision);
+                }
+            }
+            ArchiveReport::Moved { in_bucket } => {
+                self.change_copies(self.files.by_id.keys().copied().collect(), |it| it.in_bucket = in_bucket);
+            }
+        }
+    }
+
+    /// The files that are still in the pack that was read.
+    fn still_there(&self, read: Vec<(FileId, CopyName)>) -> Vec<FileId> {
+        let pack_of = |id| Some(self.files.get(id)?.archived?.pack);
+        read.into_iter().filter(|&(id, pack)| pack_of(id) == Some(pack)).map(|(id, _)| id).collect()
+    }
+
+    fn change_copies(&mut self, files: Vec<FileId>, change: impl Fn(&mut ArchiveCopy)) {
+        files.iter().for_each(|id| self.files.by_id[id].archived.iter_mut().for_each(&change));
+    }
+}

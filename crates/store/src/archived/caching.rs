@@ -1,0 +1,275 @@
+//! Which of the archive's files a store keeps on its disk.
+//!
+//! While it has room, it fetches the files that no store has and whose home it is. With a bucket, it gives up its coldest
+//! when it is short of room, and takes in those that are read much more often.
+
+use super::{Archived, Setback};
+use crate::chunks::Sums;
+use crate::disk::{Batch, Disk, Stored};
+use crate::node::Local;
+use crate::placement::homes;
+use crate::repair::GRACE;
+use crate::{Priority, StoreError, blocking};
+use corvid::Height;
+use futures::{StreamExt, stream};
+use imbl::OrdSet;
+use ledger::{ArchiveReport, File, FileCopy, FileId, Grant, NodeName, State, Task, Work};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// Shares of a store's capacity. It evicts once it is fuller than the first, down to the second, and fetches up to the third.
+/// The rest is for new blocks, and for copies that wait to be collected.
+const FULL: f64 = 0.75;
+const EASED: f64 = 0.65;
+const FILLED: f64 = 0.6;
+
+/// With a folder nothing is evicted, so a store fetches as far as repair would fill it.
+const FILLED_BESIDE_FOLDER: f64 = 0.8;
+
+/// This share of the blocks counts as recent.
+const RECENT: u64 = 32;
+
+/// A file takes the place of the coldest if it has been read twice as often, and so many times more.
+const PROMOTION_READS: u64 = 256;
+
+const COOLING_INTERVAL: Duration = Duration::from_secs(600);
+const COUNTERS: usize = 1 << 16;
+
+/// What one round moves. It ends in one commit.
+const ROUND_BYTES: u64 = 512 << 20;
+const ROUND_FILES: usize = 512;
+const FILES_AT_ONCE: usize = 4;
+
+const TICK: Duration = Duration::from_millis(250);
+const FAILED_REST: Duration = Duration::from_secs(2);
+
+/// A pass over the catalogue that found nothing to do is followed by a rest of so many times its length.
+const IDLE_SHARE: u32 = 200;
+
+/// About how often each file has lately been read on this node. Files share counters, so that a read takes no lock.
+pub(crate) struct Heat {
+    counters: Vec<AtomicU64>,
+    /// What cooling has taken from them.
+    forgotten: parking_lot::Mutex<u64>,
+}
+
+impl Default for Heat {
+    fn default() -> Self {
+        Self { counters: (0..COUNTERS).map(|_| AtomicU64::new(0)).collect(), forgotten: 0.into() }
+    }
+}
+
+impl Heat {
+    fn counter(&self, file: FileId) -> &AtomicU64 {
+        &self.counters[jobs::scatter(file) as usize % COUNTERS]
+    }
+
+    pub fn note_read(&self, file: FileId) {
+        self.counter(file).fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn total(&self) -> u64 {
+        let forgotten = self.forgotten.lock();
+        *forgotten + self.counters.iter().map(|counter| counter.load(Relaxed)).sum::<u64>()
+    }
+
+    fn cool(&self) {
+        let mut forgotten = self.forgotten.lock();
+        *forgotten += self.counters.iter().map(|it| it.update(Relaxed, Relaxed, |n| n / 2).div_ceil(2)).sum::<u64>();
+    }
+}
+
+/// The least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Worth {
+    is_index: bool,
+    is_recent: bool,
+    is_only_copy: bool,
+    reads: u64,
+    block: Height,
+}
+
+enum Plan {
+    Evict(Vec<File>),
+    Fetch(Vec<File>),
+}
+
+pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk) {
+    let (mut cooled, mut down_since) = (Instant::now(), BTreeMap::new());
+    loop {
+        let (view, now) = (State::clone(&node.ledger.view()), Instant::now());
+        if now - cooled >= COOLING_INTERVAL {
+            archived.heat.cool();
+            cooled = now;
+        }
+        let down = view.nodes.iter().filter(|node| !node.health.up).map(|node| &node.info.name);
+        down_since = down.map(|name| (name.clone(), down_since.get(name).copied().unwrap_or(now))).collect();
+        let planner = Planner {
+            view,
+            node: node.name().clone(),
+            archived: archived.clone(),
+            capacity: disk.health.capacity_bytes().min(node.config.cache_bytes.unwrap_or(u64::MAX)),
+            expected_back: down_since
+                .iter()
+                .filter(|(_, since)| now - **since < GRACE)
+                .map(|it| it.0.clone())
+                .collect(),
+        };
+        let plan = blocking(move || planner.plan()).await;
+        let idle_rest = (now.elapsed() * IDLE_SHARE).clamp(TICK, FAILED_REST);
+        let done = match plan {
+            Plan::Evict(files) => evict(node, archived, &files).await,
+            Plan::Fetch(files) if files.is_empty() => Ok(0),
+            Plan::Fetch(files) => fetch(node, archived, &files).await,
+        };
+        match done.inspect_err(|error| tracing::debug!(%error, "cannot evict or fetch files")) {
+            Ok(0) => sleep(idle_rest).await,
+            Ok(_) => {}
+            Err(_) => sleep(FAILED_REST).await,
+        }
+    }
+}
+
+struct Planner {
+    view: State,
+    node: NodeName,
+    archived: Arc<Archived>,
+    capacity: u64,
+    /// The nodes that have only just gone down.
+    expected_back: Vec<NodeName>,
+}
+
+impl Planner {
+    fn plan(&self) -> Plan {
+        let inventory = self.view.inventory();
+        let held = inventory.usage.get(&self.node).map_or(0, |usage| usage.bytes);
+        let level = |share: f64| (share * self.capacity as f64) as u64;
+        if !self.archived.is_bucket() {
+            Plan::Fetch(self.wanted(&inventory.uncached, level(FILLED_BESIDE_FOLDER).saturating_sub(held)))
+        } else if held > level(FULL) {
+            Plan::Evict(round(self.ranked(self.evictable()).into_iter().map(|(_, file)| file), held - level(EASED)))
+        } else {
+            let wanted = self.wanted(&inventory.uncached, level(FILLED).saturating_sub(held));
+            Plan::Fetch(if wanted.is_empty() {
+                self.promoted(&inventory.uncached, level(FULL - EASED))
+            } else {
+                wanted
+            })
+        }
+    }
+
+    /// The best of the files that it should have, as far as they fit in `room`.
+    fn wanted(&self, uncached: &OrdSet<FileId>, mut room: u64) -> Vec<File> {
+        let fitting = uncached.iter().filter_map(|id| self.view.files.get(*id)).filter(|file| file.bytes <= room);
+        let ranked = self.ranked(fitting.take_while(|_| room > 0).filter(|file| self.is_to_fetch(file)));
+        let fits = |file: &&File| room.checked_sub(file.bytes).inspect(|left| room = *left).is_some();
+        round(ranked.into_iter().rev().map(|(_, file)| file).filter(fits), ROUND_BYTES)
+    }
+
+    /// The files of at most `bytes` that are worth much more than the least that it has.
+    fn promoted(&self, uncached: &OrdSet<FileId>, bytes: u64) -> Vec<File> {
+        let missed = std::mem::take(&mut *self.archived.missed.lock());
+        let hot = missed.iter().filter(|id| uncached.contains(*id) && self.reads(**id) >= PROMOTION_READS);
+        let hot = hot.filter_map(|id| self.view.files.get(*id)).filter(|it| it.bytes <= bytes && self.is_to_fetch(it));
+        let hot = self.ranked(hot);
+        let Some(&(least, _)) = self.ranked(self.evictable().take_while(|_| !hot.is_empty())).first() else {
+            return Vec::new();
+        };
+        let bar = Worth { reads: 2 * least.reads + PROMOTION_READS, ..least };
+        round(hot.into_iter().rev().take_while(|(worth, _)| *worth > bar).map(|(_, file)| file), bytes)
+    }
+
+    fn is_to_fetch(&self, file: &File) -> bool {
+        let home = homes(&self.view.nodes, file.id.epoch).into_iter().find(|home| home.takes_writes());
+        home.is_some_and(|home| home.info.name == self.node)
+            && file.copies.iter().all(|copy| !self.expected_back.contains(&copy.node))
+    }
+
+    fn evictable(&self) -> impl Iterator<Item = &File> {
+        let tip = self.view.leases.tip().map(|lease| lease.epoch);
+        let own = self.view.files.all().values().filter(|file| file.copy_on(&self.node).is_some());
+        own.filter(move |file| file.is_in_bucket() && Some(file.id.epoch) != tip)
+    }
+
+    fn reads(&self, file: FileId) -> u64 {
+        self.archived.heat.counter(file).load(Relaxed)
+    }
+
+    /// The least first.
+    fn ranked<'a>(&self, files: impl Iterator<Item = &'a File>) -> Vec<(Worth, &'a File)> {
+        let as_index = |file: &'a File| {
+            let (is_only_copy, reads) = (file.copies_up(&self.view.nodes) <= 1, self.reads(file.id));
+            (file.id, (Worth { is_index: true, is_recent: true, is_only_copy, reads, block: 0 }, file))
+        };
+        let (mut files, log) = (BTreeMap::from_iter(files.map(as_index)), &self.view.log);
+        for (&block, segment) in log.segments.iter().take(if files.is_empty() { 0 } else { usize::MAX }) {
+            let is_recent = block >= log.frontier - log.frontier / RECENT;
+            for id in segment.history_files() {
+                files.entry(id).and_modify(|(worth, _)| *worth = Worth { is_index: false, is_recent, block, ..*worth });
+            }
+        }
+        let mut files = Vec::from_iter(files.into_values());
+        files.sort_by_key(|(worth, _)| *worth);
+        files
+    }
+}
+
+/// The first of `files`, until they have `bytes` or fill a round.
+fn round<'a>(files: impl Iterator<Item = &'a File>, bytes: u64) -> Vec<File> {
+    let mut taken = 0;
+    let is_needed = |file: &&File| (taken < bytes.min(ROUND_BYTES), taken += file.bytes).0;
+    files.take(ROUND_FILES).take_while(is_needed).cloned().collect()
+}
+
+/// Gives up the copies of those files that can be read back whole, and says how many they were.
+async fn evict(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
+    let copies = files.iter().filter_map(|file| Some((file.id, file.archived?.pack)));
+    let reads = Vec::from_iter(copies.map(|copy| async move { Ok(archived.examine(copy.0).await?.then_some(copy)) }));
+    let (whole, setback) = until_setback(reads).await;
+    archived.report(&whole, |whole| ArchiveReport::Evicted(node.name().clone(), whole)).await?;
+    setback.map_or(Ok(whole.len()), Err)
+}
+
+async fn fetch(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
+    let work = async |grant: &Grant| {
+        let (added, setback) =
+            until_setback(files.iter().map(|it| fetch_one(node, archived, grant, it)).collect()).await;
+        let count = added.len();
+        grant.commit(Vec::new(), Work::Copy { added, dropped: Vec::new() }).await?;
+        setback.map_or(Ok(count), Err)
+    };
+    jobs::leased(&node.ledger, Task::Copy, work).await
+}
+
+async fn fetch_one(
+    node: &Local,
+    archived: &Archived,
+    grant: &Grant,
+    file: &File,
+) -> Result<Option<(FileId, FileCopy)>, Setback> {
+    let Some(copy) = file.archived else { return Ok(None) };
+    let bytes = match archived.read_all(file, copy).await {
+        Err(error) if error.is_damaged_pack() => return Ok(None),
+        read => read?,
+    };
+    let (name, sums) = (grant.next_name(), Sums::of(&bytes));
+    let store = |batch: Batch| batch.store(vec![bytes], vec![sums]);
+    let incarnation = node.write_here(vec![Stored::named(name, file)], Priority::Bulk, store).await;
+    let incarnation = incarnation.map_err(StoreError::TooFewStores)?;
+    Ok(Some((file.id, FileCopy { node: node.name().clone(), incarnation, name })))
+}
+
+/// What `steps` have achieved by the time that one fails.
+async fn until_setback<T>(steps: Vec<impl Future<Output = Result<Option<T>, Setback>>>) -> (Vec<T>, Option<Setback>) {
+    let (mut steps, mut done) = (stream::iter(steps).buffer_unordered(FILES_AT_ONCE), Vec::new());
+    while let Some(step) = steps.next().await {
+        match step {
+            Ok(step) => done.extend(step),
+            Err(setback) => return (done, Some(setback)),
+        }
+    }
+    (done, None)
+}

@@ -1,0 +1,166 @@
+//! The archive's copies of files.
+//!
+//! A large `write` goes there at once, and `upload` sends the rest behind. `read` gives checked ranges of them. `scrub` finds
+//! those that are altered, and `collect` those that are absent or no longer needed. `caching` decides which a store keeps too.
+//!
+//! The files of one write share a pack. Each is two parts of it: its bytes, and then the hashes of its chunks.
+
+mod caching;
+mod collect;
+mod read;
+pub(crate) mod scrub;
+mod upload;
+mod write;
+
+use crate::CHUNK_BYTES;
+use crate::chunks::Sums;
+use crate::disk::Stored;
+use crate::node::Local;
+use crate::{Cache, Hedges, cache};
+use archive::{Archive, Error, Packs, Part};
+use bytes::Bytes;
+use corvid::B256;
+use ledger::{ArchiveCopy, ArchiveReport, Command, CopyName, FileId, Ledger, LedgerError, PackFolder};
+use net::supervisor::restarting;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
+use tokio::sync::OnceCell;
+
+/// Memory for the chunks that short reads have fetched, and for their files' hashes.
+const CHUNK_CACHE_BYTES: u64 = 64 << 20;
+const SUMS_CACHE_BYTES: u64 = 32 << 20;
+
+/// Files in one ledger entry, which keeps it under 100 KB.
+const FILES_PER_REPORT: usize = 4096;
+
+/// What one process has asked of the archive's files since it started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Reads of any file, and those of them that only the archive could answer.
+    pub file_reads: u64,
+    pub cache_misses: u64,
+    pub reads: u64,
+    pub read_bytes: u64,
+    pub writes: u64,
+    pub written_bytes: u64,
+}
+
+pub(crate) struct Archived {
+    ledger: Arc<dyn Ledger>,
+    archive: Archive,
+    reader: Packs,
+    /// Opened by the first write, so that its connections run on a thread for bulk copies.
+    writer: OnceCell<Packs>,
+    hedges: Hedges,
+    chunks: Cache<(B256, u64), Bytes>,
+    sums: Cache<B256, Sums>,
+    /// The files that a read has found damaged.
+    doubted: Mutex<BTreeSet<FileId>>,
+    /// The files that have been read from the archive since `caching` last looked.
+    missed: Mutex<BTreeSet<FileId>>,
+    pub heat: caching::Heat,
+    traffic: Mutex<Traffic>,
+}
+
+impl Archived {
+    pub fn new(archive: Archive, ledger: Arc<dyn Ledger>) -> archive::Result<Self> {
+        Ok(Self {
+            ledger,
+            reader: archive.packs()?,
+            archive,
+            writer: OnceCell::new(),
+            hedges: Hedges::after(read::HEDGE_AFTER),
+            chunks: cache(CHUNK_CACHE_BYTES, |_, chunk| chunk.len()),
+            sums: cache(SUMS_CACHE_BYTES, |_, sums| sums.chunks.len()),
+            doubted: Mutex::default(),
+            missed: Mutex::default(),
+            heat: caching::Heat::default(),
+            traffic: Mutex::default(),
+        })
+    }
+
+    /// Its background work on `node`.
+    pub async fn tend(self: Arc<Self>, node: Arc<Local>) {
+        let disk = node.disk.wait().await;
+        let as_store = async {
+            if node.config.keeps_files {
+                tokio::join!(
+                    restarting("caching", || caching::run(&node, &self, disk)),
+                    restarting("archive's collection", || collect::run(&node, &self)),
+                    restarting("archive's scrubber", || scrub::run(&node, &self)),
+                );
+            }
+        };
+        let doubts = restarting("archive's doubts", || scrub::follow_doubts(&self));
+        tokio::join!(restarting("uploads", || upload::run(&node, &self)), doubts, as_store);
+    }
+
+    pub fn is_bucket(&self) -> bool {
+        self.archive.is_bucket()
+    }
+
+    /// Whether the last write failed or was slow.
+    pub fn is_troubled(&self) -> bool {
+        self.writer.get().and_then(Packs::problem).is_some()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { file_reads: self.heat.total(), ..*self.traffic.lock() }
+    }
+
+    /// Writes `files` as the pack `name`. The results are in their order.
+    pub async fn write(&self, name: CopyName, files: Vec<(Stored, Bytes, Sums)>) -> archive::Result<Vec<ArchiveCopy>> {
+        let (mut copies, mut contents, mut offset) = (Vec::new(), Vec::new(), 0);
+        for (file, bytes, sums) in files {
+            copies.push(ArchiveCopy { pack: name, offset, in_bucket: self.is_bucket(), is_damaged: false });
+            let [of_bytes, of_sums] = parts(file.hash, file.bytes, offset);
+            contents.extend([(of_bytes.id, bytes), (of_sums.id, sums.chunks)]);
+            offset = of_sums.end();
+        }
+        let writer = self.writer.get_or_try_init(async || self.archive.packs()).await?;
+        writer.create(&path(&self.folder(name)?, name), contents).await?;
+        let traffic = &mut *self.traffic.lock();
+        (traffic.writes, traffic.written_bytes) = (traffic.writes + 1, traffic.written_bytes + offset);
+        Ok(copies)
+    }
+
+    fn folder(&self, pack: CopyName) -> archive::Result<PackFolder> {
+        let view = self.ledger.view();
+        let folder = view.pack_folder(pack).cloned();
+        folder.ok_or_else(|| Error::Unreachable(format!("{}has no pack {pack} that this node knows of", Error::PREFIX)))
+    }
+
+    async fn report(
+        &self,
+        files: &[(FileId, CopyName)],
+        report: impl Fn(Vec<(FileId, CopyName)>) -> ArchiveReport,
+    ) -> Result<(), LedgerError> {
+        for files in files.chunks(FILES_PER_REPORT) {
+            self.ledger.submit(Command::ReportArchive(report(files.to_vec()))).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Why a round of background work ended early. The next round finds the same work.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Setback {
+    #[error(transparent)]
+    Archive(#[from] Error),
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error(transparent)]
+    Store(#[from] crate::StoreError),
+}
+
+fn path(folder: &PackFolder, pack: CopyName) -> String {
+    format!("{}/{pack}", folder.name())
+}
+
+/// Those of a file that begins at `offset`: its bytes, and its chunks' hashes.
+fn parts(hash: B256, bytes: u64, offset: u64) -> [Part; 2] {
+    let first = Part { id: hash.0, offset, bytes };
+    let id = blake3::derive_key("LedgerProof chunk hashes", &hash.0);
+    [first, Part { id, offset: first.end(), bytes: bytes.div_ceil(CHUNK_BYTES as u64) * blake3::OUT_LEN as u64 }]
+}

@@ -1,0 +1,114 @@
+//! Ranged reads from the archive, checked against the ledger's hash like those from a disk.
+
+use super::{Archived, parts, path};
+use crate::CHUNK_BYTES;
+use crate::blocking;
+use crate::chunks::{Sums, covering, pieces};
+use archive::{Error, Part, Result};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
+use ledger::{ArchiveCopy, File};
+use std::{ops::Range, time::Duration};
+
+/// The wait before a request is made again beside the first, plus a microsecond for every [`HEDGE_BYTES_PER_MICROSECOND`].
+/// It is about the 95th percentile of a bucket's first byte.
+pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(150);
+const HEDGE_BYTES_PER_MICROSECOND: u64 = 20;
+const ATTEMPTS: usize = 3;
+
+/// A long read is made of requests of this size, so many at once. One connection to a bucket gives about 100 MB/s.
+const REQUEST_BYTES: u64 = 4 << 20;
+const REQUESTS_IN_FLIGHT: usize = 4;
+
+/// A read of up to this much goes through the cache, since a look-up makes several in the same chunks.
+const SHORT_BYTES: u64 = 2 * CHUNK_BYTES as u64;
+
+impl Archived {
+    pub async fn read(&self, file: &File, copy: ArchiveCopy, range: Range<u64>) -> Result<Bytes> {
+        self.traffic.lock().cache_misses += 1;
+        self.missed.lock().extend(self.is_bucket().then_some(file.id));
+        let whole = covering(&range, file.bytes);
+        let read = if whole.end - whole.start <= SHORT_BYTES {
+            let cached = async |chunk: Range<u64>| {
+                self.chunks.get_or_insert_async(&(file.hash, chunk.start), self.checked(file, copy, chunk)).await
+            };
+            try_join_all(pieces(whole.clone(), CHUNK_BYTES as u64).map(cached)).await
+        } else {
+            self.stream(file, copy, whole.clone()).try_collect().await
+        };
+        let bytes = joined(read.inspect_err(|error| self.doubt(file, error))?);
+        Ok(bytes.slice((range.start - whole.start) as usize..(range.end - whole.start) as usize))
+    }
+
+    pub(super) async fn read_all(&self, file: &File, copy: ArchiveCopy) -> Result<Bytes> {
+        let read = self.stream(file, copy, 0..file.bytes).try_collect().await;
+        read.map(joined).inspect_err(|error| self.doubt(file, error))
+    }
+
+    /// Reads all that the archive has of `file`, past every cache.
+    pub(super) async fn is_whole(&self, file: &File, copy: ArchiveCopy) -> Result<bool> {
+        let read = async {
+            self.sums.insert(file.hash, self.fetch_sums(file, copy).await?);
+            self.stream(file, copy, 0..file.bytes).try_for_each(async |_| Ok(())).await
+        };
+        match read.await {
+            Err(error) if error.is_damaged_pack() => Ok(false),
+            read => read.map(|()| true),
+        }
+    }
+
+    fn doubt(&self, file: &File, error: &Error) {
+        self.doubted.lock().extend(error.is_damaged_pack().then_some(file.id));
+    }
+
+    fn stream(&self, file: &File, copy: ArchiveCopy, chunks: Range<u64>) -> impl Stream<Item = Result<Bytes>> {
+        let requests = pieces(chunks, REQUEST_BYTES).map(move |piece| self.checked(file, copy, piece));
+        stream::iter(Vec::from_iter(requests)).buffered(REQUESTS_IN_FLIGHT)
+    }
+
+    async fn checked(&self, file: &File, copy: ArchiveCopy, chunks: Range<u64>) -> Result<Bytes> {
+        let ([part, _], start, hash) = (parts(file.hash, file.bytes, copy.offset), chunks.start, file.hash);
+        // A whole file is checked by itself.
+        let sums = async {
+            match chunks == (0..file.bytes) {
+                true => Ok(None),
+                false => self.sums.get_or_insert_async(&hash, self.fetch_sums(file, copy)).await.map(Some),
+            }
+        };
+        let (bytes, sums) = tokio::try_join!(self.fetch(copy, part, chunks.clone()), sums)?;
+        let is_right = move |bytes: &Bytes| match &sums {
+            Some(sums) => sums.vouch_for(start, bytes),
+            None => crate::file_hash(bytes) == hash,
+        };
+        blocking(move || Some(bytes).filter(is_right)).await.ok_or_else(|| Error::damaged_pack(&copy.pack.to_string()))
+    }
+
+    async fn fetch_sums(&self, file: &File, copy: ArchiveCopy) -> Result<Sums> {
+        let [_, part] = parts(file.hash, file.bytes, copy.offset);
+        let sums = Sums::of_chunks(self.fetch(copy, part, 0..part.bytes).await?);
+        if sums.file_hash() == file.hash { Ok(sums) } else { Err(Error::damaged_pack(&copy.pack.to_string())) }
+    }
+
+    async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>) -> Result<Bytes> {
+        let (folder, length) = (self.folder(copy.pack)?, range.end - range.start);
+        let name = path(&folder, copy.pack);
+        let attempt = || async {
+            {
+                let traffic = &mut *self.traffic.lock();
+                (traffic.reads, traffic.read_bytes) = (traffic.reads + 1, traffic.read_bytes + length);
+            }
+            match folder.is_lent {
+                true => self.reader.read_lent(&name, part, range.clone()).await,
+                false => self.reader.read(&name, part, range.clone()).await,
+            }
+        };
+        let transfer = Duration::from_micros(length / HEDGE_BYTES_PER_MICROSECOND);
+        let attempts = std::iter::repeat_with(attempt).take(ATTEMPTS).collect();
+        let first = self.hedges.race(attempts, 1, |time| time.saturating_sub(transfer)).await;
+        first.map(|mut first| first.remove(0)).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
+    }
+}
+
+fn joined(mut pieces: Vec<Bytes>) -> Bytes {
+    if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() }
+}

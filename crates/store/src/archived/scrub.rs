@@ -1,0 +1,77 @@
+//! Finding altered copies in the archive: slowly and always, at once after a failed read, and at full speed on demand.
+//!
+//! A damaged copy is only reported. Its file is then uploaded again, or made again like any that is lost.
+
+use super::{Archived, Setback};
+use crate::disk::Stored;
+use crate::node::Local;
+use crate::placement::homes;
+use crate::scrub::{SCRUB_BYTES_PER_MICROSECOND, SCRUB_REST, share};
+use futures::StreamExt;
+use ledger::{ArchiveReport, File, FileId, NodeName, Nodes};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// What even the smallest file counts as, since a bucket charges for each request.
+const LEAST_BYTES: u64 = 16 << 20;
+const LEAST_BYTES_IN_FOLDER: u64 = 1 << 20;
+
+const DOUBT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// One round of so many also reads damaged copies that are their files' last, since an operator may have put them back.
+const ROUNDS_PER_RETRY: usize = 10;
+const RETRIES_AT_ONCE: usize = 64;
+
+/// The archive's copy of `file`, if it is for `node` to check.
+pub(crate) fn checked_by(node: &NodeName, nodes: &Nodes, file: &File) -> Option<Stored> {
+    let copy = Stored::named(file.archived?.pack, file);
+    (homes(nodes, file.id.epoch).first()?.info.name == *node).then_some(copy)
+}
+
+pub(crate) async fn run(node: &Arc<Local>, archived: &Archived) {
+    let least_bytes = if archived.is_bucket() { LEAST_BYTES } else { LEAST_BYTES_IN_FOLDER };
+    // Each run of the process starts at another file, so that frequent restarts leave none out for ever.
+    let mut draw = jobs::rendezvous_hash(node.ledger.vitals().incarnation().0, node.name()) as usize;
+    loop {
+        sleep(SCRUB_REST).await;
+        let copies: Vec<_> = share(node.clone(), checked_by).map(|copy| (copy.file, copy.bytes)).collect().await;
+        for &(file, bytes) in &copies[std::mem::take(&mut draw) % copies.len().max(1)..] {
+            if node.ledger.view().files.get(file).is_some() {
+                sleep(Duration::from_micros(bytes.max(least_bytes) / SCRUB_BYTES_PER_MICROSECOND)).await;
+                archived.examine(file).await.ok();
+            }
+        }
+    }
+}
+
+pub(super) async fn follow_doubts(archived: &Archived) {
+    let mut retried = 0;
+    for round in 1.. {
+        sleep(DOUBT_INTERVAL).await;
+        let mut files = std::mem::take(&mut *archived.doubted.lock());
+        if round % ROUNDS_PER_RETRY == 0 {
+            let lost = archived.ledger.view().inventory().lost;
+            retried = if retried < lost.len() { retried } else { 0 };
+            files.extend(lost.keys().skip(retried).take(RETRIES_AT_ONCE));
+            retried += RETRIES_AT_ONCE;
+        }
+        for file in files {
+            archived.examine(file).await.ok();
+        }
+    }
+}
+
+impl Archived {
+    /// Whether the archive's copy of a file is whole. The ledger knows it too when this returns. One that has none passes.
+    pub async fn examine(&self, id: FileId) -> Result<bool, Setback> {
+        let file = self.ledger.view().files.get(id).cloned();
+        let Some(file @ File { archived: Some(copy), .. }) = file else { return Ok(true) };
+        let is_whole = self.is_whole(&file, copy).await?;
+        if is_whole == copy.is_damaged {
+            tracing::warn!(file = %id, pack = %copy.pack, is_whole, "reporting a copy in the archive");
+            let report = if is_whole { ArchiveReport::Whole } else { ArchiveReport::Damaged };
+            self.report(&[(id, copy.pack)], report).await?;
+        }
+        Ok(is_whole || self.ledger.view().files.get(id).is_none())
+    }
+}

@@ -1,0 +1,55 @@
+//! Writing new files to the archive in place of some stores. If it fails or is slow, more stores are written after all.
+
+use super::Archived;
+use crate::chunks::Sums;
+use crate::node::Local;
+use crate::put::{Parcel, Receipts};
+use crate::{Priority, StoreError};
+use itertools::izip;
+use ledger::{ArchiveCopy, COPIES, COPIES_BESIDE_BUCKET, COPIES_BESIDE_FOLDER, NodeName, Task};
+use tokio::time::timeout;
+
+/// A smaller write is uploaded behind, with the others of its lease. A request costs more than its third copy.
+const LEAST_BYTES: u64 = 256 << 10;
+
+impl Local {
+    /// Stores `parcel` safely enough for a commit. The archive has all of its files, or none.
+    pub async fn write_everywhere(
+        &self,
+        parcel: &Parcel,
+        sums: &[Sums],
+        set: &[NodeName],
+    ) -> Result<(Receipts, Vec<ArchiveCopy>), StoreError> {
+        let on_stores = |most, receipts| self.replicate(parcel, sums, set, most, receipts);
+        let view = self.ledger.view();
+        let task = view.leases.get(parcel.copies[0].name.epoch).map(|lease| lease.task.clone());
+        let must_archive = task.as_ref().is_some_and(|task| view.must_archive(task));
+        drop(view);
+        let is_large = parcel.priority == Priority::Bulk && parcel.size() >= LEAST_BYTES;
+        let Some(archived) = self.archived.as_ref().filter(|it| must_archive || (is_large && !it.is_troubled())) else {
+            return Ok((on_stores(COPIES, Vec::new()).await?, Vec::new()));
+        };
+        // Indexes and recent blocks are read often, and should not be cold when one store is down.
+        let is_history = matches!(task, Some(Task::Range(_)));
+        let most = if archived.is_bucket() && is_history { COPIES_BESIDE_BUCKET } else { COPIES_BESIDE_FOLDER };
+        let upload = archived.write_parcel(parcel, sums);
+        if must_archive {
+            // Nothing is collected during an outage, so attempts that cannot be committed must not fill the disks.
+            let copies = upload.await.map_err(StoreError::NotArchived)?;
+            return Ok((on_stores(most, Vec::new()).await?, copies));
+        }
+        let upload = async { Ok(timeout(parcel.allowance(), upload).await) };
+        match tokio::try_join!(on_stores(most, Vec::new()), upload)? {
+            (receipts, Ok(Ok(copies))) => Ok((on_stores(most, receipts).await?, copies)),
+            (receipts, _) => Ok((on_stores(COPIES, receipts).await?, Vec::new())),
+        }
+    }
+}
+
+impl Archived {
+    /// The pack has the last file's name, so it can be published for as long as any of them.
+    async fn write_parcel(&self, parcel: &Parcel, sums: &[Sums]) -> archive::Result<Vec<ArchiveCopy>> {
+        let name = parcel.copies.iter().map(|copy| copy.name).max().expect("a parcel has files");
+        self.write(name, izip!(parcel.copies.clone(), parcel.bytes.clone(), sums.to_vec()).collect()).await
+    }
+}

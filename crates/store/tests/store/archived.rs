@@ -1,0 +1,198 @@
+//! Stores beside an archive.
+
+use crate::cluster::{Cluster, entries, noise, until};
+use archive::{Archive, Fault, Key, Location, Memory};
+use bytes::Bytes;
+use corvid::{Header, Height};
+use ledger::{Command, File, FileId, Grant, Loss, RecordStep, Segment, Summary, Task, Work};
+use std::{fs, path::PathBuf, time::Duration};
+use store::Priority;
+
+const STORES: [&str; 3] = ["n1", "n2", "n3"];
+const BYTES: usize = 300_000;
+
+impl Cluster {
+    /// Its ledger has a record, and eight ranges to store.
+    async fn beside(archive: Archive, cache_bytes: Option<u64>) -> Self {
+        let cluster = Self::with(&STORES, move |config| {
+            (config.archive, config.cache_bytes) = (Some(archive.clone()), cache_bytes);
+            (config.slack, config.pack_retention) = (crate::cluster::PATIENCE, Duration::ZERO);
+        });
+        let cluster = cluster.await;
+        let (voters, above) = Default::default();
+        cluster.ledger.apply(Command::Record(RecordStep::Begin { entry: 1, generation: 1, voters, above })).unwrap();
+        let (checkpoints, cuts) = (vec![checkpoint(512)], (1..8).map(|nth| nth * 64).collect());
+        cluster.ledger.apply(Command::Settle { checkpoints, cuts }).unwrap();
+        cluster
+    }
+
+    /// Stores the next range, or what `task` names, as a segment whose events are `bytes`. Returns their file.
+    async fn store_segment(&self, task: Option<Task>, bytes: &Bytes) -> FileId {
+        let grant = Grant::acquire(self.ledger_of("n1"), task).await.unwrap();
+        let (records, events) = (grant.next_name(), grant.next_name());
+        let files = self.store("n1").put(vec![(records, noise(9)), (events, bytes.clone())], Priority::Bulk).await;
+        let (Task::Range(span) | Task::Rewrite(span)) = grant.lease().task else { unreachable!() };
+        let summary = Summary::of(headers(span.end)[span.start as usize..].iter().map(|it| (it, 0, it.content_hash)));
+        let decoding = ledger::Decoding { outcomes: events, decoded: 0, no_abi: 0, failed: 0 };
+        let decodings = [(Default::default(), decoding)].into();
+        let segments = vec![Segment { summary: summary.unwrap(), records, events, decodings, index: None }];
+        let work = match grant.lease().task {
+            Task::Rewrite(_) => Work::Rewrite(segments),
+            _ => Work::Range { through: span.end, segments, checkpoints: vec![checkpoint(span.end)], gaps: Vec::new() },
+        };
+        grant.commit(files.unwrap(), work).await.unwrap();
+        events
+    }
+
+    fn record(&self) {
+        self.ledger.apply(Command::Record(RecordStep::Cut(Default::default()))).unwrap();
+        let cut = self.view().record.cuts().next_back().unwrap();
+        self.ledger.apply(Command::Record(RecordStep::Recorded(cut))).unwrap();
+    }
+
+    async fn until_safe(&self) {
+        until("every file is in the archive and has its copies", || {
+            let inventory = self.view().inventory();
+            inventory.unarchived.is_empty() && inventory.under_replicated == 0
+        })
+        .await;
+    }
+
+    async fn destroy_local_copies(&self, file: &File) {
+        file.copies.iter().for_each(|copy| fs::remove_file(self.path(&copy.node, copy.name)).unwrap());
+        self.check().await;
+        let are_unlisted = || self.file(file.id).copies.iter().all(|copy| !file.copies.contains(copy));
+        until("the copies are reported lost", are_unlisted).await;
+    }
+
+    async fn check(&self) -> store::CheckReport {
+        store::check(&*self.ledger, &self.peers()).await.unwrap()
+    }
+}
+
+fn headers(end: Height) -> Vec<Header> {
+    let next = |last: &Header| Some(Header { height: last.height + 1, parent: last.hash(), ..Header::default() });
+    std::iter::successors(Some(Header::default()), next).take(end as usize).collect()
+}
+
+fn checkpoint(end: Height) -> corvid::Checkpoint {
+    corvid::Checkpoint::sign(&crate::cluster::chain_key(), 0, end - 1, headers(end)[end as usize - 1].hash())
+}
+
+async fn folder() -> (tempfile::TempDir, Archive) {
+    let dir = tempfile::tempdir().unwrap();
+    let archive = Archive::open(&Location::Folder(dir.path().into()), Key([1; 32])).unwrap();
+    archive.establish().await.unwrap();
+    (dir, archive)
+}
+
+fn packs_in(archive: &tempfile::TempDir) -> Vec<PathBuf> {
+    entries(&archive.path().join("files")).iter().flat_map(|folder| entries(folder)).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bucket_stands_in_for_two_stores_and_while_it_is_gone_they_stand_in_for_it() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), None).await;
+    let direct = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
+    assert!(direct.copies.len() == 1 && direct.is_in_bucket());
+
+    bucket.set(Fault::Gone);
+    let local = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
+    assert!(local.copies.len() == 3 && local.archived.is_none());
+    bucket.set(Fault::None);
+    cluster.until_safe().await;
+    let report = cluster.check().await;
+    assert!(report.is_clean() && report.archive.copies == report.files, "{report:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_archive_and_the_stores_mend_each_other_and_a_last_copy_that_comes_right_counts_again() {
+    let ((dir, archive), bytes) = (folder().await, noise(BYTES));
+    let cluster = Cluster::beside(archive, None).await;
+    let id = cluster.store_segment(None, &bytes).await;
+    assert_eq!(cluster.file(id).copies.len(), 2);
+    cluster.destroy_local_copies(&cluster.file(id)).await;
+    cluster.until_safe().await;
+
+    let pack = || cluster.file(id).archived.unwrap();
+    let flip = || {
+        let path = packs_in(&dir).into_iter().find(|path| path.ends_with(pack().pack.to_string())).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[pack().offset as usize + BYTES / 2] ^= 1;
+        fs::write(path, bytes).unwrap();
+    };
+    let first = pack();
+    flip();
+    cluster.check().await;
+    cluster.until_safe().await;
+    assert_ne!(pack().pack, first.pack);
+
+    // No store may hand on a copy while the others are destroyed.
+    let drain = |draining| STORES.map(|it| cluster.ledger.apply(Command::SetDraining { node: it.into(), draining }));
+    _ = drain(true);
+    until("repair has ended", || cluster.view().leases.iter().next().is_none()).await;
+    cluster.destroy_local_copies(&cluster.file(id)).await;
+    flip();
+    assert!(cluster.store("n1").read_all(&cluster.file(id)).await.is_err());
+    until("the file is lost", || cluster.view().file_loss(id) == Some(Loss::Destroyed)).await;
+    flip();
+    _ = drain(false);
+    cluster.until_safe().await;
+    assert_eq!(cluster.store("n1").read_all(&cluster.file(id)).await.unwrap(), bytes);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_is_short_of_room_evicts_only_what_it_has_read_back_and_every_range_still_reads() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), Some(3 * BYTES as u64)).await;
+    let mut files = Vec::new();
+    for nth in 0..8 {
+        files.push((cluster.store_segment(None, &noise(BYTES + nth)).await, noise(BYTES + nth)));
+        if let [(coldest, _)] = files[..] {
+            let pack = cluster.file(coldest).archived.unwrap().pack;
+            bucket.damage(&format!("files/{}/{pack}", cluster.view().pack_folder(pack).unwrap().name()));
+        }
+    }
+    let are_eased = || cluster.view().inventory().usage.values().all(|usage| usage.bytes < 3 * BYTES as u64);
+    until("the stores have room again", are_eased).await;
+    assert!(files.iter().any(|(id, _)| cluster.file(*id).copies.is_empty()));
+    for (id, bytes) in files {
+        assert!(!store::holders(&cluster.view().nodes, &cluster.file(id)).is_empty());
+        for range in [0..1, 65_535..65_537, 70_000..BYTES - 1, BYTES - 1..bytes.len(), 0..bytes.len()] {
+            let read = cluster.store("n2").read(&cluster.file(id), range.start as u64..range.end as u64).await;
+            assert!(read.unwrap() == bytes[range]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pack_goes_only_once_no_commit_reader_or_record_can_list_it_and_never_if_it_is_a_strangers() {
+    let (dir, archive) = folder().await;
+    let cluster = Cluster::beside(archive, None).await;
+    let new_pack = |known: &[&PathBuf]| packs_in(&dir).into_iter().find(|pack| !known.contains(&pack)).unwrap();
+    cluster.store_segment(None, &noise(BYTES)).await;
+    let replaced = new_pack(&[]);
+    let slow = cluster.grant("n1").await;
+    cluster.store("n1").put(vec![(slow.next_name(), noise(BYTES))], Priority::Bulk).await.unwrap();
+    let uncommitted = new_pack(&[&replaced]);
+    let strangers = replaced.with_file_name("1-0");
+    fs::write(&strangers, "of no lease that this ledger gave").unwrap();
+    let id = cluster.store_segment(Some(Task::Rewrite(corvid::Span::new(0, 64))), &noise(BYTES)).await;
+
+    // Each loss of the newest pack is found by a round of collection.
+    for _ in 0..2 {
+        cluster.release_readers();
+        let pack = cluster.file(id).archived.unwrap().pack;
+        fs::remove_file(replaced.with_file_name(pack.to_string())).unwrap();
+        until("it is uploaded again", || cluster.file(id).archive_copy().is_some_and(|it| it.pack != pack)).await;
+    }
+    assert!(replaced.exists(), "the record still lists it");
+    until("the replaced pack is deleted", || {
+        cluster.record();
+        cluster.release_readers();
+        !replaced.exists()
+    })
+    .await;
+    assert!(uncommitted.exists() && strangers.exists());
+}
