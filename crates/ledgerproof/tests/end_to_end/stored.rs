@@ -104,7 +104,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         // All nodes are killed as soon as one has begun to convert the segments.
         let running = start_nodes(site, &manifest, 0)?;
         let has_begun = || async {
-            ensure!(files_in_format(&manifest, b'2')? > 0, "no segment is converted");
+            ensure!(files_in_format(&manifest, b'3')? > 0, "no segment is converted");
             Ok(())
         };
         until("a conversion", has_begun).await?;
@@ -132,7 +132,7 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         };
         let first_counts = ask().await?;
         let is_converted = || async {
-            ensure!(files_in_format(&manifest, b'1')? == 0, "segments are left in the released format");
+            ensure!(files_in_format(&manifest, format)? == 0, "segments are left in the released format");
             Ok(())
         };
         until("the conversion's end", is_converted).await?;
@@ -191,11 +191,15 @@ fn keep_cluster_id(config: &Path, data: &Path) -> Result<()> {
     Ok(fs::write(config, table.to_string())?)
 }
 
-/// The copies of segments' files whose Parquet footer gives this version, as a digit.
+/// The copies of segments' files whose footer gives this version, as a digit.
 ///
-/// It passes over small ones, such as those of the blocks above W, which are converted only once a source settles them.
+/// Of earlier releases' it passes over small ones, such as those of the blocks above W,
+/// which are converted only once a source settles them.
 fn files_in_format(manifest: &Manifest, version: u8) -> Result<usize> {
-    let mark = [&b"ledgerproof.format\x18\x01"[..], &[version]].concat();
+    let (mark, least_bytes) = match version {
+        b'3' => (b"\x03LPSG".to_vec(), 0),
+        _ => ([&b"ledgerproof.format\x18\x01"[..], &[version]].concat(), 8 << 10),
+    };
     let (mut paths, mut count): (Vec<PathBuf>, _) = (manifest.nodes.iter().map(|node| node.dir.clone()).collect(), 0);
     while let Some(path) = paths.pop() {
         if path.is_dir() {
@@ -203,7 +207,7 @@ fn files_in_format(manifest: &Manifest, version: u8) -> Result<usize> {
         } else {
             // A file may be deleted meanwhile.
             let bytes = fs::read(path).unwrap_or_default();
-            count += usize::from(bytes.len() > 8 << 10 && bytes.windows(mark.len()).any(|it| it == mark));
+            count += usize::from(bytes.len() > least_bytes && bytes.windows(mark.len()).any(|it| it == mark));
         }
     }
     Ok(count)
