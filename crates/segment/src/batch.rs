@@ -3,12 +3,13 @@
 use crate::decode::text;
 use crate::decode::types::{Type, WORD, Word, size_at};
 use crate::error::bad;
-use crate::events::{Cells, Part, Unpacked};
+use crate::events::{Addresses, Cells, Part, Unpacked};
 use crate::read::{Picked, Wanted};
 use crate::table::{Fact, Rows, Source};
 use crate::{Column, Damage, Kind, Record, Scan, whole};
 use arrow::array::*;
 use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use corvid::{Position, body::Event};
 use std::sync::Arc;
 
@@ -16,9 +17,12 @@ use std::sync::Arc;
 type RecordRow<'a> = (&'a Record, usize);
 
 /// The scan's columns of those of `rows` that pass `filters`. All of them must belong to its table.
-pub fn of_events(scan: &Scan, filters: &[Wanted], rows: Picked<'_>) -> Result<RecordBatch, Damage> {
+pub fn of_events(scan: &Scan, schema: &SchemaRef, filters: &[Wanted], rows: Picked<'_>) -> Result<RecordBatch, Damage> {
     let Some((filter, others)) = filters.split_first() else {
-        return batch(scan, rows.numbers.len(), |column| event_column(column, rows));
+        return batch(scan, schema, rows.numbers.len(), |column, data_type| match data_type {
+            DataType::Dictionary(..) => contracts(rows),
+            _ => event_column(column, rows),
+        });
     };
     let mut passes = vec![false; rows.numbers.len()];
     for source in &filter.sources {
@@ -28,7 +32,7 @@ pub fn of_events(scan: &Scan, filters: &[Wanted], rows: Picked<'_>) -> Result<Re
         }
     }
     let numbers: Vec<u32> = rows.numbers.iter().zip(passes).filter_map(|(&number, it)| it.then_some(number)).collect();
-    of_events(scan, others, Picked { numbers: &numbers, ..rows })
+    of_events(scan, schema, others, Picked { numbers: &numbers, ..rows })
 }
 
 pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result<RecordBatch, Damage> {
@@ -39,15 +43,50 @@ pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result
         let hashes = |record| filter.sources.iter().filter_map(move |source| record_hash(source, record));
         rows.retain(|(record, _)| hashes(record).any(|hash| filter.values.contains(hash)));
     }
-    batch(scan, rows.len(), |column| record_column(column, &rows))
+    batch(scan, &schema(scan, false), rows.len(), |column, _| record_column(column, &rows))
 }
 
-fn batch(scan: &Scan, rows: usize, build: impl Fn(&Column) -> Option<ArrayRef>) -> Result<RecordBatch, Damage> {
-    let built = scan.projection.iter().map(|&nth| build(&scan.table.columns[nth])).collect::<Option<_>>();
+/// The scan must be valid.
+pub fn schema(scan: &Scan, by_id: bool) -> SchemaRef {
+    let field = |&nth: &usize| match by_id && scan.table.columns[nth].is_contract() {
+        true => scan.table.schema.field(nth).clone().with_data_type(contracts_type()).into(),
+        false => scan.table.schema.fields()[nth].clone(),
+    };
+    Arc::new(Schema::new(Fields::from_iter(scan.projection.iter().map(field))))
+}
+
+/// Contracts as a page stores them: a dictionary, each of whose entries has an ID among the ledger's [`ledger::Contracts`] and
+/// an address. The address counts only if the ID is `UNLISTED`. A contract may have several entries, of either kind.
+pub fn contracts_type() -> DataType {
+    DataType::Dictionary(DataType::UInt32.into(), DataType::Struct(entry_fields()).into())
+}
+
+fn entry_fields() -> Fields {
+    vec![Field::new("id", DataType::UInt32, false), Field::new("address", Kind::Address.data_type(), false)].into()
+}
+
+fn contracts(Picked { page, numbers, .. }: Picked<'_>) -> Option<ArrayRef> {
+    let Addresses { ids, entries, shared, .. } = &page.contracts;
+    let columns = vec![
+        Arc::new(UInt32Array::from(shared.clone())),
+        fixed(Cells { values: entries.clone(), absent: Vec::new() })?,
+    ];
+    let entries = Arc::new(StructArray::try_new(entry_fields(), columns, None).ok()?);
+    let keys = UInt32Array::from(Vec::from_iter(numbers.iter().map(|&number| ids[number as usize])));
+    Some(Arc::new(DictionaryArray::try_new(keys, entries).ok()?))
+}
+
+fn batch(
+    scan: &Scan,
+    schema: &SchemaRef,
+    rows: usize,
+    build: impl Fn(&Column, &DataType) -> Option<ArrayRef>,
+) -> Result<RecordBatch, Damage> {
+    let columns = scan.projection.iter().map(|&nth| &scan.table.columns[nth]).zip(schema.fields());
+    let built: Option<_> = columns.map(|(column, field)| build(column, field.data_type())).collect();
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    let batch = built.zip(scan.table.schema.project(&scan.projection).ok());
-    batch
-        .and_then(|(columns, schema)| RecordBatch::try_new_with_options(schema.into(), columns, &options).ok())
+    built
+        .and_then(|columns| RecordBatch::try_new_with_options(schema.clone(), columns, &options).ok())
         .ok_or_else(|| bad(&format!("rows of {}", scan.table.name)))
 }
 

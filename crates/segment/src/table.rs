@@ -50,6 +50,13 @@ pub struct Column {
     pub(crate) source: Source,
 }
 
+impl Column {
+    /// Whether it is the contract that emitted the event.
+    pub fn is_contract(&self) -> bool {
+        matches!(self.source, Source::Contract)
+    }
+}
+
 /// Where a column's values come from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Source {

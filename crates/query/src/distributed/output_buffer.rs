@@ -13,6 +13,8 @@ use std::{io, sync::Arc};
 /// A buffer keeps up to this fraction of a user's memory, and the next once the disk has no more room for it.
 const HELD_SHARE: usize = 64;
 const HELD_SHARE_WITHOUT_DISK: usize = 2;
+/// Each running part has a buffer for its results, but a whole task has only one for an exchange.
+const EXCHANGE_SHARE: usize = 16;
 /// Frames are read, and sent, about this much at a time.
 const READ_BYTES: usize = 512 << 10;
 
@@ -20,6 +22,7 @@ pub(super) struct OutputBuffer {
     frames: Vec<Frame>,
     memory: MemoryReservation,
     memory_bytes: usize,
+    share: usize,
     /// `None` once a write has failed, and may have left the file with any length.
     disk: Option<Arc<Disk>>,
     spilled: Option<Spilled>,
@@ -47,7 +50,20 @@ impl Spilled {
 impl OutputBuffer {
     pub fn new(cluster: &Cluster) -> Self {
         let (memory_bytes, disk) = (cluster.node.memory_bytes, cluster.node.disk.clone());
-        Self { frames: Vec::new(), memory: cluster.reservation(), memory_bytes, disk: Some(disk), spilled: None }
+        Self {
+            frames: Vec::new(),
+            memory: cluster.reservation(),
+            memory_bytes,
+            share: HELD_SHARE,
+            disk: Some(disk),
+            spilled: None,
+        }
+    }
+
+    pub fn for_exchange(cluster: &Cluster) -> Self {
+        let mut buffer = Self::new(cluster);
+        buffer.share = EXCHANGE_SHARE;
+        buffer
     }
 
     pub fn len(&self) -> usize {
@@ -55,7 +71,7 @@ impl OutputBuffer {
     }
 
     pub fn push(&mut self, frame: Bytes) -> Result<(), QueryError> {
-        let share = if self.disk.is_some() { HELD_SHARE } else { HELD_SHARE_WITHOUT_DISK };
+        let share = if self.disk.is_some() { self.share } else { HELD_SHARE_WITHOUT_DISK };
         if self.memory.size() + frame.len() <= self.memory_bytes / share && self.memory.try_grow(frame.len()).is_ok() {
             self.frames.push(Frame::Held(frame));
             return Ok(());

@@ -112,7 +112,7 @@ impl Writer {
             keys,
             run_bytes: RUN_BYTES.min(cluster.node.memory_bytes / RUN_SHARE),
             waiting: Mutex::new((Run::default(), cluster.reservation())),
-            written: Mutex::new((OutputBuffer::new(cluster), Index::new(), Sizes::even(0, 0))),
+            written: Mutex::new((OutputBuffer::for_exchange(cluster), Index::new(), Sizes::even(0, 0))),
         }
     }
 

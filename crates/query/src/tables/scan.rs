@@ -4,9 +4,11 @@ use super::{holders::Holders, legs::leg_column, morsels::Morsels, signatures};
 use crate::QueryError;
 use crate::threads::run_on;
 use corvid::{B256, Height, Millis, Span};
-use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
+use datafusion::arrow::array::{
+    ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray, UInt32Array,
+};
 use datafusion::arrow::compute::{SortOptions, take_record_batch};
-use datafusion::arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, TimestampMicrosecondType};
+use datafusion::arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::stats::Precision;
 use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -149,6 +151,8 @@ pub(crate) struct ScanExec {
     /// Of the reading's columns.
     pub(super) read_schema: SchemaRef,
     holders: Option<Arc<Holders>>,
+    /// Whether contracts come as [`segment::contracts_type`].
+    is_by_id: bool,
     properties: Arc<PlanProperties>,
     rows: Precision<usize>,
 }
@@ -175,7 +179,18 @@ impl ScanExec {
             Boundedness::Bounded,
         ));
         let (reading, rows) = (Arc::new(reading), Precision::Absent);
-        let mut scan = Self { source, reading, morsels, decoder, table, read_schema, holders: None, properties, rows };
+        let mut scan = Self {
+            source,
+            reading,
+            morsels,
+            decoder,
+            table,
+            read_schema,
+            holders: None,
+            is_by_id: false,
+            properties,
+            rows,
+        };
         let per_match = if scan.reading.any_of.is_empty() { 1 } else { ROWS_PER_MATCH };
         scan.rows = Precision::Inexact((scan.rows_read() / per_match) as usize * scan.reading.legs + 1);
         Ok(scan)
@@ -186,6 +201,18 @@ impl ScanExec {
         let partitions = self.properties.partitioning.partition_count();
         let scan = Self::new(self.source.clone(), reading, self.morsels.clone(), partitions)?;
         Ok(Self { holders: self.holders.clone(), ..scan })
+    }
+
+    /// The same rows with `column` as [`segment::contracts_type`], if it has contracts and every row is read once.
+    pub fn by_id(&self, column: usize) -> Option<Self> {
+        let Reading { columns, legs: 1, any_of, order: None, .. } = &*self.reading else { return None };
+        self.table.columns.get(columns[column]).filter(|it| it.is_contract() && any_of.is_empty())?;
+        let mut fields = self.read_schema.fields().to_vec();
+        Arc::make_mut(&mut fields[column]).set_data_type(segment::contracts_type());
+        let read_schema = Arc::new(Schema::new(fields));
+        let known = EquivalenceProperties::new(read_schema.clone());
+        let properties = PlanProperties::clone(&self.properties).with_eq_properties(known).into();
+        Some(Self { read_schema, properties, is_by_id: true, ..self.clone() })
     }
 
     /// Leaves the short morsels of a search to the nodes that have them.
@@ -289,7 +316,8 @@ impl ScanExec {
         let is_reversed = self.reading.order == Some(Order::Reversed);
         let is_limited = self.reading.wanted.is_some() && !is_reversed;
         let scan = Arc::new(segment::Scan { decoder, table, projection, span: morsel.span, filters, is_limited });
-        let (found, this) = (segment::scan(store, view, morsel.segment.clone(), scan.clone()), self);
+        let read = if self.is_by_id { segment::scan_by_id } else { segment::scan };
+        let (found, this) = (read(store, view, morsel.segment.clone(), scan.clone()), self);
         // Most morsels have no row that passes a filter, so times wait for the first.
         let read = Arc::new((this, morsel, scan, OnceCell::new()));
         let batches = found.map_err(QueryError::unavailable).and_then(move |batch| {
@@ -336,9 +364,7 @@ impl ScanExec {
     ) -> Result<RecordBatch, QueryError> {
         let column = |&nth: &usize| -> Result<ArrayRef, QueryError> {
             let Some(column) = self.table.columns.get(nth) else {
-                let blocks = batch.column(0).as_primitive::<Int64Type>();
-                let micros = |block| (times[(block as u64 - scan.span.start) as usize] as i64).saturating_mul(1000);
-                return Ok(Arc::new(blocks.unary::<_, TimestampMicrosecondType>(micros).with_timezone("UTC")));
+                return Ok(block_times(batch.column(0).as_primitive::<Int64Type>().values(), scan.span.start, times));
             };
             let values = batch.column(scan.projection.partition_point(|&read| read < nth));
             match column.kind {
@@ -369,6 +395,16 @@ impl ScanExec {
         };
         batches.map_ok(repeat).try_flatten().boxed()
     }
+}
+
+/// The time of each of `blocks`, which rise. `times` begins with that of block `first`.
+fn block_times(blocks: &[i64], first: Height, times: &[Millis]) -> ArrayRef {
+    let mut micros = Vec::with_capacity(blocks.len());
+    while let Some(&block) = blocks.get(micros.len()) {
+        let time = (times[(block as u64 - first) as usize] as i64).saturating_mul(1000);
+        micros.resize(blocks.partition_point(|&other| other <= block), time);
+    }
+    Arc::new(TimestampMicrosecondArray::from(micros).with_timezone("UTC"))
 }
 
 /// About how much the scans of a plan read, in rows.

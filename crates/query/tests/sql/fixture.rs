@@ -225,9 +225,17 @@ impl Cluster {
         let decoders = self.ledger.view().decoders.clone();
         let decoder = Decoder::of(&decoders, decoders.active).unwrap();
         let (mut files, mut segments) = (Vec::new(), Vec::new());
-        for span in spans {
+        for (nth, span) in spans.enumerate() {
             let blocks = &blocks()[span.start as usize..span.end as usize];
-            let sealed = segment::seal(blocks, &[], std::slice::from_ref(&decoder)).unwrap();
+            // A contract is stored by its ID in some segments, and as an address in others.
+            let mut sealer = segment::Sealer::new(std::slice::from_ref(&decoder), events_in(span) as usize);
+            if nth % 3 > 0 {
+                sealer.use_contracts(&self.ledger.view().contracts);
+            }
+            blocks.iter().for_each(|block| sealer.push(block.clone()).unwrap());
+            let mut sealed = sealer.finish(&[]).unwrap();
+            sealed.unlisted.truncate(20);
+            self.ledger.apply(Command::AddContracts(sealed.unlisted)).unwrap();
             let [records, events] = [(); 2].map(|()| grant.next_name());
             let named = vec![(records, sealed.records), (events, sealed.events)];
             files.extend(self.store.put(named, Priority::Bulk).await.unwrap());

@@ -10,6 +10,7 @@ mod fixture;
 mod gaps;
 mod generated;
 mod grammar;
+mod groups;
 mod hex;
 mod hung;
 mod idle;

@@ -1,9 +1,13 @@
 //! Reads one part of many events, without putting the events together.
 
 use super::shape::ADDRESS_SLOTS;
-use super::{Page, Shape};
+use super::{Page, Shape, numbers::Numbers};
 use crate::decode::types::{WORD, Word};
 use crate::whole;
+use corvid::word;
+
+/// So many amounts are written to the stack, where no step asks for room, and then copied out together.
+const ROWS_AT_ONCE: usize = 64;
 
 /// A part of an event that has one size.
 #[derive(Clone, Copy)]
@@ -66,6 +70,10 @@ impl Page {
         ends: &mut [i64],
     ) -> Option<()> {
         let places: Vec<_> = self.layouts.iter().map(|layout| place(&layout.shape, part)).collect();
+        if let ([Place::Form(0)], true) = (&places[..], self.needs.numbers) {
+            self.amounts(is_signed, events, out, ends);
+            return Some(());
+        }
         let (numbers, shapes, has_numbers) = (self.numbers.view(), &self.shapes[..], self.needs.numbers);
         for (&event, end) in events.iter().zip(ends) {
             match places[shapes[event as usize] as usize] {
@@ -80,8 +88,45 @@ impl Page {
         Some(())
     }
 
+    /// [`Page::wholes`] for a page that has only transfers, whose nth event has the nth number.
+    fn amounts(&self, is_signed: bool, events: &[u32], out: &mut Vec<u8>, ends: &mut [i64]) {
+        let (Numbers { forms, offsets, bytes, .. }, mut room) = (&self.numbers, [0; ROWS_AT_ONCE * (1 + WORD)]);
+        let (forms, stored_ends, bytes, mut long) = (&forms[..], &offsets[1..][..forms.len()], &bytes[..], Vec::new());
+        for (events, ends) in events.chunks(ROWS_AT_ONCE).zip(ends.chunks_mut(ROWS_AT_ONCE)) {
+            let (start, mut at) = (out.len(), 0usize);
+            for (&event, end) in events.iter().zip(ends) {
+                let (form, room) = (forms[event as usize], &mut room[at..][..1 + WORD]);
+                let len = match bytes.get(..stored_ends[event as usize] as usize).and_then(|it| word::short(form, it)) {
+                    Some(short) => {
+                        room[0] = whole::ZERO | form;
+                        room[1..=short.len()].copy_from_slice(&short);
+                        1 + usize::from(form)
+                    }
+                    None => self.long_amount(event, is_signed, &mut long, room),
+                };
+                at = at.wrapping_add(len);
+                *end = start.wrapping_add(at) as i64;
+            }
+            out.extend_from_slice(&room[..at]);
+        }
+    }
+
+    /// Writes it at the start of `room`, by way of `scratch`, and gives its length.
+    #[cold]
+    fn long_amount(&self, event: u32, is_signed: bool, scratch: &mut Vec<u8>, room: &mut [u8]) -> usize {
+        scratch.clear();
+        whole::write_word(&self.number(event as usize), is_signed, scratch);
+        room[..scratch.len()].copy_from_slice(scratch);
+        scratch.len()
+    }
+
     fn words<const N: usize>(&self, part: Part, events: &[u32]) -> Option<Cells<N>> {
         let places: Vec<_> = self.layouts.iter().map(|layout| place(&layout.shape, part)).collect();
+        if let (&[Place::Address(nth)], false) = (&places[..], self.addresses.ids.is_empty()) {
+            let (parties, entries) = (self.addresses.ids.as_chunks::<2>().0, &self.addresses.entries[..]);
+            let values = events.iter().map(|&event| cell(&entries[parties[event as usize][nth] as usize]));
+            return Some(Cells { values: values.collect(), absent: Vec::new() });
+        }
         let mut cells = Cells { values: vec![[0; N]; events.len()], absent: Vec::new() };
         for ((row, value), &event) in cells.values.iter_mut().enumerate().zip(events) {
             match places[self.shapes[event as usize] as usize] {

@@ -8,7 +8,7 @@ mod sieve;
 mod step;
 
 pub use pick::WholeTransfer;
-pub use scan::{AnyOf, Scan, scan};
+pub use scan::{AnyOf, Scan, scan, scan_by_id};
 pub(crate) use search::Picked;
 pub(crate) use sieve::Wanted;
 

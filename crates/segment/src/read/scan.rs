@@ -8,7 +8,7 @@ use crate::decode::types::{Scalar, Type};
 use crate::events::Needs;
 use crate::table::{Rows, Source};
 use crate::{Damage, Decoder, Kind, ReadError, Table};
-use arrow::{array::RecordBatch, compute::concat_batches};
+use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
 use async_stream::try_stream;
 use corvid::{B256, Span};
 use futures::stream::BoxStream;
@@ -24,6 +24,8 @@ const BATCH_EVENTS: usize = 16_384;
 const FEW_ROWS: usize = 1024;
 /// Or this many bytes, since a thousand huge events would not fit one batch.
 const FEW_BYTES: usize = 4 << 20;
+
+type Batches = BoxStream<'static, Result<RecordBatch, ReadError>>;
 
 /// Which rows and columns of a table to read. Its filters are exact.
 #[derive(Clone, Debug)]
@@ -94,12 +96,16 @@ impl Scan {
 }
 
 /// Reads a segment's part of a table, in chain order. Events are decoded by the thread that polls, a page at a time.
-pub fn scan(
-    store: Arc<dyn Store>,
-    view: View,
-    segment: Arc<Segment>,
-    scan: Arc<Scan>,
-) -> BoxStream<'static, Result<RecordBatch, ReadError>> {
+pub fn scan(store: Arc<dyn Store>, view: View, segment: Arc<Segment>, scan: Arc<Scan>) -> Batches {
+    read(store, view, segment, scan, false)
+}
+
+/// As [`scan`], with each contract as [`contracts_type`](crate::contracts_type) has it.
+pub fn scan_by_id(store: Arc<dyn Store>, view: View, segment: Arc<Segment>, scan: Arc<Scan>) -> Batches {
+    read(store, view, segment, scan, true)
+}
+
+fn read(store: Arc<dyn Store>, view: View, segment: Arc<Segment>, scan: Arc<Scan>, by_id: bool) -> Batches {
     Box::pin(try_stream! {
         let reader = Reader::new(&*store, &view, &segment);
         let wanted: Arc<[Wanted]> = scan.wanted()?.into();
@@ -119,12 +125,14 @@ pub fn scan(
         };
         let sieves = wanted.iter().filter_map(Sieve::of).collect();
         let wanted: Vec<_> = wanted.iter().filter(|it| !it.is_exact_by_id()).cloned().collect();
-        let query = Query { span, keep, needs: scan.needs(), sieves, is_limited: scan.is_limited };
+        let (needs, schema) = (scan.needs(), batch::schema(&scan, by_id));
+        let needs = Needs { skips_shared: by_id && scan.filters.is_empty(), ..needs };
+        let query = Query { span, keep, needs, sieves, is_limited: scan.is_limited };
         let (mut search, mut few) = (Search::start(reader, query).await?, Vec::new());
         while let Some(mut step) = search.next().await? {
             tokio::task::coop::consume_budget().await;
             let mut batches = Vec::new();
-            while step.visit_next(|picked| add_batches(&scan, &wanted, picked, &mut batches))? {
+            while step.visit_next(|picked| add_batches(&scan, &schema, &wanted, picked, &mut batches))? {
                 for batch in std::mem::take(&mut batches) {
                     few.push(batch);
                     if scan.is_limited || is_enough(&few) {
@@ -142,12 +150,13 @@ pub fn scan(
 
 fn add_batches(
     scan: &Scan,
+    schema: &SchemaRef,
     wanted: &[Wanted],
     picked: Picked<'_>,
     batches: &mut Vec<RecordBatch>,
 ) -> Result<(), Damage> {
     for numbers in picked.numbers.chunks(BATCH_EVENTS) {
-        let batch = batch::of_events(scan, wanted, Picked { numbers, ..picked })?;
+        let batch = batch::of_events(scan, schema, wanted, Picked { numbers, ..picked })?;
         batches.extend((batch.num_rows() > 0).then_some(batch));
     }
     Ok(())

@@ -86,7 +86,9 @@ impl Operation {
             let (a, b, shorts) = (row.min(left.len() - 1), row.min(right.len() - 1), shorts.next());
             if left.is_null(a) || right.is_null(b) {
                 return Ok(());
-            } else if let Some(whole) = shorts.and_then(|(a, b)| self.on_whole(a?, b?)) {
+            } else if let Some(((a, true), (b, true))) = shorts
+                && let Some(whole) = self.on_whole(a, b)
+            {
                 number::write_i128(whole, out);
                 return Ok(());
             }
@@ -182,9 +184,9 @@ impl Operation {
 }
 
 /// As [`number::shorts`], and then over and over the one value that stands for all rows.
-fn short_operands(values: &LargeBinaryArray) -> impl Iterator<Item = Option<i128>> {
+fn short_operands(values: &LargeBinaryArray) -> impl Iterator<Item = (i128, bool)> {
     let constant = (values.len() == 1).then(|| Number::read(values.value(0)).ok()?.to_i128()).flatten();
-    number::shorts(values).chain(std::iter::repeat(constant))
+    number::shorts(values).chain(std::iter::repeat((constant.unwrap_or(0), constant.is_some())))
 }
 
 pub(super) fn check_bits(integers: &ArrayRef, bits: u8) -> Result<(), QueryError> {

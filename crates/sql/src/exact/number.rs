@@ -133,28 +133,29 @@ struct Short {
     bytes: i64,
 }
 
-/// From the first byte `ZERO - 16` on.
-static SHORTS: [Short; 32] = {
-    let (mut shorts, mut len) = ([Short { stored: 0, padding: 0, bytes: 0 }; 32], 0);
+/// By that byte. For any other number, no length is right.
+static SHORTS: [Short; 256] = {
+    let (mut shorts, mut len) = ([Short { stored: 0, padding: 0, bytes: -1 }; 256], 0);
     while len < 16 {
         let (stored, bytes) = (!(-1 << (8 * len)), len as i64 + 1);
-        shorts[16 + len] = Short { stored, padding: 0, bytes };
-        shorts[15 - len] = Short { stored, padding: !stored, bytes };
+        shorts[ZERO as usize + len] = Short { stored, padding: 0, bytes };
+        shorts[ZERO as usize - 1 - len] = Short { stored, padding: !stored, bytes };
         len += 1;
     }
     shorts
 };
 
-/// Each row's value, if it is whole and has at most 120 bits, as nearly every amount is. The first few rows give `None`
-/// too, and a NULL may give anything.
+/// Each row's value, and whether it is that: whole, with at most 120 bits as nearly every amount has, and not in the first
+/// few rows. A NULL may give anything. An `Option` of 128 bits would pass through memory, and take twice as long.
 #[inline(always)]
-pub(crate) fn shorts(numbers: &LargeBinaryArray) -> impl Iterator<Item = Option<i128>> {
+pub(crate) fn shorts(numbers: &LargeBinaryArray) -> impl Iterator<Item = (i128, bool)> {
     let (bytes, offsets) = (numbers.value_data(), numbers.value_offsets());
     offsets.iter().zip(&offsets[1..]).map(move |(&start, &end)| {
-        let short = SHORTS.get(usize::from(bytes.get(start as usize)?.wrapping_sub(ZERO - 16)))?;
         // One load of a fixed size, which takes in the rows before.
-        let window = i128::from_be_bytes(*bytes.get(..end as usize)?.last_chunk()?);
-        (end.wrapping_sub(start) == short.bytes).then_some(window & short.stored | short.padding)
+        let window = bytes.get(..end as usize).and_then(<[u8]>::last_chunk);
+        let (Some(head), Some(&window)) = (bytes.get(start as usize), window) else { return (0, false) };
+        let short = &SHORTS[usize::from(*head)];
+        (i128::from_be_bytes(window) & short.stored | short.padding, end.wrapping_sub(start) == short.bytes)
     })
 }
 
@@ -227,7 +228,8 @@ mod tests {
             quick
         };
         let numbers = LargeBinaryArray::from_iter_values(words.iter().zip([true, false].repeat(2500)).map(encode));
-        let shorts: Vec<_> = shorts(&numbers).enumerate().filter_map(|(row, short)| Some((row, short?))).collect();
+        let shorts: Vec<_> =
+            shorts(&numbers).enumerate().filter_map(|(row, (short, is_it))| is_it.then_some((row, short))).collect();
         assert!(shorts.len() > 1000 && shorts.iter().any(|&(_, short)| short < 0));
         assert!(shorts.iter().all(|&(row, short)| I256::try_from(short) == Ok(words[row])));
     }

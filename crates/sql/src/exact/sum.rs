@@ -203,6 +203,7 @@ impl Long {
 
 impl Total {
     /// Adds the value in one row, which stands for `count` rows, or takes it away if `count` is negative.
+    #[cold]
     fn add_row(&mut self, values: &LargeBinaryArray, row: usize, count: i64) -> Result<(), QueryError> {
         if values.is_null(row) { Ok(()) } else { self.add(values.value(row), count) }
     }
@@ -210,10 +211,10 @@ impl Total {
     /// Adds all values if `step` is 1, and takes them away if it is -1.
     pub fn add_all(&mut self, values: &LargeBinaryArray, step: i64) -> Result<(), QueryError> {
         let (nulls, mut sum, mut count) = (values.nulls(), 0i128, values.len() as i64);
-        for (row, short) in number::shorts(values).enumerate() {
-            match short.filter(|_| nulls.is_none_or(|it| it.is_valid(row))).and_then(|short| sum.checked_add(short)) {
-                Some(more) => sum = more,
-                None => self.add_row(values, row, step).map(|()| count -= 1)?,
+        for (row, (short, is_short)) in number::shorts(values).enumerate() {
+            match sum.overflowing_add(short) {
+                (more, false) if is_short && nulls.is_none_or(|it| it.is_valid(row)) => sum = more,
+                _ => self.add_row(values, row, step).map(|()| count -= 1)?,
             }
         }
         self.count += step * count;
@@ -302,11 +303,13 @@ impl Grouped {
             // In a loop so short, many totals are on their way from memory at once.
             std::hint::black_box(groups.iter().fold(0, |all, &group| all ^ totals[group].count));
         }
-        for (row, (short, &group)) in number::shorts(values).zip(groups).enumerate() {
+        for (row, ((short, is_short), &group)) in number::shorts(values).zip(groups).enumerate() {
             let total = &mut totals[group];
-            match short.filter(|_| nulls.is_none_or(|it| it.is_valid(row))).and_then(|it| total.short.checked_add(it)) {
-                Some(sum) => (total.short, total.count) = (sum, total.count + count(row)),
-                None => {
+            match total.short.overflowing_add(short) {
+                (sum, false) if is_short && nulls.is_none_or(|it| it.is_valid(row)) => {
+                    (total.short, total.count) = (sum, total.count + count(row))
+                }
+                _ => {
                     let was_short = total.long.is_none();
                     total.add_row(values, row, count(row))?;
                     self.longs += usize::from(was_short && total.long.is_some());

@@ -16,7 +16,7 @@ use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExp
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs, execute_stream,
 };
-use datafusion::physical_plan::{sorts::sort::SortExec, stream::RecordBatchStreamAdapter};
+use datafusion::physical_plan::{coop::CooperativeExec, sorts::sort::SortExec, stream::RecordBatchStreamAdapter};
 use futures::{StreamExt, stream};
 use std::sync::atomic::Ordering::SeqCst;
 use std::{fmt, sync::Arc, task::Poll};
@@ -28,6 +28,11 @@ pub(crate) fn execute(plan: Plan, context: Arc<TaskContext>) -> Result<SendableR
     let (paced, disk) = (plan.transform_up(pacing::paced)?.data, &context.runtime_env().disk_manager);
     let held = paced.transform_up(|step| loops::never_spilled(step, disk))?.data;
     execute_stream(with_quick_groups(held.transform_up(with_own_rounds)?.data)?, context)
+}
+
+/// The input of `step`, if that only passes its rows on.
+pub(super) fn passed_on(step: &Plan) -> Option<&Plan> {
+    (step.is::<BarrierExec>() || step.is::<CooperativeExec>()).then(|| step.children()[0])
 }
 
 /// A copy of `plan` that has not run, and shares nothing with a run of `plan`.

@@ -2,16 +2,20 @@
 //!
 //! It gives the same rows and states. What does not fit in memory is left to DataFusion's step, which spills.
 
+mod contracts;
 mod numbering;
+mod runs;
 
+use contracts::ById;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch};
+use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::{PhysicalExpr, utils::collect_columns};
 use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode, GroupClusteringMode, aggregate_expressions,
     evaluate_many,
@@ -23,12 +27,15 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use numbering::{Numbering, numbering};
 use parking_lot::Mutex;
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 /// A partial step with so many groups gives up if its rows have hardly repeated, and passes the rest on one by one.
 const TRIAL_GROUPS: usize = 100_000;
 /// The rows for each hundred groups that make it worth going on.
 const LEAST_ROWS_PERCENT: usize = 115;
+/// With fewer than these, only a few busy keys repeat. A table that stays in the core's cache merges those as well.
+const FEW_ROWS_PERCENT: usize = 150;
+const CACHED_GROUPS: usize = 6_000;
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Batches = BoxStream<'static, Result<RecordBatch>>;
@@ -56,6 +63,10 @@ fn is_taken(step: &AggregateExec) -> bool {
 
 fn key_fields(step: &AggregateExec) -> Vec<FieldRef> {
     step.schema().fields()[..step.group_expr().expr().len()].to_vec()
+}
+
+fn columns_in(exprs: impl IntoIterator<Item = Arc<dyn PhysicalExpr>>) -> BTreeSet<usize> {
+    exprs.into_iter().flat_map(|expr| collect_columns(&expr)).map(|column| column.index()).collect()
 }
 
 #[derive(Debug)]
@@ -92,12 +103,14 @@ impl ExecutionPlan for GroupsExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let input = self.0.input().execute(partition, context.clone())?.boxed();
+        let by_id = ById::of(&self.0);
+        let input = by_id.as_ref().map_or(self.0.input(), |it| &it.input).execute(partition, context.clone())?.boxed();
         let next = async |rest: Rest| match rest {
             Some((groups, input)) => groups.round(input).await.map(Some),
             None => Ok(None),
         };
-        let batches = stream::try_unfold(Some((Groups::new(self.0.clone(), context)?, input)), next).try_flatten();
+        let batches =
+            stream::try_unfold(Some((Groups::new(self.0.clone(), by_id, context)?, input)), next).try_flatten();
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
@@ -107,6 +120,10 @@ struct Groups {
     step: Arc<AggregateExec>,
     context: Arc<TaskContext>,
     keys: Box<dyn Numbering>,
+    /// The one column of the input that all keys are made from, if there is just one.
+    keyed_by: Option<usize>,
+    /// A partial step passes its groups on once it has so many.
+    most_groups: usize,
     totals: Vec<Box<dyn GroupsAccumulator>>,
     arguments: Vec<Vec<Arc<dyn PhysicalExpr>>>,
     /// The keys, and then each total's state.
@@ -114,18 +131,19 @@ struct Groups {
     memory: MemoryReservation,
 }
 
-/// A batch as the step sees it.
+/// A batch as the totals see it.
 struct Rows {
-    keys: Vec<ArrayRef>,
     /// For each total.
     arguments: Vec<Vec<ArrayRef>>,
     filters: Vec<Option<ArrayRef>>,
 }
 
 impl Groups {
-    fn new(step: Arc<AggregateExec>, context: Arc<TaskContext>) -> Result<Self> {
+    fn new(step: Arc<AggregateExec>, by_id: Option<ById>, context: Arc<TaskContext>) -> Result<Self> {
         let mut fields = key_fields(&step);
-        let keys = numbering(&fields).expect("the step was taken");
+        let keys = by_id.map_or_else(|| numbering(&fields), |it| it.numbering(&fields)).expect("the step was taken");
+        let columns = columns_in(step.group_expr().input_exprs());
+        let keyed_by = columns.first().copied().filter(|_| columns.len() == 1);
         let arguments = aggregate_expressions(step.aggr_expr(), step.mode(), fields.len())?;
         let totals = step.aggr_expr().iter().map(|total| total.create_groups_accumulator()).collect::<Result<_>>()?;
         for total in step.aggr_expr() {
@@ -133,7 +151,7 @@ impl Groups {
         }
         let states = if Self::is_last(&step) { Arc::new(Schema::new(fields)) } else { step.schema() };
         let memory = MemoryConsumer::new("GroupsExec").with_can_spill(true).register(context.memory_pool());
-        Ok(Self { step, context, keys, totals, arguments, states, memory })
+        Ok(Self { step, context, keys, keyed_by, most_groups: usize::MAX, totals, arguments, states, memory })
     }
 
     fn is_last(step: &AggregateExec) -> bool {
@@ -153,30 +171,45 @@ impl Groups {
             let bytes = self.keys.bytes() + self.totals.iter().map(|total| total.size()).sum::<usize>();
             let (groups, is_full) = (self.keys.len(), self.memory.try_resize(bytes).is_err());
             let is_useless = groups >= TRIAL_GROUPS && 100 * rows < LEAST_ROWS_PERCENT * groups;
+            if !is_last && groups >= TRIAL_GROUPS && 100 * rows < FEW_ROWS_PERCENT * groups {
+                self.most_groups = CACHED_GROUPS;
+            }
             if is_last && is_full {
                 return Ok((self.hand_over(input)?, None));
             } else if !is_last && is_useless {
                 return Ok((self.states_then(input)?, None));
-            } else if is_full {
+            } else if is_full || groups >= self.most_groups {
                 return Ok((self.take(false)?, Some((self, input))));
             }
         }
         Ok((self.take(is_last)?, None))
     }
 
+    fn keys_of(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        self.step.group_expr().expr().iter().map(|(key, _)| key.evaluate(batch)?.into_array(batch.num_rows())).collect()
+    }
+
+    fn number(&mut self, batch: &RecordBatch, numbers: &mut Vec<usize>) -> Result<()> {
+        let Some(starts) = self.keyed_by.and_then(|column| runs::starts(batch, column)) else {
+            return self.keys.number(&self.keys_of(batch)?, numbers);
+        };
+        self.keys.number(&self.keys_of(&take_record_batch(batch, &starts)?)?, numbers)?;
+        runs::spread(numbers, &starts, batch.num_rows());
+        Ok(())
+    }
+
     fn rows(&self, batch: &RecordBatch) -> Result<Rows> {
         let column = |expr: &Arc<dyn PhysicalExpr>| expr.evaluate(batch)?.into_array(batch.num_rows());
         let filter = |filter: &Option<_>| filter.as_ref().filter(|_| !self.takes_states()).map(column).transpose();
         Ok(Rows {
-            keys: self.step.group_expr().expr().iter().map(|(key, _)| column(key)).collect::<Result<_>>()?,
             arguments: evaluate_many(&self.arguments, batch)?,
             filters: self.step.filter_expr().iter().map(filter).collect::<Result<_>>()?,
         })
     }
 
     fn add(&mut self, batch: &RecordBatch, numbers: &mut Vec<usize>) -> Result<()> {
-        let (Rows { keys, arguments, filters }, takes_states) = (self.rows(batch)?, self.takes_states());
-        self.keys.number(&keys, numbers)?;
+        let (Rows { arguments, filters }, takes_states) = (self.rows(batch)?, self.takes_states());
+        self.number(batch, numbers)?;
         for (nth, total) in self.totals.iter_mut().enumerate() {
             let (filter, groups) = (filters[nth].as_ref().map(AsArray::as_boolean), self.keys.len());
             match takes_states {
@@ -210,7 +243,9 @@ impl Groups {
     fn states_then(mut self, input: Batches) -> Result<Batches> {
         let held = self.take(false)?;
         let as_states = move |batch: Result<RecordBatch>| {
-            let Rows { keys: mut columns, arguments, filters } = self.rows(&batch?)?;
+            let batch = batch?;
+            let (mut columns, Rows { arguments, filters }) =
+                (self.keys.plain(self.keys_of(&batch)?)?, self.rows(&batch)?);
             for ((total, arguments), filter) in self.totals.iter().zip(arguments).zip(filters) {
                 columns.extend(match self.takes_states() {
                     true => arguments,

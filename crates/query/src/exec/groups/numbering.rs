@@ -15,6 +15,10 @@ const ROWS_AT_ONCE: usize = 256;
 pub(super) trait Numbering: Send {
     /// Sets `groups` to the number of each row's key. New keys get the next numbers.
     fn number(&mut self, keys: &[ArrayRef], groups: &mut Vec<usize>) -> Result<()>;
+    /// A batch's keys as plain columns, if they come in another form.
+    fn plain(&self, keys: Vec<ArrayRef>) -> Result<Vec<ArrayRef>> {
+        Ok(keys)
+    }
     fn len(&self) -> usize;
     fn bytes(&self) -> usize;
     /// The keys in the order of their numbers, which it then forgets.
@@ -76,7 +80,7 @@ fn are_equal<const N: usize>(a: &[u32; N], b: &[u32; N]) -> bool {
 
 /// Moves the items that pass to the front, with no branch, and gives them.
 #[inline(always)]
-fn keep<T: Copy>(items: &mut [T], mut passes: impl FnMut(T) -> bool) -> &[T] {
+pub(super) fn keep<T: Copy>(items: &mut [T], mut passes: impl FnMut(T) -> bool) -> &[T] {
     let mut kept = 0usize;
     for nth in 0..items.len() {
         let item = items[nth];
@@ -191,14 +195,7 @@ impl<const N: usize> Numbering for Table<N> {
             if self.slots.len() < slots as usize {
                 self.grow((slots as usize).next_power_of_two());
             }
-            // Rows come in the chain's order, so a day or a range of blocks has them in long runs.
-            if keys.iter().rev().all(|key| are_equal(key, &keys[0])) {
-                self.number_some(&keys[..1], groups);
-                let group = groups[0];
-                groups.fill(group);
-            } else {
-                self.number_some(keys, groups);
-            }
+            self.number_some(keys, groups);
         }
         Ok(())
     }

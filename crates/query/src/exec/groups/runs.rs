@@ -1,0 +1,36 @@
+//! Works out a key once for each run of rows, if it depends only on their block or their time.
+
+use datafusion::arrow::array::{RecordBatch, UInt32Array};
+use datafusion::arrow::datatypes::DataType;
+
+/// Runs that are shorter than this on average are not worth finding.
+const LEAST_ROWS: usize = 4;
+/// So many values are compared in one step.
+const STEP: usize = 8;
+
+/// The first row of each run of equal values in `column`, if it has integers or times, no NULL, and few runs.
+pub(super) fn starts(batch: &RecordBatch, column: usize) -> Option<UInt32Array> {
+    let data = batch.column(column).to_data();
+    if !matches!(data.data_type(), DataType::Int64 | DataType::Timestamp(..)) || data.null_count() > 0 {
+        return None;
+    }
+    let (values, mut starts, mut row) = (&data.buffer::<i64>(0)[..data.len()], Vec::new(), 0);
+    while let Some(&value) = values.get(row) {
+        starts.push(row as u32);
+        if starts.len() > STEP + row / LEAST_ROWS {
+            return None;
+        }
+        let is_equal = |step: &&[i64; STEP]| step.iter().fold(0, |all, other| all | (other ^ value)) == 0;
+        row += STEP * values[row..].as_chunks().0.iter().take_while(is_equal).count();
+        row += values[row..].iter().take_while(|&&other| other == value).count();
+    }
+    Some(starts.into())
+}
+
+/// Turns the group of each run into that of each of the `rows`.
+pub(super) fn spread(groups: &mut Vec<usize>, starts: &UInt32Array, rows: usize) {
+    let ends = starts.values().iter().skip(1).map(|&end| end as usize).chain([rows]);
+    for (group, end) in groups.split_off(0).into_iter().zip(ends) {
+        groups.resize(end, group);
+    }
+}
