@@ -54,6 +54,15 @@ where
     }
 }
 
+/// As [`run_on`], but in the caller's own task if that is on `runtime` already. Each new task may wake another thread.
+pub(crate) async fn run_within<T, F>(runtime: &Handle, work: F) -> Result<T, QueryError>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T, QueryError>> + Send + 'static,
+{
+    if Handle::current().id() == runtime.id() { work.await } else { run_on(runtime, work).await }
+}
+
 /// For work that may compute for long without yielding. The runtime's other tasks move to another thread meanwhile.
 pub(crate) async fn preemptible<F: Future>(work: F) -> F::Output {
     let mut work = std::pin::pin!(work);

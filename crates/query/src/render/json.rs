@@ -3,7 +3,7 @@
 
 use super::{Answer, text, type_name};
 use crate::QueryError;
-use crate::threads::run_on;
+use crate::threads::run_within;
 use datafusion::arrow::array::{Array, ArrayRef, ListArray, StringArray};
 use futures::TryStreamExt;
 use serde::Serialize;
@@ -24,7 +24,7 @@ impl Answer {
             columns: Vec<&'a str>,
             types: Vec<&'a str>,
         }
-        run_on(&self.threads.clone(), async move {
+        run_within(&self.threads.clone(), async move {
             let (columns, types) =
                 self.columns.fields().iter().map(|field| (&**field.name(), type_name(field.data_type()))).unzip();
             let (mut out, mut memory) = (Vec::new(), self.memory.hold(0));

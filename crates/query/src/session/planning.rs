@@ -2,8 +2,9 @@
 
 use super::plan_cache::{Cached, LookUp};
 use super::{Session, Sql};
-use crate::{Param, ParamType, QueryError, exec::finished, threads::preemptible};
-use admission::Held;
+use crate::threads::{preemptible, run_on, run_within};
+use crate::{Param, ParamType, QueryError, exec::finished};
+use admission::{Held, Turn};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::execution::{SessionState, context::SQLOptions};
 use datafusion::logical_expr::LogicalPlan;
@@ -14,8 +15,9 @@ use sql::lower::{announced, exactness, numerics, zones};
 use sql::optimise::{passes, ties};
 use sql::{desugar, parse::size, watermark};
 use std::sync::Arc;
+use tokio::runtime::Handle;
 
-/// Text that is no longer is parsed in less time than it takes to hand a thread's other tasks over.
+/// Text that is no longer is parsed in less time than it takes to hand a thread's other tasks over, and its tree is free.
 const SHORT_TEXT_BYTES: usize = 1000;
 
 pub(super) struct Planned {
@@ -24,6 +26,8 @@ pub(super) struct Planned {
     pub physical: Arc<dyn ExecutionPlan>,
     pub columns: SchemaRef,
     pub is_explained: bool,
+    /// Whether it came from the cache, and so has no step that computes for long without yielding.
+    pub is_look_up: bool,
     /// Whether it reads the clock or the open gaps.
     pub reads_present: bool,
     pub memory: Held,
@@ -33,7 +37,7 @@ impl Planned {
     async fn new(logical: LogicalPlan, state: &SessionState, memory: Held) -> Result<Self, QueryError> {
         let physical = state.query_planner().create_physical_plan(&finished(&logical)?, state).await?;
         let columns = shown(&numerics::results(&logical));
-        Ok(Self { logical, physical, columns, is_explained: false, reads_present: false, memory })
+        Ok(Self { logical, physical, columns, is_explained: false, is_look_up: false, reads_present: false, memory })
     }
 }
 
@@ -93,25 +97,40 @@ impl Session {
         Ok(plan)
     }
 
-    pub(super) async fn plan(&self, sql: Sql, params: Vec<Param>) -> Result<Planned, QueryError> {
-        let is_long = matches!(&sql, Sql::Text(text) if text.len() > SHORT_TEXT_BYTES);
-        let parsing = async { sql.statement(&self.memory) };
-        let (mut statement, _tree) = if is_long { preemptible(parsing).await } else { parsing.await }?;
-        let look_up = (!self.hex_is_text).then(|| LookUp::of(&mut statement, &params, &self.zone)).flatten();
-        if let Some((cached, logical)) = look_up.as_ref().and_then(|it| self.engine.plans.get(it, &self.tables)) {
-            let memory = self.memory.try_hold(cached.bytes)?;
-            self.check_watermark(&cached.written, &self.share.state)?;
-            return Planned::new(logical, &self.share.state, memory).await;
-        }
-        preemptible(Box::pin(self.plan_afresh(statement, params, look_up))).await
+    /// Waits for a turn and plans in it. Only a look-up whose plan is kept is planned in the caller's task.
+    pub(super) async fn plan(self, sql: Sql, params: Vec<Param>) -> Result<(Turn, Planned), QueryError> {
+        let turn = self.engine.quick.turns.admit(&self.tables.user.name).await?;
+        run_within(
+            &self.engine.quick.threads.handle.clone(),
+            Box::pin(async move {
+                let mut sql = match sql {
+                    Sql::Text(ref text) if text.len() <= SHORT_TEXT_BYTES => sql.statement(&self.memory)?.0.into(),
+                    other => other,
+                };
+                let look_up = match &mut sql {
+                    Sql::Parsed(statement) if !self.hex_is_text => LookUp::of(statement, &params, &self.zone),
+                    _ => None,
+                };
+                if let Some((cached, logical)) = look_up.as_ref().and_then(|it| self.engine.plans.get(it, &self.tables))
+                {
+                    let memory = self.memory.try_hold(cached.bytes)?;
+                    self.check_watermark(&cached.written, &self.share.state)?;
+                    return Ok((
+                        turn,
+                        Planned { is_look_up: true, ..Planned::new(logical, &self.share.state, memory).await? },
+                    ));
+                }
+                // The turn lasts until the planner has stopped, even if nobody waits for that.
+                let planning =
+                    async move { self.plan_afresh(sql, params, look_up).await.map(|planned| (turn, planned)) };
+                run_on(&Handle::current(), preemptible(Box::pin(planning))).await
+            }),
+        )
+        .await
     }
 
-    async fn plan_afresh(
-        &self,
-        mut statement: Statement,
-        params: Vec<Param>,
-        look_up: Option<LookUp>,
-    ) -> Result<Planned, QueryError> {
+    async fn plan_afresh(&self, sql: Sql, params: Vec<Param>, look_up: Option<LookUp>) -> Result<Planned, QueryError> {
+        let (mut statement, _tree) = sql.statement(&self.memory)?;
         let reads_clock = sql::supported::syntax::check(&mut statement)?;
         let (plan, memory) = self.parse(statement, Some(&params)).await?;
         let reads_present = reads_clock || crate::tables::registries::reads_gaps(&plan)?;

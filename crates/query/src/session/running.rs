@@ -4,7 +4,7 @@ use super::{Session, Sql, planning::Planned};
 use crate::distributed::{Scattering, dynamic_filters::with_dynamic_filters};
 use crate::exec::{bare_context, barriers, finished};
 use crate::supervision::{Running, Supervisor};
-use crate::threads::{preemptible, produce_on, run_on};
+use crate::threads::{preemptible, produce_on, run_on, run_within};
 use crate::{Answer, Param, QueryError, Stamp, engine::QueryClass, memory::Pool, tables::scan::work};
 use admission::Turn;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
@@ -25,10 +25,9 @@ type Plan = Arc<dyn ExecutionPlan>;
 impl Session {
     pub async fn run(&self, sql: impl Into<Sql>, params: Vec<Param>) -> Result<Answer, QueryError> {
         self.memory.check_node()?;
-        let (engine, session, sql, supervisor) = (&self.engine, self.clone(), sql.into(), self.supervisor());
-        let planning = async move { session.plan(sql, params).await };
-        let (mut turn, planned) = self.in_turn(&engine.quick, &supervisor, Box::pin(planning)).await?;
-        let Planned { logical, mut physical, columns, is_explained, reads_present, memory } = planned;
+        let (engine, supervisor) = (&self.engine, self.supervisor());
+        let (mut turn, planned) = supervisor.clone().watch(self.clone().plan(sql.into(), params)).await?;
+        let Planned { logical, mut physical, columns, is_explained, is_look_up, reads_present, memory } = planned;
         let columns = if is_explained { LogicalPlan::explain_schema() } else { columns };
         let (session, parts) = (self.clone(), watch::Sender::new(()));
         let run = Arc::new(Run { session, supervisor: supervisor.clone(), logical, columns: columns.clone(), parts });
@@ -44,14 +43,16 @@ impl Session {
         let (running, threads) = (run.running(class, turn), class.threads.handle.clone());
         let batches = produce_on(&engine.quick.threads.handle, |sender| {
             let threads = threads.clone();
-            let work = async move {
+            let work = Box::pin(async move {
                 let (_memory, batches) = (memory, run.execute(physical)?);
                 match is_wide || is_explained {
                     true => run.settled(running.forward(batches, sender).await).await,
                     false => run.settled(run.while_quick(running, batches, sender).await).await,
                 }
-            };
-            supervisor.watch(async move { run_on(&threads, work).await })
+            });
+            supervisor.watch(async move {
+                if is_look_up { run_within(&threads, work).await } else { run_on(&threads, work).await }
+            })
         });
         let (json_bytes, memory) = (engine.config.json_bytes, self.memory.clone());
         // The same question would get other rows later.
