@@ -7,7 +7,7 @@ async fn groups_by_contract_and_by_time_equal_those_by_their_text() {
     let of_transfers = "count(*), sum(amount), max(block) filter (where amount > 1000) from transfers";
     let cases = [
         (&["token"][..], of_transfers.to_string()),
-        (&["token"], format!("{of_transfers} where block between 70 and 71")),
+        (&["token"], format!("{of_transfers} where block between 20 and 100")),
         (&["block / 50", "token", "sender"], of_transfers.into()),
         (&["token"], format!("count(*) filter (where token = '{EDGE}') from transfers")),
         (&["contract"], "count(*), sum(length(data)) from events".into()),
@@ -23,7 +23,7 @@ async fn groups_by_contract_and_by_time_equal_those_by_their_text() {
                 cluster.rows(&format!("select {texts}, {totals} group by {keys} order by {texts}")).await
             };
             let expected = by(&texts).await;
-            assert!(expected[1].is_array());
+            assert!(expected[1].is_array(), "{totals}");
             assert_eq!(by(&keys.join(", ")).await, expected, "{keys:?}: {totals}");
         }
     }
