@@ -19,8 +19,8 @@ pub const INLINE: u32 = Contracts::UNLISTED;
 
 pub(super) const TAG_BYTES: usize = 2;
 pub(super) const CELL_BYTES: usize = 20 - TAG_BYTES;
-/// How far before a page the cells that it uses may lie. A scan keeps so much of what it has read.
-pub const WINDOW_BYTES: u64 = 4 << 20;
+/// How far before a page the cells that it uses may lie. A scan keeps those cells, about a third of the bytes.
+pub const WINDOW_BYTES: u64 = 8 << 20;
 
 /// Of an address or a hash. Leading bytes are often zeros by choice.
 #[inline(always)]

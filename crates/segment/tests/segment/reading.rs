@@ -142,15 +142,15 @@ async fn a_read_from_any_page_on_finds_the_addresses_of_earlier_ones() {
     let party = |block, nth| Address::from_word(noise(block, nth)).into_word().0;
     let block = |block: u64| {
         let transfer = |nth| {
-            chain::log(TRANSFER, &[party(block, nth), party(block.saturating_sub(nth % 8), nth)], &[chain::word(nth)])
+            chain::log(TRANSFER, &[party(block, nth), party(block.saturating_sub(nth % 12), nth)], &[chain::word(nth)])
         };
         let filler = chain::Log { data: [[7; 32], [0; 32]].repeat(1 << 15).concat(), ..chain::Log::default() };
         vec![(0..64).map(transfer).chain([filler]).collect()]
     };
-    let (blocks, decoder) = (chain::blocks(&Vec::from_iter((0..9).map(block))), decoder(&[]).unwrap());
+    let (blocks, decoder) = (chain::blocks(&Vec::from_iter((0..13).map(block))), decoder(&[]).unwrap());
     let stored = Stored::new(&seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap()).await;
     let all = rows(&stored, whole(&decoder, "transfers")).await;
-    for first in [0, 3, 5, 8] {
+    for first in [0, 5, 10, 12] {
         let span = Span::new(blocks[first].header.height, u64::MAX);
         check_transfers(&blocks[first..], &stored.reader().transfers(&decoder, span, None).await.unwrap(), None);
         assert!(rows(&stored, Scan { span, ..whole(&decoder, "transfers") }).await == all[64 * first..]);
