@@ -1,5 +1,7 @@
 # Pages that stand alone
 
+> [Format 3](format-3.md) has replaced this format. Its pages share addresses and contracts again, and it is no longer Parquet.
+
 ## The problem
 
 In format 1 a segment had one sorted dictionary of addresses and one of contracts. Sealing was the largest cost of an event, 504 of

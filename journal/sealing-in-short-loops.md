@@ -1,5 +1,7 @@
 # Where a backfill's time went, and what sealing could still shed
 
+> [Format 3](format-3.md) reverses the choice under "Wider dictionaries".
+
 ## The problem
 
 With the locator and the marks, a backfill was no cheaper than 0.2.0's, and nobody had split the cost. The goal was 1.5 times

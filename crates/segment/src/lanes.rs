@@ -23,10 +23,12 @@ fn places_of_ones(level: Level, bytes: &[u8]) -> Vec<u32> {
         for &byte in bytes {
             count = count.wrapping_add(byte.into());
         }
-        let (mut found, mut len, mut places) = (vec![0; count as usize + LANES], 0u32, u32x16::load_array(simd, PLACES));
+        let (mut found, mut len) = (vec![0; count as usize + LANES], 0u32);
+        let mut places = u32x16::load_array(simd, PLACES);
         for group in bytes.as_chunks().0 {
             let ones = u8x16::load_array_ref(simd, group).simd_eq(1).to_bitmask();
-            places.compress(mask32x16::from_bitmask(simd, ones)).store_slice(&mut found[len as usize..len as usize + LANES]);
+            let own = places.compress(mask32x16::from_bitmask(simd, ones));
+            own.store_slice(&mut found[len as usize..len as usize + LANES]);
             (len, places) = (len.wrapping_add(ones.count_ones()), places + LANES as u32);
         }
         found.truncate(count as usize);

@@ -126,7 +126,8 @@ pub fn take(level: Level, bytes: &mut &[u8], count: usize, ids: &mut Vec<u32>, s
         let mut highest = zero;
         for codes in codes.as_chunks().0 {
             let narrow = u8x16::load_array_ref(simd, codes);
-            let (codes, lengths) = (spread(simd, narrow).bitcast::<u32x16<_>>() >> VALUE_BITS, stored_bytes(simd, narrow));
+            let codes = spread(simd, narrow).bitcast::<u32x16<_>>() >> VALUE_BITS;
+            let lengths = stored_bytes(simd, narrow);
             let window = u8x64::from_slice(simd, stored.get(at as usize..at as usize + 4 * LANES)?);
             let (values, is_new): (u32x16<_>, _) = (window.expand(lengths).bitcast(), codes.simd_lt(FIRST));
             at = at.wrapping_add(lengths.to_bitmask().count_ones());

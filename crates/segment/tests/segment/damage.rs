@@ -237,6 +237,22 @@ async fn a_scrub_finds_an_address_that_is_stored_as_a_number() {
     }
 }
 
+/// Past the 32nd word a name is stored as a number, and a search finds it only by its form.
+#[tokio::test]
+async fn a_scrub_finds_a_name_whose_form_hides_it() {
+    let sealed = |first: u8| {
+        let mut name = account(0x66);
+        name[11] = first;
+        let log = Log { data: [&[0; 32 * 32][..], &name].concat(), ..Log::default() };
+        seal::<Decoder>(&blocks(&[vec![vec![log]]]), &[], &[]).unwrap()
+    };
+    let (number, name) = (sealed(0x77), sealed(0));
+    let events = patched(&number.events, &[0x66, 0x66, 0x77], &[0x66, 0x66, 0]);
+    let events = patched(&events, &number.summary.last_hash[..], &name.summary.last_hash[..]);
+    let error = verify(&Stored::new(&name).await.segment, &name.records, &events, &[], &Contracts::default());
+    assert!(error.unwrap_err().to_string().contains("a longer form"));
+}
+
 /// Only a page's first transfer is checked against the rules, and the others must have its outcome.
 #[tokio::test]
 async fn a_scrub_finds_a_wrong_outcome_among_events_of_one_shape() {
