@@ -16,7 +16,7 @@ pub enum Archive {
 
 impl Archive {
     pub async fn start(scenario: &Scenario, site: &Site) -> Result<Self> {
-        if !scenario.uses(|action| matches!(action, Action::SlowArchive(_))) {
+        if scenario.cache_mib.is_none() && !scenario.uses(|action| matches!(action, Action::SlowArchive(_))) {
             return Ok(Self::Folder(site.dir.join("archive")));
         }
         let minio = Minio::start(&site.family, &site.dir).await?;

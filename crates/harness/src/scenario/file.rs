@@ -24,6 +24,8 @@ pub struct Scenario {
     /// How many of the Python checker's clients ask as well. With none it does not run.
     #[serde(default)]
     pub analysts: usize,
+    /// Each node's `cache_mib`. With it, the archive is a bucket.
+    pub cache_mib: Option<u64>,
     #[serde(default, rename = "lane")]
     pub lanes: Vec<Lane>,
 }

@@ -116,6 +116,9 @@ fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain, archive: &Arch
         if scenario.uses(|action| matches!(action, Action::Clock(_))) {
             node.process.wrap(machine::with_fake_clock(&clock_file(&node.dir))?);
         }
+        if let (Some(mib), config) = (scenario.cache_mib, node.dir.with_extension("toml")) {
+            std::fs::write(&config, format!("cache_mib = {mib}\n{}", std::fs::read_to_string(&config)?))?;
+        }
         node.process.wrap(archive.wrapper());
         node.process.wrap(network::enter(index));
         if scenario.uses(|action| *action == Action::FullDisk) {

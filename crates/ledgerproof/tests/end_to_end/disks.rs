@@ -21,9 +21,10 @@ async fn the_log_outlasts_the_disks_and_the_chain_comes_back_with_them_though_no
     assert!(has_question(&cli(admin, &["log"]).await?));
     world.chain.replicas.iter().for_each(|replica| replica.process.kill());
 
-    // Each node starts on a bare mount point, and reports all that it had as lost.
+    // Each node starts on a bare mount point, and reports all that it had as lost. The archive has lost its files too.
     let (mounted, aside) = (|node: &Node| node.dir.join("store"), |node: &Node| node.dir.join("unmounted"));
     cluster.kill()?;
+    fs::remove_dir_all(world.turn.site.dir.join("cluster/archive/files"))?;
     for node in &cluster.nodes {
         fs::rename(mounted(node), aside(node))?;
         fs::remove_dir_all(node.dir.join("query-log"))?;
@@ -44,5 +45,7 @@ async fn the_log_outlasts_the_disks_and_the_chain_comes_back_with_them_though_no
     assert_eq!(until("the events", events).await?["rows"], before);
     let is_whole = || async { require(cluster.status().await?.under_replicated == 0, "some files are short") };
     until("every file to have its copies", is_whole).await?;
-    Ok(())
+    let is_archived =
+        || async { require(cli(admin, &["status"]).await?["archive"]["missing_blocks"] == 0, "it lacks some") };
+    until("the archive to have the blocks again", is_archived).await
 }

@@ -34,6 +34,7 @@ async fn certified_blocks_with_no_copy_are_missing_until_the_source_has_them_aga
     for node in &world.cluster.nodes {
         std::fs::remove_dir_all(node.dir.join("store"))?;
     }
+    std::fs::remove_dir_all(world.turn.site.dir.join("cluster/archive/files"))?;
     world.cluster.start()?;
 
     let status = status_where(&world, "the loss of the history", |status| status["lost_blocks"] == 1280).await?;

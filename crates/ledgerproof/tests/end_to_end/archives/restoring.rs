@@ -1,7 +1,9 @@
 //! A restore is brought up to date from the archive, and never leaves two clusters that answer.
 
 use super::keeping::{Archived, copy, files_in, in_both};
+use crate::backups::restore_with;
 use crate::operations::{assert_refused, cli, cli_as, text, verdict};
+use crate::world::NoSource;
 use anyhow::{Context, Result};
 use harness::cluster::Manifest;
 use harness::minio::Link;
@@ -12,6 +14,7 @@ use std::fs;
 use std::time::Duration;
 
 in_both!(
+    a_restored_cluster_and_a_rehearsal_answer_at_the_old_w_with_no_disk_and_no_source,
     a_restore_loses_nothing_that_came_after_the_backup,
     a_running_cluster_is_replaced_only_by_a_take_over_and_then_stops_for_good,
     a_rehearsal_leaves_the_running_cluster_alone,
@@ -39,6 +42,27 @@ async fn a_restore_loses_nothing_that_came_after_the_backup(it: Archived) -> Res
     }
     fs::write(&key, "12".repeat(32))?;
     assert_not_restored(it.restore("refused", &alone), "another key");
+    Ok(())
+}
+
+async fn a_restored_cluster_and_a_rehearsal_answer_at_the_old_w_with_no_disk_and_no_source(it: Archived) -> Result<()> {
+    let (backup, acknowledged) = (it.back_up().await?, it.make_changes().await?);
+    let at = format!("--at={}", acknowledged.watermark);
+    let question = ["sql", "select count(*), max(tx_hash), max(recipient) from transfers", &at];
+    let answer = until("an answer", || cli(it.admin(), &question)).await?;
+    it.world.cluster.certified(acknowledged.watermark + 1).await?;
+    it.world.cluster.kill()?;
+    fs::remove_dir_all(it.dir().join("cluster"))?;
+
+    let source = NoSource::new()?;
+    for (name, from) in [("copy", &[text(&backup), "--rehearse"][..]), ("heir", &[text(&backup)])] {
+        let restored = restore_with(&it.world.turn.site, from, name, &source.url, 3)?;
+        let _running = it.start(&restored)?;
+        acknowledged.assert_kept(&restored).await?;
+        assert_eq!(until("the answer", || cli(&restored, &question)).await?, answer);
+        let newest = until("every event", || cli(&restored, &["sql", "select max(tx_hash) from events"])).await?;
+        assert!(newest["block"].as_u64() > Some(acknowledged.watermark), "{newest}");
+    }
     Ok(())
 }
 
