@@ -59,7 +59,12 @@ groups:
         expr: min(ledgerproof_under_replicated_files) > 0
         for: 15m
         labels: { severity: ticket }
-        annotations: { summary: "Some files have had fewer than three copies for 15 minutes." }
+        annotations: { summary: "Some files have had too few copies for 15 minutes." }
+      - alert: HistoryNotArchived
+        expr: min(ledgerproof_archive_missing_blocks) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The archive lacks certified blocks, so a restore would need a source for them." }
       - alert: NodeInTrouble
         expr: min(ledgerproof_nodes_down + ledgerproof_node_problems) > 0
         for: 5m

@@ -6,10 +6,12 @@ Usage: measure.py BINARY PORT folder|DELAY_MS
 With a delay, the archive is a bucket of the `minio` on PATH, and each reply of that comes so much later.
 """
 
+import collections
 import contextlib
 import json
 import os
 import pathlib
+import re
 import socket
 import statistics
 import subprocess
@@ -24,6 +26,7 @@ from typing import Any
 PROFILE = "history_blocks = 640\nhistory_events = 20000\nblock_time_ms = 20\ntip_events = [2, 10]\nfork_rate = 0.0\n"
 CHECKPOINTS, CHANGES = 20, 50
 KEYS = {"AWS_ACCESS_KEY_ID": "ledgerproof", "AWS_SECRET_ACCESS_KEY": "only-for-tests", "AWS_ALLOW_HTTP": "true"}
+REQUESTS: collections.Counter[str] = collections.Counter()
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -45,6 +48,8 @@ def pump(source: socket.socket, sink: socket.socket, delay: float) -> None:
     sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     with contextlib.suppress(OSError):
         while piece := source.recv(1 << 20):
+            if request := re.match(rb"(GET|PUT|DELETE) /books(?:/demo/([\w-]+))?", piece):
+                REQUESTS[b" ".join(request.groups(b"list")).decode()] += 1
             # A reply's later pieces follow its first at once.
             time.sleep(delay if piece.startswith(b"HTTP/") else 0)
             sink.sendall(piece)
@@ -63,6 +68,19 @@ def start(stack: contextlib.ExitStack, command: list[Any], environment: dict[str
     stack.callback(stack.enter_context(subprocess.Popen(command, env=os.environ | environment, **quiet)).terminate)
 
 
+def bucket(stack: contextlib.ExitStack, folder: pathlib.Path, port: int, delay: float) -> dict[str, str]:
+    """Starts MinIO behind a relay, and returns the variables that lead there."""
+    (folder / "minio/books").mkdir(parents=True)
+    settings = {f"MINIO_{feature}": "off" for feature in ("UPDATE", "BROWSER", "CALLHOME_ENABLE")}
+    settings["HOME"] = str(folder)
+    settings |= {"MINIO_ROOT_USER": KEYS["AWS_ACCESS_KEY_ID"], "MINIO_ROOT_PASSWORD": KEYS["AWS_SECRET_ACCESS_KEY"]}
+    start(stack, ["minio", "server", folder / "minio", f"--address=127.0.0.1:{port + 20}"], settings)
+    until(lambda: call(f"http://127.0.0.1:{port + 20}/minio/health/cluster"))
+    listener = socket.create_server(("127.0.0.1", port + 21))
+    threading.Thread(target=relay, args=(listener, port + 20, delay), daemon=True).start()
+    return KEYS | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{port + 21}"}
+
+
 def summary(seconds: list[float]) -> str:
     tenths = statistics.quantiles(seconds, n=10)
     return f"median {tenths[4] * 1000:.0f} ms, p90 {tenths[8] * 1000:.0f}, worst {max(seconds) * 1000:.0f}"
@@ -74,14 +92,7 @@ def main(stack: contextlib.ExitStack, binary: str, port: int, kind: str) -> None
     demo = [binary, "demo", f"--dir={folder}/demo", f"--profile={folder}/profile.toml", "--nodes=5", f"--port={port}"]
     environment = {"HOME": str(folder)}
     if kind != "folder":
-        (folder / "minio/books").mkdir(parents=True)
-        settings = {f"MINIO_{feature}": "off" for feature in ("UPDATE", "BROWSER", "CALLHOME_ENABLE")} | environment
-        settings |= {"MINIO_ROOT_USER": KEYS["AWS_ACCESS_KEY_ID"], "MINIO_ROOT_PASSWORD": KEYS["AWS_SECRET_ACCESS_KEY"]}
-        start(stack, ["minio", "server", folder / "minio", f"--address=127.0.0.1:{port + 20}"], settings)
-        until(lambda: call(f"http://127.0.0.1:{port + 20}/minio/health/cluster"))
-        listener = socket.create_server(("127.0.0.1", port + 21))
-        threading.Thread(target=relay, args=(listener, port + 20, int(kind) / 1000), daemon=True).start()
-        environment |= KEYS | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{port + 21}"}
+        environment |= bucket(stack, folder, port, int(kind) / 1000)
         demo.append("--archive=s3://books/demo")
     start(stack, demo, environment)
     cluster = until(lambda: json.loads((folder / "demo/cluster.json").read_text()))
@@ -111,5 +122,6 @@ def main(stack: contextlib.ExitStack, binary: str, port: int, kind: str) -> None
     print(f"{kind}: lag {summary(lags)}; change {summary(changes)}")
 
 
-with contextlib.ExitStack() as resources:
-    main(resources, sys.argv[1], int(sys.argv[2]), sys.argv[3])
+if __name__ == "__main__":
+    with contextlib.ExitStack() as resources:
+        main(resources, sys.argv[1], int(sys.argv[2]), sys.argv[3])
