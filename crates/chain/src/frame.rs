@@ -8,6 +8,8 @@ use corvid::{B256, Checkpoint, Height, wire};
 pub enum Frame {
     ChainId(u64),
     Block(Block),
+    /// A block with an empty body, and its events. Only a request for packed blocks is answered so.
+    Packed(Block, Box<wire::PackedEvents>),
     Header(Header),
     /// In place of a block or a header.
     Unreadable(Unreadable),
@@ -65,7 +67,9 @@ impl Frame {
     pub fn chain_id(&self) -> Option<u64> {
         match self {
             Self::ChainId(id) | Self::Tip(Tip { chain_id: id, .. }) => Some(*id),
-            Self::Block(Block { header, .. }) | Self::Header(header) => header.corvid().map(|it| it.chain_id),
+            Self::Block(Block { header, .. }) | Self::Packed(Block { header, .. }, _) | Self::Header(header) => {
+                header.corvid().map(|it| it.chain_id)
+            }
             _ => None,
         }
     }

@@ -5,6 +5,7 @@
 
 mod backfill;
 mod backup;
+mod contracts;
 mod cpu;
 mod fetch;
 mod pack;
@@ -48,7 +49,7 @@ pub struct Config {
     pub workers: usize,
     /// Whether this node reports new checkpoints to the ledger. Set it on every node with the ledger role.
     pub watch_checkpoints: bool,
-    /// Whether to ask for compressed blocks. By default, only from endpoints on other machines.
+    /// Whether to ask for packed blocks, as it does by default.
     pub compress: Option<bool>,
     /// Replaces [`Sizes::range_blocks`].
     pub range_blocks: Option<u64>,
@@ -136,6 +137,7 @@ pub struct Ingest {
     watch_checkpoints: bool,
     /// What this node's backfill has seen contracts emit.
     emitters: holdings_index::SeenEmitters,
+    candidates: contracts::Candidates,
     /// A node with no tasks leaves the endpoints alone until it first examines a gap.
     tending: std::sync::Once,
 }
@@ -175,6 +177,7 @@ impl Ingest {
             workers,
             watch_checkpoints,
             emitters: Default::default(),
+            candidates: Default::default(),
             tending: std::sync::Once::new(),
         })
     }
@@ -186,7 +189,7 @@ impl Ingest {
             tasks.extend([watcher::run(self.clone()).boxed(), backfill::taper::run(self.clone()).boxed()]);
         }
         if self.workers > 0 {
-            tasks.push(tip::run(self.clone()).boxed());
+            tasks.extend([tip::run(self.clone()).boxed(), contracts::run(self.clone()).boxed()]);
             tasks.extend(backfill::tasks(self));
             tasks.extend([upkeep::run(self.clone()).boxed(), upkeep::audit::run(self.clone()).boxed()]);
         }

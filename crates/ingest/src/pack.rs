@@ -7,7 +7,7 @@ use chain::{Block, VerifiedBlock};
 use corvid::{Checkpoint, Span};
 use holdings_index::{Indexer, SeenEmitters};
 use ledger::{DecoderVersion, File, Gap, Grant, Segment, State, Summary, Work};
-use segment::{Decode, Outcomes, SealError, Sealed};
+use segment::{Decode, Outcomes, SealError, Sealed, Sealer};
 use std::sync::Arc;
 use store::{NewFiles, Priority};
 
@@ -90,7 +90,12 @@ impl Ingest {
         checkpoints: &[Checkpoint],
         older_decoders: &[DecoderVersion],
     ) -> Result<Packed, SealError> {
-        self.pack_with(older_decoders, |decoders| segment::seal(blocks, checkpoints, decoders))
+        self.pack_with(older_decoders, |decoders| {
+            let mut sealer = Sealer::new(decoders, blocks.iter().map(|block| block.event_count() as usize).sum());
+            sealer.use_contracts(&self.ledger.view().contracts);
+            blocks.iter().try_for_each(|block| sealer.push(block))?;
+            sealer.finish(checkpoints)
+        })
     }
 
     /// The same for blocks that are not all at hand. `seal` may be called again with fewer decoders.
@@ -112,12 +117,13 @@ impl Ingest {
                 result => break result?,
             }
         };
-        self.offer_keys(&sealed);
+        self.note_sealed(&sealed);
         Ok(Packed::new(&Indexer::new(&view), sealed, None))
     }
 
-    /// Pure CPU.
-    pub(crate) fn offer_keys(&self, sealed: &Sealed) {
+    /// Gives its keys to the locator, and counts the contracts that have no ID. Pure CPU.
+    pub(crate) fn note_sealed(&self, sealed: &Sealed) {
+        self.candidates.note(&self.ledger.view(), &sealed.unlisted);
         self.locator.iter().for_each(|locator| locator.offer(&sealed.summary, &sealed.keys));
     }
 

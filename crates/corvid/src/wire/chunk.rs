@@ -68,6 +68,13 @@ fn plain_parts(frames: &[Frame]) -> Vec<Bytes> {
     parts
 }
 
+/// The frames of a [`PackedEvents::chunk`] once more, unpacked, as far as they are well formed.
+pub fn reopen(chunk: Bytes) -> impl Iterator<Item = Frame> {
+    let stage = Stage::Unpacking(Unpacker::new(chunk, MAX_CHUNK_BYTES).into());
+    let mut decoder = Decoder { stage, ..Decoder::default() };
+    std::iter::from_fn(move || decoder.read(&mut Bytes::new()).ok()?)
+}
+
 /// Turns a reply into frames as its bytes arrive. It holds one packed chunk or one plain frame at a time.
 ///
 /// What arrives in one piece of [`Bytes`] is not copied.

@@ -13,7 +13,7 @@ mod packed;
 mod packed_events;
 mod unpacker;
 
-pub use chunk::{Decoder, decode, encode, encode_parts};
+pub use chunk::{Decoder, decode, encode, encode_parts, reopen};
 pub use packed_events::{Literal, OtherEvent, PackedEvents};
 
 use crate::{B256, B512, Block, Checkpoint, Header, Height, Span};

@@ -11,7 +11,7 @@ mod retry;
 mod streamed;
 pub(crate) mod taper;
 
-use crate::fetch::{Batch, Served, window_of};
+use crate::fetch::{Batch, window_of};
 use crate::pack::{Packed, Unpublished};
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
@@ -21,7 +21,7 @@ use futures::future::{BoxFuture, select};
 use ledger::{File, Gap, Grant, Segment, State, Task, Work};
 use parking_lot::Mutex;
 use segment::Buffers;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
@@ -162,7 +162,7 @@ impl Backfill {
         let must_buffer = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < BUFFERING_TIME);
         let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
         let has_gaps = ingest.ledger.view().log.gaps.range(span.heights()).next().is_some();
-        let mut served = Served::new();
+        let mut served = VecDeque::new();
         if !must_buffer && is_whole_windows && !has_gaps {
             match streamed::fetch_and_seal(ingest, span, buffers).await {
                 Ok(batch) => return batch,

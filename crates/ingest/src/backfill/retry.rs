@@ -85,9 +85,9 @@ impl Backfill {
             }
             let reports = findings.to_probe(&view.log, span);
             if !reports.is_empty() && reports.iter().all(|gaps| gaps[0].block_hash.is_some()) {
-                let is_owner = order(&span)[0] == self.ingest.name();
+                let owns_lowest = span == lowest && order(&span)[0] == self.ingest.name();
                 let longest = if span == lowest { TURN / 2 } else { LONGEST_PAUSE };
-                if !(is_owner && span == lowest) && !backoff.is_due(span, longest) {
+                if !owns_lowest && !backoff.is_due(span, longest) {
                     continue;
                 }
                 backoff.note_probe(span);

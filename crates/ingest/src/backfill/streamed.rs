@@ -9,10 +9,12 @@ use crate::pack::Packed;
 use crate::source::SourceError;
 use crate::{Class, Ingest};
 use chain::{Block, Frame};
+use corvid::wire::{Compression, PackedEvents};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
 use holdings_index::Indexer;
 use segment::{Buffers, Decode, Sealer};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// The first blocks, from which the size of the segment is guessed.
@@ -22,7 +24,7 @@ const SAMPLE_BYTES: usize = 1 << 20;
 pub(super) struct Interrupted {
     /// The block that was to come next. The fault is no later than that.
     pub next: Height,
-    pub served: Served,
+    pub served: VecDeque<Served>,
 }
 
 /// Fetches and seals the first windows of `span`, which consists of whole ones.
@@ -37,7 +39,7 @@ pub(super) async fn fetch_and_seal(
         span,
         next: span.start,
         held: Vec::new(),
-        served: Served::new(),
+        served: VecDeque::new(),
         sealer: None,
         signers: Vec::new(),
         bytes: 0,
@@ -50,6 +52,15 @@ pub(super) async fn fetch_and_seal(
     ingest.cpu.driven(Class::Backfill, job).await
 }
 
+/// A block, with its events beside it if they came packed.
+struct Arrived(Block, Option<Box<PackedEvents>>);
+
+impl Arrived {
+    fn weight(&self) -> usize {
+        weight(&self.0) + self.1.as_ref().map_or(0, |events| events.body_bytes)
+    }
+}
+
 struct Intake {
     ingest: Arc<Ingest>,
     buffers: Arc<Buffers>,
@@ -57,9 +68,9 @@ struct Intake {
     /// The block that must come next.
     next: Height,
     /// Blocks that the sealer has not had: the sample, or one that waits for its checkpoint.
-    held: Vec<Block>,
+    held: Vec<Arrived>,
     /// The signed windows, as far as a buffered batch could hold them, so that a fault does not fetch them again.
-    served: Served,
+    served: VecDeque<Served>,
     sealer: Option<(Sealer<dyn Decode>, Indexer)>,
     /// A valid checkpoint for the last block of each window so far.
     signers: Vec<Checkpoint>,
@@ -78,15 +89,17 @@ impl Intake {
             let endpoint = round.next().await?;
             let (span, windows) = (Span::new(self.next, self.span.end), self.signers.len());
             let (asked, bytes_before) = (tokio::time::Instant::now(), self.bytes);
-            let mut reply = source.blocks(endpoint, span);
-            let mut window = Vec::new();
+            let mut reply = source.blocks(endpoint, span, Compression::Packed);
+            let mut window = Some(Served::by(endpoint));
             loop {
                 let frame = reply.next().await;
-                if self.bytes - self.signed_bytes < ingest.sizes.segment_bytes {
-                    window.extend(frame.iter().flatten().cloned());
+                window.take_if(|_| self.bytes - self.signed_bytes >= ingest.sizes.segment_bytes);
+                if let (Some(window), Some(Ok(frame))) = (&mut window, &frame) {
+                    window.keep(frame);
                 }
                 match frame {
-                    Some(Ok(Frame::Block(block))) => self.add_block(block)?,
+                    Some(Ok(Frame::Block(block))) => self.add_block(Arrived(block, None))?,
+                    Some(Ok(Frame::Packed(block, events))) => self.add_block(Arrived(block, Some(events)))?,
                     Some(Ok(Frame::Checkpoint(checkpoint))) => self.add_checkpoint(endpoint, checkpoint)?,
                     Some(Ok(_)) => return None,
                     Some(Err(error)) if error.is_passing() => break round.refund(endpoint),
@@ -96,9 +109,8 @@ impl Intake {
                 if self.signed_end() < self.next {
                     continue;
                 }
-                if matches!(window.last(), Some(Frame::Checkpoint(_))) && self.served.len() + 1 == self.signers.len() {
-                    self.served.push_back((endpoint, std::mem::take(&mut window)));
-                }
+                let follows_on = self.served.len() + 1 == self.signers.len();
+                self.served.extend(window.replace(Served::by(endpoint)).filter(|_| follows_on));
                 let (bytes, took) = (self.bytes - bytes_before, asked.elapsed());
                 let is_whole = self.next == self.span.end;
                 if is_whole || self.signed_bytes >= ingest.sizes.segment_bytes {
@@ -116,7 +128,7 @@ impl Intake {
                 }
             }
             if self.awaits_checkpoint() {
-                self.bytes -= weight(&self.held.pop()?);
+                self.bytes -= self.held.pop()?.weight();
                 self.next -= 1;
             }
             if self.signers.len() > windows {
@@ -134,10 +146,10 @@ impl Intake {
     }
 
     /// Whether it links to the block before is left to sealing.
-    fn add_block(&mut self, block: Block) -> Option<()> {
-        self.bytes += weight(&block);
+    fn add_block(&mut self, block: Arrived) -> Option<()> {
+        self.bytes += block.weight();
         let is_window_too_large = self.bytes - self.signed_bytes > self.ingest.sizes.window_bytes;
-        if block.header.height != self.next || self.awaits_checkpoint() || is_window_too_large {
+        if block.0.header.height != self.next || self.awaits_checkpoint() || is_window_too_large {
             return None;
         }
         self.next += 1;
@@ -149,7 +161,7 @@ impl Intake {
     }
 
     fn add_checkpoint(&mut self, endpoint: usize, checkpoint: Checkpoint) -> Option<()> {
-        let last = &self.held.last().filter(|_| self.awaits_checkpoint())?.header;
+        let last = &self.held.last().filter(|_| self.awaits_checkpoint())?.0.header;
         let known = self.ingest.ledger.view().log.checkpoints.get(&last.height).copied();
         let is_right = (checkpoint.height, checkpoint.hash) == (last.height, last.hash())
             && known.is_none_or(|known| known.hash == checkpoint.hash)
@@ -163,10 +175,10 @@ impl Intake {
 
     /// Passes the held blocks, of which there is at least one, to the sealer.
     fn encode(&mut self) -> Option<()> {
+        let view = self.ingest.ledger.view();
         let (sealer, _) = self.sealer.get_or_insert_with(|| {
-            let view = self.ingest.ledger.view();
             let decoders: Vec<_> = view.decoders.wanted().iter().map(|&it| self.ingest.decoder(&view, it)).collect();
-            let sampled: u64 = self.held.iter().map(Block::event_count).sum();
+            let sampled: u64 = self.held.iter().map(|it| it.0.event_count()).sum();
             let guess = |blocks: u64| sampled.saturating_mul(blocks) / self.held.len() as u64;
             // A range has a whole window, however large.
             let usual = self.ingest.sizes.range_events;
@@ -175,7 +187,9 @@ impl Intake {
             let indexer = Indexer::new(&view);
             (Sealer::watching(&decoders, events as usize * 5 / 4, indexer.watch(), Some(&self.buffers)), indexer)
         });
-        self.held.drain(..).try_for_each(|block| sealer.push(block)).ok()
+        self.ingest.candidates.note(&view, &sealer.take_unlisted());
+        sealer.use_contracts(&view.contracts);
+        self.held.drain(..).try_for_each(|Arrived(block, events)| sealer.push_packed(block, events.as_deref())).ok()
     }
 
     /// Pure CPU. It fails unless every block links to the last one, which is signed, and matches its header.
@@ -184,7 +198,7 @@ impl Intake {
         self.encode()?;
         let (sealer, indexer) = self.sealer.take()?;
         let sealed = sealer.finish(&self.signers).ok()?;
-        self.ingest.offer_keys(&sealed);
+        self.ingest.note_sealed(&sealed);
         let packed = vec![Packed::new(&indexer, sealed, Some(&self.ingest.emitters))];
         Some(SealedBatch { through: self.next, packed, signers: std::mem::take(&mut self.signers), gaps: Vec::new() })
     }

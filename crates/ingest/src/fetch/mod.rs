@@ -4,17 +4,19 @@ mod block;
 mod diagnose;
 mod examine;
 mod salvage;
+mod served;
 mod window;
 
 pub(crate) use block::{BLOCKS_AT_ONCE, Fault, TRIES, obtain};
 pub(crate) use salvage::Settled;
+pub(crate) use served::Served;
 pub(crate) use window::{Window, window_of};
 
 use crate::pack::Run;
 use crate::source::{Reply, Source, SourceError};
 use crate::{Class, Ingest, reports};
 use chain::{Frame, VerifiedBlock};
-use corvid::wire::Request;
+use corvid::wire::{Compression, Request};
 use corvid::{Checkpoint, Height, Span};
 use futures::{StreamExt, stream};
 use ledger::{Command, Gap, GapReason};
@@ -25,9 +27,6 @@ use tokio::time::Instant;
 
 /// How long one batch looks for the end of the blocks whose headers every endpoint refuses.
 const SEARCH_TIME: Duration = Duration::from_secs(2);
-
-/// The frames of consecutive windows, each with the endpoint that served them.
-pub(crate) type Served = VecDeque<(usize, Vec<Frame>)>;
 
 /// What became of the first part of a span.
 #[derive(Default)]
@@ -72,11 +71,11 @@ pub(crate) fn weight(block: &chain::Block) -> usize {
 impl Ingest {
     /// Fetches as much of `span` as fits in memory, and at least one block.
     pub(crate) async fn fetch(self: &Arc<Self>, span: Span) -> Batch {
-        self.fetch_after(span, Served::new()).await
+        self.fetch_after(span, VecDeque::new()).await
     }
 
     /// The same, if the first windows have been `served` already. They are checked like any other.
-    pub(crate) async fn fetch_after(self: &Arc<Self>, span: Span, served: Served) -> Batch {
+    pub(crate) async fn fetch_after(self: &Arc<Self>, span: Span, served: VecDeque<Served>) -> Batch {
         let ingest = self.clone();
         let job = async move { Fetch { ingest: &ingest, span, served, reply: None }.run().await };
         let mut batch = self.cpu.driven(Class::Backfill, job).await;
@@ -98,7 +97,7 @@ impl Ingest {
 struct Fetch<'a> {
     ingest: &'a Ingest,
     span: Span,
-    served: Served,
+    served: VecDeque<Served>,
     /// A reply that has been read exactly to the end of the last window, and its endpoint.
     reply: Option<(usize, Reply<'a>)>,
 }
@@ -136,8 +135,8 @@ impl Fetch<'_> {
     /// Reads a window from what was served or from the open reply, or else from a new one on each endpoint in turn.
     async fn stream(&mut self, window: &mut Window) {
         let source = &self.ingest.source;
-        if let Some((endpoint, frames)) = self.served.pop_front() {
-            frames.into_iter().for_each(|frame| _ = window.add(source, endpoint, frame));
+        if let Some(served @ Served { endpoint, .. }) = self.served.pop_front() {
+            served.into_frames().for_each(|frame| _ = window.add(source, endpoint, frame));
             window.lacks_headers_after(source, endpoint, window.span.len());
             return;
         }
@@ -148,7 +147,7 @@ impl Fetch<'_> {
                 Some(open) => open,
                 None => {
                     let Some(endpoint) = round.get_or_insert_with(|| source.round(1)).next().await else { return };
-                    (endpoint, source.blocks(endpoint, span))
+                    (endpoint, source.blocks(endpoint, span, Compression::None))
                 }
             };
             match read_window(source, endpoint, &mut reply, window, self.ingest.sizes.segment_bytes).await {

@@ -54,14 +54,14 @@ pub(super) fn connect(url: &Url) -> Http {
 }
 
 impl HttpEndpoint {
-    /// Unless `compress` says otherwise, blocks are compressed when they come from another machine.
+    /// Unless `compress` says otherwise, blocks are asked for packed. They then cost less to read and to seal.
     pub fn new(url: &Url, compress: Option<bool>) -> Self {
         let is_local = is_loopback(url);
         Self {
             base: url.as_str().trim_end_matches('/').to_owned(),
             name: origin(url),
             is_local,
-            compression: if compress.unwrap_or(!is_local) { Compression::Packed } else { Compression::None },
+            compression: if compress.unwrap_or(true) { Compression::Packed } else { Compression::None },
             http: connect(url),
             latency: Arc::default(),
             room: Arc::new(Semaphore::new(MAX_CHUNK_BYTES)),
@@ -99,6 +99,7 @@ impl Endpoint for HttpEndpoint {
     }
 
     fn request(&self, mut request: Request, _: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+        let stays_packed = matches!(request, Request::Blocks { compression: Compression::Packed, .. });
         if let Request::Blocks { compression, .. } = &mut request {
             *compression = self.compression;
         }
@@ -114,7 +115,9 @@ impl Endpoint for HttpEndpoint {
             let response = response.map_err(|_| SourceError::Unreachable)?;
             match response.status() {
                 StatusCode::OK => {
-                    Ok(stream::try_unfold((response, Decoder::default(), Bytes::new(), room), next_frame))
+                    Ok(stream::try_unfold((response, Decoder::default(), Bytes::new(), room), move |reading| {
+                        next_frame(reading, stays_packed)
+                    }))
                 }
                 StatusCode::TOO_MANY_REQUESTS => Err(SourceError::RateLimited),
                 status => Err(SourceError::Status(status.as_u16())),
@@ -138,12 +141,20 @@ async fn before<T>(deadline: &mut Instant, waiting: impl Future<Output = T>) -> 
 /// A reply, with the bytes of it that the decoder has not had yet, and its endpoint's room.
 type Reading = (Response, Decoder, Bytes, Arc<Semaphore>);
 
-async fn next_frame(reading: Reading) -> Result<Option<(Frame, Reading)>, SourceError> {
+async fn next_frame(reading: Reading, stays_packed: bool) -> Result<Option<(Frame, Reading)>, SourceError> {
     let (mut response, mut decoder, mut bytes, room) = reading;
     let (mut deadline, mut reserved) = (Instant::now() + SILENCE, None);
     loop {
-        if let Some(frame) = decoder.read(&mut bytes).map_err(|_| SourceError::Malformed)? {
-            return Ok(Some((frame.into(), (response, decoder, bytes, room))));
+        let read = match stays_packed {
+            true => decoder.read_packed(&mut bytes),
+            false => decoder.read(&mut bytes).map(|frame| frame.map(|frame| (frame, None))),
+        };
+        if let Some(read) = read.map_err(|_| SourceError::Malformed)? {
+            let frame = match read {
+                (corvid::wire::Frame::Block(block), Some(events)) => Frame::Packed(block.into(), events.into()),
+                (frame, _) => frame.into(),
+            };
+            return Ok(Some((frame, (response, decoder, bytes, room))));
         }
         if reserved.is_none() && decoder.awaited_bytes() > LARGE_FRAME_BYTES {
             let reserving = room.clone().acquire_many_owned(decoder.awaited_bytes() as u32);

@@ -25,11 +25,11 @@ impl Source {
     ///
     /// An endpoint may refuse a span for its size or for one of its blocks. So after an HTTP error half as many are
     /// asked for, down to one, and after a reply twice as many.
-    pub fn blocks(&self, endpoint: usize, span: Span) -> Reply<'_> {
+    pub fn blocks(&self, endpoint: usize, span: Span, compression: Compression) -> Reply<'_> {
         let parts = stream::unfold((span, span.len()), move |(rest, mut most): (Span, u64)| async move {
             while !rest.is_empty() {
                 let span = Span::new(rest.start, rest.start + most.min(rest.len()));
-                let request = Request::Blocks { span, compression: Compression::None };
+                let request = Request::Blocks { span, compression };
                 let mut reply = self.checked(endpoint, request, Priority::Bulk).fuse();
                 match reply.next().await {
                     Some(Err(SourceError::Status(_))) if span.len() > 1 => most = span.len() / 2,
@@ -127,6 +127,7 @@ fn answers(frame: &Frame, request: Request) -> bool {
             | (Request::Tip { .. }, Frame::Tip(_))
             | (Request::Fingerprints { .. }, Frame::Fingerprints(_))
             | (Request::Density { .. }, Frame::Density(_))
+            | (Request::Blocks { compression: Compression::Packed, .. }, Frame::Packed(..))
     )
 }
 

@@ -28,9 +28,17 @@ async fn absent_events_are_listed_by_position_and_clear_by_themselves() {
     assert_eq!(view.log.gaps[&first.0][0].block_hash, Some(block.header.hash()));
 
     let has_tip = |view: &State| (HISTORY..HISTORY + 30).all(|block| view.log.segment_at(block).is_some());
-    let settled = rig.until("stored the tip", has_tip).await.revision;
-    tokio::time::sleep(Duration::from_millis(1500)).await;
-    assert_eq!(rig.ledger.view().revision, settled, "retries that find nothing new must not write");
+    let mut before = rig.until("stored the tip", has_tip).await;
+    loop {
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        let after = rig.ledger.view();
+        // The last contracts may still be on their way to the dictionary.
+        if after.contracts == before.contracts {
+            assert_eq!(after.revision, before.revision, "retries that find nothing new must not write");
+            break;
+        }
+        before = after;
+    }
 
     // One repaired endpoint is enough.
     rig.control(1, "release", json!({})).await;
@@ -144,7 +152,7 @@ async fn every_fault_of_a_block_with_hundreds_is_named_on_examination() {
 #[tokio::test]
 async fn a_window_too_large_to_hold_is_stored_in_pieces_that_stand_or_fall_together() {
     let mut rig = Rig::history(1).await;
-    (rig.sizes.segment_bytes, rig.sizes.window_bytes, rig.compress) = (64 << 10, 64 << 10, Some(true));
+    (rig.sizes.segment_bytes, rig.sizes.window_bytes, rig.compress) = (64 << 10, 64 << 10, Some(false));
     let (block, tx, _) = rig.busy_transaction(170);
     rig.control_all("withhold", json!({"block": block, "tx_index": tx, "event_index": 1})).await;
     rig.start();
@@ -162,4 +170,25 @@ async fn a_faultless_window_too_large_to_hold_is_sealed_whole_as_it_arrives() {
     rig.start();
     let view = rig.certifies(HISTORY).await;
     assert!(view.log.segments.range(..HISTORY).all(|(_, segment)| segment.span().len() == 64));
+}
+
+#[tokio::test]
+async fn recurring_contracts_get_ids_and_later_segments_are_stored_with_them() {
+    let rig = Rig::history(1).await;
+    let (block, tx, _) = rig.busy_transaction(300);
+    rig.control_all("withhold", json!({"block": block, "tx_index": tx})).await;
+    rig.start();
+    rig.until_stalled().await;
+    rig.until("gave contracts IDs", |view| !view.contracts.is_empty()).await;
+    rig.release().await;
+    let view = rig.certifies(HISTORY).await;
+    let segment = view.log.segment_at(block).unwrap();
+    let read = async |id| store::Store::read_all(&*rig.store, view.files.get(id).unwrap()).await.unwrap();
+    let (records, events) = (read(segment.records).await, read(segment.events).await);
+    let unseals = |contracts| segment::unseal(&segment.summary, &records, &events, contracts).is_ok();
+    assert!(unseals(&view.contracts));
+    // As after a ledger has gone back, and given the same IDs to other contracts.
+    let mut other = ledger::Contracts::default();
+    other.extend([corvid::Address::repeat_byte(7)].into_iter().chain(view.contracts.iter().copied()));
+    assert!(!unseals(&other));
 }

@@ -1,0 +1,133 @@
+//! Chooses the contracts that get IDs in the ledger's dictionary, from those that sealing had to write in full.
+//!
+//! Nothing waits for it. Workers propose contracts as they meet them, the ledger drops those that it has, and a sealer
+//! takes up the longer dictionary at its next page.
+
+use crate::Ingest;
+use corvid::Address;
+use ledger::{Command, State};
+use parking_lot::Mutex;
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+/// The pages on which one node must have met a contract. An entry costs every node memory for good, and most of a real
+/// chain's contracts emit once. When little room is left, it goes to busier ones.
+const PAGES_NEEDED: u16 = 2;
+const PAGES_NEEDED_WHEN_FULL: u16 = COUNT_BITS;
+const LITTLE_ROOM: u32 = 1 << 15;
+
+const COUNTERS: usize = 1 << 20;
+const COUNT_BITS: u16 = 0xf;
+
+/// The contracts in one request, which is then small enough not to delay the tip's commits.
+const MOST_PER_REQUEST: usize = 8192;
+const MOST_WAITING: usize = 8 * MOST_PER_REQUEST;
+
+/// The pause after a request, for each worker. A cluster of any size so makes at most 200 a second.
+const PAUSE_PER_WORKER: Duration = Duration::from_millis(5);
+
+/// A request for fewer contracts than this is followed by a longer pause.
+const FEW: usize = 1024;
+const PAUSE_AFTER_FEW: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Candidates {
+    sketch: Mutex<Sketch>,
+    found: Notify,
+}
+
+/// Counts pages by contract in fixed memory. Contracts that share a counter wear each other down, as in a majority vote.
+/// That also forgets the past, and an error only gives an ID a little sooner or later.
+#[derive(Default)]
+struct Sketch {
+    /// Each has a count under 12 bits of its contract's hash.
+    counters: Vec<u16>,
+    /// A contract is here once for each time that its count was reached.
+    chosen: Vec<Address>,
+}
+
+impl Candidates {
+    /// `unlisted` has a contract once for each page that has it in full. Pure CPU.
+    pub fn note(&self, view: &State, unlisted: &[Address]) {
+        if unlisted.is_empty() {
+            return;
+        }
+        let needed = if view.room_for_contracts() < LITTLE_ROOM { PAGES_NEEDED_WHEN_FULL } else { PAGES_NEEDED };
+        let Sketch { counters, chosen } = &mut *self.sketch.lock();
+        counters.resize(COUNTERS, 0);
+        for &contract in unlisted {
+            let hash = segment::Key::Address(contract).fingerprint();
+            let (counter, tag) = (&mut counters[(hash >> 32) as usize % COUNTERS], (hash >> 48) as u16 & !COUNT_BITS);
+            match *counter & COUNT_BITS {
+                _ if *counter & !COUNT_BITS == tag => *counter += 1,
+                0 | 1 => *counter = tag | 1,
+                _ => {
+                    *counter -= 1;
+                    continue;
+                }
+            }
+            if *counter & COUNT_BITS >= needed {
+                *counter = tag;
+                chosen.extend((chosen.len() < MOST_WAITING).then_some(contract));
+            }
+        }
+        if !chosen.is_empty() {
+            self.found.notify_one();
+        }
+    }
+
+    /// The busiest go first, since low IDs take fewer bytes. Those that do not fit will be met again if they matter.
+    fn take(&self, view: &State) -> Vec<Address> {
+        let mut chosen = std::mem::take(&mut self.sketch.lock().chosen);
+        chosen.retain(|contract| view.contracts.id_of(contract).is_none());
+        chosen.sort_unstable();
+        let mut distinct = Vec::from_iter(chosen.chunk_by(|a, b| a == b));
+        distinct.sort_by_key(|repeats| Reverse(repeats.len()));
+        let most = MOST_PER_REQUEST.min(view.room_for_contracts() as usize);
+        distinct.into_iter().take(most).map(|repeats| repeats[0]).collect()
+    }
+}
+
+pub(crate) async fn run(ingest: Arc<Ingest>) {
+    loop {
+        ingest.candidates.found.notified().await;
+        let view = ingest.ledger.view();
+        let (contracts, mut pause) = (ingest.candidates.take(&view), PAUSE_PER_WORKER * view.workers().count() as u32);
+        drop(view);
+        if contracts.len() < FEW {
+            pause = pause.max(PAUSE_AFTER_FEW);
+        }
+        if !contracts.is_empty() {
+            // If this is lost, they are met again.
+            ingest.ledger.submit(Command::AddContracts(contracts)).await.ok();
+        }
+        sleep(pause).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn contract(nth: u32) -> Address {
+        Address::left_padding_from(&nth.to_be_bytes())
+    }
+
+    fn chosen(view: &State, pages: &[(u32, usize)]) -> Vec<Address> {
+        let candidates = Candidates::default();
+        pages.iter().for_each(|&(nth, count)| candidates.note(view, &vec![contract(nth); count]));
+        candidates.take(view)
+    }
+
+    #[test]
+    fn contracts_that_recur_are_chosen_busiest_first_and_the_last_room_is_kept_for_busy_ones() {
+        let (mut view, pages) = (State::default(), [(1, 1), (2, 2), (3, 40), (4, 6), (5, 90)]);
+        view.contracts.extend([contract(5)]);
+        assert_eq!(chosen(&view, &pages), [3, 4, 2].map(contract));
+        view.contracts.extend((100..view.room_for_contracts()).map(contract));
+        assert_eq!(chosen(&view, &pages), [contract(3)]);
+    }
+}
