@@ -235,6 +235,7 @@ async fn a_question_that_fails_for_a_lost_file_waits_for_its_entry() -> Result<(
     world.chain.replicas.iter().for_each(|replica| replica.process.kill());
     world.cluster.kill()?;
     world.cluster.nodes.iter().try_for_each(|node| std::fs::remove_dir_all(node.dir.join("store")))?;
+    std::fs::remove_dir_all(world.turn.site.dir.join("cluster/archive/files"))?;
     world.cluster.start()?;
     until("a lost file", || fails_with("no copy")).await?;
 

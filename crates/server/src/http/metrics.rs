@@ -85,7 +85,17 @@ async fn metrics(
     ] {
         registry.register(name, help, ConstGauge::new(u64::from(holds)));
     }
-    let traffic = node.store.archive_traffic();
+    if let Some(status) = status {
+        register_status(&mut registry, &status);
+        register_traffic(&mut registry, node.store.archive_traffic());
+        registry.register("http_request_seconds", "Time to a reply's first byte", requests.0.clone());
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::unavailable)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
+}
+
+fn register_traffic(registry: &mut Registry, traffic: store::Traffic) {
     for (name, help, count) in [
         ("file_reads", "Reads of stored files by this node", traffic.file_reads),
         ("file_cache_misses", "Those that went to the archive", traffic.cache_misses),
@@ -96,13 +106,6 @@ async fn metrics(
     ] {
         registry.register(name, help, ConstCounter::new(count));
     }
-    if let Some(status) = status {
-        register_status(&mut registry, &status);
-        registry.register("http_request_seconds", "Time to a reply's first byte", requests.0.clone());
-    }
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::unavailable)?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
 }
 
 fn register_status(registry: &mut Registry, status: &Status) {
