@@ -1,22 +1,26 @@
-//! Begins a plain question about holdings from this node's own view, while that view is confirmed and the bound is read.
+//! Begins a question from this node's own view, while that view is confirmed.
 //!
-//! Each of those takes a round trip or more. The rows are used only if the confirmed question turns out to be the same.
+//! That takes a round trip or more. The result is used only if the confirmed question turns out to be the same.
 
+use super::error::ApiError;
 use super::parts;
 use super::question::Question;
 use super::request::Caller;
 use crate::node::Node;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::request;
-use futures::future::{FutureExt, RemoteHandle};
+use futures::future::{FutureExt, RemoteHandle, maybe_done};
 use futures::{Stream, StreamExt, stream};
 use holdings::{AsOf, HoldingsError, Parts, Subject};
-use ledger::Ledger;
-use std::{convert::Infallible, sync::Arc};
+use ledger::{Ledger, View};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Questions that may be under way on a node before they have a turn.
 static AHEAD: Semaphore = Semaphore::const_new(8);
+
+/// How long a statement may run unconfirmed. That is longer than any round trip, and bounds what an election wastes.
+const LONGEST_LEAD: Duration = Duration::from_millis(250);
 
 type Rows = Result<Parts<Vec<u8>>, HoldingsError>;
 
@@ -51,6 +55,49 @@ impl Ahead {
             None => node.holdings.holdings_in_parts(as_of, subject, parts::balances).await,
         }
     }
+}
+
+/// What `answer` gives for the request's confirmed caller. If it `may_begin`, it begins with this node's own view.
+pub async fn confirmed<T, F: Future<Output = Result<T, ApiError>>>(
+    node: &Arc<Node>,
+    request: &mut request::Parts,
+    may_begin: bool,
+    answer: impl Fn(Caller) -> F,
+) -> Result<T, ApiError> {
+    let expected =
+        Caller::identify(node.ledger.view(), &request.headers).ok().filter(|it| may_begin && it.view.is_upgraded());
+    let confirming = Caller::from_request_parts(request, node);
+    let Some((expected, permit)) = expected.zip(AHEAD.try_acquire().ok()) else {
+        return answer(confirming.await?).await;
+    };
+    speculate(expected, confirming.inspect(move |_| drop(permit)), |caller| &caller.view, answer).await
+}
+
+/// Runs `answer` for `expected` during `confirming`. It begins again unless that gives the very same view.
+async fn speculate<C, T, E, F: Future<Output = Result<T, E>>>(
+    expected: C,
+    confirming: impl Future<Output = Result<C, E>>,
+    view_of: fn(&C) -> &View,
+    answer: impl Fn(C) -> F,
+) -> Result<T, E> {
+    let mut early = Some((view_of(&expected).clone(), Box::pin(maybe_done(answer(expected)))));
+    let lead = async {
+        if let Some((_, answering)) = &mut early {
+            tokio::time::timeout(LONGEST_LEAD, answering.then(|()| std::future::pending::<()>())).await.ok();
+        }
+        early = None;
+        std::future::pending().await
+    };
+    let caller = tokio::select! {
+        biased;
+        caller = confirming => caller?,
+        never = lead => never,
+    };
+    let Some((_, mut answering)) = early.filter(|(view, _)| Arc::ptr_eq(view, view_of(&caller))) else {
+        return Box::pin(answer(caller)).await;
+    };
+    answering.as_mut().await;
+    answering.as_mut().take_output().expect("it is done")
 }
 
 /// What the request will most likely come to, if it is plain and this node knows its block to be certified.
@@ -97,5 +144,22 @@ mod tests {
             }
         };
         assert!((0..=5).all(|nth| has_same_rows(&as_of(0), &as_of(nth)) == (nth == 0)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_early_answer_is_given_only_if_its_own_view_is_confirmed_in_time() {
+        let views: [View; 2] = Default::default();
+        for (confirmed, after, used) in [
+            (Ok(0), LONGEST_LEAD / 2, &[0][..]),
+            (Ok(0), LONGEST_LEAD * 2, &[0, 0]),
+            (Ok(1), LONGEST_LEAD / 2, &[0, 1]),
+            (Err("revoked"), LONGEST_LEAD / 2, &[0]),
+        ] {
+            let runs = std::cell::RefCell::new(Vec::new());
+            let confirming = tokio::time::sleep(after).map(|()| confirmed.map(|nth| (nth, views[nth].clone())));
+            let answer = async |(nth, _)| Ok(nth).inspect(|_| runs.borrow_mut().push(nth));
+            let given = speculate((0, views[0].clone()), confirming, |it: &(usize, View)| &it.1, answer).await;
+            assert_eq!((given, &runs.take()[..]), (confirmed, used));
+        }
     }
 }

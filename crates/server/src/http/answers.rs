@@ -2,7 +2,7 @@
 
 use super::App;
 use super::admitting::Pass;
-use super::ahead::Ahead;
+use super::ahead::{self, Ahead};
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::export::Export;
@@ -10,7 +10,7 @@ use super::files::{FileParams, Unread, WithFileParams, dated_in_unit};
 use super::logging::{Entry, bounded};
 use super::parts::{self, JSON};
 use super::question::Question;
-use super::request::{Caller, NoParams, Params, Upload, parse_json};
+use super::request::{Caller, NoParams, Params, Received, parse_json};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use api::rows::Narrowed;
@@ -32,6 +32,9 @@ use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const DEFAULT_PAGE_ROWS: usize = 1000;
+
+/// A longer statement is not begun before its caller is confirmed.
+const SHORT_BODY_BYTES: usize = 4 << 10;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
@@ -94,6 +97,13 @@ struct SqlRequest {
     stream: Option<bool>,
 }
 
+impl SqlRequest {
+    /// Whether it neither brings a file nor asks for one.
+    fn is_plain(&self) -> bool {
+        matches!(self, Self { books: None, books_base64: None, format: Format::Json, .. })
+    }
+}
+
 #[derive(Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Format {
@@ -115,8 +125,15 @@ async fn sql(
     version: Version,
     Extension(entry): Extension<Entry>,
     _: Params<NoParams>,
-    Upload(caller, body): Upload<Caller>,
+    Received(mut request, body): Received,
 ) -> Result<Response> {
+    let may_begin = body.len() <= SHORT_BODY_BYTES
+        && entry.is_open()
+        && parse_json(&body).is_ok_and(|it: SqlRequest| it.is_plain());
+    ahead::confirmed(&node, &mut request, may_begin, |caller| answer_sql(&node, version, &entry, caller, &body)).await
+}
+
+async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller, body: &[u8]) -> Result<Response> {
     let SqlRequest {
         sql,
         at,
@@ -129,7 +146,7 @@ async fn sql(
         books_options,
         format,
         stream,
-    } = parse_json(&body)?;
+    } = parse_json(body)?;
     entry.rename(sql.clone());
     let books = match (books, books_base64) {
         (Some(text), None) => Some(text.into_bytes()),
@@ -150,7 +167,7 @@ async fn sql(
             Some(file) => {
                 unread = Unread::of(&file);
                 (
-                    dated_in_unit(&node, &caller, ask, written, &file).await?,
+                    dated_in_unit(node, &caller, ask, written, &file).await?,
                     Some(block_in_place(|| books_table(file.books))?),
                 )
             }

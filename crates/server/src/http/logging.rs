@@ -77,6 +77,10 @@ impl Entry {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        self.0.lock().request.is_some()
+    }
+
     pub fn confirm(&self) {
         self.0.lock().is_confirmed = true;
     }

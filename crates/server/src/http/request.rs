@@ -108,7 +108,19 @@ impl<Sender: FromRequestParts<Arc<Node>, Rejection = ApiError>> FromRequest<Arc<
     type Rejection = ApiError;
 
     async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self> {
-        let (mut parts, body) = request.into_parts();
+        let Received(mut parts, body) = Received::from_request(request, node).await?;
+        Ok(Self(Sender::from_request_parts(&mut parts, node).await?, body))
+    }
+}
+
+/// An [`Upload`] whose sender is yet to be confirmed.
+pub struct Received(pub Parts, pub Bytes);
+
+impl FromRequest<Arc<Node>> for Received {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, node: &Arc<Node>) -> Result<Self> {
+        let (parts, body) = request.into_parts();
         let declared_bytes = body.size_hint().lower();
         let mut chunks = body.into_data_stream();
         let received = async {
@@ -116,7 +128,7 @@ impl<Sender: FromRequestParts<Arc<Node>, Rejection = ApiError>> FromRequest<Arc<
             receive(&mut chunks, declared_bytes, &memory).await
         };
         let body = received.await.inspect_err(|_| discard(Body::from_stream(chunks)))?;
-        Ok(Self(Sender::from_request_parts(&mut parts, node).await?, body))
+        Ok(Self(parts, body))
     }
 }
 
