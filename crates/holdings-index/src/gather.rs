@@ -34,6 +34,9 @@ const FUND_LOOK_UP_PAGES: u64 = 64;
 /// A definition is not cut into shards while more segments than this are to be scanned, since each shard plans that.
 const MOST_SEGMENTS_SCANNED_IN_SHARDS: usize = 256;
 
+/// So many reads are planned on the caller's thread, for less than it costs to wake another.
+const FEW_STEPS: usize = 256;
+
 /// Long scans that one node runs at once. Each keeps the whole cluster busy.
 const LONG_SCANS_AT_ONCE: usize = 2;
 
@@ -335,7 +338,13 @@ impl Gatherer {
             long = ((long as f64 * share) as u64).max(self.limits.long_scan_pages);
         }
         let (order, most_awaited) = (order.clone(), if may_wait { long } else { u64::MAX });
-        blocking(move || steps.finish(&order, &located, most_awaited)).await
+        let is_short = located
+            .iter()
+            .flat_map(|&span| order.view.log.segments_in(span))
+            .nth(FEW_STEPS / steps.open.len())
+            .is_none();
+        let finish = move || steps.finish(&order, &located, most_awaited);
+        if is_short { finish() } else { blocking(finish).await }
     }
 
     /// What a long scan has summed of the order, from its start. W moves while one runs, so whoever asks again wants more

@@ -1,16 +1,15 @@
 //! Finds the blocks that may have some keys. A key's shards of all runs are on the same stores, so it takes one call.
 
-use crate::format::{Entry, Layout, PAGE_BITS, key_of, page_of};
+use crate::format::{Entry, Layout, key_of, page_of};
 use crate::read::{READS_AT_ONCE, Shard, by_shard};
 use crate::{Error, Locator, Spans, overlap};
 use corvid::Span;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use itertools::Itertools;
 use ledger::locator::{Run, RunId};
-use ledger::{File, NodeName, Segment, State, View};
+use ledger::{File, Segment, State, View};
 use segment::Key;
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
 use std::sync::Arc;
 use store::{Cache, Patience, RemoteTask};
 use tokio::runtime::Handle;
@@ -101,12 +100,6 @@ struct Probing<'a> {
     locator: &'a Locator,
     view: &'a State,
     keys: &'a [Entry],
-    /// How many of the shards each store has.
-    shares: HashMap<&'a NodeName, usize>,
-}
-
-fn file_of<'a>(view: &'a State, (_, run, layout): &Item) -> Option<&'a File> {
-    Some(Shard::of(view, view.locator.by_id.get(run)?, layout.shard).ok()?.file)
 }
 
 impl RemoteTask for Probing<'_> {
@@ -115,14 +108,12 @@ impl RemoteTask for Probing<'_> {
     type Error = Error;
     type Call = Probe;
 
-    /// The holder with the most shards is asked first, so copies that stand in for an owner's add no call. Among equals,
-    /// keys take turns.
-    fn file<'a>(&'a self, item: &'a Item) -> Option<(&'a File, usize)> {
-        let file = file_of(self.view, item).filter(|file| file.copy_on(self.locator.remote.here()).is_none())?;
-        let holders = store::holders(&self.view.nodes, file).into_iter().map(|node| &node.info.name).enumerate();
-        let best = holders.sorted_unstable_by_key(|&(_, name)| name).max_set_by_key(|(_, name)| self.shares[name]);
-        let turn = (self.keys[0] >> PAGE_BITS) as usize % best.len().max(1);
-        Some((file, best.get(turn).map_or(0, |&(nth, _)| nth)))
+    fn file<'a>(&'a self, (_, run, layout): &'a Item) -> Option<(&'a File, usize)> {
+        Some((Shard::of(self.view, self.view.locator.by_id.get(run)?, layout.shard).ok()?.file, 0))
+    }
+
+    fn fewest_calls(&self) -> Option<u64> {
+        self.keys.first().copied()
     }
 
     fn patience(&self) -> Patience {
@@ -221,8 +212,7 @@ impl Locator {
                 awaited[nth] += 1;
             }
         }
-        let copies = shards.iter().filter_map(|item| file_of(view, item)).flat_map(|file| &file.copies);
-        let probing = Probing { locator: self, view, keys, shares: copies.map(|copy| &copy.node).counts() };
+        let probing = Probing { locator: self, view, keys };
         let mut replies = store::on_holders(&self.remote, view, &probing, shards);
         while let Some(reply) = replies.next().await {
             for (nth, more) in reply.map_err(|error| failure = error).unwrap_or_default() {

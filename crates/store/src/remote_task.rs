@@ -5,8 +5,10 @@ use crate::{Patience, Remote, RemoteError, holders};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
 use itertools::Itertools;
-use ledger::{File, State};
+use ledger::{File, Node, NodeName, State};
+use std::cmp::Reverse;
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The most calls that one task has under way. It bounds the replies that wait in memory.
 const CALLS_AT_ONCE: usize = 256;
@@ -29,6 +31,10 @@ pub trait RemoteTask: Sync {
 
     /// The item's file, and which of its holders is asked first: 0 for its writer. `None` if it is to be done here.
     fn file<'a>(&'a self, item: &'a Self::Item) -> Option<(&'a File, usize)>;
+    /// For items that cost less than a call: a seed by which the fewest nodes are asked, whichever holders are usual.
+    fn fewest_calls(&self) -> Option<u64> {
+        None
+    }
     /// About how many pages of events it reads.
     fn pages(&self, _: &Self::Item) -> u64 {
         0
@@ -57,12 +63,21 @@ fn on_untried<'a, T: RemoteTask>(
     items: Vec<T::Item>,
     attempts: Attempts<'a>,
 ) -> BoxStream<'a, Results<T>> {
+    let seed = task.fewest_calls();
+    let files = seed.iter().flat_map(|_| &items).filter_map(|item| task.file(item));
+    let copies = files.flat_map(|(file, _)| &file.copies).map(|copy| copy.node.clone()).counts();
     let holder = |item: &T::Item| {
         let (file, first) = task.file(item)?;
         let holders = holders(&view.nodes, file);
         let in_turn = (0..holders.len()).map(|rank| holders[(first + rank) % holders.len()]);
         let untried = in_turn.filter(|holder| !attempts.have_tried(holder)).map(|holder| &holder.info.name);
-        untried.min_by_key(|holder| remote.is_stalled(holder, task.patience()))
+        let merit = |holder: &NodeName| {
+            let is_fit =
+                |_: &u64| file.copy_on(holder).is_some() && view.nodes.get(holder).is_some_and(Node::takes_writes);
+            let seed = seed.filter(is_fit)?;
+            Some((holder == remote.here(), copies[holder], xxh3_64_with_seed(holder.as_str().as_bytes(), seed)))
+        };
+        untried.min_by_key(|holder| (remote.is_stalled(holder, task.patience()), Reverse(merit(holder))))
     };
     let shares = items.into_iter().into_group_map_by(holder);
     let (width, mut calls) = (shares.len().clamp(1, CALLS_AT_ONCE), Vec::new());

@@ -26,34 +26,37 @@ impl net::Call for Scan {
 }
 
 /// Its result says who scanned the file.
-struct ScanOf(File);
+struct ScanOf(File, Option<u64>);
 
 impl RemoteTask for ScanOf {
-    type Item = ();
+    type Item = usize;
     type Result = String;
     type Error = Failed;
     type Call = Scan;
 
-    fn file<'a>(&'a self, (): &'a ()) -> Option<(&'a File, usize)> {
-        Some((&self.0, 0))
+    fn file<'a>(&'a self, &first: &'a usize) -> Option<(&'a File, usize)> {
+        Some((&self.0, first))
+    }
+
+    fn fewest_calls(&self) -> Option<u64> {
+        self.1
     }
 
     fn patience(&self) -> Patience {
         Patience::Scan
     }
 
-    fn call(&self, _: Vec<()>) -> Scan {
+    fn call(&self, _: Vec<usize>) -> Scan {
         Scan
     }
 
-    fn here(&self, _: Vec<()>) -> BoxFuture<'_, Result<Vec<String>, Failed>> {
+    fn here(&self, _: Vec<usize>) -> BoxFuture<'_, Result<Vec<String>, Failed>> {
         async { Ok(vec!["the asker".into()]) }.boxed()
     }
 }
 
-/// To scan a file itself, the asker has to fetch its pages from those same holders, which makes them slower still.
-#[tokio::test]
-async fn a_scan_whose_holders_are_all_slow_stays_with_them() {
+/// An asker, a file on three other nodes, and what makes those begin to answer.
+async fn three_holders(silence: Duration) -> (Remote, File, impl FnOnce() -> Box<dyn std::any::Any>) {
     let (ledger, credentials) = (LocalLedger::new(info("w0", String::new())), net::testing::credentials());
     ledger.apply(Command::Found(Box::default())).unwrap();
     let mut listeners = Vec::new();
@@ -65,9 +68,37 @@ async fn a_scan_whose_holders_are_all_slow_stays_with_them() {
     let (view, name) = (ledger.view(), CopyName { epoch: Epoch(1), seq: 0 });
     let stores = view.nodes.iter().filter(|node| node.info.roles.store);
     let copies = stores.map(|node| FileCopy { node: node.info.name.clone(), incarnation: node.incarnation, name });
-    let scan = ScanOf(File { id: name, hash: Default::default(), bytes: 1, copies: copies.collect(), archived: None });
-    assert_eq!(store::holders(&view.nodes, &scan.0).len(), 3);
-    let remote = Remote::new(ledger, net::Peers::new(&credentials).unwrap(), [Duration::from_millis(20); 2]);
+    let file = File { id: name, hash: Default::default(), bytes: 1, copies: copies.collect(), archived: None };
+    assert_eq!(store::holders(&view.nodes, &file).len(), 3);
+    let remote = Remote::new(ledger, net::Peers::new(&credentials).unwrap(), [silence; 2]);
+
+    let serve = move || {
+        let serve = |listener| {
+            let mut routes = net::Routes::default();
+            routes.handle(|Scan| async { Ok(vec!["a holder".to_owned()]) });
+            routes.serve(listener, &credentials).unwrap()
+        };
+        Box::new(Vec::from_iter(listeners.into_iter().map(serve))) as _
+    };
+    (remote, file, serve)
+}
+
+#[tokio::test]
+async fn small_items_with_different_usual_holders_take_one_call() {
+    let (remote, file, serve) = three_holders(Duration::from_secs(600)).await;
+    let (_servers, view) = (serve(), remote.ledger.view());
+    for (seed, calls) in [(None, 3), (Some(7), 1)] {
+        let scan = ScanOf(file.clone(), seed);
+        let replies: Vec<_> = store::on_holders(&remote, &view, &scan, vec![0, 1, 2]).try_concat().await.unwrap();
+        assert_eq!(replies.len(), calls);
+    }
+}
+
+/// To scan a file itself, the asker has to fetch its pages from those same holders, which makes them slower still.
+#[tokio::test]
+async fn a_scan_whose_holders_are_all_slow_stays_with_them() {
+    let (remote, file, serve) = three_holders(Duration::from_millis(20)).await;
+    let (view, scan) = (remote.ledger.view(), ScanOf(file, None));
 
     // In steps, so that a pause of this whole process does not change the silence that the asker sees.
     let wait = async |steps| {
@@ -77,16 +108,11 @@ async fn a_scan_whose_holders_are_all_slow_stays_with_them() {
     };
     let wake_late = async {
         wait(50).await;
-        let serve = |listener| {
-            let mut routes = net::Routes::default();
-            routes.handle(|Scan| async { Ok(vec!["a holder".to_owned()]) });
-            routes.serve(listener, &credentials).unwrap()
-        };
-        Vec::from_iter(listeners.into_iter().map(serve))
+        serve()
     };
     let scan_after = async |steps| {
         wait(steps).await;
-        store::on_holders(&remote, &view, &scan, vec![()]).try_concat().await.unwrap()
+        store::on_holders(&remote, &view, &scan, vec![0]).try_concat().await.unwrap()
     };
     // The second begins when every holder is known to have stalled.
     let (first, second, _servers) = tokio::join!(scan_after(0), scan_after(30), wake_late);
