@@ -1,5 +1,7 @@
 # The locator: any wallet or transaction without a scan
 
+**Its keys, its format and where its runs lie were changed by [owners for the locator](locator-owners.md).**
+
 ## The problem
 
 At 11 billion events an unregistered wallet took 0.66 s, and twelve at once a median of 27 s, because every segment was opened.

@@ -1,5 +1,7 @@
 # Reads that do not wait for an election
 
+**When the leader is asked was changed by [the fixed cost of a question](fixed-cost-of-a-question.md).**
+
 Every answer starts from a read that the leader confirms, so a paused leader held all of them for an election: 1.2 s in the
 benchmark. No answer may depend on a clock, which rules out leases.
 

@@ -14,7 +14,7 @@ use crate::rule;
 use crate::types::{AppliedState, MemberId, seats};
 use ledger::{Generation, Mark, NodeName, Revision};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{Mutex, Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// The pause before a member is asked again, or one that is not known to vote is asked at all.
@@ -65,10 +65,10 @@ type Turns = BTreeMap<Option<String>, Arc<Mutex<()>>>;
 impl Consensus {
     /// One round serves every reader that came before it began. Later ones wait for the next.
     pub(crate) async fn confirm_reads(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<oneshot::Sender<Confirmed>>) {
-        let (mut readers, mut turns) = (Vec::new(), Turns::new());
+        let (mut readers, mut turns, mut is_busy) = (Vec::new(), Turns::new(), false);
         while !readers.is_empty() || queue.recv_many(&mut readers, 1).await > 0 {
             readers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            if let Ok(Some(confirmed)) = timeout(READ_PATIENCE, self.confirm(&mut turns)).await {
+            if let Ok(Some(confirmed)) = timeout(READ_PATIENCE, self.confirm(&mut turns, &mut is_busy)).await {
                 readers.drain(..).for_each(|reader| _ = reader.send(confirmed));
             }
             readers.retain(|reader| !reader.is_closed());
@@ -76,9 +76,13 @@ impl Consensus {
     }
 
     /// `None` if it has to begin again.
-    async fn confirm(self: &Arc<Self>, turns: &mut Turns) -> Option<Confirmed> {
-        let (local, began) = (&self.local, Instant::now());
-        let (mut answers, mut positions) = (self.ask_all(turns), Vec::new());
+    ///
+    /// The voters suffice unless the ledger `is_busy` with an entry. So the leader, who would call them all again, is asked
+    /// only if this round or the last found it so, or after a pause.
+    async fn confirm(self: &Arc<Self>, turns: &mut Turns, is_busy: &mut bool) -> Option<Confirmed> {
+        let (local, began, needs_leader) = (&self.local, Instant::now(), Arc::new(Notify::new()));
+        std::mem::take(is_busy).then(|| needs_leader.notify_one());
+        let (mut answers, mut positions) = (self.ask_all(turns, &needs_leader), Vec::<Position>::new());
         let confirmed = loop {
             // The next round may know of other members.
             match timeout_at(began + timeout_for(0), answers.recv()).await.ok()?? {
@@ -86,9 +90,11 @@ impl Consensus {
                 Answer::Position(position) => positions.push(*position),
                 _ => {}
             }
+            *is_busy = positions.iter().any(|it| it.last > it.applied.entry.map(|entry| entry.index));
             if let Some(applied) = confirmed_by(&positions) {
                 break applied.clone();
             }
+            is_busy.then(|| needs_leader.notify_one());
         };
         let by_voters = async {
             let is_word = |it: &Position, name: &NodeName| {
@@ -129,7 +135,7 @@ impl Consensus {
     }
 
     /// Asks the leader for a revision, and every member for its position, over and over until the answers are dropped.
-    fn ask_all(self: &Arc<Self>, turns: &mut Turns) -> mpsc::UnboundedReceiver<Answer> {
+    fn ask_all(self: &Arc<Self>, turns: &mut Turns, needs_leader: &Arc<Notify>) -> mpsc::UnboundedReceiver<Answer> {
         let (local, (answered, answers)) = (&self.local, mpsc::unbounded_channel());
         let voters = local.replica.view().record.voters.clone();
         let votes = |callee: &str| voters.iter().flatten().any(|name| callee.starts_with(&name.at("")));
@@ -138,12 +144,13 @@ impl Consensus {
         for member in members.map(Some).chain([None]) {
             let (this, turn, answered) =
                 (self.clone(), turns.entry(member.clone()).or_default().clone(), answered.clone());
-            let mut pause = if member.as_deref().is_none_or(votes) { Duration::ZERO } else { FIRST_PAUSE };
+            let mut pause = if member.as_deref().is_some_and(votes) { Duration::ZERO } else { FIRST_PAUSE };
+            let is_needed = if member.is_none() { needs_leader.clone() } else { Arc::default() };
             tokio::spawn(async move {
                 loop {
                     let in_turn = async {
                         if !pause.is_zero() {
-                            sleep(pause).await;
+                            timeout(pause, is_needed.notified()).await.ok();
                         }
                         turn.lock().await
                     };
