@@ -306,12 +306,6 @@ impl RemoteTask for Scanning<'_> {
         usual_holder(self.view, target.events)
     }
 
-    /// A wallet has a few rows of a page. A fund's pages are the tip's, which their usual holder remembers for all.
-    fn fewest_calls(&self) -> Option<u64> {
-        let [only] = &self.definitions[..] else { return None };
-        (self.class == ScanClass::LookUp && matches!(only.name, Name::Wallet(_))).then_some(only.key as u64)
-    }
-
     fn pages(&self, (target, _): &Job) -> u64 {
         target.pages
     }
