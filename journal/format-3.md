@@ -64,15 +64,20 @@ wanted value matches by chance in one page of twenty. One byte would have matche
 We also worked out a dictionary sorted by its first byte, in which an address is found with one small read. It needs a full-width reference for each use, and
 came to 0.3 to 0.7 bytes an event more. The references must be read either way. It was not built.
 
-| | Format 2 | Format 3 |
-|---|---|---|
-| A transaction's transfers in a known page | 327 KB, 0.11 ms | 40 KB, 0.03 ms |
-| A wallet's | 262 KB, 0.11 ms | 53 KB, 0.08 ms |
-| All amounts of transfers | 15.1 MB | 2.0 MB |
-| With their tokens | 20.0 MB | 3.1 MB |
-| Their count | 742 KB | 4 KB |
-| A transfer by block and amount | 327 KB, 0.11 ms | 143 KB, **0.14 ms** |
-| All that the holdings index wants, ns an event | 110 to 117 | **154** |
+| | Format 2 reads | Format 3 reads | Its CPU against format 2's |
+|---|---|---|---|
+| A transaction's transfers in a known page | 327 KB | 40 KB | 0.30 to 0.35 |
+| A wallet's | 262 KB | 53 KB | 0.60 to 0.70 |
+| All amounts of transfers | 15.1 MB | 2.0 MB | 0.24 to 0.27 |
+| With their tokens as addresses | 20.0 MB | 3.1 MB | 0.46 to 0.54 |
+| All columns of `transfers` | 34.7 MB | 17.1 MB | 0.93 to 1.03 |
+| All columns of `events` | 34.7 MB | 21.3 MB | **1.16 to 1.24** |
+| `undecoded` | 19.4 MB | 8.8 MB | **1.11 to 1.22** |
+| The events of one block | 327 KB | 126 KB | **1.07 to 1.26** |
+| All that the holdings index wants | 27.1 MB | 16.6 MB | **1.09 to 1.28** |
+| A transfer by block and amount, as for a statement | 327 KB | 143 KB | **1.36 to 1.48** |
+
+The ratios are of three rounds with both programs on one core at once. Their store is in memory, so it copies and hashes but makes no system call.
 
 Format 2 was read in chunks of 64 KiB, and format 3 in leaves of 4 KiB. **A row costs 40 to 50 KB, not the few that we wanted.** Nearly all of that is the
 page's narrow columns. Less would need a locator that names something smaller than a page.
@@ -82,9 +87,10 @@ Two first versions were worse than format 2:
 - A wallet took 114 KB and 0.19 ms. Every event whose shape could hide a name was fetched, about three a page, and lists were laid out for all 4,096 events.
   Forms now rule those events out, which needed a new check at sealing: no word under 2^160 may have a longer form than it needs. The few rows that remain become a page of their own.
 - Scans of all columns took 1.7 times as long. Part was the benchmark, which hashed each leaf apart. Part was keeping whole pages for the window, so that every
-  new buffer was cold. Only the cells are kept now, and such scans are level with format 2 within the noise.
+  new buffer was cold. Only the cells are kept now.
 
-The last row of the table remains. We think that it is the look-up of each contract in a dictionary of 8 MB, which misses the cache.
+Reads of whole events are still slower. In their profiles the new cost is fetching contracts from the dictionary and cells from earlier pages, both of which miss the cache.
+A transfer by amount also fetches every event of its block, since no narrow column can pick it.
 
 ## Not Parquet
 
