@@ -1,7 +1,7 @@
 //! Cuts a stage's rows into parts, and decides which node runs which.
 
+use super::Job;
 use super::shuffle::{ALL_HASHES, BUCKET_HASHES, Hashes, Sizes};
-use super::{Job, TASKS_PER_THREAD};
 use crate::{QueryError, tables::scan::Morsel};
 use corvid::{B256, Span};
 use ledger::{NodeName, Segment, View};
@@ -12,6 +12,8 @@ use std::hash::{BuildHasher, RandomState};
 
 /// A part of an exchange has up to this fraction of a user's memory, unless one bucket has more.
 const PART_SHARE: usize = 16;
+/// More ranges have smaller tables of groups, which miss the cache less often. But each is fetched from every node.
+const RANGES_PER_THREAD: usize = 8;
 /// A task that so many nodes have refused is left to the one that was asked.
 const MAX_REFUSALS: usize = 2;
 
@@ -173,7 +175,7 @@ impl<'a> Dealer<'a> {
 /// Cuts all hashes into ranges of whole buckets: enough for every thread to have work, and small enough for its memory.
 pub(super) fn ranges(job: &Job, sizes: &Sizes) -> Vec<Part> {
     let cluster = &job.cluster;
-    let turns = (job.stores().len() * cluster.node.threads * TASKS_PER_THREAD).max(1);
+    let turns = (job.stores().len() * cluster.node.threads * RANGES_PER_THREAD).max(1);
     let most = (sizes.total() / turns).min(cluster.node.memory_bytes / PART_SHARE).max(cluster.node.gathered_bytes);
     let (mut parts, mut start, mut bytes) = (Vec::new(), 0, 0);
     for (bucket, &more) in (0..).zip(&sizes.bytes) {

@@ -4,7 +4,6 @@ use super::shape::ADDRESS_SLOTS;
 use super::{Page, Shape, numbers::Numbers};
 use crate::decode::types::{WORD, Word};
 use crate::whole;
-use corvid::word;
 
 /// So many amounts are written to the stack, where no step asks for room, and then copied out together.
 const ROWS_AT_ONCE: usize = 64;
@@ -96,14 +95,14 @@ impl Page {
             let (start, mut at) = (out.len(), 0usize);
             for (&event, end) in events.iter().zip(ends) {
                 let (form, room) = (forms[event as usize], &mut room[at..][..1 + WORD]);
-                let len = match bytes.get(..stored_ends[event as usize] as usize).and_then(|it| word::short(form, it)) {
-                    Some(short) => {
-                        room[0] = whole::ZERO | form;
-                        room[1..=short.len()].copy_from_slice(&short);
-                        1 + usize::from(form)
-                    }
-                    None => self.long_amount(event, is_signed, &mut long, room),
-                };
+                let stored = bytes.get(..stored_ends[event as usize] as usize).and_then(<[u8]>::last_chunk);
+                let reversed = stored.map_or(0, |&bytes| u128::from_be_bytes(bytes));
+                room[0] = whole::ZERO | form;
+                room[1..17].copy_from_slice(&reversed.to_le_bytes());
+                // The test of `word::short`, whose `Option` of bytes would be stored in six pieces.
+                let is_short = (form <= 16) & ((form == 0) | (reversed as u8 != 0));
+                let len =
+                    if is_short { 1 + usize::from(form) } else { self.long_amount(event, is_signed, &mut long, room) };
                 at = at.wrapping_add(len);
                 *end = start.wrapping_add(at) as i64;
             }

@@ -149,7 +149,28 @@ static SHORTS: [Short; 256] = {
 /// few rows. A NULL may give anything. An `Option` of 128 bits would pass through memory, and take twice as long.
 #[inline(always)]
 pub(crate) fn shorts(numbers: &LargeBinaryArray) -> impl Iterator<Item = (i128, bool)> {
-    let (bytes, offsets) = (numbers.value_data(), numbers.value_offsets());
+    shorts_at(numbers.value_data(), numbers.value_offsets())
+}
+
+/// Adds `rows` to `sum` up to the first that is not [short](shorts) or would overflow it, and gives how many it added.
+/// With no call in it, the loop keeps all that it needs in registers.
+#[inline(never)]
+pub(crate) fn add_shorts(numbers: &LargeBinaryArray, rows: std::ops::Range<usize>, sum: &mut i128) -> usize {
+    let mut total = *sum;
+    let stops = |(short, is_short)| match total.overflowing_add(short) {
+        (more, false) if is_short => {
+            total = more;
+            false
+        }
+        _ => true,
+    };
+    let added = shorts_at(numbers.value_data(), &numbers.value_offsets()[rows.start..=rows.end]).position(stops);
+    *sum = total;
+    added.unwrap_or(rows.len())
+}
+
+#[inline(always)]
+fn shorts_at(bytes: &[u8], offsets: &[i64]) -> impl Iterator<Item = (i128, bool)> {
     offsets.iter().zip(&offsets[1..]).map(move |(&start, &end)| {
         // One load of a fixed size, which takes in the rows before.
         let window = bytes.get(..end as usize).and_then(<[u8]>::last_chunk);

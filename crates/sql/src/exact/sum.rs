@@ -210,12 +210,17 @@ impl Total {
 
     /// Adds all values if `step` is 1, and takes them away if it is -1.
     pub fn add_all(&mut self, values: &LargeBinaryArray, step: i64) -> Result<(), QueryError> {
-        let (nulls, mut sum, mut count) = (values.nulls(), 0i128, values.len() as i64);
-        for (row, (short, is_short)) in number::shorts(values).enumerate() {
-            match sum.overflowing_add(short) {
-                (more, false) if is_short && nulls.is_none_or(|it| it.is_valid(row)) => sum = more,
-                _ => self.add_row(values, row, step).map(|()| count -= 1)?,
+        let (mut sum, mut count, mut next) = (0, 0, 0);
+        let ends = values.nulls().map(|nulls| !nulls.inner());
+        for end in ends.iter().flat_map(|nulls| nulls.set_indices()).chain([values.len()]) {
+            while next < end {
+                let added = number::add_shorts(values, next..end, &mut sum);
+                (count, next) = (count + added as i64, next + added + 1);
+                if next <= end {
+                    self.add(values.value(next - 1), step)?;
+                }
             }
+            next = end + 1;
         }
         self.count += step * count;
         match sum.checked_mul(step.into()).and_then(|sum| self.short.checked_add(sum)) {
@@ -335,7 +340,17 @@ impl GroupsAccumulator for Grouped {
         group_count: usize,
     ) -> Result<()> {
         self.totals.resize_with(group_count, Total::default);
-        self.add(operands(&values[0], filter)?.as_binary(), groups, |_| 1)
+        let values = operands(&values[0], filter)?;
+        // Rows come in the chain's order, so most batches are of one day.
+        let is_alone = |first: &&usize| {
+            groups.last() == Some(first) && groups.iter().fold(0, |all, group| all | (group ^ *first)) == 0
+        };
+        let Some(&group) = groups.first().filter(is_alone) else { return self.add(values.as_binary(), groups, |_| 1) };
+        let total = &mut self.totals[group];
+        let was_short = total.long.is_none();
+        total.add_all(values.as_binary(), 1)?;
+        self.longs += usize::from(was_short && total.long.is_some());
+        Ok(())
     }
 
     fn merge_batch(&mut self, state: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {

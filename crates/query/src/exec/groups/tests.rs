@@ -74,6 +74,10 @@ async fn groups_that_hardly_repeat_or_do_not_fit_are_all_there() {
     let table = table(2 * TRIAL_GROUPS + 30_000);
     let sql = "select sparse, count(*), sum(id) filter (where small > 1) from t group by 1";
     let expected = rows(&table, sql, 1, usize::MAX, false).await;
+    // With about 1.3 rows to a group, a partial step goes on in small rounds.
+    let few = "select id * 3 / 4, count(*), sum(sparse) from t group by 1";
+    let longer = self::table(3 * TRIAL_GROUPS);
+    assert!(rows(&longer, few, 2, usize::MAX, true).await == rows(&longer, few, 1, usize::MAX, false).await);
     for (partitions, memory) in [(2, usize::MAX), (1, 4 << 20), (2, 16 << 20)] {
         assert!(rows(&table, sql, partitions, memory, true).await == expected, "{partitions}, {memory}");
     }
