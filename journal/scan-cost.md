@@ -1,5 +1,7 @@
 # What a scan costs
 
+*Format 3 gives transfers columns of their own. [cost-of-sums](cost-of-sums.md) has the later figures.*
+
 ## The problem
 
 Summing all transfers took about 200 ns of CPU for each. The profile had no peak. A scan put every event together, as sealing does,
