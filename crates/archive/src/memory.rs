@@ -38,6 +38,7 @@ pub struct Memory {
     /// Those of what this is a view of, and last its own.
     faults: Vec<Arc<Mutex<Fault>>>,
     bytes_read: Arc<Mutex<usize>>,
+    is_bucket: bool,
 }
 
 impl Default for Memory {
@@ -54,7 +55,18 @@ impl Memory {
 
     pub fn with_key(key: Key) -> Self {
         let objects = Objects::from([(marker::NAME.into(), marker::text(&key).into())]);
-        Self { key, objects: Arc::new(objects.into()), faults: vec![Arc::default()], bytes_read: Arc::default() }
+        Self {
+            key,
+            objects: Arc::new(objects.into()),
+            faults: vec![Arc::default()],
+            bytes_read: Arc::default(),
+            is_bucket: true,
+        }
+    }
+
+    /// One that counts for as little as a folder does.
+    pub fn like_a_folder() -> Self {
+        Self { is_bucket: false, ..Self::new() }
     }
 
     pub fn archive(&self) -> Archive {
@@ -100,6 +112,10 @@ impl Memory {
     /// An object's bytes as they are stored. It must be there.
     pub fn raw(&self, name: &str) -> Bytes {
         self.objects.lock()[name].clone()
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.objects.lock().contains_key(name)
     }
 
     pub fn replace(&self, name: &str, raw: Bytes) {
@@ -170,6 +186,6 @@ impl Storage for Memory {
     }
 
     fn is_bucket(&self) -> bool {
-        true
+        self.is_bucket
     }
 }

@@ -47,7 +47,8 @@ const TICK: Duration = Duration::from_millis(250);
 const FAILED_REST: Duration = Duration::from_secs(2);
 
 /// A pass over the catalogue that found nothing to do is followed by a rest of so many times its length.
-const IDLE_SHARE: u32 = 200;
+const IDLE_SHARE: u32 = 50;
+const LONGEST_REST: Duration = Duration::from_secs(20);
 
 /// About how often each file has lately been read on this node. Files share counters, so that a read takes no lock.
 pub(crate) struct Heat {
@@ -119,7 +120,7 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
                 .collect(),
         };
         let plan = blocking(move || planner.plan()).await;
-        let idle_rest = (now.elapsed() * IDLE_SHARE).clamp(TICK, FAILED_REST);
+        let idle_rest = (now.elapsed() * IDLE_SHARE).clamp(TICK, LONGEST_REST);
         let done = match plan {
             Plan::Evict(files) => evict(node, archived, &files).await,
             Plan::Fetch(files) if files.is_empty() => Ok(0),

@@ -26,7 +26,9 @@ impl Local {
         let must_archive = task.as_ref().is_some_and(|task| view.must_archive(task));
         drop(view);
         let is_large = parcel.priority == Priority::Bulk && parcel.size() >= LEAST_BYTES;
-        let Some(archived) = self.archived.as_ref().filter(|it| must_archive || (is_large && !it.is_troubled())) else {
+        let is_passed_over = |archived: &Archived| archived.is_troubled() && self.config.slack.is_zero();
+        let Some(archived) = self.archived.as_ref().filter(|it| must_archive || (is_large && !is_passed_over(it)))
+        else {
             return Ok((on_stores(COPIES, Vec::new()).await?, Vec::new()));
         };
         // Indexes and recent blocks are read often, and should not be cold when one store is down.

@@ -1,11 +1,11 @@
 //! Stores beside an archive.
 
-use crate::cluster::{Cluster, entries, noise, until};
-use archive::{Archive, Fault, Key, Location, Memory};
+use crate::cluster::{Cluster, noise, until};
+use archive::{Archive, Fault, Memory};
 use bytes::Bytes;
 use corvid::{Header, Height};
-use ledger::{Command, File, FileId, Grant, Loss, RecordStep, Segment, Summary, Task, Work};
-use std::{fs, path::PathBuf, time::Duration};
+use ledger::{Command, CopyName, File, FileId, Grant, Loss, RecordStep, Segment, Summary, Task, Work};
+use std::{fs, time::Duration};
 use store::Priority;
 
 const STORES: [&str; 3] = ["n1", "n2", "n3"];
@@ -44,6 +44,14 @@ impl Cluster {
         events
     }
 
+    fn pack_of(&self, file: FileId) -> String {
+        self.pack_named(self.file(file).archived.unwrap().pack)
+    }
+
+    fn pack_named(&self, pack: CopyName) -> String {
+        format!("files/{}/{pack}", self.view().pack_folder(pack).unwrap().name())
+    }
+
     fn record(&self) {
         self.ledger.apply(Command::Record(RecordStep::Cut(Default::default()))).unwrap();
         let cut = self.view().record.cuts().next_back().unwrap();
@@ -79,17 +87,6 @@ fn checkpoint(end: Height) -> corvid::Checkpoint {
     corvid::Checkpoint::sign(&crate::cluster::chain_key(), 0, end - 1, headers(end)[end as usize - 1].hash())
 }
 
-async fn folder() -> (tempfile::TempDir, Archive) {
-    let dir = tempfile::tempdir().unwrap();
-    let archive = Archive::open(&Location::Folder(dir.path().into()), Key([1; 32])).unwrap();
-    archive.establish().await.unwrap();
-    (dir, archive)
-}
-
-fn packs_in(archive: &tempfile::TempDir) -> Vec<PathBuf> {
-    entries(&archive.path().join("files")).iter().flat_map(|folder| entries(folder)).collect()
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bucket_stands_in_for_two_stores_and_while_it_is_gone_they_stand_in_for_it() {
     let bucket = Memory::new();
@@ -108,35 +105,29 @@ async fn a_bucket_stands_in_for_two_stores_and_while_it_is_gone_they_stand_in_fo
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_archive_and_the_stores_mend_each_other_and_a_last_copy_that_comes_right_counts_again() {
-    let ((dir, archive), bytes) = (folder().await, noise(BYTES));
-    let cluster = Cluster::beside(archive, None).await;
-    let id = cluster.store_segment(None, &bytes).await;
+    let (folder, bytes) = (Memory::like_a_folder(), noise(BYTES + 1));
+    let cluster = Cluster::beside(folder.archive(), None).await;
+    let id = cluster.store_segment(None, &noise(BYTES)).await;
     assert_eq!(cluster.file(id).copies.len(), 2);
     cluster.destroy_local_copies(&cluster.file(id)).await;
     cluster.until_safe().await;
 
-    let pack = || cluster.file(id).archived.unwrap();
-    let flip = || {
-        let path = packs_in(&dir).into_iter().find(|path| path.ends_with(pack().pack.to_string())).unwrap();
-        let mut bytes = fs::read(&path).unwrap();
-        bytes[pack().offset as usize + BYTES / 2] ^= 1;
-        fs::write(path, bytes).unwrap();
-    };
-    let first = pack();
-    flip();
+    let first = cluster.pack_of(id);
+    folder.damage(&first);
     cluster.check().await;
     cluster.until_safe().await;
-    assert_ne!(pack().pack, first.pack);
+    assert_ne!(cluster.pack_of(id), first);
 
+    let id = cluster.store_segment(None, &bytes).await;
+    let whole = folder.raw(&cluster.pack_of(id));
     // No store may hand on a copy while the others are destroyed.
     let drain = |draining| STORES.map(|it| cluster.ledger.apply(Command::SetDraining { node: it.into(), draining }));
     _ = drain(true);
-    until("repair has ended", || cluster.view().leases.iter().next().is_none()).await;
     cluster.destroy_local_copies(&cluster.file(id)).await;
-    flip();
+    folder.remove(&cluster.pack_of(id));
     assert!(cluster.store("n1").read_all(&cluster.file(id)).await.is_err());
     until("the file is lost", || cluster.view().file_loss(id) == Some(Loss::Destroyed)).await;
-    flip();
+    folder.replace(&cluster.pack_of(id), whole);
     _ = drain(false);
     cluster.until_safe().await;
     assert_eq!(cluster.store("n1").read_all(&cluster.file(id)).await.unwrap(), bytes);
@@ -150,8 +141,7 @@ async fn a_store_that_is_short_of_room_evicts_only_what_it_has_read_back_and_eve
     for nth in 0..8 {
         files.push((cluster.store_segment(None, &noise(BYTES + nth)).await, noise(BYTES + nth)));
         if let [(coldest, _)] = files[..] {
-            let pack = cluster.file(coldest).archived.unwrap().pack;
-            bucket.damage(&format!("files/{}/{pack}", cluster.view().pack_folder(pack).unwrap().name()));
+            bucket.damage(&cluster.pack_of(coldest));
         }
     }
     let are_eased = || cluster.view().inventory().usage.values().all(|usage| usage.bytes < 3 * BYTES as u64);
@@ -168,31 +158,29 @@ async fn a_store_that_is_short_of_room_evicts_only_what_it_has_read_back_and_eve
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pack_goes_only_once_no_commit_reader_or_record_can_list_it_and_never_if_it_is_a_strangers() {
-    let (dir, archive) = folder().await;
-    let cluster = Cluster::beside(archive, None).await;
-    let new_pack = |known: &[&PathBuf]| packs_in(&dir).into_iter().find(|pack| !known.contains(&pack)).unwrap();
-    cluster.store_segment(None, &noise(BYTES)).await;
-    let replaced = new_pack(&[]);
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), None).await;
+    let replaced = cluster.pack_of(cluster.store_segment(None, &noise(BYTES)).await);
     let slow = cluster.grant("n1").await;
-    cluster.store("n1").put(vec![(slow.next_name(), noise(BYTES))], Priority::Bulk).await.unwrap();
-    let uncommitted = new_pack(&[&replaced]);
-    let strangers = replaced.with_file_name("1-0");
-    fs::write(&strangers, "of no lease that this ledger gave").unwrap();
+    let written = cluster.store("n1").put(vec![(slow.next_name(), noise(BYTES))], Priority::Bulk).await.unwrap();
+    let uncommitted = cluster.pack_named(written[0].id);
+    let strangers = format!("{}/1-0", replaced.rsplit_once('/').unwrap().0);
+    bucket.replace(&strangers, "of no lease that this ledger gave".into());
     let id = cluster.store_segment(Some(Task::Rewrite(corvid::Span::new(0, 64))), &noise(BYTES)).await;
 
-    // Each loss of the newest pack is found by a round of collection.
-    for _ in 0..2 {
-        cluster.release_readers();
-        let pack = cluster.file(id).archived.unwrap().pack;
-        fs::remove_file(replaced.with_file_name(pack.to_string())).unwrap();
-        until("it is uploaded again", || cluster.file(id).archive_copy().is_some_and(|it| it.pack != pack)).await;
-    }
-    assert!(replaced.exists(), "the record still lists it");
-    until("the replaced pack is deleted", || {
-        cluster.record();
-        cluster.release_readers();
-        !replaced.exists()
-    })
-    .await;
-    assert!(uncommitted.exists() && strangers.exists());
+    // Each loss of the newest pack is found by a new round of collection.
+    let let_rounds_pass = async || {
+        for _ in 0..2 {
+            cluster.release_readers();
+            let pack = cluster.pack_of(id);
+            bucket.remove(&pack);
+            until("it is uploaded again", || cluster.pack_of(id) != pack).await;
+        }
+    };
+    let_rounds_pass().await;
+    assert!(bucket.contains(&replaced), "the record still lists it");
+    cluster.record();
+    let_rounds_pass().await;
+    until("the replaced pack is deleted", || !bucket.contains(&replaced)).await;
+    assert!(bucket.contains(&uncommitted) && bucket.contains(&strangers));
 }
