@@ -79,6 +79,19 @@ pub struct Status {
     pub stored_bytes: u64,
     pub index_backlog: u64,
     pub nodes: Vec<NodeStatus>,
+    /// Releases through 0.4.0 have none.
+    pub archive: Option<ArchiveStatus>,
+}
+
+impl Status {
+    pub fn bytes_to_upload(&self) -> u64 {
+        self.archive.as_ref().map_or(0, |archive| archive.waiting_bytes)
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct ArchiveStatus {
+    pub waiting_bytes: u64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
@@ -26,6 +27,10 @@ const PAUSE: Duration = Duration::from_secs(20);
 
 /// The share of history that is stored when workers are paused.
 const PAUSE_AT_PROGRESS: f64 = 0.2;
+
+/// The most that the blocks above history take. They may wait for the archive when the clock stops, and nothing else may.
+const TIP_BYTES: u64 = 1 << 20;
+const TIP_BYTES_PER_EVENT: u64 = 150;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -50,9 +55,11 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
         let rolled_up = || async {
             let status = cluster.status().await?;
             ensure!(status.index_backlog == 0, "the backlog is {}", status.index_backlog);
+            let of_tip = TIP_BYTES + TIP_BYTES_PER_EVENT * status.stored_events.saturating_sub(events as u64);
+            ensure!(status.bytes_to_upload() <= of_tip, "the archive lacks {} bytes", status.bytes_to_upload());
             Ok(status)
         };
-        let status = within(BACKFILL_LIMIT, "the rollups still owed", rolled_up).await?;
+        let status = within(BACKFILL_LIMIT, "the rollups and uploads still owed", rolled_up).await?;
         let usage = cluster.nodes.iter().map(|node| node.process.usage()).collect::<Result<Vec<_>>>()?;
         Ok((marks, started.elapsed().as_secs_f64(), status, usage))
     };
@@ -66,6 +73,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     if paused > 0 {
         println!("{paused} workers were paused; {} commits were fenced", cluster.status().await?.fenced_commits);
     }
+    print_room(&site.dir.join("cluster"), &status);
     print_costs(events, finish.seconds(), &status, &usage);
     Ok(())
 }
@@ -205,6 +213,22 @@ async fn pause_workers(cluster: &Cluster, full_nodes: usize, count: usize, after
     // What the woken workers try to write must come before the totals are checked.
     tokio::time::sleep(PAUSE / 4).await;
     Ok(())
+}
+
+/// Counts what the catalogue does not: every copy, the ledger with its contract dictionary, and the archive.
+fn print_room(cluster: &Path, status: &Status) {
+    let per_event = |bytes: u64| bytes as f64 / status.stored_events as f64;
+    let [all, archived] = [cluster, &cluster.join("archive")].map(|folder| per_event(bytes_under(folder)));
+    let waiting = per_event(status.bytes_to_upload());
+    println!("on disk for each event: {all:.1} bytes, {archived:.1} of them in the archive, which lacks {waiting:.2}");
+}
+
+/// A file that is deleted meanwhile counts as empty.
+fn bytes_under(path: &Path) -> u64 {
+    match path.read_dir() {
+        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
 }
 
 fn print_costs(events: f64, seconds: f64, status: &Status, usage: &[Usage]) {
