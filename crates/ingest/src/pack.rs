@@ -6,7 +6,7 @@ use bytes::Bytes;
 use chain::{Block, VerifiedBlock};
 use corvid::{Checkpoint, Span};
 use holdings_index::{Indexer, SeenEmitters};
-use ledger::{DecoderVersion, File, Gap, Grant, Segment, State, Summary, Work};
+use ledger::{ContractsVersion, DecoderVersion, File, Gap, Grant, Segment, State, Summary, Work};
 use segment::{Decode, Outcomes, SealError, Sealed, Sealer};
 use std::sync::Arc;
 use store::{NewFiles, Priority};
@@ -38,6 +38,7 @@ fn span_of(blocks: &[VerifiedBlock]) -> Span {
 /// A segment whose files are not stored yet.
 pub(crate) struct Packed {
     pub summary: Summary,
+    pub contracts: ContractsVersion,
     records: Bytes,
     events: Bytes,
     outcomes: Vec<Outcomes>,
@@ -47,11 +48,11 @@ pub(crate) struct Packed {
 impl Packed {
     /// Indexes a sealed segment. Pure CPU. Only a signed one may come with `earlier`.
     pub fn new(indexer: &Indexer, sealed: Sealed, earlier: Option<&SeenEmitters>) -> Self {
-        let Sealed { summary, records, events, outcomes, transfers, .. } = sealed;
+        let Sealed { summary, contracts, records, events, outcomes, transfers, .. } = sealed;
         let index = indexer.index(summary.span(), outcomes[0].version, &transfers, earlier);
         // The index is derived data, and a segment without one gets it later.
         let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
-        Self { summary, records, events, outcomes, index }
+        Self { summary, contracts, records, events, outcomes, index }
     }
 
     /// Adds its files to `files` under new names.

@@ -190,16 +190,26 @@ impl Ingest {
         if matches!(job, Job::Compact(_)) && packed.len() >= view.log.segments_in(span).count() {
             return Err(Undone::TooLarge);
         }
-        self.replace(view, job, |files| Work::Rewrite(packed.iter().map(|it| it.name(files)).collect())).await
+        self.replace(view, job, &packed, |files| Work::Rewrite(packed.iter().map(|it| it.name(files)).collect())).await
     }
 
     /// Commits `work`, if the job's segments still have the events files that they have in `before`.
-    async fn replace(&self, before: View, job: Job, work: impl Fn(&mut NewFiles<'_>) -> Work) -> Result<(), Undone> {
+    ///
+    /// It was `packed` under no lease, so the ledger may have gone back since, and lost IDs that it uses.
+    async fn replace(
+        &self,
+        before: View,
+        job: Job,
+        packed: &[Packed],
+        work: impl Fn(&mut NewFiles<'_>) -> Work,
+    ) -> Result<(), Undone> {
         let files = |view: &State| view.log.segments_in(job.span()).map(|it| it.events).collect::<Vec<_>>();
         let expected = files(&before);
         drop(before);
         let replacing = jobs::leased(&self.ledger, job.task(), async |grant| {
-            if files(&self.ledger.view()) != expected {
+            let is_current =
+                |view: &State| files(view) == expected && packed.iter().all(|it| view.contracts.includes(it.contracts));
+            if !is_current(&self.ledger.view()) {
                 return Err(Undone::Overtaken);
             }
             Ok(self.publish(grant, Priority::Bulk, &[], work).await?)
@@ -292,7 +302,7 @@ impl Ingest {
                 .computed(Class::Upkeep, move || segment::redecode(&segment.summary, &events, &*decoder, &contracts));
             decoded.push((start, decoding.await?));
         }
-        self.replace(view, Job::Decode(version, span), |files| {
+        self.replace(view, Job::Decode(version, span), &[], |files| {
             Work::Decode(decoded.iter().map(|(start, (it, file))| (*start, it.decoding(files.add(file)))).collect())
         })
         .await

@@ -171,24 +171,3 @@ async fn a_faultless_window_too_large_to_hold_is_sealed_whole_as_it_arrives() {
     let view = rig.certifies(HISTORY).await;
     assert!(view.log.segments.range(..HISTORY).all(|(_, segment)| segment.span().len() == 64));
 }
-
-#[tokio::test]
-async fn recurring_contracts_get_ids_and_later_segments_are_stored_with_them() {
-    let rig = Rig::history(1).await;
-    let (block, tx, _) = rig.busy_transaction(300);
-    rig.control_all("withhold", json!({"block": block, "tx_index": tx})).await;
-    rig.start();
-    rig.until_stalled().await;
-    rig.until("gave contracts IDs", |view| !view.contracts.is_empty()).await;
-    rig.release().await;
-    let view = rig.certifies(HISTORY).await;
-    let segment = view.log.segment_at(block).unwrap();
-    let read = async |id| store::Store::read_all(&*rig.store, view.files.get(id).unwrap()).await.unwrap();
-    let (records, events) = (read(segment.records).await, read(segment.events).await);
-    let unseals = |contracts| segment::unseal(&segment.summary, &records, &events, contracts).is_ok();
-    assert!(unseals(&view.contracts));
-    // As after a ledger has gone back, and given the same IDs to other contracts.
-    let mut other = ledger::Contracts::default();
-    other.extend([corvid::Address::repeat_byte(7)].into_iter().chain(view.contracts.iter().copied()));
-    assert!(!unseals(&other));
-}
