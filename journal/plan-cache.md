@@ -24,10 +24,10 @@ for three steps, and then wakes another, so a kept plan runs in two tasks. Any o
 
 400 questions in turn over HTTP, to three nodes on a busy machine.
 
-| | Switches on the SQL threads | On all others |
-|---|---|---|
-| `select 1` | 1.4 | 74 |
-| A transaction by hash | 10.7 | 98 |
+| Thread switches | SQL threads in 0.4.0 | Now | All others in 0.4.0 | Now |
+|---|---|---|---|---|
+| `select 1` | 6.5 | 1.4 to 2.0 | 51 | 74 to 75 |
+| A transaction by hash | 14.5 | 9.6 to 10.7 | 65 | 98 to 100 |
 
-The logical planner and optimiser are gone from a transaction's profile. **No gain was seen in a whole question's CPU**: `select 1` took 3.8 ms and 51 switches in 0.4.0,
-and 4.7 to 5.5 ms in builds that also have the new query log. The machine's load differed threefold between those runs, and the cache was not timed by itself.
+The logical planner and optimiser are gone from a transaction's profile. **No gain was seen in a whole question's CPU**: `select 1` took 3.5 to 3.8 ms in 0.4.0,
+and 4.7 to 5.6 ms in builds that also have the new query log. The other threads' extra switches were not traced, and the cache was not timed by itself.
