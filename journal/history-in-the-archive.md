@@ -37,3 +37,56 @@ The cipher's tags alone would show any change, with one request less for each fi
 | A cluster that was taken over goes on collecting | The reader floor never passes the record, and it can record nothing. |
 | A store evicts a file whose object rotted long ago | It reads the object back just before, and the ledger checks that this is still the file's object. |
 | An evicted copy is kept as a spare, and listed again | A file in a bucket is never short of copies. |
+
+One way to break a reader was missed. `holders` gives the home stores of a file that no store has, and the locator looked those up in a table of real copies, and panicked.
+The tests asked only for funds and SQL. The script below found it with its first wallet.
+
+## Straight to the archive, or an upload behind
+
+Both are built, since the second is what happens while the archive is slow. `experiments/archive-cost/upload-behind.patch` lets a variable force it. These are `harness backfill`
+with one release build, in turn, with a new seed for each pair. Three nodes and MinIO shared four cores and one disk, on a machine with a load of about 100 from other work.
+
+| Archive | Way | Copies written | CPU of the nodes, s | CPU of MinIO, s | Clock, s |
+|---|---|---|---|---|---|
+| A folder, 20M events | **Straight** | 3 | 21.3, 23.2, 23.3 | | 9.6, 10.5, 19.5 |
+| | Behind | 4 | 22.8, 28.3, 24.3 | | 9.0, 21.5, 25.1 |
+| A bucket, 10M events | **Straight** | 2 | 17.8, 12.8, 11.6 | 2.5, 2.6, 2.4 | 8.7, 7.4, 6.3 |
+| | Behind | 4 | 18.5, 13.2, 14.4 | 2.4, 2.2, 2.1 | 7.6, 5.6, 6.6 |
+
+The nodes used less CPU writing straight in all six pairs, by 3% to 19%. With MinIO's CPU counted, one of the bucket's pairs is level. The clock decides nothing at this size and load:
+each way won three pairs. Straight is the default for its CPU, and because it writes a quarter or a half less. Neither was run on an idle machine, or between machines.
+
+## A restore, and cold questions
+
+`experiments/archive-cost/restore.py` runs three nodes on MinIO, with each reply 30 ms late. It kills them just after W has moved, deletes their folders, and restores with no source and
+no room for a cache. The machine was as busy as above.
+
+| | 5M events | 10M events |
+|---|---|---|
+| From the start of `restore` to the same W and root | 7.9 s | 7.9 s |
+| A cold wallet, of 50: median | 139 ms | 173 ms |
+| The same: p90, worst | 1.4 s, 3.4 s | 2.3 s, 7.4 s |
+
+These are debug builds. Every answer equalled the old cluster's. Three of the restore's seconds are its roll call. No large catalogue was restored.
+
+**The slowest wallets miss the aim of 2 s at p99.** The cause was not traced. The first suspect is that a scan reads 16 pages at once, which suits a disk and not a bucket.
+
+## What it costs
+
+A billion events are 46 GB. At list prices a GB costs $0.023 a month in S3 and $0.08 on a gp3 disk. No row counts free room on the disks.
+
+| | A month |
+|---|---|
+| 0.4.0: three copies of 67 GB | $16.10 |
+| The bucket, and one copy on disk | $4.70 |
+| The bucket, and a fifth of a copy | $1.80 |
+
+Requests come on top, and do not grow with history. The same script counted them for 64 s on three nodes, with four blocks and 5,000 events a second, and no questions.
+
+| An hour | For files | For the record, the marker and the roll call |
+|---|---|---|
+| Writes | 900 | 1,125 |
+| Reads | 2,900 | 134,000 |
+
+That is within the limit of 5,000 writes, at $7 a month. The reads cost $40, and nearly all are voters' looks at the record. Deletions are free, and none was due yet.
+The query log adds writes of its own while questions are asked.

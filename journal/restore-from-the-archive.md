@@ -1,5 +1,7 @@
 # A restore that loses nothing
 
+> Partly reversed by [History in the archive](history-in-the-archive.md): a restore and a rehearsal now keep the catalogue, and wait for no block.
+
 Up to 0.4.0 a restore gave the cluster as it was at the backup. A revoked token worked again, a rotated key signed again, and W could fall: with one lagging endpoint,
 from 1919 to 1343. The archive's record has all of that, so `restore` now reads it.
 
