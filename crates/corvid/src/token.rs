@@ -146,7 +146,6 @@ impl<'a> Event<'a> {
         Some(Movement { form, sender, recipient, value })
     }
 
-    /// A batch counts only if it is laid out as compilers do it, with no gap and nothing after it.
     #[inline]
     pub fn multi_transfer(&self) -> Option<MultiTransfer<'a>> {
         let ([signature, operator, sender, recipient], (words, [])) = (self.topics, self.data.as_chunks()) else {
@@ -154,15 +153,9 @@ impl<'a> Event<'a> {
         };
         let (ids, amounts) = match (*signature, words) {
             (TRANSFER_SINGLE, [_, _]) => words.split_at(1),
-            (TRANSFER_BATCH, [ids_at, amounts_at, arrays @ ..]) => {
-                let ([ids_len, ids @ ..], [amounts_len, amounts @ ..]) = arrays.split_at(arrays.len() / 2) else {
-                    return None;
-                };
-                let is =
-                    |word: &Word, number: usize| word[..24] == [0; 24] && word[24..] == (number as u64).to_be_bytes();
-                let has_offsets = is(ids_at, 64) && is(amounts_at, 96 + 32 * ids.len());
-                let has_lengths = ids.len() == amounts.len() && is(ids_len, ids.len()) && ids_len == amounts_len;
-                (has_offsets && has_lengths).then_some((ids, amounts))?
+            (TRANSFER_BATCH, _) => {
+                let len = batch_len(words.len(), |nth| words[nth])?;
+                (&words[3..3 + len], &words[4 + len..])
             }
             _ => return None,
         };
@@ -200,6 +193,15 @@ impl<'a> Event<'a> {
             false => padded(word).filter(|address| nth < topics.len() || address[..8] != [0; 8]),
         })
     }
+}
+
+/// The number of items in a `TransferBatch` with so many words of data, if those are laid out as compilers do it: two
+/// offsets and two arrays, with no gap and nothing after them.
+#[inline]
+pub fn batch_len(words: usize, word: impl Fn(usize) -> Word) -> Option<usize> {
+    let len = words.checked_sub(4).filter(|rest| rest % 2 == 0)? / 2;
+    let is = |&(nth, number): &(usize, usize)| matches!(crate::word::lanes(&word(nth)), [0, 0, 0, last] if last.swap_bytes() == number as u64);
+    [(0, 64), (1, 96 + 32 * len), (2, len), (3 + len, len)].iter().all(is).then_some(len)
 }
 
 #[inline]

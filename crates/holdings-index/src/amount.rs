@@ -21,8 +21,9 @@ impl Amount {
     /// The most digits that text may have. Two such amounts can be subtracted without overflow.
     pub const MAX_DIGITS: usize = 95;
 
+    #[inline]
     pub fn is_zero(&self) -> bool {
-        self.0.is_zero()
+        self.0.as_limbs().iter().fold(0, |all, limb| all | limb) == 0
     }
 
     #[inline]
@@ -93,8 +94,9 @@ impl Amount {
 
     #[inline]
     pub(crate) fn as_small(&self) -> Option<i128> {
-        let [low, high, ..] = self.0.into_limbs();
-        Some(i128::from(high) << 64 | i128::from(low)).filter(|&small| Self::from_small(small) == *self)
+        let [low, high, a, b, c] = self.0.into_limbs();
+        let sign = (high as i64 >> 63) as u64;
+        ((a ^ sign) | (b ^ sign) | (c ^ sign) == 0).then_some(i128::from(high) << 64 | i128::from(low))
     }
 }
 

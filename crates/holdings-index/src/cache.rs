@@ -18,9 +18,9 @@ use store::{Cache, Remote, Store, cache};
 /// The first read of a file. It holds the directory of 1,600 funds, and the whole of most files at the tip.
 const HEAD_BYTES: u64 = 32 << 10;
 
-/// A look-up reads and keeps whole windows of this size. The store checks that much for any read, and the neighbours of
-/// one fund's section are then at hand when every fund is asked in turn.
-const WINDOW_BYTES: usize = store::CHUNK_BYTES;
+/// A look-up reads and keeps whole windows of this size. That costs little more than the smallest read, and the neighbours
+/// of one fund's section are then at hand when every fund is asked in turn.
+const WINDOW_BYTES: usize = 4 * store::LEAF_BYTES;
 
 /// Two wanted sections are read together if no more lies between them. It is about what one more request costs.
 const GAP_BYTES: usize = 64 << 10;

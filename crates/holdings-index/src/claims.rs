@@ -6,7 +6,7 @@
 use crate::definition::{Definition, Key, end_of};
 use corvid::{Address, Span};
 use foldhash::HashMap;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use ledger::Ownership;
 use segment::Watch;
 use std::{hint::black_box, sync::Arc};
@@ -117,10 +117,11 @@ impl Claims {
         // The stakes whose tags match: each with its place in `passed` and its definition.
         let mut matches = Vec::<(usize, u32, &Ownership)>::new();
         while wallets.len() > 0 && self.most_on_one > 0 {
-            let mut count = 0;
-            for (nth, wallet) in wallets.by_ref().take(BATCH) {
-                passed[count] = (nth, hash(wallet), wallet);
-                count += usize::from(self.watch.may_have(passed[count].1));
+            let batch = Vec::from_iter(wallets.by_ref().take(BATCH));
+            let (hashes, mut count) = (Vec::from_iter(batch.iter().map(|(_, wallet)| hash(wallet))), 0);
+            for ((nth, wallet), &hash, may_be_claimed) in izip!(batch, &hashes, self.watch.may_have_each(&hashes)) {
+                passed[count] = (nth, hash, wallet);
+                count += usize::from(may_be_claimed);
             }
             let passed = &passed[..count];
             matches.clear();

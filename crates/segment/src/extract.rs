@@ -5,12 +5,15 @@
 use crate::decode::{Code, types::address};
 use crate::events::{Addresses, Layout, Page, Unpacked};
 use crate::transfers::{Emission, Emissions, Signs};
-use crate::{Damage, Key, PageKeys, Transfers, Watch};
-use corvid::Address;
+use crate::{Damage, Key, PageKeys, Transfers, Watch, lanes};
 use corvid::body::{Event, MAX_TOPICS};
-use corvid::token::{Form, TRANSFER_BATCH, TRANSFER_SINGLE};
+use corvid::token::{Form, TRANSFER_BATCH, TRANSFER_SINGLE, batch_len};
+use corvid::{Address, word};
 use ledger::Contracts;
 use std::sync::Arc;
+
+/// Marks the events of which the shape does not tell enough.
+const IS_SPECIAL: u32 = 1 << 8;
 
 pub struct Extract {
     pub transfers: Transfers,
@@ -30,29 +33,35 @@ struct Watching {
 #[derive(Clone, Copy, Default)]
 struct Traits {
     signs: Signs,
-    is_transfer: bool,
     /// It is neither a transfer nor harmless.
     is_irregular: bool,
-    /// It may name an address that is not stored as one, whatever its numbers.
-    hides_names: bool,
     is_wrapping: bool,
+    /// Its last topic is stored as a number, and may yet be a small address.
+    has_number_for_topic: bool,
+    /// It is irregular, and only the whole event tells which addresses it names.
+    hides_names: bool,
     /// It has a signature of ERC-1155. Its form, and so its signs, depend on its numbers.
     may_move_items: bool,
 }
 
 impl Traits {
-    fn new(layout: &Layout, event: &Event<'_>) -> Self {
-        let (Layout { shape, is_transfer, .. }, form) = (*layout, event.form());
+    fn new(&Layout { shape, is_transfer, .. }: &Layout, event: &Event<'_>) -> Self {
+        let form = event.form();
         let irregular = form.filter(|_| !is_transfer);
-        let has_number_for_topic = usize::from(shape.topics) == MAX_TOPICS && shape.addresses & 0b100 == 0;
         Self {
             signs: Signs::new(form.is_some() && event.is_of_token(), irregular),
-            is_transfer,
             is_irregular: irregular.is_some(),
-            hides_names: has_number_for_topic || (form.is_some() && shape.may_hide_a_name()),
             is_wrapping: form == Some(Form::Wrapping),
+            has_number_for_topic: usize::from(shape.topics) == MAX_TOPICS && shape.addresses & 0b100 == 0,
+            hides_names: irregular.is_some() && shape.may_hide_a_name(),
             may_move_items: [TRANSFER_SINGLE, TRANSFER_BATCH].contains(&shape.topic0),
         }
+    }
+
+    /// Its signs in the low byte, and [`IS_SPECIAL`].
+    fn summary(&self) -> u32 {
+        u32::from(self.signs.0)
+            | (IS_SPECIAL * u32::from(self.has_number_for_topic | self.hides_names | self.may_move_items))
     }
 }
 
@@ -86,10 +95,12 @@ impl Extract {
     /// The page was read whole. `outcomes` has a code for each event, or none.
     pub fn page(&mut self, page: &Page, outcomes: &[Code]) -> Result<(), Damage> {
         let is_skipped = |number: u32| outcomes.get(number as usize).is_some_and(|code| code.is_skip());
-        let traits = self.traits(page)?;
-        let traits_of = |number: u32| traits[page.shapes[number as usize] as usize];
+        let (traits, shapes) = (&self.traits(page)?[..], &page.shapes[..]);
+        let traits_of = move |number: u32| &traits[shapes[number as usize] as usize];
         let (addresses, contracts) = (&page.addresses.entries, &page.contracts.entries);
-        let strays = self.strays(page, traits_of)?;
+        let summaries = lanes::look_up(&Vec::from_iter(traits.iter().map(Traits::summary)), shapes);
+        let special = lanes::places(summaries.iter().map(|summary| summary & IS_SPECIAL != 0));
+        let strays = self.strays(page, &special, traits_of)?;
         let mut fingerprints =
             Vec::with_capacity(addresses.len() + contracts.len() + page.tx_hashes.len() + strays.len() + 1);
         fingerprints.extend(addresses.iter().map(|it| Key::Address(it.into()).fingerprint()));
@@ -99,20 +110,16 @@ impl Extract {
         let kept = match &mut self.watching {
             None => Vec::from_iter(0..page.cut.events),
             Some(Watching { watch, seen }) => {
-                let mut signs = Vec::from_iter((0..page.cut.events).map(|number| traits_of(number).signs));
-                let doubtful = page.pick(0..page.cut.events, |number| traits_of(number).may_move_items);
-                for (&number, event) in doubtful.iter().zip(page.events(&doubtful, &mut self.room)?) {
-                    signs[number as usize] = Signs::new(true, event.form());
+                let mut signs = Vec::from_iter(summaries.iter().map(|&summary| Signs(summary as u8)));
+                let doubtful = page.pick(special.into_iter(), |number| traits_of(number).may_move_items);
+                set_signs_of_items(page, doubtful, &mut signs, &mut self.room)?;
+                signs.iter_mut().zip(outcomes).for_each(|(signs, code)| *signs = signs.with_undecoded(code.is_skip()));
+                add_emissions(self.transfers.emissions.get_or_insert_default(), page, seen, &signs);
+                let is_watched = watch.may_have_each(&fingerprints[..addresses.len()]);
+                let mut kept = events_with(page, &is_watched);
+                if watch.may_have(zero) {
+                    kept.extend(page.others().iter().filter(|&&number| traits_of(number).is_wrapping));
                 }
-                let signs = |number: u32| signs[number as usize].with_undecoded(is_skipped(number));
-                add_emissions(self.transfers.emissions.get_or_insert_default(), page, seen, signs);
-                let flags = watch.may_have_each(&fingerprints[..addresses.len()]);
-                let before = running_count(page.addresses.ids.iter().map(|&id| flags[id as usize]));
-                let wants_zero = watch.may_have(zero);
-                let mut kept = page.pick(0..page.cut.events, |number| {
-                    let own = page.addresses_of(number);
-                    (before[own.start] != before[own.end]) | (wants_zero && traits_of(number).is_wrapping)
-                });
                 kept.extend(strays.iter().filter(|&&(name, _)| watch.may_have(name)).map(|&(_, number)| number));
                 kept.sort();
                 kept.dedup();
@@ -139,7 +146,12 @@ impl Extract {
     /// For each of the page's shapes, from one of its events.
     fn traits(&mut self, page: &Page) -> Result<Vec<Traits>, Damage> {
         let mut samples = vec![u32::MAX; page.layouts.len()];
-        page.shapes.iter().enumerate().for_each(|(number, &shape)| samples[shape as usize] = number as u32);
+        let shapes = &page.shapes[..];
+        page.transfers()
+            .first()
+            .into_iter()
+            .chain(page.others())
+            .for_each(|&number| samples[shapes[number as usize] as usize] = number);
         samples.retain(|&number| number != u32::MAX);
         let mut traits = vec![Traits::default(); page.layouts.len()];
         for (&number, event) in samples.iter().zip(page.events(&samples, &mut self.room)?) {
@@ -149,53 +161,92 @@ impl Extract {
     }
 
     /// The fingerprints of the addresses that are keys of the page though they may be in no dictionary, each with its event.
-    fn strays(&mut self, page: &Page, traits_of: impl Fn(u32) -> Traits) -> Result<Vec<(u64, u32)>, Damage> {
-        let mut numbers = page.pick(0..page.cut.events, |number| traits_of(number).hides_names);
-        numbers.extend(page.may_name_by_number().filter(|&number| {
-            let Traits { is_transfer, is_irregular, .. } = traits_of(number);
-            is_transfer | is_irregular
-        }));
-        numbers.sort();
-        numbers.dedup();
-        let mut strays = Vec::new();
-        for (&number, event) in numbers.iter().zip(page.events(&numbers, &mut self.room)?) {
-            let (traits, may_hide) = (traits_of(number), page.layout(number).shape.may_hide_a_name());
-            let mut add = |name: &[u8; 20]| strays.push((Key::Address(name.into()).fingerprint(), number));
-            let is_small = |name: &&[u8; 20]| name[..4] == [0; 4];
-            if traits.is_transfer {
-                // It names its amount, if that is as large as an address.
-                event.names().skip(2).for_each(&mut add);
-            } else if traits.is_irregular {
-                event.names().filter(|name| may_hide || is_small(name)).for_each(&mut add);
-            } else {
-                // Even a harmless event counts against the addresses in its topics while it is undecoded.
-                event.topics.get(MAX_TOPICS - 1).and_then(address).into_iter().for_each(&mut add);
+    ///
+    /// `special` has at least the events with a number for a topic, or that hide names.
+    fn strays<'a>(
+        &mut self,
+        page: &Page,
+        special: &[u32],
+        traits_of: impl Fn(u32) -> &'a Traits,
+    ) -> Result<Vec<(u64, u32)>, Damage> {
+        let mut strays = Vec::with_capacity(2 * special.len());
+        let mut add = |name: &[u8; 20], number| strays.push((Key::Address(name.into()).fingerprint(), number));
+        // Even a harmless event counts against the addresses in its topics while it is undecoded.
+        for number in page.pick(special.iter().copied(), |number| traits_of(number).has_number_for_topic) {
+            let before = (!page.layout(number).shape.addresses & 0b11).count_ones() as usize;
+            address(&page.number(page.start(number).1 + before)).inspect(|name| add(name, number));
+        }
+        // Any other names each number that is as large as an address, a transfer's amount too.
+
+        for nth in lanes::places(page.numbers.forms.iter().map(|&form| word::can_hold_name(form))) {
+            if let Some(name) = address(&page.number(nth as usize)).filter(|name| name[..8] != [0; 8]) {
+                let number = page.event_of_number(nth);
+                if nth < page.cut.transfers || traits_of(number).is_irregular {
+                    add(name, number);
+                }
             }
+        }
+        let hiding = page.pick(special.iter().copied(), |number| traits_of(number).hides_names);
+        for (&number, event) in hiding.iter().zip(page.events(&hiding, &mut self.room)?) {
+            event.names().for_each(|name| add(name, number));
         }
         Ok(strays)
     }
 }
 
-/// For each flag and then the end, how many before it are set.
-#[inline(always)]
-fn running_count(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
-    let (mut counts, mut count) = (Vec::with_capacity(flags.len() + 1), 0u32);
-    counts.push(0);
-    counts.extend(flags.map(|flag| {
-        count = count.wrapping_add(flag.into());
-        count
-    }));
-    counts
+/// Finds the form of each event with a signature of ERC-1155. A usual one is not unpacked for that.
+fn set_signs_of_items(
+    page: &Page,
+    mut numbers: Vec<u32>,
+    signs: &mut [Signs],
+    room: &mut Unpacked,
+) -> Result<(), Damage> {
+    numbers.retain(|&number| {
+        signs[number as usize] = Signs::new(true, Some(Form::MultiToken));
+        let (shape, data) = (&page.layout(number).shape, page.numbers_of(number));
+        let is_usual = (usize::from(shape.topics), shape.addresses, shape.data_len as usize)
+            == (MAX_TOPICS, 0b111, word::WORD * data.len());
+        let is_well_formed = || match shape.topic0 {
+            TRANSFER_SINGLE => data.len() == 2,
+            _ => batch_len(data.len(), |nth| page.number(data.start + nth)).is_some(),
+        };
+        !(is_usual && is_well_formed())
+    });
+    for (&number, event) in numbers.iter().zip(page.events(&numbers, room)?) {
+        signs[number as usize] = Signs::new(true, event.form());
+    }
+    Ok(())
+}
+
+/// The transfers, and then the other events, with an address whose entry is flagged.
+fn events_with(page: &Page, flags: &[bool]) -> Vec<u32> {
+    let (transfers, others) = (page.transfers(), page.others());
+    let (parties, later) = page.addresses.ids.split_at(2 * transfers.len());
+    let (mut found, mut len) = (vec![0; page.cut.events as usize], 0usize);
+    for (&number, &[sender, recipient]) in transfers.iter().zip(parties.as_chunks().0) {
+        found[len] = number;
+        len = len.wrapping_add((flags[sender as usize] | flags[recipient as usize]).into());
+    }
+    // For each of the later addresses and then the end, how many before it are flagged.
+    let before = lanes::sums_before(later.iter().map(|&id| flags[id as usize].into()));
+    let sizes = Vec::from_iter(page.layouts.iter().map(|layout| layout.shape.addresses.count_ones() as usize));
+    let (shapes, mut end, mut last) = (&page.shapes[..], 0usize, 0);
+    for &number in others {
+        end = end.wrapping_add(sizes[shapes[number as usize] as usize]);
+        found[len] = number;
+        len = len.wrapping_add((before[end] != std::mem::replace(&mut last, before[end])).into());
+    }
+    found.truncate(len);
+    found
 }
 
 /// Adds each contract's first event with each sign, unless `by_id` has that from an earlier page.
-#[inline(always)]
-fn add_emissions(emissions: &mut Emissions, page: &Page, by_id: &mut [Signs], signs: impl Fn(u32) -> Signs) {
+fn add_emissions(emissions: &mut Emissions, page: &Page, by_id: &mut [Signs], signs: &[Signs]) {
     let Addresses { ids: places, entries, shared, .. } = &page.contracts;
     let mut seen = Vec::from_iter(shared.iter().map(|&id| *by_id.get(id as usize).unwrap_or(&Signs(0))));
     let (mut news, mut len) = (vec![(0, 0, Signs::default()); page.cut.events as usize], 0usize);
-    for (number, &place) in (0..page.cut.events).zip(places) {
-        let new = seen[place as usize].add(signs(number));
+    for ((number, &place), &signs) in (0..page.cut.events).zip(places).zip(signs) {
+        let new = seen[place as usize].add(signs);
         news[len] = (number, place, new);
         len = len.wrapping_add((new != Signs::default()).into());
     }

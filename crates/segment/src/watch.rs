@@ -49,10 +49,11 @@ impl Watch {
         self.words[word] & bits == bits
     }
 
-    /// The same for many. The filter has left the cache since the last page, and a loop that only loads waits for most at once.
-    pub(crate) fn may_have_each(&self, fingerprints: &[u64]) -> Vec<bool> {
+    /// The same for many. The filter is seldom in the cache, and a loop that only loads waits for most at once.
+    pub fn may_have_each(&self, fingerprints: &[u64]) -> Vec<bool> {
         let places: Vec<usize> = fingerprints.iter().map(|&it| self.place(it).0).collect();
-        let words: Vec<u64> = places.into_iter().map(|word| self.words[word]).collect();
+        let all = &self.words[..];
+        let words: Vec<u64> = places.into_iter().map(move |word| all[word]).collect();
         words.iter().zip(fingerprints).map(|(word, &it)| !word & self.place(it).1 == 0).collect()
     }
 

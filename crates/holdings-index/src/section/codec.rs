@@ -61,6 +61,14 @@ fn take_signed(bytes: &mut &[u8]) -> Result<i64, Malformed> {
 
 #[inline(always)]
 pub fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    // Nearly all have one or two bytes, at random.
+    if let &[first, second, ..] = *bytes
+        && first & second < 0x80
+    {
+        let more = first >> 7;
+        *bytes = &bytes[1 + usize::from(more)..];
+        return Ok(u64::from(first & 0x7f) | u64::from(second & more.wrapping_neg()) << 7);
+    }
     varint::take(bytes).ok_or(Malformed)
 }
 

@@ -7,6 +7,7 @@ use super::{SectionWriter, rank};
 use crate::posting::Posting;
 use bytes::Bytes;
 use corvid::{Address, Height, U256};
+use std::hint::black_box;
 
 /// About what a posting takes, and a token.
 const POSTING_BYTES: usize = 12;
@@ -79,8 +80,11 @@ impl Drafts {
             }
             let own = rest.split_off_mut(..count).expect("each was counted");
             own.sort_unstable();
-            // This pass has no branch on what it loads, so the processor waits for many cache misses at once.
+            // These passes have no branch on what they load, so the processor waits for many cache misses at once.
             let size: usize = own.iter().map(|place| usize::from(draft(place).len) + TOKEN_BYTES).sum();
+            black_box(own.iter().fold(0, |all, place| {
+                all ^ bytes[draft(place).start as usize] ^ draft(place).token[0] ^ draft(place).source as u8
+            }));
             let mut writer = SectionWriter::with_room(origin, size);
             for close in own.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
                 if close[1..].iter().any(|place| draft(place).token != draft(&close[0]).token) {

@@ -135,7 +135,7 @@ impl Page {
     }
 
     /// The event that has the page's nth word that is no address.
-    fn event_of_number(&self, nth: u32) -> u32 {
+    pub fn event_of_number(&self, nth: u32) -> u32 {
         let others = self.others();
         let other = || others[others.partition_point(|&event| self.start(event).1 <= nth as usize) - 1];
         self.transfers().get(nth as usize).copied().unwrap_or_else(other)
