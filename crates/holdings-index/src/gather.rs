@@ -7,6 +7,7 @@ use crate::holders::{Extent, Holders, Read};
 use crate::plan::{Detail, Source};
 use crate::posting::Share;
 use crate::scan::{ScanClass, Scanner, Scanning};
+use crate::schedule::FAN_IN;
 use crate::section::{self, Excerpt};
 use crate::shard::Shard;
 use crate::steps::{Steps, plan_of};
@@ -229,9 +230,13 @@ impl Gatherer {
             first = files(&order, 2);
         }
         let (mut count, order) = (0, &order);
+        // Before the first rollup ends, one segment's file stands for several.
+        let segments = || order.view.log.segments_in(order.span);
+        let of_first_segment = segments().next().and_then(|it| Some(it.index.as_ref()?.file));
         for file in first {
             let size = self.holders.sections.size(&file, definition.key).await.unwrap_or(0);
-            count = size.div_ceil(self.limits.shard_bytes).max(count);
+            let scale = if Some(file.id) == of_first_segment { segments().take(FAN_IN).count() } else { 1 };
+            count = (size * scale).div_ceil(self.limits.shard_bytes).max(count);
         }
         let is_indexed = || {
             let mut steps = Steps::new(1);

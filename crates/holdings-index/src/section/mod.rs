@@ -29,7 +29,7 @@ const HAS_IDS: u8 = 2;
 const FLAG_BITS: u32 = 2;
 
 /// A section with this much in its entries starts with a table of where each of the finest shards ends.
-pub(crate) const TABLED_BYTES: usize = 64 << 10;
+pub(crate) const TABLED_BYTES: usize = 16 << 10;
 const TABLE_BYTES: usize = 4 * FINEST;
 
 /// The most that comes before a section's first entry.
