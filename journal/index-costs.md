@@ -1,5 +1,7 @@
 # What the index costs, with marks
 
+*Partly reversed: files now have token numbers, and the lowest rollups are wider. See [index-by-contract-id](index-by-contract-id.md).*
+
 **Problem.** The index is on the clock of the main figure, with a budget of 80 ns and 8 bytes an event. It had been measured at 50 ns
 before marks were added, and with 20,000 contracts. `ingest`'s example `index_costs` now measures it with 200M accounts and a million
 contracts: 64 segments of 500,000 events, indexed by one worker, and two levels of folds. It leaves out storing and sending.

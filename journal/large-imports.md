@@ -37,3 +37,16 @@ One run of a five-node demo on four cores of a busy machine, with 1M events and 
 
 By arithmetic, the rows take 229 MiB and the table 76. The members also keep the parts in their Raft logs for a while, which is 110 MiB.
 We did not trace the rest.
+
+## Hundreds of small imports
+
+Nothing was changed for these, and their targets are not shown to be met. `harness onboarding --events 10000000` ran on four cores of a
+machine with over three times as much work as cores, where wallets' questions were refused as busy in every run.
+
+| One run each | An import: median; worst | Refused or timed out: other funds; wallets |
+|---|---|---|
+| Before the new formats | 3.8 s; 11.7 s | 0 of 8,856; 481 of 955 |
+| With them, but no contract dictionary | 9.8 s; 40.3 s | 356 of 18,185; 1,239 of 2,105 |
+| With the dictionary | 5.9 s; 17.2 s | 281 of 12,355; 451 of 1,286 |
+
+The other work varied too much to tell whether the new formats made it worse. It needs an idle machine.
