@@ -61,6 +61,9 @@ Each contract's first event of each kind in a segment went through XXH3 and a ha
 drops a segment's repeats exactly. Eight bytes for each ID hold the signs that the worker has seen and a block by which it had seen them
 all. Only what passes both is hashed. A node that reads the lists no longer merges them first, since the table takes facts in any order.
 
+A fact's place in that table followed the top bits of its hash, which is also the order of the lists. A profile of a short backfill gave the table
+2.6% of all time, and we took long runs of full slots to be the cause. The place now follows other bits. That has not been timed apart.
+
 The lists still name a contract by its hash. A fact is listed when it is new, and a new contract has no ID.
 
 ## Extraction

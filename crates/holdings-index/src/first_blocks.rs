@@ -53,9 +53,10 @@ impl Emitter {
         (self.0 >> CONTRACT_SHIFT) as usize % SHARDS
     }
 
+    /// Not by the top bits: lists come in their order, and would pile up at one end of a table that is still small.
     #[inline]
     fn home(self, slots: usize) -> usize {
-        part((self.0 >> 64) as u64, slots)
+        part(((self.0 >> 64) as u64).rotate_left(32), slots)
     }
 }
 
