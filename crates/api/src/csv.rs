@@ -53,8 +53,9 @@ fn heading(bound: Stamp, part: &str) -> String {
     let standing = if bound.certified { "certified" } else { "provisional" };
     let block =
         bound.block.zip(bound.block_hash).map_or("no block".into(), |(block, hash)| format!("block {block} {hash}"));
+    let coin = if bound.lacks_native_coin { "; without the native coin" } else { "" };
     format!(
-        "{standing} at {block} (funds version {}; decoder version {}{part}) [{}]",
+        "{standing} at {block} (funds version {}; decoder version {}{part}{coin}) [{}]",
         bound.funds_version,
         bound.decoder_version,
         bound.pins()

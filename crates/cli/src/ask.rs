@@ -48,6 +48,19 @@ pub enum Ask {
         #[command(flatten)]
         bound: BoundOptions,
     },
+    /// On Ethereum, shows each wallet's native coin, proved against the chain's state
+    Balances {
+        #[command(flatten)]
+        subject: SubjectOptions,
+        /// Compares each token's events with an endpoint's `balanceOf` instead, and exits 1 if one differs
+        #[arg(long)]
+        tokens: bool,
+        /// Compares only this token
+        #[arg(long, value_name = "ADDRESS|SYMBOL", requires = "tokens")]
+        of_token: Option<String>,
+        #[command(flatten)]
+        bound: BoundOptions,
+    },
     /// Shows a roll-forward of each token, or the movements behind it
     Statement {
         #[command(flatten)]
@@ -178,6 +191,13 @@ impl Ask {
                 let question = |call| bound.add_to(subject.add_to(call)).with("after", after).with("token", of_token);
                 pages::movements(client, format, question).await?;
             }
+            Ask::Balances { subject, tokens, of_token, bound } => {
+                let call = Call::new(reqwest::Method::GET, &["balances", if tokens { "tokens" } else { "native" }]);
+                return balances(
+                    format,
+                    &client.json(&bound.add_to(subject.add_to(call)).with("token", of_token)).await?,
+                );
+            }
             Ask::Unexplained { fund, wallet, of_token, after, bound } => {
                 let subject = SubjectOptions { fund, wallet };
                 let question = |call| bound.add_to(subject.add_to(call)).with("after", after).with("token", of_token);
@@ -241,6 +261,22 @@ fn print_table(answer: &[u8], uncertified: &str) -> Result<()> {
 fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
     format.print(reply, &Rows::pick(&reply[list], columns))?;
     format.remark_on(&serde::Deserialize::deserialize(reply)?)
+}
+
+fn balances(format: Format, reply: &Value) -> Result<ExitCode> {
+    let field = |name| api::rows::text(&reply[name]);
+    let (columns, remark) = match reply["on_the_word_of"].as_str() {
+        Some(endpoint) => {
+            ("token symbol by_events balance_of agrees", format!("balance_of is only the word of {endpoint}."))
+        }
+        None => (
+            "wallet amount",
+            format!("Total: {} wei, proved against the state root {}.", field("total"), field("state_root")),
+        ),
+    };
+    let printed = format.print(reply, &Rows::pick(&reply["balances"], columns)).and_then(|()| format.remark(&remark));
+    let differs = reply["balances"].as_array().into_iter().flatten().any(|row| row["agrees"] == false);
+    if differs { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
 }
 
 fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {

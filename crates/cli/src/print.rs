@@ -12,6 +12,8 @@ pub const PROVISIONAL: &str = "PROVISIONAL, not certified,";
 /// No fork can change such an answer, but asking again later may.
 pub const READS_PRESENT: &str = "NOT CERTIFIED, since the query reads the clock or the open gaps,";
 
+const LACKS_NATIVE_COIN: &str = "\nThis leaves out the native coin, which has no events: see `ledgerproof balances`";
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {
     Table,
@@ -100,8 +102,9 @@ pub fn bound_note(reply: &Value, uncertified: &str) -> String {
         ["block", "block_hash", "time", "funds_version", "decoder_version"].map(|field| text(&reply[field]));
     let standing = if reply["certified"] == true { "Certified" } else { uncertified };
     let pins = ledger::Stamp::deserialize(reply).map(|stamp| stamp.pins()).unwrap_or_default();
+    let coin = if reply["lacks_native_coin"] == true { LACKS_NATIVE_COIN } else { "" };
     format!(
-        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}"
+        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}{coin}"
     )
 }
 

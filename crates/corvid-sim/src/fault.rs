@@ -112,6 +112,10 @@ impl Faults {
         self.list.write().retain(|(fault, _)| kind.is_some_and(|kind| kind != fault.kind));
     }
 
+    pub fn none(&self) -> Active {
+        Active { faults: Vec::new(), every_try: self.rng, this_try: self.rng }
+    }
+
     /// The faults in force for one try.
     pub fn active(&self, now: Millis) -> Active {
         let in_force = |(fault, origin): &&(Fault, Millis)| {

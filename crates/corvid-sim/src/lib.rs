@@ -1,9 +1,11 @@
 //! A deterministic simulation of the Corvid chain. `docs/internals/corvid.md` describes its profiles and endpoints.
 
 mod canon;
+mod ethereum;
 mod fault;
 mod fork;
 mod generator;
+mod json;
 mod profile;
 mod random;
 mod registry;
@@ -17,7 +19,7 @@ pub use profile::{Bursts, Mix, Outsized, Profile};
 
 use anyhow::Result;
 use canon::Canon;
-use corvid::{Block, Chain, Checkpoint, Height, Millis, Span};
+use corvid::{B256, Block, Chain, Checkpoint, Height, Millis, Span};
 use std::{path::Path, sync::Arc};
 
 /// One replica of a profile's chain. Clones are cheap.
@@ -84,6 +86,15 @@ impl Simulator {
             *parent = Some(block.header.hash());
             Some(block)
         })
+    }
+
+    /// A function that gives a canonical block's hash and events as a cluster must find them: its own, or its Ethereum twin's.
+    pub fn as_indexed(&self) -> impl Fn(Block) -> (B256, Block) + Sync {
+        let twins = self.canon.profile.ethereum.then(|| ethereum::Twins::new(&self.canon));
+        move |block| match &twins {
+            Some(twins) => twins.of_canonical(&self.canon, block),
+            None => (block.header.hash(), block),
+        }
     }
 
     /// The canonical block at `height`, signed. It is a valid checkpoint only at 63, 127 and so on.

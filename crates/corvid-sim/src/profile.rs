@@ -28,6 +28,8 @@ const MAX_BLOCK_TIME_MS: u64 = 86_400_000;
 pub struct Profile {
     pub seed: u64,
     pub chain_id: u64,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub ethereum: bool,
     pub history_blocks: u64,
     pub history_events: u64,
     pub history_days: Option<u32>,
@@ -132,6 +134,7 @@ impl Default for Profile {
         Self {
             seed: 7,
             chain_id: 7447,
+            ethereum: false,
             history_blocks: 64_000,
             history_events: 15_000_000,
             history_days: None,
@@ -263,6 +266,7 @@ impl Profile {
     /// Without the keys that change no canonical block, so that a state folder outlives a change to them.
     pub(crate) fn canonical_keys(&self) -> Self {
         Self {
+            ethereum: false,
             extra_events: None,
             funds: 0,
             largest_fund: None,

@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A method and its parameters.
 pub type Call = (&'static str, Value);
 
-/// `None` if the endpoint lacks what was asked for.
+/// `None` if the endpoint lacks what was asked for, or if a contract that was called failed.
 type Answer<T> = Result<Option<T>, Error>;
 
 pub struct Client {
@@ -47,9 +47,9 @@ impl<T> Reply<T> {
         let Some(Refusal { code, message }) = self.error else { return Ok(self.result) };
         let message = message.to_lowercase();
         let says = |phrases: &[&str]| phrases.iter().any(|phrase| message.contains(phrase));
-        if code == 3 || says(&["revert"]) {
-            // A contract's own words follow.
-            Err(Error::Refused(3))
+        if code == 3 || says(&["revert", "invalid opcode", "invalid jump", "out of gas", "evm error"]) {
+            // This comes first, since the rest of the message is the contract's to choose.
+            Ok(None)
         } else if matches!(code, 429 | -32005)
             || says(&["rate limit", "too many requests", "request limit", "per second"])
         {
@@ -97,8 +97,9 @@ impl Client {
     pub async fn call_all<T: DeserializeOwned>(&self, calls: &[Call]) -> Result<Vec<Option<T>>, Error> {
         let mut results: Vec<Option<T>> = calls.iter().map(|_| None).collect();
         let (mut open, mut deadline) = (Vec::from_iter(0..calls.len()), Instant::now() + PATIENCE);
+        let mut failures = 0;
         while !open.is_empty() {
-            let (count, start) = self.throttle.lock().reserve(open.len(), deadline).ok_or(Error::RateLimited)?;
+            let (count, start) = self.throttle.lock().reserve(open.len(), PATIENCE).ok_or(Error::RateLimited)?;
             if start > Instant::now() {
                 sleep_until(start).await;
             }
@@ -117,6 +118,7 @@ impl Client {
             let mut throttle = self.throttle.lock();
             let Some(error) = failure else {
                 throttle.note_answer(sent);
+                failures = 0;
                 continue;
             };
             match error {
@@ -125,9 +127,11 @@ impl Client {
                 _ if count == 1 || error.is_unknown_method() => return Err(error),
                 _ => {}
             }
-            // A limit on the rate may count each call, and so refuse a large batch for good.
-            throttle.note_too_many(count);
-            if Instant::now() > deadline {
+            // One failure says nothing of the size. But a limit on the rate may count each call, and refuse a batch for good.
+            failures += 1;
+            if count > 1 && failures > 1 + u32::from(error == Error::RateLimited) {
+                throttle.note_too_many(count);
+            } else if count == 1 && Instant::now() > deadline && failures > 2 {
                 return Err(error);
             }
         }
@@ -155,18 +159,18 @@ impl Client {
     }
 
     async fn exchange(&self, request: &Value, silence: Duration) -> Result<String, Error> {
-        let response = http::send(self.http.client().post(self.http.url().clone()).json(request), silence).await?;
+        let response = self.http.send(self.http.client().post(self.http.url().clone()).json(request), silence).await?;
         if let Some(seconds) = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok()) {
             self.throttle.lock().pause(Duration::from_secs(seconds));
         }
         match response.status() {
-            StatusCode::OK => http::read(response, silence).await,
+            StatusCode::OK => self.http.read(response, silence).await,
             StatusCode::TOO_MANY_REQUESTS => Err(Error::RateLimited),
             // Some send every JSON-RPC error with this.
             status @ StatusCode::BAD_REQUEST => {
                 let has_refusal =
                     |text: &String| parse::<IgnoredAny>(text).is_ok_and(|all| all.iter().any(|it| it.error.is_some()));
-                http::read(response, silence).await.ok().filter(has_refusal).ok_or(Error::Status(status.as_u16()))
+                self.http.read(response, silence).await.ok().filter(has_refusal).ok_or(Error::Status(status.as_u16()))
             }
             status => Err(Error::Status(status.as_u16())),
         }

@@ -1,17 +1,29 @@
 //! HTTP and HTTPS to one URL.
 
 use crate::Error;
+use flate2::write::GzDecoder;
 use parking_lot::Mutex;
+use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Certificate, Client, ClientBuilder, RequestBuilder, Response, Url, redirect};
 use std::collections::HashMap;
+use std::io::Write;
 use std::net::IpAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
 use tokio::runtime;
-use tokio::time::timeout;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 
 /// The largest reply. Sixty million gas buys 160,000 logs, which take about 70 MB.
 const MOST_BYTES: usize = 256 << 20;
+/// Only so many of an endpoint's replies may be larger than this at once, so that endless ones cannot fill a node.
+const LARGE_REPLIES: usize = 2;
+const LARGE_BYTES: usize = 16 << 20;
+/// It cannot grow to more than 8 MiB.
+const GZIP_PIECE_BYTES: usize = 8 << 10;
+
+/// A time-out that is noticed this late shows that the node was paused or starved, and says nothing of the endpoint.
+const LATE_TIMER: Duration = Duration::from_millis(200);
 
 /// The system's, or those that `SSL_CERT_FILE` or `SSL_CERT_DIR` names.
 static AUTHORITIES: LazyLock<Vec<Certificate>> = LazyLock::new(|| {
@@ -36,6 +48,7 @@ pub struct Http {
     builder: fn() -> ClientBuilder,
     /// One for each runtime that asks, so that a reply is read by the thread that uses it.
     clients: Mutex<HashMap<runtime::Id, Client>>,
+    large_replies: Semaphore,
 }
 
 impl From<Url> for Http {
@@ -46,7 +59,7 @@ impl From<Url> for Http {
 
 impl Http {
     pub fn new(url: Url, builder: fn() -> ClientBuilder) -> Self {
-        Self { url, builder, clients: Mutex::default() }
+        Self { url, builder, clients: Mutex::default(), large_replies: Semaphore::new(LARGE_REPLIES) }
     }
 
     pub fn url(&self) -> &Url {
@@ -62,26 +75,49 @@ impl Http {
         };
         self.clients.lock().entry(runtime::Handle::current().id()).or_insert_with(build).clone()
     }
-}
 
-pub(crate) async fn send(request: RequestBuilder, silence: Duration) -> Result<Response, Error> {
-    timeout(silence, request.send()).await.or(Err(Error::Silent))?.map_err(|error| {
-        // The TLS library's error is wrapped in ones that do not give it as their source.
-        if format!("{:?}", error.without_url()).contains("InvalidCertificate") {
-            Error::Untrusted
-        } else {
-            Error::Unreachable
+    pub(crate) async fn send(&self, mut request: RequestBuilder, silence: Duration) -> Result<Response, Error> {
+        if !is_loopback(&self.url) {
+            request = request.header(ACCEPT_ENCODING, "gzip");
         }
-    })
-}
-
-pub(crate) async fn read(mut response: Response, silence: Duration) -> Result<String, Error> {
-    let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(MOST_BYTES as u64 / 16) as usize);
-    while let Some(more) = timeout(silence, response.chunk()).await.or(Err(Error::Silent))?.or(Err(Error::CutShort))? {
-        if body.len() + more.len() > MOST_BYTES {
-            return Err(Error::Malformed);
-        }
-        body.extend_from_slice(&more);
+        within(silence, request.send()).await?.map_err(|error| {
+            // The TLS library's error is wrapped in ones that do not give it as their source.
+            let is_untrusted = format!("{:?}", error.without_url()).contains("InvalidCertificate");
+            if is_untrusted { Error::Untrusted } else { Error::Unreachable }
+        })
     }
-    String::from_utf8(body).or(Err(Error::Malformed))
+
+    pub(crate) async fn read(&self, mut response: Response, silence: Duration) -> Result<String, Error> {
+        let is_gzip = response.headers().get(CONTENT_ENCODING).is_some_and(|it| it == "gzip");
+        let (mut gzip, mut permit) = (is_gzip.then(|| GzDecoder::new(Vec::new())), None);
+        let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(LARGE_BYTES as u64) as usize);
+        while let Some(more) = within(silence, response.chunk()).await?.or(Err(Error::CutShort))? {
+            for piece in more.chunks(if is_gzip { GZIP_PIECE_BYTES } else { usize::MAX }) {
+                if let Some(gzip) = &mut gzip {
+                    gzip.write_all(piece).and_then(|()| gzip.flush()).or(Err(Error::Malformed))?;
+                    body.append(gzip.get_mut());
+                } else {
+                    body.extend_from_slice(piece);
+                }
+                if body.len() > MOST_BYTES {
+                    return Err(Error::Malformed);
+                } else if body.len() > LARGE_BYTES && permit.is_none() {
+                    permit = Some(within(silence, self.large_replies.acquire()).await?);
+                }
+            }
+        }
+        String::from_utf8(body).or(Err(Error::Malformed))
+    }
+}
+
+/// Waits for the endpoint, and waits again if this thread was not running to hear it.
+async fn within<T>(silence: Duration, waiting: impl Future<Output = T>) -> Result<T, Error> {
+    let mut waiting = std::pin::pin!(waiting);
+    loop {
+        let began = Instant::now();
+        let result = timeout(silence, &mut waiting).await;
+        if result.is_ok() || began.elapsed() < silence + LATE_TIMER {
+            return result.or(Err(Error::Silent));
+        }
+    }
 }

@@ -8,12 +8,14 @@ mod client;
 mod http;
 mod json;
 pub mod signer;
+mod state;
 mod throttle;
 
 pub use blocks::Head;
 pub use client::{Call, Client};
 pub use http::{Http, is_loopback, origin};
 pub use reqwest::Url;
+pub use state::StateError;
 
 /// Why an endpoint gave no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

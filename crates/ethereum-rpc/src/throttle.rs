@@ -39,13 +39,13 @@ impl Throttle {
         self.silence
     }
 
-    /// How many of `wanted` calls may be sent in the next request, and when. `None` if that would be after `deadline`.
-    pub fn reserve(&mut self, wanted: usize, deadline: Instant) -> Option<(usize, Instant)> {
+    /// How many of `wanted` calls may be sent in the next request, and when. `None` if that would be more than `patience` away.
+    pub fn reserve(&mut self, wanted: usize, patience: Duration) -> Option<(usize, Instant)> {
         let now = Instant::now();
         if now - self.calls_since > LIMIT_STANDS {
             (self.calls, self.calls_since) = (MOST_CALLS.min(2 * self.calls), now);
         }
-        if self.next_start > deadline.max(now) {
+        if self.next_start > now + patience {
             return None;
         }
         let (calls, start) = (wanted.min(self.calls), self.next_start.max(now));

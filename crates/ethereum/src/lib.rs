@@ -4,6 +4,7 @@
 
 mod bloom;
 mod header;
+mod keccak;
 mod receipts;
 mod trie;
 

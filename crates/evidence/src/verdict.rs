@@ -107,9 +107,11 @@ impl Signed {
             "The cluster knew of no second history of these blocks. No file can show that the chain key will not sign one."
                 .into(),
         );
+        let coin = (!self.document.finality.is_corvid())
+            .then(|| "The rows leave out the native coin, which has no events.".into());
         Verdict {
             title,
-            warnings: self.document.report.iter().flat_map(|it| warnings(it, replayed)).collect(),
+            warnings: self.document.report.iter().flat_map(|it| warnings(it, replayed).chain(coin.clone())).collect(),
             proved,
             attested,
             trusted: self.trusted(replayed),

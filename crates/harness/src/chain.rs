@@ -3,7 +3,7 @@
 use crate::oracle::Funds;
 use crate::process::{Family, Process, free_ports, run};
 use crate::rpc::{Position, Rpc};
-use crate::wait::until;
+use crate::wait::{POLL_INTERVAL, until};
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
@@ -63,6 +63,36 @@ pub struct Chain {
     pub profile: PathBuf,
     pub state_dir: PathBuf,
     pub replicas: Vec<Replica>,
+    /// Only a chain in Ethereum's format has one.
+    pub signer: Option<Signer>,
+}
+
+#[derive(Debug)]
+pub struct Signer {
+    pub url: String,
+    pub process: Process,
+}
+
+impl Signer {
+    /// Starts one, and makes its key the chain's. It asks the replicas where no fault applies, as it would its own nodes.
+    fn start(site: &Site, host: &str, replicas: &[Replica], description: &mut Description) -> Result<Self> {
+        let key = ethereum_rpc::signer::Key {
+            chain_id: description.chain_id,
+            quorum: 1,
+            secret: rand::random::<[u8; 32]>().into(),
+        };
+        description.chain_key = key.chain().key.to_string();
+        let key = site.write("signer.key", &serde_json::to_string(&key)?)?.display().to_string();
+        let listen = format!("{host}:{}", free_ports(1));
+        let urls = Vec::from_iter(replicas.iter().map(|replica| format!("{}/rpc", replica.rpc.url()))).join(" ");
+        let process = site.process("signer", &["signer", "--key", &key, "--listen", &listen, "--rpc", &urls]);
+        process.start()?;
+        while std::net::TcpStream::connect(&listen).is_err() {
+            anyhow::ensure!(process.take_exit().is_none(), "the signer ended: {}", process.last_words(5));
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(Self { url: format!("http://{listen}"), process })
+    }
 }
 
 impl Chain {
@@ -79,8 +109,22 @@ impl Chain {
             let process = site.process(&format!("corvid{number}"), &arguments);
             Ok(Replica { rpc: Rpc::new(&format!("http://{listen}"))?, process })
         };
-        let replicas = (0..replicas).map(replica).collect::<Result<_>>()?;
-        Ok(Self { description: serde_json::from_str(&description)?, profile, state_dir, replicas })
+        let replicas = (0..replicas).map(replica).collect::<Result<Vec<_>>>()?;
+        let (mut description, is_ethereum) =
+            (serde_json::from_str(&description)?, corvid_sim::Profile::load(&profile)?.ethereum);
+        let signer = is_ethereum.then(|| Signer::start(site, host, &replicas, &mut description)).transpose()?;
+        Ok(Self { description, profile, state_dir, replicas, signer })
+    }
+
+    /// The options that give `init` its endpoints.
+    pub fn endpoint_options(&self) -> Vec<String> {
+        let urls = self.replicas.iter().map(|replica| replica.rpc.url());
+        match &self.signer {
+            Some(signer) => {
+                urls.map(|url| format!("--rpc={url}/ethereum")).chain([format!("--signer={}", signer.url)]).collect()
+            }
+            None => urls.map(|url| format!("--source={url}")).collect(),
+        }
     }
 
     /// Starts the replicas that are not running, and waits until they answer.

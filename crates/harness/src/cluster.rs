@@ -119,7 +119,7 @@ impl Cluster {
         init.args(["init", "--chain-id", &about.chain_id.to_string(), "--chain-key", &about.chain_key]);
         init.arg("--dir").arg(&dir).arg("--funds").arg(&about.funds_csv);
         init.args(about.abis.iter().flat_map(|abi| ["--abi".as_ref(), abi.as_os_str()]));
-        init.args(chain.replicas.iter().flat_map(|replica| ["--source", replica.rpc.url()]));
+        init.args(chain.endpoint_options());
         for (index, (spec, port)) in specs.iter().zip(&ports).enumerate() {
             let node = format!("n{}={}:{port},{}", index + 1, spec.host, spec.options);
             init.args(["--node", node.trim_end_matches(',')]);

@@ -179,7 +179,11 @@ impl Question {
             Self::Watermark => Outcome::Watermark(Some(Watermark::deserialize(body)?)),
             Self::Gaps => {
                 let named = list(body, "gaps")?.iter().filter(|gap| !gap["event_index"].is_null());
-                Outcome::Gaps(named.map(Position::deserialize).collect::<Result<_, _>>()?)
+                let failed_roots = list(body, "gaps")?
+                    .iter()
+                    .filter(|gap| gap["reason"].as_str().is_some_and(|it| it.contains("receipts root")));
+                let blocks = failed_roots.filter_map(|gap| Some(Ok(Position::whole_block(gap["block"].as_u64()?))));
+                Outcome::Gaps(named.map(Position::deserialize).chain(blocks).collect::<Result<_, _>>()?)
             }
             Self::Status => Outcome::Progress(Progress {
                 incarnation: body["incarnation"].as_u64().context("no `incarnation`")?,

@@ -17,6 +17,13 @@ pub struct Position {
     pub event_index: u64,
 }
 
+impl Position {
+    /// What a failed receipts root names.
+    pub fn whole_block(block: u64) -> Self {
+        Self { block, tx_index: u64::MAX, event_index: u64::MAX }
+    }
+}
+
 /// Bytes, written as `0x` hex.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hex(pub Vec<u8>);

@@ -7,7 +7,7 @@ use crate::{
     Funds, FundsVersion, Gap, Health, Incarnation, Lease, NodeInfo, NodeName, Numberings, Ownership, Revision, Segment,
     SigningSecret, Subject, Task, Token, Tokens, TokensVersion, User,
 };
-use corvid::{Address, B256, Chain, Checkpoint, Height, Span};
+use corvid::{Address, B256, Chain, ChainKind, Checkpoint, Height, Span};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -145,6 +145,8 @@ pub struct Genesis {
     pub awaits_settled_tip: bool,
     #[serde(default)]
     pub numberings: Numberings,
+    #[serde(default)]
+    pub chain_kind: ChainKind,
 }
 
 /// A piece of an encoded [`Genesis`]. Pieces may come in any order, and more than once.

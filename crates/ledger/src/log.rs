@@ -151,6 +151,7 @@ impl IngestLog {
     }
 
     /// The highest checkpoint above W that linked, settled, decoded and readable segments reach, and not past `limit`.
+    /// It stops where time falls, since answers by time would be wrong.
     pub(crate) fn next_watermark(
         &self,
         decoder: DecoderVersion,
@@ -159,9 +160,12 @@ impl IngestLog {
     ) -> Option<Watermark> {
         let end = self.frontier.min(limit);
         let (mut tree, mut events) = self.watermark.as_ref().map(|w| (w.tree.clone(), w.events)).unwrap_or_default();
-        let mut reached = None;
+        let (mut reached, mut time) = (None, self.watermark.as_ref().map_or(0, |w| w.time));
         let ready = |segment: &&Arc<Segment>| segment.span().end <= end && segment.decodings.contains_key(&decoder);
         for segment in self.chain_above_watermark().take_while(ready).take_while(|segment| is_readable(segment)) {
+            if segment.summary.first_time < std::mem::replace(&mut time, segment.summary.last_time) {
+                break;
+            }
             tree.append(&segment.summary.leaves);
             events += segment.summary.stored_events;
             if let Some(&checkpoint) = self.signer_of(segment) {

@@ -20,6 +20,9 @@ pub struct Stamp {
     pub funds_digest: B256,
     pub tokens_digest: B256,
     pub decoder_digest: B256,
+    /// Ethereum's native coin moves with no event, so an answer that is made from events leaves it out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_native_coin: bool,
 }
 
 impl Stamp {
@@ -39,6 +42,7 @@ impl Stamp {
             funds_digest,
             tokens_digest: view.tokens.digest(tokens),
             decoder_digest: view.decoders.digest(decoder),
+            lacks_native_coin: !view.chain_kind.is_corvid(),
         }
     }
 

@@ -13,7 +13,7 @@ use crate::{
     Genesis, IndexGeneration, IngestLog, Lease, Leases, NodeInfo, NodeName, Nodes, Numberings, Outcome, Recording,
     Refusal, Request, Revision, Salvage, Task, Tokens, Watermark, Work,
 };
-use corvid::{B256, CHECKPOINT_INTERVAL, Chain, Checkpoint, Height, Span};
+use corvid::{B256, CHECKPOINT_INTERVAL, Chain, ChainKind, Checkpoint, Height, Span};
 use imbl::{OrdMap, Vector};
 use jiff::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -75,6 +75,8 @@ pub struct State {
     pub contracts: crate::Contracts,
     pub(crate) staging: crate::staging::Staging,
     pub pack_folders: crate::PackFolders,
+    /// No rule of the ledger depends on it.
+    pub chain_kind: ChainKind,
 }
 
 impl Serialize for State {
@@ -179,6 +181,7 @@ impl State {
             restored: None,
             awaits_settled_tip: false,
             numberings: self.numberings.clone(),
+            chain_kind: self.chain_kind,
         })
     }
 
@@ -317,11 +320,12 @@ impl State {
             restored,
             awaits_settled_tip,
             numberings,
+            chain_kind,
         } = genesis;
         decoders.newest_decoded_to = 0;
         self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
-        (self.cluster, self.decoders, self.issued) = (cluster, decoders, issued);
+        (self.cluster, self.decoders, self.issued, self.chain_kind) = (cluster, decoders, issued, chain_kind);
         (self.log.conflict, self.restored, self.numberings) = (conflict, restored, numberings);
         self.skip_versions(restored.map_or(0, |time| time.as_millisecond().try_into().unwrap_or(0)));
         if awaits_settled_tip {

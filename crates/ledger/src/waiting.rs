@@ -71,6 +71,10 @@ impl State {
         if let Some(loss) = self.segment_loss(segment) {
             return Some(loss.to_string());
         }
+        let below = segment.span().start.checked_sub(1).and_then(|parent| self.log.segment_at(parent));
+        if below.is_some_and(|below| segment.summary.first_time < below.summary.last_time) {
+            return Some("it has an earlier time than its parent".into());
+        }
         if !segment.decodings.contains_key(&version) {
             return Some(format!("it is not decoded under version {version} yet"));
         }

@@ -1,8 +1,9 @@
-//! `ledgerproof demo`: a simulated chain and a real cluster, as child processes on loopback.
+//! `ledgerproof demo`: a real cluster, and the simulated chain or a finality signer, as child processes on loopback.
 
+use crate::signer;
 use anyhow::{Context, Result, bail, ensure};
 use cli::{Call, Client, follow};
-use corvid::Chain;
+use corvid::{Chain, ChainKind};
 use serde::{Deserialize, Serialize};
 use setup::archiving::{self, Choice};
 use setup::{ClusterFile, Directory, Layout, NodeSpec, Registries, announce_demo, found};
@@ -23,6 +24,8 @@ const SETTINGS: &str = "demo.json";
 /// What a new demo writes under names that a user's own files may have.
 const OWN_FILES: [&str; 4] = ["funds.csv", "tokens.csv", "abis", "ca.pem"];
 
+const SIGNER_KEY: &str = "signer.key";
+
 const DEFAULT_PORT: u16 = 7400;
 
 const START_PATIENCE: Duration = Duration::from_secs(10);
@@ -35,10 +38,16 @@ pub struct Demo {
     /// `demo`, `brightmarsh`, or a TOML file [default: demo]
     #[arg(long)]
     profile: Option<String>,
+    /// An Ethereum JSON-RPC endpoint to index, in place of the simulated chain. Give several if you have them
+    #[arg(long = "rpc", value_name = "URL", conflicts_with = "profile")]
+    rpcs: Vec<String>,
+    /// An endpoint whose word on finality counts. More than half of them must agree [default: each --rpc]
+    #[arg(long = "finality-rpc", value_name = "URL", requires = "rpcs")]
+    finality_rpcs: Vec<String>,
     /// How many nodes to start [default: 5]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..=500))]
     nodes: Option<u16>,
-    /// The chain's port. Each node takes three more after it. 0 picks free ones [default: 7400]
+    /// The port of the chain, or of the signer. Each node takes three more after it. 0 picks free ones [default: 7400]
     #[arg(long)]
     port: Option<u16>,
     #[command(flatten)]
@@ -50,6 +59,9 @@ struct Settings {
     profile: String,
     port: u16,
     cluster: ClusterFile,
+    /// The signer's endpoints. Empty for Corvid.
+    #[serde(default)]
+    finality_rpcs: Vec<String>,
 }
 
 pub fn exit_with_parent() {
@@ -88,6 +100,23 @@ impl Demo {
         self.profile.as_ref().map(absolute).transpose()
     }
 
+    fn finality_rpcs(&self) -> Vec<String> {
+        if self.finality_rpcs.is_empty() { &self.rpcs } else { &self.finality_rpcs }.clone()
+    }
+
+    /// The chain, and what to register of it.
+    async fn prepare(&self, dir: &Directory, profile: &str) -> Result<(Chain, ChainKind, Registries)> {
+        if !self.rpcs.is_empty() {
+            let key = signer::open_key(&dir.join(SIGNER_KEY), &self.finality_rpcs(), None).await?;
+            return Ok((key.chain(), ChainKind::Ethereum(key.rule()), Registries::default()));
+        }
+        eprintln!("Preparing the chain...");
+        let about = crate::chain::describe(&crate::chain::open(profile, &dir.join("corvid"))?, &self.dir)?;
+        let (funds, tokens) = (Some(about.funds_csv), Some(about.tokens_csv));
+        let registries = Registries { funds, tokens, abis: about.abis, ..Registries::default() };
+        Ok((Chain { id: about.chain_id, key: about.chain_key }, ChainKind::Corvid, registries))
+    }
+
     async fn resume(&self, dir: &Directory) -> Result<Settings> {
         let mut settings: Settings = serde_json::from_str(&dir.read_text(SETTINGS)?)?;
         let (nodes, port) = (settings.cluster.nodes.len(), settings.port);
@@ -99,15 +128,21 @@ impl Demo {
             self.dir.display()
         );
         settings.profile = self.profile()?.unwrap_or(settings.profile);
-        let chain = crate::chain::open(&settings.profile, &dir.join("corvid"))?.chain();
-        ensure!(
-            chain.key == settings.cluster.chain_key,
-            "{} holds another chain: use another --dir",
-            self.dir.display()
-        );
+        let is_same_chain = match settings.finality_rpcs[..] {
+            [] if !self.rpcs.is_empty() => false,
+            [] => crate::chain::open(&settings.profile, &dir.join("corvid"))?.chain().key == settings.cluster.chain_key,
+            _ => self.profile.is_none(),
+        };
+        ensure!(is_same_chain, "{} holds another chain: use another --dir", self.dir.display());
+        if !self.rpcs.is_empty() {
+            dir.set_sources(&settings.cluster, &self.rpcs)?;
+            settings.finality_rpcs = self.finality_rpcs();
+            dir.write(SETTINGS, serde_json::to_vec_pretty(&settings)?)?;
+        }
         let cluster = &mut settings.cluster;
         // The folder may have been moved.
-        (cluster.ca, cluster.funds_csv) = (dir.join("ca.pem"), Some(dir.join("funds.csv")));
+        (cluster.ca, cluster.funds_csv) =
+            (dir.join("ca.pem"), cluster.funds_csv.as_ref().map(|_| dir.join("funds.csv")));
         let configs = dir.configs(cluster)?;
         if configs.iter().any(|config| config.archive.is_none()) {
             archiving::set(dir, &self.archive).await?;
@@ -134,8 +169,7 @@ impl Demo {
                 .context("found no free ports")?,
             port => check_ports(port, nodes).map(|()| port)?,
         };
-        eprintln!("Preparing the chain...");
-        let chain = crate::chain::describe(&crate::chain::open(&profile, &dir.join("corvid"))?, &self.dir)?;
+        let (chain, kind, registries) = self.prepare(dir, &profile).await?;
         let node = |i: u16| NodeSpec {
             name: format!("n{i}"),
             host: Ipv4Addr::LOCALHOST.to_string(),
@@ -144,19 +178,13 @@ impl Demo {
             roles: None,
             workers: Some(runtime::cores().div_ceil(nodes.into())),
         };
-        let sources = vec![format!("http://127.0.0.1:{port}")];
+        let own = vec![format!("http://127.0.0.1:{port}")];
+        let (sources, signers) = if kind.is_corvid() { (own, Vec::new()) } else { (Vec::new(), own) };
         let nodes = (1..=nodes).map(node).collect();
-        let layout = Layout { dir: self.dir.clone(), sources, nodes };
-        let registries = Registries {
-            funds: Some(chain.funds_csv.clone()),
-            tokens: Some(chain.tokens_csv),
-            files: Default::default(),
-            abis: chain.abis,
-        };
-        let backup = registries.into_backup(Chain { id: chain.chain_id, key: chain.chain_key })?;
-        let cluster =
-            ClusterFile { funds_csv: Some(chain.funds_csv), ..found(&layout, &self.archive, backup, "admin").await? };
-        let settings = Settings { profile, port, cluster };
+        let layout = Layout { dir: self.dir.clone(), sources, rpcs: self.rpcs.clone(), signers, nodes };
+        let (funds_csv, backup) = (registries.funds.clone(), registries.into_backup(chain, kind)?);
+        let cluster = ClusterFile { funds_csv, ..found(&layout, &self.archive, backup, "admin").await? };
+        let settings = Settings { profile, port, cluster, finality_rpcs: self.finality_rpcs() };
         dir.write(SETTINGS, serde_json::to_vec_pretty(&settings)?)?;
         Ok(settings)
     }
@@ -170,17 +198,25 @@ fn check_ports(first: u16, nodes: u16) -> Result<()> {
 }
 
 async fn run(dir: &Directory, settings: Settings, children: &mut Children) -> Result<()> {
-    let Settings { profile, port, mut cluster } = settings;
-    let (program, state) = (cluster.nodes[0].command[0].clone(), dir.join("corvid").display().to_string());
+    let Settings { profile, port, mut cluster, finality_rpcs } = settings;
+    let (program, path) = (cluster.nodes[0].command[0].clone(), |name| dir.join(name).display().to_string());
     let listen = format!("127.0.0.1:{port}");
-    let corvid = [&program, "corvid", "serve", "--profile", &profile, "--dir", &state, "--listen", &listen];
-    children.spawn(dir, "corvid", &corvid.map(String::from))?;
+    let source = if finality_rpcs.is_empty() {
+        let corvid =
+            [&program, "corvid", "serve", "--profile", &profile, "--dir", &path("corvid"), "--listen", &listen];
+        children.spawn(dir, "corvid", &corvid.map(String::from), None)?;
+        format!("Corvid is at {}", cluster.corvid)
+    } else {
+        let command = [&program, "signer", "--key", &path(SIGNER_KEY), "--listen", &listen].map(String::from);
+        children.spawn(dir, "signer", &command, Some((signer::ENDPOINTS_VARIABLE, &finality_rpcs.join(" "))))?;
+        format!("The chain is at {}, a signer signs what is finalized", cluster.corvid)
+    };
     tokio::select! {
         ended = children.next_exit() => bail!(ended),
         () = wait_until(async || tokio::net::TcpStream::connect(&listen).await.is_ok()) => {}
     }
     for node in &mut cluster.nodes {
-        node.pid = Some(children.spawn(dir, &node.name, &node.command)?);
+        node.pid = Some(children.spawn(dir, &node.name, &node.command, None)?);
     }
     for node in &cluster.nodes {
         let client = Client::new(vec![node.http.clone()], cluster.token.clone(), None)?;
@@ -193,7 +229,7 @@ async fn run(dir: &Directory, settings: Settings, children: &mut Children) -> Re
     // Whoever waits for cluster.json may run a client command at once.
     announce_demo(dir);
     dir.write_cluster("cluster.json", &cluster)?;
-    introduce(&cluster)?;
+    introduce(&cluster, &source)?;
 
     let client = Client::new(cluster.nodes.iter().map(|node| node.http.clone()).collect(), cluster.token, None)?;
     let mut progress = std::pin::pin!(follow(&client));
@@ -221,13 +257,13 @@ async fn explain_wait(client: &Client) -> ! {
     }
 }
 
-fn introduce(cluster: &ClusterFile) -> Result<()> {
+fn introduce(cluster: &ClusterFile, source: &str) -> Result<()> {
     let funds = cluster.funds_csv.as_deref().map(csv::Reader::from_path).transpose()?;
     let first = funds.and_then(|funds| funds.into_records().next()).transpose()?;
-    let fund = first.as_ref().and_then(|row| row.get(0)).unwrap_or("FUND");
+    let fund = first.as_ref().and_then(|row| row.get(0)).unwrap_or("--wallet ADDRESS");
     let (node, program) = (&cluster.nodes[0], std::env::args().next().unwrap_or_default());
     println!(
-        "Corvid is at {}, and {} nodes are indexing it. In another terminal, try:
+        "{source}, and {} nodes are indexing it. In another terminal, try:
 
   {program} status
   {program} holdings {fund}
@@ -237,7 +273,6 @@ fn introduce(cluster: &ClusterFile) -> Result<()> {
 The console is at {}/#token={}
 Press Ctrl-C to stop.
 ",
-        cluster.corvid,
         cluster.nodes.len(),
         node.pg,
         node.http,
@@ -256,12 +291,19 @@ struct Children {
 }
 
 impl Children {
-    fn spawn(&mut self, dir: &Directory, name: &str, command: &[String]) -> Result<u32> {
+    fn spawn(
+        &mut self,
+        dir: &Directory,
+        name: &str,
+        command: &[String],
+        variable: Option<(&str, &str)>,
+    ) -> Result<u32> {
         let (name, path) = (name.to_owned(), dir.join(format!("logs/{name}.log")));
         let log = fs::File::options().create(true).append(true).open(&path)?;
         let mut child = tokio::process::Command::new(&command[0])
             .args(&command[1..])
             .env(TETHER_VARIABLE, "true")
+            .envs(variable)
             .stdin(Stdio::piped())
             .stdout(log.try_clone()?)
             .stderr(log)

@@ -2,6 +2,7 @@
 
 mod chain;
 mod demo;
+mod signer;
 
 use clap::{Parser, Subcommand};
 use runtime::{block_on, cores, exit, logs};
@@ -27,7 +28,7 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Starts a simulated chain and a cluster on this machine, and runs until interrupted
+    /// Starts a cluster on this machine, for a simulated chain or an Ethereum endpoint, and runs until interrupted
     Demo(demo::Demo),
     #[command(flatten)]
     Ask(cli::Ask),
@@ -39,6 +40,8 @@ enum Command {
     Node(server::Run),
     #[command(flatten)]
     Setup(setup::Setup),
+    /// Signs the Ethereum blocks that its endpoints call finalized, for a cluster to certify
+    Signer(signer::Run),
     /// Runs or describes the simulated chain
     #[command(subcommand)]
     Corvid(chain::Corvid),
@@ -57,6 +60,7 @@ fn main() {
         Command::Administer(administer) => block_on(1, administer.run(client)),
         Command::Node(node) => node.run().map(done),
         Command::Setup(setup) => setup.run().map(done),
+        Command::Signer(signer) => signer.run().map(done),
         Command::Corvid(corvid) => corvid.run().map(done),
     };
     // A reader such as `head` that has seen enough is no failure.

@@ -59,7 +59,8 @@ impl Bound {
             (None, Some(last)) => last,
             (Some(At::Block(block)), _) if block < end => block,
             (Some(At::Time(time)), Some(last))
-                if i128::from(time.as_millisecond()) <= time_of(&view, store, last).await?.into() =>
+                if i128::from(time.as_millisecond())
+                    <= view.chain_kind.closed_through(time_of(&view, store, last).await?).into() =>
             {
                 match blocks_through(&view, store, end, time.as_millisecond()).await?.checked_sub(1) {
                     Some(block) => block,

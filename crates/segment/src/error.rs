@@ -49,6 +49,9 @@ pub enum SealError {
     /// The header is no real block's, so the source is at fault.
     #[error("block {0} matches its header, but is not a well-formed block")]
     Malformed(Height),
+    /// A development node allows it. Answers by time would be wrong.
+    #[error("block {0} has an earlier time than its parent")]
+    TimeFalls(Height),
     #[error("block {0} reads back with other events than its header commits to")]
     ReadBack(Height),
     #[error(

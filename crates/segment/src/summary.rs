@@ -19,6 +19,11 @@ pub fn summarise(
     measured: &[(u32, B256)],
 ) -> Result<Summary, SealError> {
     let records = records::read_all(records, claimed)?;
+    if let Some([_, later]) =
+        records.array_windows().find(|[a, b]| b.header.time < a.header.time && b.header.ethereum().is_some())
+    {
+        return Err(SealError::TimeFalls(later.header.height));
+    }
     let mut blocks = Vec::with_capacity(records.len());
     for ((record, &stored), found) in records.iter().zip(measured).zip(recompute(claimed, &records, events, contracts)?)
     {

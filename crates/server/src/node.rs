@@ -58,6 +58,8 @@ pub struct Node {
     pub query_log: Arc<QueryLog>,
     pub export_spool: Spool,
     pub admission: Admission,
+    /// Ethereum's, for questions about its state. Corvid has none.
+    pub endpoints: Vec<ethereum_rpc::Client>,
     /// The folder of its credentials.
     pub keys: PathBuf,
 }
@@ -196,8 +198,11 @@ fn start(
     let locator = locator::Locator::start(locator_config, ledger.clone(), store.clone(), peers.clone(), routes);
 
     let sources = config.source_urls()?;
+    let endpoints =
+        sources.iter().filter(|_| !config.signers.is_empty()).cloned().map(ethereum_rpc::Client::new).collect();
     let ingest_config = ingest::Config {
         sources,
+        signers: setup::rpc_urls(&config.signers)?,
         workers,
         watch_checkpoints: roles.ledger,
         range_blocks: config.segment_blocks,
@@ -239,6 +244,7 @@ fn start(
         holdings,
         engine,
         query_log,
+        endpoints,
         export_spool: Spool::new(spill_dir),
         admission: Admission::new(runtime::cores(), client_descriptors()?),
         keys: config.keys.clone(),

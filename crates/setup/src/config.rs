@@ -52,8 +52,11 @@ pub struct Config {
     pub client_keys: Option<PathBuf>,
     /// Absent only from the files of 0.4.0 and earlier. No node runs without one.
     pub archive: Option<Location>,
-    /// The chain's native endpoints.
+    /// The chain's endpoints. A URL may hold a key.
     pub sources: Vec<String>,
+    /// The finality signers, which share the chain's key. With any, the sources are Ethereum's JSON-RPC.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signers: Vec<String>,
     pub chain: Chain,
     /// Where to look for the ledger: the name and peer address of each node that had the role when this was written.
     pub ledger: BTreeMap<String, String>,
@@ -70,6 +73,15 @@ fn bind_for(host: &str) -> IpAddr {
         _ if host == "localhost" => loopback(),
         _ => Ipv4Addr::UNSPECIFIED.into(),
     }
+}
+
+/// Parses the URLs of JSON-RPC endpoints or of signers. An error does not repeat one, since it may hold a key.
+pub fn rpc_urls(urls: &[String]) -> Result<Vec<ingest::Url>> {
+    let parse = |(nth, url): (usize, &String)| {
+        let url = ingest::Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        url.with_context(|| format!("URL {nth} of {} is not an http:// or https:// URL", urls.len()))
+    };
+    (1..).zip(urls).map(parse).collect()
 }
 
 impl Config {
@@ -126,11 +138,14 @@ impl Config {
             });
             ensure!(is_address, "`{name}` under [ledger] is not HOST:PORT: put other keys above the first table");
         }
-        self.source_urls().map(drop)
+        self.source_urls().and(rpc_urls(&self.signers)).map(drop)
     }
 
     pub fn source_urls(&self) -> Result<Vec<ingest::Url>> {
         ensure!(!self.sources.is_empty(), "no source is given");
+        if !self.signers.is_empty() {
+            return rpc_urls(&self.sources);
+        }
         let parse = |source: &String| match ingest::Url::parse(source) {
             Ok(url) if url.scheme() == "http" => Ok(url),
             _ => Err(anyhow!("the source {source} is not an http:// URL")),
@@ -220,6 +235,7 @@ impl NodeSpec {
             segment_blocks: None,
             cache_mib: None,
             sources: sources.to_vec(),
+            signers: Vec::new(),
             chain,
             ledger: BTreeMap::new(),
         }

@@ -96,6 +96,16 @@ impl Directory {
         Ok(serde_json::from_str(&self.read_text(name)?)?)
     }
 
+    /// Gives every node these endpoints.
+    pub fn set_sources(&self, cluster: &ClusterFile, sources: &[String]) -> Result<()> {
+        for name in cluster.nodes.iter().map(|node| format!("{}.toml", node.name)) {
+            let config = Config { sources: sources.to_vec(), ..toml::from_str(&self.read_text(&name)?)? };
+            config.check()?;
+            self.write(&name, toml::to_string(&config)?)?;
+        }
+        Ok(())
+    }
+
     pub fn write_cluster(&self, name: &str, cluster: &ClusterFile) -> Result<()> {
         self.write(name, serde_json::to_vec_pretty(cluster)?)
     }

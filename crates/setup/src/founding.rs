@@ -7,7 +7,7 @@ use super::wrapping::{self, WrappingKey};
 use super::{Backup, ClusterFile, Config, Directory, Layout, new_token};
 use anyhow::{Context, Result, ensure};
 use archive::{Archive, Key, Location};
-use corvid::{B256, Chain};
+use corvid::{B256, Chain, ChainKind};
 use ledger::User;
 use net::{Authority, durable};
 use std::path::PathBuf;
@@ -37,7 +37,7 @@ pub struct Admin {
 
 /// Writes every file of a cluster that starts from `backup` on a new archive, with an admin named after `admin`.
 pub async fn found(layout: &Layout, archive: &Choice, mut backup: Backup, admin: &str) -> Result<ClusterFile> {
-    let founding = Founding::plan(layout, archive, backup.genesis.chain)?;
+    let founding = Founding::plan(layout, archive, (backup.genesis.chain, backup.genesis.chain_kind))?;
     let (archive, keys) = founding.new_archive().await?;
     if backup.genesis.restored.is_some() {
         query_log::restore(&archive, backup.file.as_deref()).await?;
@@ -67,7 +67,7 @@ impl Admin {
 }
 
 impl Founding {
-    pub fn plan(layout: &Layout, archive: &Choice, chain: Chain) -> Result<Self> {
+    pub fn plan(layout: &Layout, archive: &Choice, chain: (Chain, ChainKind)) -> Result<Self> {
         let dir = Directory::new(&layout.dir)?;
         let is_used = ["cluster.json", "authority.pem", wrapping::FILE].iter().any(|name| dir.join(name).exists());
         ensure!(!is_used, "{} holds a cluster already", layout.dir.display());
@@ -119,7 +119,10 @@ impl Founding {
         std::fs::remove_dir_all(dir.join(UNFINISHED))?;
         self.configs.iter().try_for_each(|config| write_node(dir, &authority, config))?;
         Ok(ClusterFile {
-            corvid: self.configs[0].sources[0].clone(),
+            corvid: match &self.configs[0] {
+                config if config.signers.is_empty() => config.sources[0].clone(),
+                config => ethereum_rpc::origin(&config.source_urls()?[0]),
+            },
             nodes: self.configs.iter().map(|it| dir.entry(it, &admin.name, &admin.token)).collect::<Result<_>>()?,
             user: admin.name,
             token: admin.token,

@@ -4,7 +4,8 @@ use super::archiving::Choice;
 use super::config::Role;
 use super::{Backup, Config, Directory, NodeSpec, read};
 use anyhow::{Context, Result, ensure};
-use corvid::{B256, Chain, Height, Span};
+use corvid::{B256, Chain, ChainKind, Height, Span};
+use ethereum_rpc::signer::Signers;
 use ledger::{Genesis, SigningSecret};
 use net::Authority;
 use std::collections::BTreeSet;
@@ -15,17 +16,35 @@ pub struct Layout {
     /// Where to write
     #[arg(long)]
     pub dir: PathBuf,
-    /// A native endpoint of the chain. Give several if you have them
-    #[arg(long = "source", value_name = "URL", required = true)]
+    /// A native endpoint of Corvid. Give several if you have them
+    #[arg(long = "source", value_name = "URL", required_unless_present = "rpcs", conflicts_with_all = ["rpcs", "signers"])]
     pub sources: Vec<String>,
+    /// An Ethereum JSON-RPC endpoint, in place of --source. It need not be trusted. Give several if you have them
+    #[arg(long = "rpc", value_name = "URL", requires = "signers")]
+    pub rpcs: Vec<String>,
+    /// With --rpc, where `ledgerproof signer` listens. Give several if they share a key
+    #[arg(long = "signer", value_name = "URL")]
+    pub signers: Vec<String>,
     /// NAME=HOST:PORT[,zone=ZONE][,roles=ledger+worker+store+query][,workers=N]. A node uses PORT and the two after it.
     /// By default it has every role, the ledger's on only three to six nodes, taken from the zones in turn
     #[arg(long = "node", value_name = "NODE", required = true)]
     pub nodes: Vec<NodeSpec>,
 }
 
+impl Layout {
+    /// Asks the signers for their rule, if there are any.
+    pub async fn chain_kind(&self, chain: &Chain) -> Result<ChainKind> {
+        if self.signers.is_empty() {
+            return Ok(ChainKind::Corvid);
+        }
+        let rule = Signers::new(super::rpc_urls(&self.signers)?).rule().await.context("start the signer first")?;
+        ensure!(rule.is_signed_by(chain), "the signer has another --chain-id or --chain-key");
+        Ok(ChainKind::Ethereum(rule))
+    }
+}
+
 /// What to register before the first block is fetched, which spares a second pass over history.
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct Registries {
     /// A CSV or .xlsx file of funds and their wallets
     #[arg(long, value_name = "FILE")]
@@ -41,8 +60,8 @@ pub struct Registries {
 }
 
 impl Registries {
-    pub fn into_backup(self, chain: Chain) -> Result<Backup> {
-        let mut genesis = Genesis { chain, ..Genesis::default() };
+    pub fn into_backup(self, chain: Chain, chain_kind: ChainKind) -> Result<Backup> {
+        let mut genesis = Genesis { chain, chain_kind, ..Genesis::default() };
         let secret = B256::new(rand::random());
         genesis.access.rotate_key(SigningSecret::Plain(secret), ledger::public_key(&secret));
         if let Some(path) = &self.funds {
@@ -77,6 +96,7 @@ pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
     let mut configs = dir.configs(&cluster)?;
     let mut config = node.config(&configs[0].cluster, false, configs[0].chain, &configs[0].sources);
     (config.ledger, config.genesis) = (ledger_addresses(&configs), configs[0].genesis);
+    config.signers = configs[0].signers.clone();
     configs.push(config.clone());
     check(&configs)?;
     let archive = Choice { archive: Some(configs[0].archive_location()?.clone()) };
@@ -86,10 +106,16 @@ pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
     dir.write_cluster("cluster.json", &cluster)
 }
 
-pub fn plan(layout: &Layout, chain: Chain) -> Result<Vec<Config>> {
+pub fn plan(layout: &Layout, (chain, kind): (Chain, ChainKind)) -> Result<Vec<Config>> {
+    let wanted = if kind.is_corvid() { "Corvid: give --source" } else { "Ethereum: give --rpc and --signer" };
+    ensure!(kind.is_corvid() == layout.signers.is_empty(), "the cluster indexes {wanted}");
     let members = super::layout::default_members(&layout.nodes);
     let cluster = format!("{:016x}", rand::random::<u64>());
-    let config = |node: &NodeSpec| node.clone().config(&cluster, members.contains(&*node.name), chain, &layout.sources);
+    let sources = [&layout.sources[..], &layout.rpcs].concat();
+    let config = |node: &NodeSpec| Config {
+        signers: layout.signers.clone(),
+        ..node.clone().config(&cluster, members.contains(&*node.name), chain, &sources)
+    };
     let mut configs: Vec<Config> = layout.nodes.iter().map(config).collect();
     let ledger = ledger_addresses(&configs);
     configs.iter_mut().for_each(|config| config.ledger = ledger.clone());

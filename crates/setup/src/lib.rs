@@ -20,7 +20,7 @@ pub mod zones;
 
 pub use backup::{Backup, NamedArchive};
 pub use claim::claim_data;
-pub use config::{Config, NodeSpec};
+pub use config::{Config, NodeSpec, rpc_urls};
 pub use directory::{ClusterFile, Directory};
 pub use founding::found;
 pub use init::{Layout, Registries};
@@ -40,10 +40,10 @@ pub enum Setup {
         layout: Layout,
         #[command(flatten)]
         archive: archiving::Choice,
-        /// The ID in the chain's headers
+        /// The chain's ID
         #[arg(long)]
         chain_id: u64,
-        /// The public key that signs the chain's checkpoints. Get it from the chain's operator, not from an endpoint
+        /// The public key that signs the chain's checkpoints. Get it from Corvid's operator or from your signer, not from an endpoint
         #[arg(long)]
         chain_key: B256,
         #[command(flatten)]
@@ -100,7 +100,8 @@ impl Setup {
     pub fn run(self) -> Result<()> {
         match self {
             Setup::Init { layout, archive, chain_id, chain_key, registries } => {
-                let backup = registries.into_backup(Chain { id: chain_id, key: chain_key })?;
+                let chain = Chain { id: chain_id, key: chain_key };
+                let backup = registries.into_backup(chain, runtime::block_on(1, layout.chain_kind(&chain))?)?;
                 finish(&layout.dir, &runtime::block_on(1, found(&layout, &archive, backup, "admin"))?)
             }
             Setup::Restore(restore) => runtime::block_on(1, restore.run()),

@@ -95,7 +95,11 @@ impl Restore {
             "a rehearsal cannot be rehearsed: name the real archive"
         );
         let mut copy = self.revive(old.backup_of(&record)?);
-        let founding = Founding::plan(&self.layout, &Choice { archive: Some(place.clone()) }, copy.genesis.chain)?;
+        let founding = Founding::plan(
+            &self.layout,
+            &Choice { archive: Some(place.clone()) },
+            (copy.genesis.chain, copy.genesis.chain_kind),
+        )?;
         let (archive, keys) = founding.new_archive().await?;
         old.archive.lend_packs(&archive).await?;
         query_log::restore(&archive, None).await?;
@@ -110,7 +114,8 @@ impl Restore {
     async fn take_over(&self, old: &Predecessor) -> Result<ClusterFile> {
         let mut record = old.record().await?;
         let archive = Choice { archive: Some(old.location.clone()) };
-        let founding = Founding::plan(&self.layout, &archive, record.state.chain.context(UNFOUNDED)?)?;
+        let founding =
+            Founding::plan(&self.layout, &archive, (record.state.chain.context(UNFOUNDED)?, record.state.chain_kind))?;
         if self.take_over {
             founding.begin()?;
             Record::stop(&old.archive, founding.cluster()).await?;

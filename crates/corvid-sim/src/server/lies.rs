@@ -33,7 +33,7 @@ impl View<'_> {
         Span::new(lowest, (self.branch.head().height + 1).saturating_sub(lag).max(CHECKPOINT_INTERVAL))
     }
 
-    fn settled(&self) -> Height {
+    pub fn settled(&self) -> Height {
         checkpoint_at_or_below((self.served().last() - MAX_FORK_DEPTH).max(CHECKPOINT_INTERVAL - 1))
     }
 

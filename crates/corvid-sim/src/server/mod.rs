@@ -7,6 +7,7 @@ mod rpc;
 
 use crate::{
     canon::Canon,
+    ethereum::Twins,
     fault::Faults,
     tip::{self, Branch, Grower, Pace},
 };
@@ -36,6 +37,7 @@ struct Replica {
     /// One permit a core. Only work on history waits here, so the tip never queues behind it.
     bulk: Arc<Semaphore>,
     heights: Cache<B256, Height>,
+    twins: Option<Twins>,
 }
 
 /// Runs CPU-bound work away from the threads that answer long polls.
@@ -45,6 +47,7 @@ async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -
 
 impl Replica {
     fn new(canon: Arc<Canon>, endpoint: u32) -> io::Result<Self> {
+        let twins = canon.profile.ethereum.then(|| Twins::new(&canon));
         let pace = Pace::resume(&canon, tip::now()).map_err(io::Error::other)?;
         let faults = Faults::new(canon.profile.seed, endpoint);
         canon.profile.faults.iter().for_each(|fault| faults.add(fault.clone(), pace.start_ms));
@@ -54,6 +57,7 @@ impl Replica {
             grower: Mutex::new(grower),
             bulk: Arc::new(Semaphore::new(std::thread::available_parallelism()?.get())),
             heights: Cache::new(REMEMBERED_HASHES),
+            twins,
             canon,
             pace,
             faults,
@@ -93,6 +97,7 @@ pub async fn serve(canon: Arc<Canon>, endpoint: u32, listener: TcpListener) -> i
     let routes = Router::new()
         .route("/v1/{*request}", get(native::answer))
         .route("/rpc", post(rpc::answer))
+        .route("/ethereum", post(rpc::answer_with_faults))
         .route("/control/state", get(control::state))
         .route("/control/{call}", post(control::call))
         .with_state(replica.clone());

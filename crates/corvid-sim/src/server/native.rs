@@ -57,12 +57,16 @@ pub async fn answer(State(replica): State<Arc<Replica>>, uri: Uri) -> Response {
         }
         Request::Tip { seen } => single(poll_tip(replica, seen)),
     };
-    let parts = interrupt(chunks, &active).map_ok(|parts| stream::iter(parts).map(io::Result::Ok)).try_flatten();
-    ([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(parts)).into_response()
+    respond(chunks, &active, "application/octet-stream")
+}
+
+pub fn respond(chunks: Chunks, active: &Active, content_type: &'static str) -> Response {
+    let parts = interrupt(chunks, active).map_ok(|parts| stream::iter(parts).map(io::Result::Ok)).try_flatten();
+    ([(header::CONTENT_TYPE, content_type)], Body::from_stream(parts)).into_response()
 }
 
 /// Faults that come before any reply.
-async fn obstruct(active: &Active) -> Option<Response> {
+pub async fn obstruct(active: &Active) -> Option<Response> {
     if let Some(delay) = active.on_request(FaultKind::Latency).and_then(|fault| fault.ms) {
         tokio::time::sleep(Duration::from_millis(delay)).await;
     }

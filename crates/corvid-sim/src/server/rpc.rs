@@ -1,15 +1,17 @@
-//! Ethereum JSON-RPC, so that outside tools can read the chain. Faults do not apply here.
+//! Ethereum JSON-RPC, so that outside tools can read the chain. Faults apply only at `/ethereum`, which a cluster reads.
 
-use super::Replica;
-use crate::tip::Branch;
-use alloy_primitives::{Bloom, hex, keccak256};
+use super::{Replica, lies::View, native};
+use crate::ethereum::{Twin, Twins};
+use crate::{FaultKind, fault::Active, json::Json, tip};
+use alloy_primitives::{Bloom, keccak256};
 use axum::{
     extract::State,
-    http::{StatusCode, header},
+    http::StatusCode,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use corvid::{Address, B256, Block, Height, body::Event};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::{collections::HashSet, hash::Hash, sync::Arc};
@@ -55,14 +57,30 @@ fn allowed<T: Eq + Hash>(choice: Option<OneOrMany<T>>) -> HashSet<T> {
 }
 
 pub async fn answer(State(replica): State<Arc<Replica>>, body: Bytes) -> Response {
-    let owner = replica.clone();
-    let reply = replica.run(true, move || {
-        let mut session = Session { replica: &owner, branch: owner.branch(), out: Vec::new(), events_read: 0 };
+    let active = replica.faults.none();
+    reply(replica, active, body).await
+}
+
+pub async fn answer_with_faults(State(replica): State<Arc<Replica>>, body: Bytes) -> Response {
+    let active = replica.faults.active(tip::now());
+    match native::obstruct(&active).await {
+        Some(refusal) => refusal,
+        None => reply(replica, active, body).await,
+    }
+}
+
+async fn reply(replica: Arc<Replica>, active: Active, body: Bytes) -> Response {
+    let (owner, is_bulk) = (replica.clone(), replica.twins.is_none());
+    let reply = replica.run(is_bulk, move || {
+        let view = View { canon: &owner.canon, branch: &owner.branch(), active };
+        let mut session = Session { replica: &owner, view, out: Json::default(), events_read: 0 };
         session.request(&body);
-        session.out
+        (session.out.0, session.view.active)
     });
     match reply.await {
-        Ok(json) => ([(header::CONTENT_TYPE, "application/json")], json).into_response(),
+        Ok((json, active)) => {
+            native::respond(stream::iter([Ok(vec![json.into()])]).boxed(), &active, "application/json")
+        }
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }
@@ -70,8 +88,8 @@ pub async fn answer(State(replica): State<Arc<Replica>>, body: Bytes) -> Respons
 /// One HTTP request, all of whose calls see one branch.
 struct Session<'a> {
     replica: &'a Replica,
-    branch: Arc<Branch>,
-    out: Vec<u8>,
+    view: View<'a>,
+    out: Json,
     events_read: u64,
 }
 
@@ -85,25 +103,8 @@ fn quantity(number: impl Into<u64>) -> String {
 }
 
 impl Session<'_> {
-    fn put(&mut self, text: &str) {
-        self.out.extend_from_slice(text.as_bytes());
-    }
-
-    fn put_hex(&mut self, before: &str, bytes: &[u8]) {
-        self.put(before);
-        let start = self.out.len();
-        self.out.resize(start + 2 * bytes.len(), 0);
-        hex::encode_to_slice(bytes, &mut self.out[start..]).expect("room was just made");
-    }
-
-    fn put_quantity(&mut self, before: &str, number: u32) {
-        self.put(before);
-        let digits = (0..=number.max(1).ilog2() / 4).rev();
-        self.out.extend(digits.map(|digit| b"0123456789abcdef"[(number >> (4 * digit) & 15) as usize]));
-    }
-
     fn put_failure(&mut self, id: &Value, Failure(code, message): Failure) {
-        self.put(&json!({"jsonrpc": "2.0", "id": id, "error": {"code": code, "message": message}}).to_string());
+        self.out.put(&json!({"jsonrpc": "2.0", "id": id, "error": {"code": code, "message": message}}).to_string());
     }
 
     fn request(&mut self, body: &[u8]) {
@@ -111,22 +112,22 @@ impl Session<'_> {
             Err(error) => self.put_failure(&Value::Null, Failure(PARSE_ERROR, error.to_string())),
             Ok(Value::Array(calls)) if (1..=MAX_BATCH_CALLS).contains(&calls.len()) => {
                 for (index, call) in calls.iter().enumerate() {
-                    self.put(if index == 0 { "[" } else { "," });
+                    self.out.put(if index == 0 { "[" } else { "," });
                     self.call(call);
                 }
-                self.put("]");
+                self.out.put("]");
             }
             Ok(call) => self.call(&call),
         }
     }
 
     fn call(&mut self, call: &Value) {
-        let start = self.out.len();
-        self.put(&format!(r#"{{"jsonrpc":"2.0","id":{},"result":"#, call["id"]));
+        let start = self.out.0.len();
+        self.out.put(&format!(r#"{{"jsonrpc":"2.0","id":{},"result":"#, call["id"]));
         match self.result(call) {
-            Ok(()) => self.put("}"),
+            Ok(()) => self.out.put("}"),
             Err(failure) => {
-                self.out.truncate(start);
+                self.out.0.truncate(start);
                 self.put_failure(&call["id"], failure);
             }
         }
@@ -134,30 +135,33 @@ impl Session<'_> {
 
     fn result(&mut self, call: &Value) -> Result<(), Failure> {
         let chain_id = self.replica.canon.profile.chain_id;
-        let result = match call["method"].as_str() {
+        let result: Value = match call["method"].as_str() {
             Some("eth_chainId") => quantity(chain_id).into(),
             Some("net_version") => chain_id.to_string().into(),
-            Some("eth_blockNumber") => quantity(self.branch.head().height).into(),
+            Some("eth_blockNumber") => quantity(self.view.served().last()).into(),
             Some("eth_getLogs") => return self.logs(param(call, 0)?),
             Some("eth_getBlockByNumber") => {
                 let height = self.height(Some(param(call, 0)?))?;
-                self.block(Some(height).filter(|&height| height <= self.branch.head().height), param(call, 1)?)?
+                return self.block(Some(height), param(call, 1)?);
             }
-            Some("eth_getBlockByHash") => self.block(self.find(param(call, 0)?), param(call, 1)?)?,
+            Some("eth_getBlockByHash") => return self.block(self.find(param(call, 0)?), param(call, 1)?),
+            Some("eth_getBlockReceipts") if let Some(twins) = &self.replica.twins => {
+                return self.receipts(twins, param(call, 0)?);
+            }
             Some(method) => return Err(Failure(NO_SUCH_METHOD, format!("{method} is not served"))),
             None => {
                 let message = format!("send a call with a method, or a batch of 1 to {MAX_BATCH_CALLS}");
                 return Err(Failure(INVALID_REQUEST, message));
             }
         };
-        self.put(&result.to_string());
+        self.out.put(&result.to_string());
         Ok(())
     }
 
     fn height(&self, tag: Option<String>) -> Result<Height, Failure> {
         match tag.as_deref() {
-            None | Some("latest" | "pending") => Ok(self.branch.head().height),
-            Some("finalized" | "safe") => Ok(self.branch.settled.height),
+            None | Some("latest" | "pending") => Ok(self.view.served().last()),
+            Some("finalized" | "safe") => Ok(self.view.settled()),
             Some("earliest") => Ok(0),
             Some(tag) => (tag.strip_prefix("0x").and_then(|digits| u64::from_str_radix(digits, 16).ok()))
                 .ok_or_else(|| Failure(INVALID_PARAMS, format!("{tag} is not a block number or tag"))),
@@ -165,23 +169,44 @@ impl Session<'_> {
     }
 
     fn find(&self, hash: B256) -> Option<Height> {
-        let recent = || self.branch.recent.iter().map(|block| block.header).find(|header| header.hash() == hash);
+        if let Some(twins) = &self.replica.twins {
+            return twins.find(self.view.canon, self.view.branch, hash);
+        }
+        let recent = || self.view.branch.recent.iter().map(|block| block.header).find(|header| header.hash() == hash);
         let height = self.replica.heights.get(&hash).or_else(|| recent().map(|header| header.height))?;
         let is_on_branch = |&height: &Height| {
-            height <= self.branch.head().height && self.branch.header(&self.replica.canon, height).hash() == hash
+            height <= self.view.branch.head().height
+                && self.view.branch.header(&self.replica.canon, height).hash() == hash
         };
         Some(height).filter(is_on_branch)
     }
 
-    fn read(&mut self, height: Height, parent: Option<B256>) -> Result<(Block, B256), Failure> {
-        if self.out.len() > MAX_REPLY_BYTES || self.events_read > MAX_EVENTS_READ {
+    fn has(&self, height: Height) -> bool {
+        self.view.served().contains(height) && !self.view.active.strikes_block(FaultKind::SkipBlock, height)
+    }
+
+    fn charge(&mut self, block: &Block) -> Result<(), Failure> {
+        if self.out.0.len() > MAX_REPLY_BYTES || self.events_read > MAX_EVENTS_READ {
             return Err(Failure(
                 LIMIT_EXCEEDED,
                 "query returned too many results: ask for a smaller block range".into(),
             ));
         }
-        let block = self.branch.block(&self.replica.canon, height, parent);
         self.events_read += u64::from(block.header.event_count) + 1;
+        Ok(())
+    }
+
+    fn twin(&mut self, twins: &Twins, height: Height) -> Result<Arc<Twin>, Failure> {
+        let twin = twins.twin(self.view.canon, self.view.branch, height);
+        self.charge(&twin.block).map(|()| twin)
+    }
+
+    fn read(&mut self, height: Height, parent: Option<B256>) -> Result<(Block, B256), Failure> {
+        if let Some(twins) = &self.replica.twins {
+            return self.twin(twins, height).map(|twin| (twin.block.clone(), twin.header.hash()));
+        }
+        let block = self.view.branch.block(&self.replica.canon, height, parent);
+        self.charge(&block)?;
         let hash = block.header.hash();
         self.replica.heights.insert(hash, height);
         Ok((block, hash))
@@ -193,7 +218,7 @@ impl Session<'_> {
                 .ok_or_else(|| Failure(INVALID_PARAMS, format!("unknown block {hash}")))?,
             None => (self.height(filter.from_block)?, self.height(filter.to_block)?),
         };
-        if from > to || to > self.branch.head().height {
+        if from > to || to > self.view.branch.head().height {
             return Err(Failure(INVALID_PARAMS, "the block range is reversed or passes the head".into()));
         }
         let contracts = allowed(filter.address);
@@ -205,44 +230,45 @@ impl Session<'_> {
             (contracts.is_empty() || contracts.contains(&Address::from(event.contract)))
                 && topics.iter().enumerate().all(topic_fits)
         };
-        self.put("[");
+        self.out.put("[");
         let mut parent = None;
         for height in from..=to {
             let (block, hash) = self.read(height, parent)?;
             parent = Some(hash);
-            let seconds = block.header.time / 1000;
-            let shared = format!(
-                r#"{{"blockNumber":"{height:#x}","blockHash":"{hash}","blockTimestamp":"{seconds:#x}","removed":false"#
-            );
+            let shared = Json::log_start(height, hash, block.header.time / 1000);
             for (log_index, event) in (0..).zip(block.events().flatten()).filter(|(_, event)| matches(event)) {
-                self.put_log(&shared, log_index, &event);
+                self.out.put_log(&shared, log_index, &event);
             }
         }
-        self.out.pop_if(|last| *last == b',');
-        self.put("]");
+        self.out.end_list();
         Ok(())
     }
 
-    /// Written by hand because a tree of values costs several times what generating the log did.
-    fn put_log(&mut self, shared: &str, log_index: u32, event: &Event<'_>) {
-        self.put(shared);
-        self.put_quantity(r#","logIndex":"0x"#, log_index);
-        self.put_quantity(r#"","transactionIndex":"0x"#, event.tx_index);
-        self.put_hex(r#"","transactionHash":"0x"#, event.tx_hash);
-        self.put_hex(r#"","address":"0x"#, event.contract);
-        self.put_hex(r#"","data":"0x"#, event.data);
-        self.put(r#"","topics":["#);
-        for (index, topic) in event.topics.iter().enumerate() {
-            self.put_hex(if index == 0 { r#""0x"# } else { r#","0x"# }, topic);
-            self.put("\"");
+    fn block(&mut self, height: Option<Height>, full: Option<bool>) -> Result<(), Failure> {
+        match (height.filter(|&height| self.has(height)), &self.replica.twins) {
+            (None, _) => self.out.put("null"),
+            (Some(height), Some(twins)) => {
+                let twin = self.twin(twins, height)?;
+                let mut header = twin.header.inner().clone();
+                header.parent_hash[0] ^= u8::from(self.view.active.strikes_block(FaultKind::WrongParent, height));
+                twin.put_block(&mut self.out, &header, full == Some(true));
+            }
+            (Some(height), None) => {
+                let (block, hash) = self.read(height, None)?;
+                self.out.put(&block_json(&block, hash, full == Some(true)).to_string());
+            }
         }
-        self.put("]},");
+        Ok(())
     }
 
-    fn block(&mut self, height: Option<Height>, full: Option<bool>) -> Result<Value, Failure> {
-        let Some(height) = height else { return Ok(Value::Null) };
-        let (block, hash) = self.read(height, None)?;
-        Ok(block_json(&block, hash, full == Some(true)))
+    fn receipts(&mut self, twins: &Twins, name: String) -> Result<(), Failure> {
+        let height = name.parse().map_or_else(|_| self.height(Some(name)).map(Some), |hash| Ok(self.find(hash)))?;
+        let twin = height.filter(|&height| self.has(height)).map(|height| self.twin(twins, height)).transpose()?;
+        match twin.as_ref().and_then(|twin| Some((twin, self.view.block(twin.block.clone())?))) {
+            Some((twin, served)) => twin.put_receipts(&mut self.out, &served),
+            None => self.out.put("null"),
+        }
+        Ok(())
     }
 }
 

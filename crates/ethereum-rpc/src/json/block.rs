@@ -5,7 +5,7 @@ use super::{Hex, Receipts, put_list};
 use alloy_primitives::U64;
 use chain::{Block, Flaw, Unreadable};
 use corvid::{B256, Height};
-use ethereum::{HEADER_FIELDS, Header, LEAST_HEADER_FIELDS, List};
+use ethereum::{HEADER_FIELDS, Header, LEAST_HEADER_FIELDS};
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
@@ -109,7 +109,7 @@ impl<'de> Visitor<'de> for Members<'de> {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<Served, A::Error> {
-        let mut transactions = Ok(List::default());
+        let mut transactions = Ok(Default::default());
         while let Some(name) = members.next_key()? {
             match name {
                 "transactions" => transactions = members.next_value::<Encoded>()?.0,
@@ -120,10 +120,10 @@ impl<'de> Visitor<'de> for Members<'de> {
         let (height, hash) =
             named.map(|(number, hash)| (number.to(), hash)).ok_or_else(|| A::Error::custom("unnamed"))?;
         let header = self.header(hash).and_then(|it| if it.number == height { Ok(it) } else { Err(Flaw::Hash) });
-        let tx_hashes = header.as_ref().map_err(Flaw::clone).and_then(|header| match transactions? {
-            list if list.root() == header.transactions_root => Ok(list.hashes()),
-            _ => Err(Flaw::Transactions),
-        });
+        let tx_hashes = header
+            .as_ref()
+            .map_err(Flaw::clone)
+            .and_then(|header| transactions?.hashes(header.transactions_root).ok_or(Flaw::Transactions));
         Ok(Served { height, hash, header, tx_hashes })
     }
 }

@@ -2,11 +2,16 @@
 
 use super::{Hex, put_list};
 use chain::Flaw;
+use corvid::B256;
 use ethereum::{LAST_TYPE, List};
 use serde::Deserialize;
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Deserializer, MapAccess, SeqAccess, Visitor};
+use std::collections::BTreeMap;
 use std::fmt;
+
+/// Marks a sidecar of EIP-7594.
+const CELL_PROOFS_VERSION: u8 = 1;
 
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase", bound = "'de: 'a")]
@@ -25,6 +30,10 @@ struct Transaction<'a> {
     max_fee_per_blob_gas: Hex<'a>,
     blob_versioned_hashes: Option<Vec<Hex<'a>>>,
     authorization_list: Option<Vec<Authorization<'a>>>,
+    blobs: Option<Vec<Hex<'a>>>,
+    commitments: Option<Vec<Hex<'a>>>,
+    proofs: Option<Vec<Hex<'a>>>,
+    cell_proofs: Option<Vec<Hex<'a>>>,
     y_parity: Hex<'a>,
     v: Hex<'a>,
     r: Hex<'a>,
@@ -93,6 +102,47 @@ impl Transaction<'_> {
         }
         put_numbers(&[Hex(self.y_parity.0.or(self.v.0)), self.r, self.s], out)
     }
+
+    /// What follows it in its network form, if it was served with its blobs.
+    fn sidecar(&self) -> Option<Vec<u8>> {
+        let mut out =
+            Vec::from_iter(self.blobs.as_ref().map(|_| self.cell_proofs.is_some().then_some(CELL_PROOFS_VERSION))?);
+        for list in [&self.blobs, &self.commitments, if out.is_empty() { &self.proofs } else { &self.cell_proofs }] {
+            put_each(list, &mut out, |bytes, out| bytes.put_bytes(out))?;
+        }
+        Some(out)
+    }
+}
+
+#[derive(Default)]
+pub struct Transactions {
+    list: List,
+    /// By the index of their transactions.
+    sidecars: BTreeMap<u32, Vec<u8>>,
+}
+
+impl Transactions {
+    /// Their hashes, if they have this root.
+    pub fn hashes(&self, root: B256) -> Option<Vec<B256>> {
+        let is_proved =
+            self.list.root() == root || (!self.sidecars.is_empty() && self.in_network_form()?.root() == root);
+        is_proved.then(|| self.list.hashes())
+    }
+
+    /// anvil makes the root of this form, unlike every real chain.
+    fn in_network_form(&self) -> Option<List> {
+        let mut all = Vec::new();
+        for (tx_index, item) in (0..).zip(self.list.items()) {
+            if let ([3, fields @ ..], Some(sidecar)) = (item, self.sidecars.get(&tx_index)) {
+                let mut wrapped = List::default();
+                wrapped.push(3, &[fields, sidecar]);
+                all.extend(wrapped.into_bytes());
+            } else {
+                all.extend(item);
+            }
+        }
+        List::from_bytes(&all)
+    }
 }
 
 /// Refuses a type whose encoding is not known.
@@ -101,11 +151,11 @@ pub fn known_type(kind: u64, tx_index: u32) -> Result<u8, Flaw> {
 }
 
 /// A block's list of transactions. One of mere hashes, which a request for a header gets, is a flaw.
-pub struct Encoded(pub Result<List, Flaw>);
+pub struct Encoded(pub Result<Transactions, Flaw>);
 
 impl<'de> Deserialize<'de> for Encoded {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        input.deserialize_seq(Self(Ok(List::default())))
+        input.deserialize_seq(Self(Ok(Transactions::default())))
     }
 }
 
@@ -119,12 +169,13 @@ impl<'de> Visitor<'de> for Encoded {
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
         let (mut fields, mut tx_index) = (Vec::new(), 0);
         while let Some(transaction) = items.next_element_seed(ObjectOrHash)? {
-            self.0 = self.0.and_then(|mut list| {
+            self.0 = self.0.and_then(|mut all| {
                 let kind = known_type(transaction.r#type.kind().ok_or(Flaw::Transactions)?, tx_index)?;
                 fields.clear();
                 transaction.put(kind, &mut fields).ok_or(Flaw::Transactions)?;
-                list.push(kind, &[&fields]);
-                Ok(list)
+                all.list.push(kind, &[&fields]);
+                all.sidecars.extend(transaction.sidecar().map(|sidecar| (tx_index, sidecar)));
+                Ok(all)
             });
             tx_index += 1;
         }

@@ -1,6 +1,6 @@
 //! Asking a finality signer. Its replies count only by their signatures, which the caller checks.
 
-use crate::{Http, http};
+use crate::Http;
 use corvid::{Checkpoint, FinalityRule, Height};
 use reqwest::StatusCode;
 use serde::de::DeserializeOwned;
@@ -61,10 +61,10 @@ impl Signers {
 
 async fn get<T: DeserializeOwned>(signer: &Http, path: &str, wait: Duration) -> Result<T, SignerError> {
     let url = format!("{}/v1/{path}", signer.url().as_str().trim_end_matches('/'));
-    let response = http::send(signer.client().get(url), wait).await.or(Err(SignerError::Unreachable))?;
+    let response = signer.send(signer.client().get(url), wait).await.or(Err(SignerError::Unreachable))?;
     if response.status() == StatusCode::SERVICE_UNAVAILABLE {
         return Err(SignerError::NoQuorum);
     }
-    let text = http::read(response, wait).await.ok();
+    let text = signer.read(response, wait).await.ok();
     text.and_then(|text| serde_json::from_str(&text).ok()).ok_or(SignerError::Unreachable)
 }

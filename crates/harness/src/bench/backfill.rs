@@ -60,7 +60,8 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
             Ok(status)
         };
         let status = within(BACKFILL_LIMIT, "the rollups and uploads still owed", rolled_up).await?;
-        let usage = cluster.nodes.iter().map(|node| node.process.usage()).collect::<Result<Vec<_>>>()?;
+        let signer = chain.signer.iter().map(|signer| signer.process.usage());
+        let usage = cluster.nodes.iter().map(|node| node.process.usage()).chain(signer).collect::<Result<Vec<_>>>()?;
         Ok((marks, started.elapsed().as_secs_f64(), status, usage))
     };
     let paused = if options.pause { options.setup.worker_nodes.div_ceil(10) } else { 0 };

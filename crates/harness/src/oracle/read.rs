@@ -43,7 +43,7 @@ impl Oracle {
 
     /// Reads the canonical chain straight from the generator, on every core. For chains too long for JSON.
     pub fn from_generator(simulator: &Simulator, funds: Funds, grid: Grid) -> Self {
-        let mut tally = Tally::new(funds, grid);
+        let (mut tally, as_indexed) = (Tally::new(funds, grid), simulator.as_indexed());
         let drawn = rand::seq::index::sample(
             &mut StdRng::seed_from_u64(0),
             grid.through as usize,
@@ -53,15 +53,17 @@ impl Oracle {
             .into_vec()
             .into_par_iter()
             .flat_map_iter(|height| simulator.blocks(corvid::Span::single(height as u64)));
-        for block in drawn.collect::<Vec<_>>() {
+        for (_, block) in drawn.map(&as_indexed).collect::<Vec<_>>() {
             events(&block)
                 .filter(|event| event.parties().is_some())
                 .take(SAMPLED_TRANSFERS)
                 .for_each(|it| tally.follow(&it));
         }
         pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| {
-            for block in simulator.blocks(corvid::Span::new(*heights.start(), heights.end() + 1)) {
-                tally.add_block(block.header.height, block.header.hash().0, events(&block));
+            for (hash, block) in
+                simulator.blocks(corvid::Span::new(*heights.start(), heights.end() + 1)).map(&as_indexed)
+            {
+                tally.add_block(block.header.height, hash.0, events(&block));
             }
         });
         tally.finish()

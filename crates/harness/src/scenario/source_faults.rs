@@ -77,6 +77,7 @@ impl Nemesis<'_> {
         self.chain.withhold(&events).await?;
         if rpc.head().await?.number >= block {
             // The block may have been served whole. Its events may be listed, and need not be.
+            events.push(Position::whole_block(block));
             return self.release(Vec::new(), events).await;
         }
         let settled = || async { require(rpc.settled().await? >= block, "it is not settled") };
@@ -85,6 +86,9 @@ impl Nemesis<'_> {
             until("the incomplete block to settle", settled).await?;
             let real: Vec<_> = rpc.logs(block..=block).await?.iter().map(|log| log.position()).collect();
             absent.extend(events.extract_if(.., |event| !real.contains(event)));
+            if self.chain.signer.is_some() && !events.is_empty() {
+                events = vec![Position::whole_block(block)];
+            }
             anyhow::Ok(self.hold(&events, lasts).await)
         };
         let (is_answered, had_majority) = {

@@ -28,6 +28,7 @@ pub fn state(mut old: old::State) -> State {
 
 pub fn genesis(old: old::Genesis) -> Genesis {
     Genesis {
+        chain_kind: corvid::ChainKind::Corvid,
         chain: old.chain,
         access: access(old.access),
         funds: funds(old.funds),

@@ -93,7 +93,7 @@ impl Rules {
     pub(crate) fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> postcard::Result<T> {
         match self {
             Self::V0_3 => decode_with(bytes, added_to_genesis()),
-            Self::V0_4 => decode_with(bytes, ()),
+            Self::V0_4 => decode_with(bytes, added_to_genesis_since_0_4()),
             Self::Current => postcard::from_bytes(bytes),
         }
     }
@@ -101,8 +101,8 @@ impl Rules {
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.4.0.
 fn added_to_state_since_0_4() -> impl Serialize {
-    let State { record, contracts, staging, pack_folders, .. } = State::default();
-    (record, contracts, staging, pack_folders)
+    let State { record, contracts, staging, pack_folders, chain_kind, .. } = State::default();
+    (record, contracts, staging, pack_folders, chain_kind)
 }
 
 /// The same from 0.3.0.
@@ -118,7 +118,11 @@ pub(super) fn added_to_state() -> impl Serialize {
 /// The same for a [`Genesis`], and so for the request that ends with one. Other requests leave them unread.
 pub(super) fn added_to_genesis() -> impl Serialize {
     let Genesis { conflict, restored, awaits_settled_tip, numberings, .. } = Genesis::default();
-    (conflict, restored, awaits_settled_tip, numberings)
+    (conflict, restored, awaits_settled_tip, numberings, added_to_genesis_since_0_4())
+}
+
+fn added_to_genesis_since_0_4() -> impl Serialize {
+    Genesis::default().chain_kind
 }
 
 impl State {

@@ -59,6 +59,18 @@ fn stored_events_must_equal_the_commitments_in_count_and_content() {
 }
 
 #[test]
+fn w_stops_where_time_falls() {
+    let mut ledger = Fixture::with_ranges(&[192]);
+    let holder = ledger.next_range();
+    let mut work = holder.range(&ledger.branch, &[span(0, 64), span(64, 128), span(128, 192)], 192);
+    segments_of(&mut work)[1].summary.first_time = ledger.branch.0[63].time;
+    segments_of(&mut work)[2].summary.first_time = ledger.branch.0[127].time - 1;
+    ledger.commit(&holder, work).unwrap();
+    assert_eq!(ledger.watermark_end(), 128);
+    assert_eq!(ledger.state.awaited().unwrap().cause, "it has an earlier time than its parent");
+}
+
+#[test]
 fn outcomes_must_account_for_every_event() {
     let mut ledger = Fixture::with_ranges(&[128]);
     let holder = ledger.next_range();

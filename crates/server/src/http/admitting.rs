@@ -44,6 +44,7 @@ pub struct Admission {
     new_funds: Turns,
     wallets: Turns,
     reports: Turns,
+    state: Turns,
     requests: Budget,
     turned_away: TurnedAway,
 }
@@ -66,6 +67,7 @@ impl Admission {
             new_funds: turns("questions about funds that are being imported"),
             wallets: turns("questions about wallets"),
             reports: turns("requests for reports and proofs"),
+            state: turns("questions about the chain's state"),
             requests: Budget::new("open requests", connections * 2 / 3),
             turned_away: TurnedAway::default(),
         }
@@ -89,6 +91,7 @@ impl Admission {
             "/v1/reconcile" | "/v1/certificate" | "/v1/proof/event" | "/v1/proof/link" | "/v1/proof/dispute" => {
                 Kind::Question(&self.reports)
             }
+            "/v1/balances/native" | "/v1/balances/tokens" => Kind::Question(&self.state),
             _ => Kind::Other,
         }
     }

@@ -49,6 +49,10 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 
 /// `body` as JSON, beside the fields that name its bound.
 fn stamped(bound: &Bound, body: impl Serialize) -> Result<Response> {
+    Ok(with_stamp(bound.stamp(), body))
+}
+
+pub fn with_stamp(stamp: Stamp, body: impl Serialize) -> Response {
     #[derive(Serialize)]
     struct Stamped<'a, T> {
         #[serde(flatten)]
@@ -56,8 +60,7 @@ fn stamped(bound: &Bound, body: impl Serialize) -> Result<Response> {
         #[serde(flatten)]
         body: T,
     }
-    let stamp = bound.stamp();
-    Ok(bounded(stamp, Json(Stamped { stamp: &stamp, body })))
+    bounded(stamp, Json(Stamped { stamp: &stamp, body }))
 }
 
 /// How the query log names a request that came with a file.

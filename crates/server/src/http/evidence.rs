@@ -238,7 +238,8 @@ async fn prove_link(
 async fn prove_dispute(State(node): App, Caller { view, .. }: Caller, _: Params<NoParams>) -> Result<Response> {
     let (chain, Conflict { lower, other }) =
         view.chain.zip(view.log.conflict).ok_or_else(|| ApiError::not_found("the cluster knows of no dispute"))?;
-    let draft = Draft { dispute: Some(Dispute { lower, other }), ..Draft::new(chain, Head::empty()) };
+    let draft =
+        Draft { kind: view.chain_kind, dispute: Some(Dispute { lower, other }), ..Draft::new(chain, Head::empty()) };
     Ok(([(CONTENT_TYPE, "application/json")], draft.issue(&issuer::secret(&node, &view)?)?.0).into_response())
 }
 

@@ -4,6 +4,7 @@ mod admin;
 mod admitting;
 mod ahead;
 mod answers;
+mod balances;
 mod books;
 mod change;
 mod connections;
@@ -92,7 +93,7 @@ fn router(node: Arc<Node>, requests: Arc<metrics::Requests>, answers_queries: bo
     let mut routes = OpenApiRouter::with_openapi(openapi::outline());
     routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
     if answers_queries {
-        let analysts = [status::routes(), answers::routes(), evidence::routes(), console::routes()];
+        let analysts = [status::routes(), answers::routes(), balances::routes(), evidence::routes(), console::routes()];
         let admins = [registries::routes(), admin::routes(), log::routes()];
         routes = analysts.into_iter().chain(admins).fold(routes, OpenApiRouter::merge);
     }

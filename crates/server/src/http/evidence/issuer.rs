@@ -91,7 +91,8 @@ impl Issuer {
             let (chain, log) = (view.chain.expect("a bound has a chain"), tree.head()?);
             let since = form.since.map(|size| tree.since(size)).transpose()?;
             let (file, signed) =
-                Draft { since, bound, opening, report, event, ..Draft::new(chain, log) }.issue(&secret)?;
+                Draft { kind: view.chain_kind, since, bound, opening, report, event, ..Draft::new(chain, log) }
+                    .issue(&secret)?;
             Ok::<_, ApiError>(match form.format {
                 Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
                 Format::Html => Html(signed.page(&signed.verdict(None))).into_response(),
@@ -140,7 +141,7 @@ async fn path(store: &dyn Store, view: &State, block: Height, cut_off_ms: Option
         let records = records(store, view, span).await?;
         headers.extend(records.iter().map(|record| record.header.clone()));
         let stored = records.last().and_then(|record| record.checkpoint);
-        if headers.last().map(|header| header.time) >= cut_off_ms {
+        if headers.last().map(|header| view.chain_kind.closed_through(header.time)) >= cut_off_ms {
             if let Some(checkpoint) = view.log.checkpoints.get(&span.last()).copied().or(stored) {
                 return Ok(evidence::Bound { cut_off_ms, ..evidence::Bound::new(&headers, checkpoint, Vec::new()) });
             }

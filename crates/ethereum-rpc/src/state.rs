@@ -1,0 +1,72 @@
+//! What events cannot tell: balances in the chain's state.
+
+use crate::{Client, Error};
+use alloy_primitives::{Address, Bytes, U64, U256, keccak256};
+use alloy_trie::nodes::TrieNode;
+use alloy_trie::{EMPTY_ROOT_HASH, Nibbles, TrieAccount};
+use corvid::B256;
+use ethereum::Header;
+use serde_json::json;
+
+const BALANCE_OF: &str = "0x70a08231";
+
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Proof {
+    account_proof: Vec<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateError {
+    #[error(transparent)]
+    Endpoint(#[from] Error),
+    #[error("lacks that block's state, which only an archive node keeps for long")]
+    Pruned,
+    #[error("serves a proof that does not match the header's state root")]
+    FalseProof,
+}
+
+impl Client {
+    /// Each wallet's native balance after a block, proved against its state root.
+    pub async fn native_balances(&self, header: &Header, wallets: &[Address]) -> Result<Vec<U256>, StateError> {
+        let calls = wallets.iter().map(|wallet| ("eth_getProof", json!([wallet, [], U64::from(header.number)])));
+        let balance = |(proof, wallet): (Option<Proof>, _)| {
+            proved_balance(header.state_root, wallet, &proof.ok_or(StateError::Pruned)?.account_proof)
+                .ok_or(StateError::FalseProof)
+        };
+        self.call_all(&Vec::from_iter(calls)).await?.into_iter().zip(wallets).map(balance).collect()
+    }
+
+    /// The endpoint's word for `balanceOf` after a block, of each token and wallet. `None` where that gives no number.
+    pub async fn token_balances(
+        &self,
+        header: &Header,
+        pairs: &[(Address, Address)],
+    ) -> Result<Vec<Option<U256>>, Error> {
+        let calls = pairs.iter().map(|(token, wallet)| {
+            ("eth_call", json!([{"to": token, "data": format!("{BALANCE_OF}{:x}", wallet.into_word())}, {"blockHash": header.hash}]))
+        });
+        let results = self.call_all::<Bytes>(&Vec::from_iter(calls)).await?;
+        Ok(results.into_iter().map(|result| Some(U256::from_be_bytes(*result?.first_chunk::<32>()?))).collect())
+    }
+}
+
+/// Follows a proof from the root until it reaches the account, or shows that there is none. One that stops short shows nothing.
+fn proved_balance(root: B256, wallet: &Address, proof: &[Bytes]) -> Option<U256> {
+    let (mut hash, mut path, mut nodes) = (root, Nibbles::unpack(keccak256(wallet)), proof.iter());
+    while hash != EMPTY_ROOT_HASH {
+        let (child, nibbles) =
+            match alloy_rlp::decode_exact(nodes.next().filter(|node| keccak256(node) == hash)?).ok()? {
+                TrieNode::Leaf(leaf) if leaf.key == path => {
+                    return Some(alloy_rlp::decode_exact::<TrieAccount>(leaf.value).ok()?.balance);
+                }
+                TrieNode::Extension(extension) if path.starts_with(&extension.key) => {
+                    (Some(extension.child), extension.key.len())
+                }
+                TrieNode::Branch(branch) => (branch.as_ref().children().nth(path.first()?.into())?.1.cloned(), 1),
+                _ => (None, 0),
+            };
+        (hash, path) = (child.map_or(Some(EMPTY_ROOT_HASH), |child| child.as_hash())?, path.slice(nibbles..));
+    }
+    Some(U256::ZERO)
+}

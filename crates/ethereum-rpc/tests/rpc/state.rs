@@ -1,0 +1,37 @@
+//! Native balances count only with their proofs.
+
+use crate::endpoint;
+use alloy_primitives::{Address, Bytes, U256, keccak256};
+use alloy_trie::{HashBuilder, Nibbles, TrieAccount, proof::ProofRetainer};
+use ethereum_rpc::{Client, StateError};
+use serde_json::json;
+use std::collections::BTreeMap;
+
+/// The root of a state in which each of the wallets 1 to 200 has `times` its number, and a wallet's proof.
+fn prove(wallet: u8, times: u64) -> (corvid::B256, Vec<Bytes>) {
+    let key = |wallet| Nibbles::unpack(keccak256(Address::repeat_byte(wallet)));
+    let mut builder = HashBuilder::default().with_proof_retainer(ProofRetainer::new(vec![key(wallet)]));
+    for (key, wallet) in BTreeMap::from_iter((1..=200).map(|wallet| (key(wallet), wallet))) {
+        let account = TrieAccount { balance: U256::from(times * u64::from(wallet)), ..TrieAccount::default() };
+        builder.add_leaf(key, &alloy_rlp::encode(account));
+    }
+    (builder.root(), builder.take_proof_nodes().into_nodes_sorted().into_iter().map(|(_, node)| node).collect())
+}
+
+async fn balance(wallet: u8, proof: Vec<Bytes>) -> Result<u64, StateError> {
+    let header = alloy_consensus::Header { state_root: prove(0, 1).0, ..Default::default() };
+    let header = ethereum::Header::decode(&alloy_rlp::encode(header)).unwrap();
+    let client = Client::new(endpoint(move |_, _| json!({"balance": "0xffff", "accountProof": proof})).await);
+    Ok(client.native_balances(&header, &[Address::repeat_byte(wallet)]).await?[0].to())
+}
+
+#[tokio::test]
+async fn a_balance_is_read_from_its_proof_and_a_short_or_foreign_proof_shows_nothing() {
+    let proof = prove(9, 1).1;
+    assert_eq!(balance(9, proof.clone()).await, Ok(9));
+    assert_eq!(balance(201, prove(201, 1).1).await, Ok(0));
+    let shorter = (0..proof.len()).map(|nodes| proof[..nodes].to_vec());
+    for false_proof in shorter.chain([prove(9, 2).1, prove(10, 1).1]) {
+        assert_eq!(balance(9, false_proof).await, Err(StateError::FalseProof));
+    }
+}
