@@ -46,7 +46,17 @@ The gain of keeping them was not measured apart.
 
 Buffers are not pooled. Clearing them is 1.2% of a wallet's profile, and the allocator already reuses them.
 
-## What is still weak
+## Rows from memory, pages from a disk
 
-A read that misses the page cache goes to another thread, and a page takes about four such reads. Just after a backfill, whose files are
-written past the cache, the first wallets cost about three times as much as later ones.
+We had expected rows to be cheaper than pages everywhere. But a read that misses the page cache goes to another thread and to the device, and a
+page's rows take about four reads. Backfill writes past the cache, so just after it a wallet cost more than in 0.4.0. Now a located page whose narrow
+columns are not in this node's memory is read at once with the wide columns that the question needs.
+
+| CPU-ms for a wallet; three nodes, 10M events, one run each on a busy machine | First 60, from disk | Next 300 | All cached |
+|---|---|---|---|
+| 0.4.0 | 25.6 | 14.9 | 15.1 |
+| Always rows | 28.6 | 15.1 | 9.6 |
+| **Pages on a miss** | 24.8 | 11.8 | 9.4 |
+
+It reads 4.6 MB for a cold wallet in place of 3.3. So a history that is far larger than memory gains little CPU over 0.4.0. Submitting a question's
+reads together, as io_uring would, was not tried.

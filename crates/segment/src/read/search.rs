@@ -202,6 +202,11 @@ impl<'a> Search<'a> {
         if let Some(&last) = whole.last() {
             ranges.extend(self.events.ranges(self.window_start(first)..last, &query.needs.shared_columns()));
         }
+        // From a disk or another node, a located page's values cost less whole than in several more reads.
+        let is_located = offered == 1 && self.pages.is_empty() && !query.sieves.is_empty();
+        if is_located && !self.events.fetch_cached(&ranges) {
+            ranges.extend(self.events.ranges(pages.iter().copied(), &query.needs.wide_columns()));
+        }
         self.fetch_with_outcomes(ranges, offered).await?;
         let mut step = Step {
             query,
