@@ -38,6 +38,9 @@ The cipher's tags alone would show any change, with one request less for each fi
 | A store evicts a file whose object rotted long ago | It reads the object back just before, and the ledger checks that this is still the file's object. |
 | An evicted copy is kept as a spare, and listed again | A file in a bucket is never short of copies. |
 
+An independent test found one more. Status said `archived through W` as soon as an upgraded cluster's uploads were committed, up to 5 s before the record had them. A cluster that was lost in
+that time was restored without its history. Uploads now count as missing until they are recorded, which takes about a second.
+
 One way to break a reader was missed. `holders` gives the home stores of a file that no store has, and the locator looked those up in a table of real copies, and panicked.
 The tests asked only for funds and SQL. The script below found it with its first wallet.
 
@@ -55,6 +58,9 @@ with one release build, in turn, with a new seed for each pair. Three nodes and 
 
 The nodes used less CPU writing straight in all six pairs, by 3% to 19%. With MinIO's CPU counted, one of the bucket's pairs is level. The clock decides nothing at this size and load:
 each way won three pairs. Straight is the default for its CPU, and because it writes a quarter or a half less. Neither was run on an idle machine, or between machines.
+
+The bucket's straight runs wrote to one store, which was the first default. `scenarios/long/archive.toml` then failed: with the bucket gone and one node cut off, questions got 503.
+No file was at risk, but such questions had been answered before. So a write now goes to two stores beside a bucket too, and second copies are the first to be evicted. That was not timed.
 
 ## A restore, and cold questions
 
@@ -78,6 +84,7 @@ A billion events are 46 GB. At list prices a GB costs $0.023 a month in S3 and $
 | | A month |
 |---|---|
 | 0.4.0: three copies of 67 GB | $16.10 |
+| The bucket, and two copies on disk, as with room to spare | $8.40 |
 | The bucket, and one copy on disk | $4.70 |
 | The bucket, and a fifth of a copy | $1.80 |
 

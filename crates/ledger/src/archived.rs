@@ -98,9 +98,10 @@ impl State {
         segment.history_files().all(|id| self.files.get(id).is_some_and(|file| file.archive_copy().is_some()))
     }
 
-    /// How many blocks through W the archive lacks. It looks at no segment while only the tip's files wait.
+    /// How many blocks through W a restore would lack. It looks at no segment while only the tip's files wait.
     pub fn unarchived_blocks(&self) -> u64 {
-        let (waiting, end) = (self.inventory().unarchived, self.log.watermark_end());
+        let (mut waiting, end) = (self.inventory().unarchived, self.log.watermark_end());
+        waiting.extend(self.record.uploads.iter().map(|(_, id)| *id));
         let above = self.log.segments.range(end..).flat_map(|(_, segment)| segment.files());
         let older = waiting.relative_complement(above.collect());
         let suspects = (!older.is_empty()).then(|| self.log.segments.range(..end)).into_iter().flatten();
@@ -127,6 +128,7 @@ impl State {
             lease.check_name(copy.pack)?;
             require!(!self.query_log.pieces.contains_key(&id), "the query log goes to the archive by itself");
             let file = self.files.by_id.get_mut(&id).filter(|file| file.archive_copy().is_none());
+            self.record.uploads.extend(file.is_some().then_some((self.revision, id)));
             if file.and_then(|file| file.archived.replace(copy)).is_some() {
                 self.files.last_unlisted = self.revision;
             }

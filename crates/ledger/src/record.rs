@@ -53,7 +53,7 @@ pub enum Urgency {
     /// The record has all of it.
     None,
     Low,
-    /// Files wait to be collected.
+    /// Files wait to be collected, or have been uploaded.
     Medium,
     /// W, an admin or a dispute waits.
     High,
@@ -69,6 +69,8 @@ pub struct Recording {
     /// Where the entry after `head` may end. There are several only if leaders change meanwhile.
     cuts: Vector<Cut>,
     waiting: Vector<Waiting>,
+    /// The files that were uploaded since `head`, and when. A restore would not find them yet.
+    pub(crate) uploads: Vector<(Revision, crate::FileId)>,
 }
 
 /// What comes into force once the requests through `revision` are recorded.
@@ -170,7 +172,7 @@ impl State {
         if !self.record.waiting.is_empty() || decoder != self.decoders.active || self.next_watermark(decoder).is_some()
         {
             Urgency::High
-        } else if self.files.last_unlisted > recorded {
+        } else if self.files.last_unlisted > recorded || !self.record.uploads.is_empty() {
             Urgency::Medium
         } else if self.revision > recorded.next() {
             // The step that says what is recorded needs no entry of its own.
@@ -241,6 +243,7 @@ impl State {
     }
 
     fn release_through(&mut self, recorded: Revision) {
+        self.record.uploads = self.record.uploads.iter().copied().filter(|(at, _)| *at > recorded).collect();
         while self.record.waiting.front().is_some_and(|first| first.revision <= recorded) {
             let Some(Waiting { id, held: Some((command, subjects)), .. }) = self.record.waiting.pop_front() else {
                 continue;

@@ -122,3 +122,15 @@ fn a_successor_has_the_old_w_and_only_the_archives_copies() {
     new.report(ArchiveReport::Whole(copy));
     assert_eq!(new.state.file_loss(file), None);
 }
+
+#[test]
+fn blocks_count_as_missing_until_their_upload_is_recorded() {
+    let mut ledger = Fixture::recording();
+    ledger.store_next();
+    ledger.record();
+    ledger.report(ArchiveReport::Damaged(ledger.first_copy()));
+    ledger.upload(ledger.first_file().id);
+    assert_eq!((ledger.state.unarchived_blocks(), ledger.state.urgency()), (64, ledger::Urgency::Medium));
+    ledger.record();
+    assert_eq!(ledger.state.unarchived_blocks(), 0);
+}

@@ -6,7 +6,7 @@ use crate::node::Local;
 use crate::put::{Parcel, Receipts};
 use crate::{Priority, StoreError};
 use itertools::izip;
-use ledger::{ArchiveCopy, COPIES, COPIES_BESIDE_BUCKET, COPIES_BESIDE_FOLDER, NodeName, Task};
+use ledger::{ArchiveCopy, COPIES, COPIES_BESIDE_FOLDER, NodeName};
 use tokio::time::timeout;
 
 /// A smaller write is uploaded behind, with the others of its lease. A request costs more than its third copy.
@@ -31,9 +31,8 @@ impl Local {
         else {
             return Ok((on_stores(COPIES, Vec::new()).await?, Vec::new()));
         };
-        // Indexes and recent blocks are read often, and should not be cold when one store is down.
-        let is_history = matches!(task, Some(Task::Range(_)));
-        let most = if archived.is_bucket() && is_history { COPIES_BESIDE_BUCKET } else { COPIES_BESIDE_FOLDER };
+        // One would be safe beside a bucket. Two also answer while it and a store are both down.
+        let most = COPIES_BESIDE_FOLDER;
         let upload = archived.write_parcel(parcel, sums);
         if must_archive {
             // Nothing is collected during an outage, so attempts that cannot be committed must not fill the disks.

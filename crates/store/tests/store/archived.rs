@@ -88,11 +88,11 @@ fn checkpoint(end: Height) -> corvid::Checkpoint {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_bucket_stands_in_for_two_stores_and_while_it_is_gone_they_stand_in_for_it() {
+async fn a_bucket_stands_in_for_a_store_and_while_it_is_gone_a_store_stands_in_for_it() {
     let bucket = Memory::new();
     let cluster = Cluster::beside(bucket.archive(), None).await;
     let direct = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
-    assert!(direct.copies.len() == 1 && direct.is_in_bucket());
+    assert!(direct.copies.len() == 2 && direct.is_in_bucket());
 
     bucket.set(Fault::Gone);
     let local = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
