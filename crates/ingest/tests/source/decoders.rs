@@ -143,5 +143,12 @@ async fn an_index_names_the_version_that_counted_its_undecoded_events_though_ano
     let decoder = Decoder::of(&view.decoders, index.decoder).unwrap();
     let transfers = Reader::new(&*rig.store, &view, segment).transfers(&decoder, span, None).await.unwrap();
     let stored = rig.store.read_all(view.files.get(index.file).unwrap()).await.unwrap();
-    assert!(stored == holdings_index::Indexer::new(&view).index(span, index.decoder, &transfers, None).unwrap().bytes);
+    // Its bytes also depend on how long the contract dictionary was then.
+    let made_with = |len: u32| {
+        let mut then = (*view).clone();
+        then.contracts = Default::default();
+        then.contracts.extend(view.contracts.iter().copied().take(len as usize));
+        holdings_index::Indexer::new(&then).index(span, index.decoder, &transfers, None).unwrap().bytes
+    };
+    assert!((0..=view.contracts.len()).any(|len| stored == made_with(len)));
 }
