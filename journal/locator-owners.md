@@ -39,6 +39,16 @@ The first round of each, which faults its memory in, is left out: at 100M it too
 3,000 and 20,000, which repeat more. With a million contracts and 10M events, all stored bytes fell from 51.5 to 50.1 an event.
 We had expected about 5.0 bytes. The times leave out fingerprints, copies and merges, and the old code was not timed beside them.
 
+## With more history and more nodes
+
+One question at a time, soon after a backfill, in one run each on the same busy machine.
+
+| CPU-ms, all cached | 4M events, 3 nodes | 40M, 3 nodes | 10M, 3 nodes | 10M, 12 nodes |
+|---|---|---|---|---|
+| An absent wallet | 3.0 | 4.4 | 3.6 | 3.2 |
+| A transaction | 5.5 | 6.5 | 5.4 | 5.1 |
+| A wallet, and the rows of its answer | 7.2; 4.4 | 15.9; 9.0 | 9.4; 6.4 | 10.2; 6.4 |
+
 ## What is still weak
 
 - A merge was not timed again. A chain of over about 270M events owes one, and that is outside the times above.
