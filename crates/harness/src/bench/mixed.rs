@@ -53,8 +53,8 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     let (started, before) = (now(), wallets::cost(cluster)?);
     println!("{} analysts ask {:.0} questions a second from {started:.3}, in Unix time", options.users, options.rate);
     let mut after = None;
-    let ended =
-        async { super::sleep(options.seconds).await.and_then(|()| wallets::cost(cluster)).map(|it| after = it) };
+    // A node that was killed meanwhile has no CPU time to read, and the latencies still count.
+    let ended = async { super::sleep(options.seconds).await.map(|()| after = wallets::cost(cluster).ok().flatten()) };
     let entries = measure(&plan, &target, oracle, ended).await?;
     for (kind, group) in breakdown::grouped(exchanges(&entries), kind) {
         println!("  {kind:>13}: {}", Latency::of(group.iter().copied()));
