@@ -45,7 +45,8 @@ A fund's tokens seldom repeat within 8 segments, so those rollups were nearly a 
 That has a price for the largest funds, which now add up more single legs. With 20M events on three nodes, one run each, holdings at random
 blocks took 4.2 CPU-ms before and 4.3 after for ordinary funds, 4.8 and 5.8 for the next nine to the largest, and 82 and 96 for the
 largest. Its median went from 63 to 111 ms, since it was cut into shards by the size of one segment's file where no rollup fitted. That
-estimate is now scaled, which has not been timed.
+estimate is now scaled, which helped little: in one more pair of runs the largest fund took 94 ms and 148 CPU-ms, against 68 and 84.
+**So the largest fund is slower** on such a short history. We have not timed the wider rollups and the IDs apart.
 
 ## Items
 
