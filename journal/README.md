@@ -12,6 +12,7 @@ found it, its cause, the fix and the wrong guesses.
 - [chain-generator](chain-generator.md): generating any of 45 million blocks without the ones before it
 - [fuzzing-chain-and-certificates](fuzzing-chain-and-certificates.md): what fuzzing the wire form and certificates found
 - [packed-codec](packed-codec.md): sending blocks for a quarter of zstd's CPU
+- [ethereum](ethereum.md): one seam for two chains, what vouches for each stored value, and the finality signer
 
 ## The ledger
 
@@ -25,6 +26,8 @@ found it, its cause, the fix and the wrong guesses.
 - [reads-by-voters](reads-by-voters.md): confirming reads while the leader is silent
 - [catalogue-at-scale](catalogue-at-scale.md): fewer segments, no walks, and mirrors that keep their state
 - [calls-between-nodes](calls-between-nodes.md): heartbeats and large uploads on one port
+- [replacing-a-leader](replacing-a-leader.md): voters compare the leader with one another, and three options that were not built
+- [large-imports](large-imports.md): five million wallets in one change
 
 ## The archive
 
@@ -32,6 +35,8 @@ found it, its cause, the fix and the wrong guesses.
 - [restore-from-the-archive](restore-from-the-archive.md): what is left of a backup, asking whether the old cluster is alive, and rehearsals
 - [query-log-in-the-archive](query-log-in-the-archive.md): streams in two zones, marks that show a loss, and rounds in the archive
 - [archive-cost](archive-cost.md): the lag and the requests that the archive adds
+- [history-in-the-archive](history-in-the-archive.md): writing straight to the archive, the ways to lose a file, and the cost
+- [query-log-marks-on-witnesses](query-log-marks-on-witnesses.md): a tenth of the writes for a weaker promise, not adopted
 
 ## Ingest
 
@@ -47,6 +52,10 @@ found it, its cause, the fix and the wrong guesses.
 - [status](status.md): lost segments, an unknown lag, and false gaps beside a lying endpoint
 - [abi-binding](abi-binding.md): which of two ABIs with one signature reads a contract
 - [anti-join](anti-join.md): a decoding check that can fail
+- [maintenance-jobs](maintenance-jobs.md): one runner for background work
+- [contract-dictionary](contract-dictionary.md): why contracts' IDs live in the ledger, and how they are chosen
+- [transcoding](transcoding.md): packed blocks straight into columns, and why sealing did not get faster
+- [backfill-in-format-3](backfill-in-format-3.md): the whole backfill against 0.4.0, and where its time goes
 
 ## Storage
 
@@ -57,6 +66,9 @@ found it, its cause, the fix and the wrong guesses.
 - [placement](placement.md): which stores get a file, between quick repair and few sets of holders
 - [copy-sets](copy-sets.md): few fixed sets of holders, so that ten paused nodes seldom hide a file, and what they cost between machines
 - [erasure-coding](erasure-coding.md): three copies against 4+1 and 4+2, priced and then raced between machines
+- [format-3](format-3.md): a quarter fewer bytes by IDs, pointers and 4-bit codes, and why it is not Parquet
+- [small-reads](small-reads.md): leaves of 4 KiB under the same hash
+- [locator-owners](locator-owners.md): one call for a look-up, and 40-bit keys
 
 ## Answers
 
@@ -101,6 +113,10 @@ found it, its cause, the fix and the wrong guesses.
 - [requests](requests.md): when a request's sender is confirmed
 - [console](console.md): a console with no build step
 - [cut-exports](cut-exports.md): keeping an export that fails midway from passing for a whole one
+- [index-by-contract-id](index-by-contract-id.md): the holdings index in half the bytes, with items
+- [cost-of-sums](cost-of-sums.md): groups by IDs and runs, packed shuffles, and why DuckDB is still ahead
+- [plan-cache](plan-cache.md): which plans can safely serve another hash
+- [fixed-cost-of-a-question](fixed-cost-of-a-question.md): fewer calls to confirm a view, and two ideas that failed
 
 ## Checks and comparisons
 

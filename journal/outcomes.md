@@ -87,6 +87,18 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 Leads with no test, all of them errors: `k in ((select 1), 5)` and `k = any (values (1), (2))` are syntax errors. `array_agg` fails through `postgres_fdw`.
 A lateral count plus a subquery is refused in DataFusion's words. A disputed block's 409 says "ask later".
 
+### Found while the new format was built
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| A stream that no round knows of names no loss | Fixed | [unknown-stream-names-no-loss](bugs/unknown-stream-names-no-loss.md) | `no_answer_rests_on_a_stream_that_only_a_minority_knows_of` |
+| A damaged mark hides a loss | Fixed | [damaged-mark-hides-a-loss](bugs/damaged-mark-hides-a-loss.md) | `a_damaged_mark_of_a_writer_that_is_gone_is_a_named_loss` |
+| A stall spoils a node's first comparison of clocks | Fixed | [stall-spoils-the-first-clock-vote](bugs/stall-spoils-the-first-clock-vote.md) | See the entry |
+| A round that most voters miss may note a writer's second stream and not its first, whose mark is then passed over | A lead from reading `Accounts::note`, not tried | | None |
+| A member has joined before it has saved its snapshot | Fixed | [joined-before-its-snapshot](bugs/joined-before-its-snapshot.md) | `a_member_has_joined_only_once_it_has_saved_the_snapshot_that_lists_it` |
+| The clock decides whether a query is refused for memory | Fixed | [refused-by-the-clock](bugs/refused-by-the-clock.md) | `a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for` |
+| A few withheld events nearly triple what a backfill fetches | Fixed in the simulation | [fetching-the-chain-again](bugs/fetching-the-chain-again.md) | See the entry |
+
 ## Admins' changes, tokens, backups and the tip
 
 | Bug | Outcome | Journal | Test |
