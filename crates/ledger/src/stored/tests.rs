@@ -150,6 +150,15 @@ fn as_of_0_3(value: &impl Serialize, added: impl Serialize) -> Vec<u8> {
     bytes.strip_suffix(&*postcard::to_stdvec(&added).unwrap()).unwrap().into()
 }
 
+fn request_of_0_3(request: &Request) -> Vec<u8> {
+    let mut bytes = as_of_0_3(request, ());
+    if let Command::Commit { work, .. } = &request.command {
+        // Its one file ends with the byte that says that it is not archived.
+        bytes.remove(bytes.len() - postcard::to_stdvec(work).unwrap().len() - 1);
+    }
+    bytes
+}
+
 #[test]
 fn a_log_of_0_3_gives_one_state_wherever_the_snapshot_stands_and_however_it_was_founded() {
     let genesis = replayed(Versioned::default(), &[old_log(), vec![new_request().encode()]].concat());
@@ -200,14 +209,7 @@ fn the_holdings_index_of_0_3_is_dropped_once_wherever_a_snapshot_stands() {
         let view = state.current().unwrap();
         [view.log.segments[&0].index.is_some(), view.files.get(file).is_some()]
     };
-    let old = index(&mut state, |request| {
-        let mut bytes = as_of_0_3(request, ());
-        if let Command::Commit { work, .. } = &request.command {
-            // Its one file ends with the byte that says that it is not archived.
-            bytes.remove(bytes.len() - postcard::to_stdvec(work).unwrap().len() - 1);
-        }
-        bytes
-    });
+    let old = index(&mut state, request_of_0_3);
     assert_eq!(has(&state, old), [true; 2]);
     let mut state = after_a_request(&state);
     assert_eq!(has(&state, old), [false; 2]);
@@ -231,7 +233,7 @@ fn an_earlier_releases_locator_is_dropped_once() {
     for (first_id, is_old) in [(2000u128, true), (3000, false)] {
         let encode = |id: u128, command| {
             let request = Request { id: first_id + id, command };
-            if is_old { as_of_0_3(&request, ()) } else { request.encode() }
+            if is_old { request_of_0_3(&request) } else { request.encode() }
         };
         let acquire = Command::Acquire { node: "a".into(), task: Some(crate::Task::Locate(LocatorTask::Build)) };
         let Outcome::Granted(lease) = state.apply(&encode(0, acquire)).unwrap().unwrap() else { panic!() };

@@ -56,11 +56,11 @@ async fn oversized_input_gets_a_short_refusal_that_names_the_limit() -> Result<(
     let (admin, client, bytes) = (&world.cluster.manifest, world.client(), 200 * MIB as u64);
     let declared = format!("Content-Length: {bytes}");
     for (token, status) in [(admin.token.as_str(), 413), ("unknown", 401)] {
-        let request = Begun::new(&world, "POST /v1/funds", token, &declared).await?;
+        let request = Begun::new(&world, "POST /v1/tokens", token, &declared).await?;
         assert_eq!(request.finish(tokio::io::repeat(b'a').take(bytes)).await?, status);
     }
     for (token, status) in [(admin.token.as_str(), 413), ("unknown", 401)] {
-        for call in ["POST /v1/reconcile", "POST /v1/certificate"] {
+        for call in ["POST /v1/reconcile", "POST /v1/certificate", "POST /v1/funds"] {
             let mut books = Begun::new(&world, call, token, &format!("Content-Length: {}", 1025 * MIB)).await?;
             assert_eq!(books.status().await?, status);
         }
@@ -76,9 +76,11 @@ async fn oversized_input_gets_a_short_refusal_that_names_the_limit() -> Result<(
     assert_refused(cli(admin, &["abi", "add", text(&abi)]).await, "1 MiB [limit]");
     let books = world.turn.site.dir.join("books.csv");
     std::fs::File::create(&books)?.set_len(1025 * MIB as u64)?;
-    assert_refused(cli(admin, &["reconcile", text(&books)]).await, "books.csv is too large");
+    for command in [&["reconcile"][..], &["funds", "import"]] {
+        assert_refused(cli(admin, &[command, &[text(&books)]].concat()).await, "books.csv is too large");
+    }
     std::fs::File::create(&books)?.set_len(bytes)?;
-    for command in [&["funds", "import"][..], &["sql", "SELECT 1", "--books"]] {
+    for command in [&["tokens", "import"][..], &["sql", "SELECT 1", "--books"]] {
         assert_refused(cli(admin, &[command, &[text(&books)]].concat()).await, "books.csv is too large");
     }
     let error = cli(admin, &["holdings", &"a".repeat(70_000)]).await.expect_err("it fits in no URL").to_string();
