@@ -41,7 +41,7 @@ pub struct Demo {
     /// An Ethereum JSON-RPC endpoint to index, in place of the simulated chain. Give several if you have them
     #[arg(long = "rpc", value_name = "URL", conflicts_with = "profile")]
     rpcs: Vec<String>,
-    /// An endpoint whose word on finality counts. More than half of them must agree [default: each --rpc]
+    /// An endpoint whose word on finality counts. More than half of them must agree [default: those last given, or else each --rpc]
     #[arg(long = "finality-rpc", value_name = "URL", requires = "rpcs")]
     finality_rpcs: Vec<String>,
     /// How many nodes to start [default: 5]
@@ -62,6 +62,9 @@ struct Settings {
     /// The signer's endpoints. Empty for Corvid.
     #[serde(default)]
     finality_rpcs: Vec<String>,
+    /// Whether `--finality-rpc` has ever been given. An endpoint of `--rpc` is then never trusted in their place.
+    #[serde(default)]
+    names_finality: bool,
 }
 
 pub fn exit_with_parent() {
@@ -107,6 +110,7 @@ impl Demo {
     /// The chain, and what to register of it.
     async fn prepare(&self, dir: &Directory, profile: &str) -> Result<(Chain, ChainKind, Registries)> {
         if !self.rpcs.is_empty() {
+            wait_for_own_node(&self.finality_rpcs()).await?;
             let key = signer::open_key(&dir.join(SIGNER_KEY), &self.finality_rpcs(), None).await?;
             return Ok((key.chain(), ChainKind::Ethereum(key.rule()), Registries::default()));
         }
@@ -136,7 +140,10 @@ impl Demo {
         ensure!(is_same_chain, "{} holds another chain: use another --dir", self.dir.display());
         if !self.rpcs.is_empty() {
             dir.set_sources(&settings.cluster, &self.rpcs)?;
-            settings.finality_rpcs = self.finality_rpcs();
+            let names_finality = !self.finality_rpcs.is_empty();
+            if names_finality || !settings.names_finality {
+                (settings.finality_rpcs, settings.names_finality) = (self.finality_rpcs(), names_finality);
+            }
             dir.write(SETTINGS, serde_json::to_vec_pretty(&settings)?)?;
         }
         let cluster = &mut settings.cluster;
@@ -184,7 +191,8 @@ impl Demo {
         let layout = Layout { dir: self.dir.clone(), sources, rpcs: self.rpcs.clone(), signers, nodes };
         let (funds_csv, backup) = (registries.funds.clone(), registries.into_backup(chain, kind)?);
         let cluster = ClusterFile { funds_csv, ..found(&layout, &self.archive, backup, "admin").await? };
-        let settings = Settings { profile, port, cluster, finality_rpcs: self.finality_rpcs() };
+        let (finality_rpcs, names_finality) = (self.finality_rpcs(), !self.finality_rpcs.is_empty());
+        let settings = Settings { profile, port, cluster, finality_rpcs, names_finality };
         dir.write(SETTINGS, serde_json::to_vec_pretty(&settings)?)?;
         Ok(settings)
     }
@@ -198,7 +206,7 @@ fn check_ports(first: u16, nodes: u16) -> Result<()> {
 }
 
 async fn run(dir: &Directory, settings: Settings, children: &mut Children) -> Result<()> {
-    let Settings { profile, port, mut cluster, finality_rpcs } = settings;
+    let Settings { profile, port, mut cluster, finality_rpcs, .. } = settings;
     let (program, path) = (cluster.nodes[0].command[0].clone(), |name| dir.join(name).display().to_string());
     let listen = format!("127.0.0.1:{port}");
     let source = if finality_rpcs.is_empty() {
@@ -245,6 +253,21 @@ async fn wait_until(is_done: impl AsyncFn() -> bool) {
     while !is_done().await {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
+}
+
+/// A single endpoint on this machine may have been started a moment before the demo.
+async fn wait_for_own_node(endpoints: &[String]) -> Result<()> {
+    if let [url] = &setup::rpc_urls(endpoints)?[..]
+        && ethereum_rpc::is_loopback(url)
+    {
+        let addresses = url.socket_addrs(|| None)?;
+        let listens = async || tokio::net::TcpStream::connect(&addresses[..]).await.is_ok();
+        if !listens().await {
+            eprintln!("Waiting for {} to listen...", ethereum_rpc::origin(url));
+            wait_until(listens).await;
+        }
+    }
+    Ok(())
 }
 
 /// A start can wait for good, as for an archive that has been deleted.

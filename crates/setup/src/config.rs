@@ -85,9 +85,18 @@ pub fn rpc_urls(urls: &[String]) -> Result<Vec<ingest::Url>> {
 }
 
 impl Config {
+    /// The parser's error quotes the faulty line, and may quote its value. Neither is shown if it has a URL.
+    pub(crate) fn parse(text: &[u8]) -> Result<Self> {
+        toml::from_slice(text).map_err(|error| {
+            let error = error.to_string();
+            let hide = |line| if str::contains(line, "://") { "(not shown, since a URL may hold a key)" } else { line };
+            anyhow!(Vec::from_iter(error.lines().map(hide)).join("\n"))
+        })
+    }
+
     pub fn load(path: &Path) -> Result<Self> {
         let context = || format!("cannot use {} as a node's configuration", path.display());
-        let mut config: Self = toml::from_slice(&super::read(path)?).with_context(context)?;
+        let mut config = Self::parse(&super::read(path)?).with_context(context)?;
         config.check().with_context(context)?;
         let base = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.data, &mut config.keys].into_iter().chain(&mut config.client_keys) {
@@ -146,11 +155,11 @@ impl Config {
         if !self.signers.is_empty() {
             return rpc_urls(&self.sources);
         }
-        let parse = |source: &String| match ingest::Url::parse(source) {
+        let parse = |(nth, source): (usize, &String)| match ingest::Url::parse(source) {
             Ok(url) if url.scheme() == "http" => Ok(url),
-            _ => Err(anyhow!("the source {source} is not an http:// URL")),
+            _ => Err(anyhow!("source {nth} is not an http:// URL. Ethereum's endpoints are given with a signer")),
         };
-        self.sources.iter().map(parse).collect()
+        (1..).zip(&self.sources).map(parse).collect()
     }
 
     pub fn has(&self, role: Role) -> bool {

@@ -99,7 +99,7 @@ impl Directory {
     /// Gives every node these endpoints.
     pub fn set_sources(&self, cluster: &ClusterFile, sources: &[String]) -> Result<()> {
         for name in cluster.nodes.iter().map(|node| format!("{}.toml", node.name)) {
-            let config = Config { sources: sources.to_vec(), ..toml::from_str(&self.read_text(&name)?)? };
+            let config = Config { sources: sources.to_vec(), ..Config::parse(self.read_text(&name)?.as_bytes())? };
             config.check()?;
             self.write(&name, toml::to_string(&config)?)?;
         }

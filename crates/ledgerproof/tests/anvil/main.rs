@@ -24,7 +24,7 @@ impl World {
     async fn new() -> Result<Self> {
         let dir = tempfile::tempdir()?;
         let site = Site::new(env!("CARGO_BIN_EXE_ledgerproof").as_ref(), dir.path())?;
-        let anvil = Anvil::start(&site).await?;
+        let anvil = Anvil::start(&site, free_ports(1)).await?;
         Ok(Self { token: anvil.deploy().await?, anvil, demo: None, site, _dir: dir })
     }
 
@@ -213,4 +213,57 @@ async fn false_logs_stop_w_at_their_block_and_are_named_once_a_true_copy_comes()
         require(["missing", "repeated", "altered"].into_iter().all(is_named), &logs)
     };
     until("the faults to be named", names_faults).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs anvil"]
+async fn a_demo_waits_for_an_anvil_that_is_still_starting() -> Result<()> {
+    let (dir, port) = (tempfile::tempdir()?, free_ports(1));
+    let (site, folder) = (Site::new(env!("CARGO_BIN_EXE_ledgerproof").as_ref(), dir.path())?, dir.path().join("demo"));
+    let line = format!("demo --nodes 3 --port {} --rpc http://127.0.0.1:{port} --dir", free_ports(10));
+    let demo = site.process("demo", &Vec::from_iter(line.split(' ').chain(folder.to_str())));
+    demo.start()?;
+    until("its first words", || async { require(demo.last_words(5).contains("127.0.0.1"), "none") }).await?;
+    ensure!(demo.last_words(5).contains("Waiting for"), "{}", demo.last_words(5));
+    let _anvil = Anvil::start(&site, port).await?;
+    until("the demo", || async { Manifest::read(&folder) }).await.map(drop)
+}
+
+#[test]
+fn a_slip_in_a_nodes_sources_is_reported_without_their_keys() -> Result<()> {
+    let (dir, url) = (tempfile::tempdir()?, format!("https://127.0.0.1/{SECRET}"));
+    let refuses = |line: &str, expected: &str| {
+        let output =
+            Command::new(env!("CARGO_BIN_EXE_ledgerproof")).current_dir(&dir).args(line.split(' ')).output()?;
+        let error = String::from_utf8(output.stderr)?;
+        require(error.contains(expected) && !error.contains(SECRET), error)
+    };
+    for sources in [format!("[{url:?} {url:?}]"), format!("{url:?}"), format!("[{url}]")] {
+        std::fs::write(dir.path().join("a.toml"), format!("name = 'a'\nsources = {sources}\n"))?;
+        refuses("node --config a.toml", "line 2")?;
+    }
+    let chain = format!("--chain-id 1 --chain-key {:#066x}", 1);
+    let nodes = "--node a=127.0.0.1:7401 --node b=127.0.0.1:7404 --node c=127.0.0.1:7407";
+    refuses(&format!("init --dir new {nodes} {chain} --source {url}"), "not an http:// URL")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs anvil"]
+async fn a_resumed_demo_keeps_the_endpoints_that_it_was_told_to_trust() -> Result<()> {
+    let (mut world, liar) = (World::new().await?, World::new().await?);
+    world.anvil.mine_to(80, 1).await?;
+    liar.anvil.mine_to(140, 1).await?;
+    let (log, untrusted) = (world.site.dir.join("demo/logs/signer.log"), format!("--rpc {}", liar.anvil.url));
+    world.index(&format!("{untrusted} --finality-rpc {}", world.anvil.url)).await?;
+    let demo = world.demo.take().context("no demo")?;
+    demo.signal("INT")?;
+    until("the demo to end", || async { demo.take_exit().context("it is running") }).await?;
+
+    std::fs::remove_file(&log)?;
+    let (line, dir) = (format!("demo {untrusted} --dir"), world.site.dir.join("demo"));
+    let demo = world.site.process("resumed", &Vec::from_iter(line.split(' ').chain(dir.to_str())));
+    demo.start()?;
+    let signed = || async { Some(std::fs::read_to_string(&log)?).filter(|it| it.contains("hash")).context("none") };
+    let signed = until("a checkpoint", signed).await?;
+    require(signed.contains(r#""height":63"#), signed)
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, http::StatusCode};
 use harness::chain::Site;
-use harness::process::{Process, free_ports};
+use harness::process::Process;
 use harness::wait::until;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -54,8 +54,7 @@ pub struct Anvil {
 }
 
 impl Anvil {
-    pub async fn start(site: &Site) -> Result<Self> {
-        let port = free_ports(1);
+    pub async fn start(site: &Site, port: u16) -> Result<Self> {
         let line = format!(
             "anvil --host 127.0.0.1 --port {port} --slots-in-an-epoch 4 --no-mining --hardfork prague --silent"
         );
