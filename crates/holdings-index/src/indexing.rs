@@ -12,7 +12,7 @@ use corvid::Span;
 use foldhash::HashMap;
 use itertools::Itertools;
 use ledger::index::{LeftOut, SegmentIndex};
-use ledger::{Contracts, DecoderVersion, FileId, Funds, FundsVersion, Segment, State};
+use ledger::{Contracts, ContractsVersion, DecoderVersion, FileId, Funds, FundsVersion, Segment, State};
 use parking_lot::Mutex;
 use segment::{Transfers, Watch};
 use std::sync::Arc;
@@ -21,6 +21,8 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub struct Indexed {
     pub bytes: Bytes,
+    /// The dictionary whose IDs it uses. The segment's may be another.
+    pub contracts: ContractsVersion,
     funds: FundsVersion,
     decoder: DecoderVersion,
 }
@@ -92,7 +94,7 @@ impl Indexer {
         let sections = keys.zip(roster.sections(span, transfers, &touches, earlier)).collect_vec();
         let bytes = file::write(&sections, contracts).or(Err(IndexMismatch(span)))?;
         check(roster, span, (&bytes, contracts), |sections| roster.agrees(sections, &touches))?;
-        Ok(Indexed { bytes, funds: *funds, decoder })
+        Ok(Indexed { bytes, contracts: contracts.version(), funds: *funds, decoder })
     }
 }
 

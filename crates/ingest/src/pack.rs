@@ -38,7 +38,7 @@ fn span_of(blocks: &[VerifiedBlock]) -> Span {
 /// A segment whose files are not stored yet.
 pub(crate) struct Packed {
     pub summary: Summary,
-    pub contracts: ContractsVersion,
+    contracts: ContractsVersion,
     records: Bytes,
     events: Bytes,
     outcomes: Vec<Outcomes>,
@@ -53,6 +53,12 @@ impl Packed {
         // The index is derived data, and a segment without one gets it later.
         let index = index.inspect_err(|error| tracing::warn!(%error, "a segment goes without its index")).ok();
         Self { summary, contracts, records, events, outcomes, index }
+    }
+
+    /// Whether `view` has every contract ID that its files use.
+    pub fn is_readable_in(&self, view: &State) -> bool {
+        let has = |version| view.contracts.includes(version);
+        has(self.contracts) && self.index.iter().all(|index| has(index.contracts))
     }
 
     /// Adds its files to `files` under new names.

@@ -207,8 +207,7 @@ impl Ingest {
         let expected = files(&before);
         drop(before);
         let replacing = jobs::leased(&self.ledger, job.task(), async |grant| {
-            let is_current =
-                |view: &State| files(view) == expected && packed.iter().all(|it| view.contracts.includes(it.contracts));
+            let is_current = |view: &State| files(view) == expected && packed.iter().all(|it| it.is_readable_in(view));
             if !is_current(&self.ledger.view()) {
                 return Err(Undone::Overtaken);
             }

@@ -43,9 +43,24 @@ impl Ledger for GoesBack {
 
 #[tokio::test]
 async fn a_segment_uses_the_ids_of_recurring_contracts_and_none_that_the_ledger_has_lost() {
+    rewrite_while_the_ledger_goes_back(false).await;
+}
+
+#[tokio::test]
+async fn an_index_uses_no_lost_id_though_its_segment_has_a_shorter_dictionary() {
+    rewrite_while_the_ledger_goes_back(true).await;
+}
+
+/// If `is_early`, it goes back when a decoder is made. The view for the index has been taken by then, and that for the events not.
+async fn rewrite_while_the_ledger_goes_back(is_early: bool) {
     let rig = Rig::history(1).await;
     let ledger = Arc::new(GoesBack { ledger: rig.ledger.clone(), is_ahead: AtomicBool::new(false) });
-    Rig::run(ingest::Parts { ledger: ledger.clone(), ..rig.parts(rig.ledger.clone()) });
+    let early = ledger.clone();
+    let decoders: ingest::DecoderFactory = Arc::new(move |decoders, version| {
+        early.is_ahead.fetch_and(!is_early, SeqCst);
+        Ok(segment::Decoder::of(decoders, version)?)
+    });
+    Rig::run(ingest::Parts { ledger: ledger.clone(), decoders, ..rig.parts(rig.ledger.clone()) });
     rig.certifies(HISTORY).await;
     let old = rig.until("gave contracts IDs", |view| !view.contracts.is_empty()).await.log.segments[&0].events;
     ledger.is_ahead.store(true, SeqCst);
@@ -58,4 +73,7 @@ async fn a_segment_uses_the_ids_of_recurring_contracts_and_none_that_the_ledger_
     let unseals = |contracts: &Contracts| segment::unseal(&segment.summary, &records, &events, contracts).is_ok();
     assert!(unseals(&view.contracts));
     assert!(!unseals(&Contracts::default()));
+
+    let index = holdings_index::file::Head::new(read(segment.index.as_ref().unwrap().file).await).unwrap();
+    assert!(view.contracts.includes(index.contracts()));
 }
