@@ -5,7 +5,8 @@
 
 use crate::command::require;
 use crate::{
-    COUNTS_PER_GENERATION, CopyName, Epoch, File, FileId, Generation, Lease, NodeName, Refusal, Segment, State, Task,
+    COUNTS_PER_GENERATION, CopyName, Epoch, File, FileId, Generation, Lease, NodeName, Refusal, Revision, Segment,
+    State, Task,
 };
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub enum ArchiveReport {
     Moved {
         in_bucket: bool,
     },
+    /// It has listed the archive after this revision, and has reported each of its packs that is absent.
+    Listed(Revision),
 }
 
 /// The packs of one generation. They have a folder of their own, so no other ledger ever uses their names.
@@ -99,7 +102,12 @@ impl State {
     }
 
     /// How many blocks through W a restore would lack. It looks at no segment while only the tip's files wait.
+    ///
+    /// All of them count while the archive may have gone back, and has not been listed.
     pub fn unarchived_blocks(&self) -> u64 {
+        if self.record.mended_at.is_some() {
+            return self.log.watermark_end();
+        }
         let (mut waiting, end) = (self.inventory().unarchived, self.log.watermark_end());
         waiting.extend(self.record.uploads.iter().map(|(_, id)| *id));
         let above = self.log.segments.range(end..).flat_map(|(_, segment)| segment.files());
@@ -149,6 +157,7 @@ impl State {
             ArchiveReport::Moved { in_bucket } => {
                 self.change_copies(self.files.by_id.keys().copied().collect(), |it| it.in_bucket = in_bucket);
             }
+            ArchiveReport::Listed(after) => _ = self.record.mended_at.take_if(|at| *at <= after),
         }
     }
 

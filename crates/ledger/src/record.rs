@@ -45,6 +45,8 @@ pub enum RecordStep {
     Cut(Voters),
     /// The record has an entry that ends at this cut.
     Recorded(Mark),
+    /// The record is damaged or has gone back, and is about to be written anew. The archive may have lost files too.
+    Mend,
 }
 
 /// How soon a state should be recorded.
@@ -71,6 +73,8 @@ pub struct Recording {
     waiting: Vector<Waiting>,
     /// The files that were uploaded since `head`, and when. A restore would not find them yet.
     pub(crate) uploads: Vector<(Revision, crate::FileId)>,
+    /// The last [`RecordStep::Mend`], until a listing of the archive has shown which files it still has.
+    pub mended_at: Option<Revision>,
 }
 
 /// What comes into force once the requests through `revision` are recorded.
@@ -221,6 +225,7 @@ impl State {
                 self.show(decoder, watermark);
                 self.release_through(mark.revision);
             }
+            RecordStep::Mend => self.record.mended_at = Some(self.revision),
         }
         Ok(())
     }

@@ -146,6 +146,8 @@ impl Writer<'_> {
             if last.is_some() {
                 self.local.vitals.set_problem(PROBLEM_KEY, None);
                 self.until_due(written_at).await;
+            } else if self.local.replica.view().record.mended_at.is_none() {
+                self.commit(RecordStep::Mend).await?;
             }
             written_at = Instant::now();
             let state = self.cut().await?;

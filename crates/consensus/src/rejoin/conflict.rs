@@ -7,7 +7,7 @@
 use crate::halt::Halt;
 use crate::node::{LocalMember, LocalNode};
 use crate::record::{self, End, Header, RecordLog};
-use crate::rejoin::founding::{OwnLog, beginning};
+use crate::rejoin::founding::{OwnLog, beginning, mending};
 use crate::replica::Replica;
 use crate::storage::folder::{Folder, StartError};
 use crate::storage::recovery;
@@ -101,7 +101,8 @@ impl StoppedMember {
             (record.head.number, record.generation.number, record.voters.clone())
         };
         let giving_up = [Command::AcceptLoss(now), Command::AwaitSettledTip(!allows_lower_watermark)].map(encode);
-        let requests = giving_up.into_iter().chain([beginning(entry, before, &voters, Revision(0))]).collect();
+        let steps = giving_up.into_iter().chain((!self.agrees_with_record).then(mending));
+        let requests = steps.chain([beginning(entry, before, &voters, Revision(0))]).collect();
         let state = record::apply(self.state.into(), requests).await?;
         let header = Header {
             cluster: cluster.into(),

@@ -71,6 +71,11 @@ pub fn beginning(entry: u64, before: u64, voters: &Voters, above: Revision) -> E
     encode(Command::Record(RecordStep::Begin { entry, generation: before + 1, voters: voters.clone(), above }))
 }
 
+/// The request that comes before a [`beginning`] whose entry follows no other.
+pub fn mending() -> Encoded {
+    encode(Command::Record(RecordStep::Mend))
+}
+
 impl LocalNode {
     pub async fn await_generation(self: &Arc<Self>, folder: &Folder, member: &LocalMember, machine: &Machine) -> Start {
         let (mut surveyor, began, mut told) = (Surveyor::default(), Instant::now(), None);
@@ -164,6 +169,7 @@ impl LocalNode {
         let ended = surveyor.others.iter().map(|(other, _)| other.ended).chain([self.ended.load(Ordering::Relaxed)]);
         let before = ended.fold(before, u64::max);
         let mut steps = Vec::from_iter(open.zip(state.current()).and_then(|(end, state)| record::closing(state, end)));
+        steps.extend(mends_after.and(state.current()).map(|_| mending()));
         steps.push(beginning(number, before, &voters, Revision(0)));
         let follows = Revision(reached.0.saturating_sub(requests.len() as u64));
         requests.extend(steps.clone());

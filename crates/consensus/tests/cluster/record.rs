@@ -129,11 +129,13 @@ fn a_running_leader_mends_a_record_that_is_rolled_back_or_damaged() {
         &|last| cluster.archive.remove(&entry(&cluster, last - 1)),
         &|_| snapshots(&cluster).iter().for_each(|name| cluster.archive.damage(name)),
     ];
+    assert_eq!(cluster.read(0).record.mended_at, None);
     for harm in harms {
         let marks = [0, 1, 2].map(|n| cluster.write(n));
         harm(cluster.read(0).record.head.number);
         let is_whole = |record: &Record| marks.iter().all(|&mark| has(&record.state, mark));
         eventually("a whole record", || read(&cluster).filter(is_whole));
+        assert!(cluster.read(0).record.mended_at.is_some());
     }
 }
 
@@ -165,6 +167,7 @@ fn a_start_on_a_record_that_lacks_something_needs_every_voter_and_mends_it() {
         cluster.start(2);
         (0..3).for_each(|n| cluster.await_own_vote(n));
         assert!(has(&read(&cluster).unwrap().state, mark));
+        assert!(cluster.read(0).record.mended_at.is_some());
     }
 }
 

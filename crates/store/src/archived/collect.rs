@@ -89,7 +89,8 @@ impl Collector {
             archived.ledger.submit(Command::ReportArchive(ArchiveReport::Moved { in_bucket })).await?;
             self.is_in_bucket.clear();
         }
-        if self.sweep_due.is_none_or(|due| due <= Instant::now()) || self.has_gone_back(archived, state).await? {
+        let is_due = state.record.mended_at.is_some() || self.sweep_due.is_none_or(|due| due <= Instant::now());
+        if is_due || self.has_gone_back(archived, state).await? {
             self.sweep(archived, state).await?;
         }
         self.newest.retain(|pack| self.listed.contains_key(pack));
@@ -131,6 +132,9 @@ impl Collector {
             let absent = Vec::from_iter(copies.filter(|(_, pack)| is_absent(pack)));
             tracing::warn!(files = absent.len(), "the archive has lost files");
             archived.report(&absent, ArchiveReport::Damaged).await?;
+        }
+        if state.record.mended_at.is_some() {
+            archived.ledger.submit(Command::ReportArchive(ArchiveReport::Listed(state.revision))).await?;
         }
         self.sweep_due = Some(Instant::now() + LONGEST_REST.min(REST_PER_LISTING * requests as u32));
         Ok(())

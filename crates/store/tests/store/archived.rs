@@ -134,6 +134,24 @@ async fn the_archive_and_the_stores_mend_each_other_and_a_last_copy_that_comes_r
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn after_the_record_is_mended_history_counts_as_archived_only_once_its_packs_are_there() {
+    let folder = Memory::like_a_folder();
+    let cluster = Cluster::beside(folder.archive(), None).await;
+    let id = cluster.store_segment(None, &noise(BYTES)).await;
+    cluster.store_segment(None, &noise(BYTES + 1)).await;
+    cluster.record();
+    let lost = cluster.pack_of(id);
+    folder.remove(&lost);
+    cluster.ledger.apply(Command::Record(RecordStep::Mend)).unwrap();
+    until("no block is missing", || {
+        cluster.record();
+        cluster.view().unarchived_blocks() == 0
+    })
+    .await;
+    assert_ne!(cluster.pack_of(id), lost);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_store_that_is_short_of_room_evicts_only_what_it_has_read_back_and_every_range_still_reads() {
     let bucket = Memory::new();
     let cluster = Cluster::beside(bucket.archive(), Some(3 * BYTES as u64)).await;
