@@ -3,7 +3,7 @@
 **The problem.** LedgerProof read only its own simulator. Ethereum differs from Corvid in three ways that touch the proof. A header commits to
 receipts by a trie's root, and has no counts. Receipts hold no transaction hashes. Nothing signs an execution header.
 
-No speed was measured for any choice below. They were made by reasoning, and the target of 50,000 events per CPU-second is untested.
+The choices below were made by reasoning, and no alternative was timed. Only [the whole](#speed) was, afterwards.
 
 ## The seam
 
@@ -52,9 +52,42 @@ level at a time and hashed in vector lanes. The roots of 13 mainnet blocks agree
 
 A native balance is read from the leaf of its proof, and the reply's own `balance` is ignored. A proof that stops short shows nothing, and is not taken for an absent account.
 
+## Speed
+
+`harness backfill --profile ethereum.toml --events 10000000 --seed N` ran on a release build, with `ethereum = true` as the whole profile. That is a
+generated chain of 41,024 blocks, read over plain HTTP on loopback by three nodes, with a folder as the archive. The CPU time is that of the nodes and
+the signer, through the last rollup and upload, and leaves the endpoint out. Every answer was right.
+
+| Seed | CPU-seconds | Certified events per CPU-second | Bytes per event per copy |
+|---|---|---|---|
+| 7101 | 85.1 | 117,481 | 47.3 |
+| 7102 | 75.6 | 132,223 | 47.1 |
+| 7103 | 79.6 | 125,549 | 47.2 |
+
+The requirement was 50,000 and the aim 100,000. All processes shared four cores of a machine whose load average was 400 to 540, so the wall times, 55 to 81 s, say little.
+TLS, gzip and mainnet's own transactions were not measured.
+
+cryo 0.3.2's Python package wrote 1,095,377 logs, those of 4,000 blocks of seed 7101, to Parquet from the same simulator. With 1, 8 and 32 blocks to a request it did
+114,000, 102,000 and 116,000 logs per CPU-second, in one run each. A first run on half of those blocks did 129,000. So the two cost about the same. cryo reads only logs,
+checks nothing and writes one copy.
+
+## An independent test
+
+A model that wrote none of this put a lying proxy before anvil. W did not move for logs that were altered, moved or reordered, for missing receipts, or for
+altered transactions or times. False transaction hashes and indexes in replies were ignored. A whole false chain, sound in itself, reached only provisional answers.
+Five false proofs of a balance were refused. A log of 1 MiB, 70,000 logs in one transaction and a first block of 1970 were certified.
+A cluster restored from its archive alone gave the same certificate, byte for byte, while its endpoint refused every call.
+
+It found that [a resumed demo trusted the wrong endpoints](bugs/resumed-demo-trusts-its-endpoints.md), which certified a false amount, that
+[a slip in a node's file logged its keys](bugs/slip-in-sources-logs-the-key.md), and that [the demo did not wait for anvil](bugs/demo-starts-before-anvil.md).
+
+One find is open. If a development node sets its clock back, W stops, but answers by time still leave out the later blocks that fall before the cut-off.
+
 ## What failed
 
 - **No Ethereum segment could be sealed at first.** The writer read its records file back as the wrong kind. Every Corvid test passed, and the first run against
   anvil stalled at block 0 with that reason. The recorded blocks now pass through sealing in a test.
 - **anvil 1.7.1 puts a blob transaction's sidecar under the transactions root.** A test with one never got a W. The root of the raw transaction, with its
   blobs, matched the header. If the plain root fails and blobs were served, that form is now tried. The root still decides.
+- **The first run of the fault scenario failed on the harness's own mistake.** It looked for a gap's `reason`, where the reply has a `note`, and so never saw a withheld block
+  listed. With that name mended, the same program and seed passed: 17 faults, 1,105 answers right and none wrong.

@@ -181,7 +181,7 @@ impl Question {
                 let named = list(body, "gaps")?.iter().filter(|gap| !gap["event_index"].is_null());
                 let failed_roots = list(body, "gaps")?
                     .iter()
-                    .filter(|gap| gap["reason"].as_str().is_some_and(|it| it.contains("receipts root")));
+                    .filter(|gap| gap["note"].as_str().is_some_and(|it| it.contains("receipts root")));
                 let blocks = failed_roots.filter_map(|gap| Some(Ok(Position::whole_block(gap["block"].as_u64()?))));
                 Outcome::Gaps(named.map(Position::deserialize).chain(blocks).collect::<Result<_, _>>()?)
             }
