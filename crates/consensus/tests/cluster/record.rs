@@ -286,10 +286,11 @@ fn a_start_reads_nothing_from_before_the_latest_snapshot() {
     let mut cluster = settled(1);
     let first = snapshots(&cluster);
     let mut marks = Vec::new();
-    eventually("older snapshots to go", || {
+    // Each write makes an entry, and the first snapshot goes after about a thousand.
+    while snapshots(&cluster).contains(&first[0]) {
+        assert!(marks.len() < 3000, "older snapshots stay");
         marks.push(cluster.write(0));
-        (!snapshots(&cluster).contains(&first[0])).then_some(())
-    });
+    }
     cluster.wipe(0);
     (1..100).for_each(|number| cluster.archive.remove(&entry(&cluster, number)));
     cluster.start(0);
