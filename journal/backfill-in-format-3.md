@@ -31,6 +31,18 @@ Consensus lost about 50 ns when the dictionary came, since every node applies an
 A run of 20 million events is hard on the dictionary, which is still being made when it ends, and has several fixed CPU-seconds. A longer one should do better, but nothing here suggests 1.6 times.
 The profile is flat. The kernel has 22%, the holdings index 10%, copying and clearing memory 7%, the allocator 5% and the dictionary's own code 2.7%. No one function has more than 3%.
 
+## On an idle machine
+
+Later, 100 million events on 32 idle cores, 0.4.0 and 8ae94a34 in turn:
+
+| | Thousand events per CPU-second | Million events a second | GB on disk |
+|---|---|---|---|
+| 0.4.0 | 755, 795, 668 | 4.02, 4.41, 3.19 | 20.2 |
+| Format 3 | 855, 830, 817 | 7.96, 9.01, 7.42 | 15.4 |
+
+That is 1.10 times per CPU-second and 1.98 by the clock, or 1.07 and 1.89 without the third run of 0.4.0, which the host slowed. The clock gained far more than the 1.3 that
+fewer bytes explain, and we did not find out why. Each version ran its own simulator, which now sends packed blocks, so some of it may be the source's.
+
 ## Not tried
 
 - Shortening the start, and the time from W to the last answer.

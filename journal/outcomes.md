@@ -98,6 +98,11 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | A member has joined before it has saved its snapshot | Fixed | [joined-before-its-snapshot](bugs/joined-before-its-snapshot.md) | `a_member_has_joined_only_once_it_has_saved_the_snapshot_that_lists_it` |
 | The clock decides whether a query is refused for memory | Fixed | [refused-by-the-clock](bugs/refused-by-the-clock.md) | `a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for` |
 | A few withheld events nearly triple what a backfill fetches | Fixed in the simulation | [fetching-the-chain-again](bugs/fetching-the-chain-again.md) | See the entry |
+| Status calls history archived just after the archive has gone back | Fixed | [archived-too-soon](bugs/archived-too-soon.md) | See the entry |
+| A rewritten segment's index uses contract IDs that the ledger has lost | Fixed | [index-with-lost-ids](bugs/index-with-lost-ids.md) | See the entry |
+| A resumed demo trusts its `--rpc` endpoints for finality | Fixed | [resumed-demo-trusts-its-endpoints](bugs/resumed-demo-trusts-its-endpoints.md) | `a_resumed_demo_keeps_the_endpoints_that_it_was_told_to_trust` |
+| A typo in `sources` logs the URLs' keys | Fixed | [slip-in-sources-logs-the-key](bugs/slip-in-sources-logs-the-key.md) | `a_slip_in_a_nodes_sources_is_reported_without_their_keys` |
+| The demo ends if anvil is still starting | Fixed | [demo-starts-before-anvil](bugs/demo-starts-before-anvil.md) | `a_demo_waits_for_an_anvil_that_is_still_starting` |
 
 ## Admins' changes, tokens, backups and the tip
 
