@@ -4,7 +4,11 @@ use crate::chain::{Log, TRANSFER, account, blocks, decoder, log, rows, word};
 use crate::stored::{Stored, whole};
 use bytes::Bytes;
 use corvid::{Checkpoint, VerifiedBlock};
+use futures::FutureExt;
+use ledger::{CopyName, File};
 use segment::{Sealed, seal, unseal, verify};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use store::{Priority, Store, StoreError};
 
 /// What the files were sealed from: two pages then, with every form of word, and silent transactions and blocks.
 fn content() -> (Vec<VerifiedBlock>, Vec<Checkpoint>) {
@@ -53,4 +57,42 @@ async fn released_files_give_the_same_blocks_rows_and_keys() {
             }
         }
     }
+}
+
+/// Counts the reads of whole files, and ends none of them.
+struct Stalling<'a>(&'a dyn Store, &'a AtomicUsize);
+
+#[async_trait::async_trait]
+impl Store for Stalling<'_> {
+    async fn put(&self, files: Vec<(CopyName, Bytes)>, priority: Priority) -> Result<Vec<File>, StoreError> {
+        self.0.put(files, priority).await
+    }
+
+    async fn read(&self, file: &File, range: std::ops::Range<u64>) -> Result<Bytes, StoreError> {
+        self.0.read(file, range).await
+    }
+
+    async fn read_all(&self, _: &File) -> Result<Bytes, StoreError> {
+        self.1.fetch_add(1, Relaxed);
+        std::future::pending().await
+    }
+}
+
+/// See journal/bugs/look-ups-after-an-upgrade.md.
+#[tokio::test]
+async fn known_issue_any_number_of_released_files_are_read_whole_at_once() {
+    let (new, reads) = (seal(&content().0, &[], &[decoder(&[]).unwrap()]).unwrap(), AtomicUsize::new(0));
+    let mut segments = Vec::new();
+    for nth in 0..64 {
+        // Each has a hash of its own, so none waits for another's conversion.
+        let events = [&[nth][..], &files!("format-2")[1]].concat().into();
+        segments.push(Stored::new(&Sealed { events, ..new.clone() }).await);
+    }
+    let look_up = async |it: &Stored| {
+        let (store, wanted) = (Stalling(&*it.store, &reads), (it.segment.span().start, corvid::U256::from(5)));
+        segment::Reader::new(&store, &it.view, &it.segment).transfers_of([wanted].into()).await.is_ok()
+    };
+    let mut all = Vec::from_iter(segments.iter().map(|it| Box::pin(tokio::task::unconstrained(look_up(it)))));
+    assert!(all.iter_mut().all(|it| it.now_or_never().is_none()));
+    assert_eq!(reads.load(Relaxed), segments.len());
 }
