@@ -103,6 +103,7 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | A resumed demo trusts its `--rpc` endpoints for finality | Fixed | [resumed-demo-trusts-its-endpoints](bugs/resumed-demo-trusts-its-endpoints.md) | `a_resumed_demo_keeps_the_endpoints_that_it_was_told_to_trust` |
 | A typo in `sources` logs the URLs' keys | Fixed | [slip-in-sources-logs-the-key](bugs/slip-in-sources-logs-the-key.md) | `a_slip_in_a_nodes_sources_is_reported_without_their_keys` |
 | The demo ends if anvil is still starting | Fixed | [demo-starts-before-anvil](bugs/demo-starts-before-anvil.md) | `a_demo_waits_for_an_anvil_that_is_still_starting` |
+| Look-ups after an upgrade convert all of history | Open | [look-ups-after-an-upgrade](bugs/look-ups-after-an-upgrade.md) | See the entry |
 
 ## Admins' changes, tokens, backups and the tip
 
