@@ -267,3 +267,18 @@ async fn a_resumed_demo_keeps_the_endpoints_that_it_was_told_to_trust() -> Resul
     let signed = until("a checkpoint", signed).await?;
     require(signed.contains(r#""height":63"#), signed)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs anvil"]
+async fn known_issue_a_time_is_still_answered_after_the_clock_is_set_back_below_it() -> Result<()> {
+    let mut world = World::new().await?;
+    world.anvil.mine_to(63, 10).await?;
+    let seconds = quantity(&world.anvil.call("eth_getBlockByNumber", json!(["0x28", false])).await?["timestamp"])?;
+    world.anvil.call("evm_setTime", json!([seconds - 300])).await?;
+    world.anvil.mine_to(140, 1).await?;
+    let client = world.index(&format!("--rpc {}", world.anvil.url)).await?;
+    shows(&client, "/v1/status", "an earlier time than its parent").await?;
+    assert_eq!(client.certified(63).await?, 63);
+    let time = jiff::Timestamp::from_second(seconds as i64)?;
+    world.says(0, &format!("holdings --wallet {} --at {time}", wallet(1)), "Certified through block 40")
+}
