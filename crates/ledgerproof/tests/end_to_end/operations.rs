@@ -33,13 +33,12 @@ pub fn assert_refused(result: Result<Value>, code: &str) {
     assert!(error.contains(code), "{error}");
 }
 
-/// Repeats a command for as long as it is told to ask again.
+/// Repeats a command for as long as it is told to ask again, or no node listens yet.
 pub async fn verdict(manifest: &Manifest, arguments: &[&str]) -> Result<Value> {
+    const EARLY: [&str; 3] = ["[unavailable]", "[not_ready]", "Connection refused"];
     let ask = || async {
         match cli(manifest, arguments).await {
-            Err(error) if ["[unavailable]", "[not_ready]"].iter().any(|code| error.to_string().contains(code)) => {
-                Err(error)
-            }
+            Err(error) if EARLY.iter().any(|code| error.to_string().contains(code)) => Err(error),
             verdict => Ok(verdict),
         }
     };

@@ -136,9 +136,11 @@ test("a fork is listed with the blocks that it orphaned", async () => {
     await until("the fork is settled", async () => (await demo.api("watermark")).block > block + 30);
     return (await demo.api("console/chain")).forks.length > 0;
   });
-  await user.sees(`${block.toLocaleString("en-GB")} – `);
-  const [depth] = await user.column(2);
-  assert.ok(Number(depth) >= 1 && Number(depth) <= 30, depth);
+  await user.sees("Orphaned head");
+  const depth = Number((await user.column(2))[0]);
+  assert.ok(depth >= 1 && depth <= 30, String(depth));
+  const ends = depth === 1 ? [block] : [block, block + depth - 1];
+  assert.equal((await user.column(1))[0], ends.map((end) => end.toLocaleString("en-GB")).join(" – "));
   await user.photograph("overview");
 });
 

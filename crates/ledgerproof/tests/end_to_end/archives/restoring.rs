@@ -117,7 +117,6 @@ async fn a_rehearsal_leaves_the_running_cluster_alone(it: Archived) -> Result<()
     let before = outside()?;
     let second = it.restore("second", &[text(&backup), "--rehearse"])?;
     let _running = it.start(&second)?;
-    until("the rehearsal to serve", || cli(&second, &["users", "list"])).await?;
     let users = verdict(&second, &["users", "add", "another"]).await.and(cli(&second, &["users", "list"]).await)?;
     assert!(users.to_string().contains("\"real\"") && !users.to_string().contains("rehearsed"), "{users}");
     assert!(outside()? == before, "the rehearsal wrote outside its prefix");
