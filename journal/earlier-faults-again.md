@@ -50,3 +50,29 @@ No answer differed from the chain, W never went back, no acknowledged change was
 | An answer whose entry has no bound | Every disk went back between its two lines, inside a named loss | Excused only there. A loss now excuses only the entries of the node that it names. |
 | A loss after a restore | It covers the seconds between the last backup and the end of every node | Excused only there. Any other lasting loss is a failure, unless two or more disks went back at once. |
 | Books of 2441875504485920 against …919, and a row that ends `1,416`, were refused | Both are the documented stricter reading of files | The load gives `exact_digits`, and quotes such blocks |
+
+## Again, with format 3 and history in the archive
+
+Another independent test, run by a model, ran all 147 scripts at 71445a08, with the copies above. 144 kept their promise, two could not be set up, and one reported
+its fault. All three failures came from the scripts. Seven more passed, but could now have done so for a wrong reason. Those ten were adapted, and each copy
+passes with and without its trigger. So no earlier fault showed. The ten copies have not been reviewed, or run on the release that had their fault.
+
+| Script | Why the original is of no use | What the copy does |
+|---|---|---|
+| wide-gap-stays-listed (not set up) | Nodes now ask for packed blocks, which its proxy cannot read | The proxy serves plain blocks |
+| w-passes-lost-blocks (not set up) | The same, and the archive has most of the files that it deletes | The same, and it deletes the archive's files too |
+| lost-folder-never-remade (reported its fault) | It wants every file back on one store, but any two stores will now do | It kills the third store first, so this one must take every file again |
+| refetch-needs-own-checkpoint, refetch-waits-for-one-worker | The archive has the files, so nothing need be fetched | They delete the archive's files too, and demand that the source is asked for the blocks |
+| read-only-disk-stops-start | The archive can answer in place of the read-only store | It takes away the archive's files and the source. It fails if the store is left down. |
+| zone-repair-fills-the-disks | Its disks were 25 to 39% full, so repair could not fill them | It has twice the events. The disks start at 47 to 69%, repair stops at 76%, and W goes on. |
+| two-slow-ranges-hold-w | Packed blocks might all cross its slow link in time | The link carries plain blocks |
+| source-errors-name-no-gap | Packed replies may fit its limit of 1 MB | The limit is 250 KB |
+| gap-probed-by-one-worker | It passed with W still at 63 | It also demands that W reaches 2559 in the same 40 s |
+
+One script showed a cost. Both statements of movements-exhaust-memory reached its limit of 100 s in all three runs, which it allows, so it says little about memory.
+0.4.0 answered both, on the same busy machine at the same time. At 3M events, listing every fund's movements took 31.5 CPU-seconds against 19.0, in one pair of runs.
+No function has more than 12% of the profile. It is a [known issue](../docs/known-issues.md).
+
+The recorded load ran twice on five nodes, with 51,287 requests and 63 faults of 20 kinds, and each run ended with a restore. The checker found nothing after two
+corrections, both to follow the manual: a list for one token counts only that token's unexplained events, and the loss that a restore names begins 30 s before the
+log was last archived, not 5 s. It still caught all 20 ways of spoiling the first record that applied to it.
