@@ -94,7 +94,7 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | A stream that no round knows of names no loss | Fixed | [unknown-stream-names-no-loss](bugs/unknown-stream-names-no-loss.md) | `no_answer_rests_on_a_stream_that_only_a_minority_knows_of` |
 | A damaged mark hides a loss | Fixed | [damaged-mark-hides-a-loss](bugs/damaged-mark-hides-a-loss.md) | `a_damaged_mark_of_a_writer_that_is_gone_is_a_named_loss` |
 | A stall spoils a node's first comparison of clocks | Fixed | [stall-spoils-the-first-clock-vote](bugs/stall-spoils-the-first-clock-vote.md) | See the entry |
-| A round that most voters miss may note a writer's second stream and not its first, whose mark is then passed over | A lead from reading `Accounts::note`, not tried | | None |
+| A stream that turns up after a later one is taken for archived | Fixed | [late-stream-is-taken-for-whole](bugs/late-stream-is-taken-for-whole.md) | `a_stream_that_turns_up_after_a_later_one_is_whole_only_if_it_has_had_an_account` |
 | A member has joined before it has saved its snapshot | Fixed | [joined-before-its-snapshot](bugs/joined-before-its-snapshot.md) | `a_member_has_joined_only_once_it_has_saved_the_snapshot_that_lists_it` |
 | The clock decides whether a query is refused for memory | Fixed | [refused-by-the-clock](bugs/refused-by-the-clock.md) | `a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for` |
 | A few withheld events nearly triple what a backfill fetches | Fixed in the simulation | [fetching-the-chain-again](bugs/fetching-the-chain-again.md) | See the entry |

@@ -9,6 +9,7 @@ use jiff::Timestamp;
 use ledger::NodeName;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 /// The writers whose whole streams are remembered, so that an old disk image which has one raises no doubt.
 const WRITERS: usize = 256;
@@ -22,6 +23,8 @@ pub(crate) struct Accounts {
     pub open: BTreeMap<StreamId, Account>,
     /// The last stream of each recent writer that has had an account.
     newest: VecDeque<StreamId>,
+    /// Streams before those that have had none. A round that many nodes miss may find a later stream first.
+    skipped: Vec<Range<StreamId>>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -72,21 +75,35 @@ impl Accounts {
             account.grown = if account.mark.counted() > counted { now } else { account.grown };
             return;
         }
-        // It was whole once, and its holders have let it go. Whatever has turned up is archived again.
-        let was_whole = self.newest.iter().any(|last| last.writer == stream.writer && last.number >= stream.number);
-        let mark = if was_whole { Mark { is_final: true, ..Mark::new(mark.header) } } else { mark };
-        if !was_whole {
+        // Otherwise it was whole once, and its holders have let it go. Whatever has turned up is archived again.
+        let mark = if self.remember(stream) { mark } else { Mark { is_final: true, ..Mark::new(mark.header) } };
+        self.open.insert(stream, Account::new(mark, now));
+    }
+
+    /// Notes that `stream` has had an account, and says whether this is its first.
+    fn remember(&mut self, stream: StreamId) -> bool {
+        let numbered = |number| StreamId { number, ..stream };
+        if let Some(nth) = self.skipped.iter().position(|streams| streams.contains(&stream)) {
+            let Range { start, end } = self.skipped.remove(nth);
+            self.skipped.extend([start..stream, numbered(stream.number + 1)..end]);
+        } else {
+            let next = self.newest.iter().find(|last| last.writer == stream.writer).map_or(0, |last| last.number) + 1;
+            if stream.number < next {
+                return false;
+            }
+            self.skipped.push(numbered(next)..stream);
             self.newest.retain(|last| last.writer != stream.writer);
             self.newest.push_front(stream);
             self.newest.truncate(WRITERS);
         }
-        self.open.insert(stream, Account::new(mark, now));
+        self.skipped.retain(|it| !it.is_empty() && self.newest.iter().any(|last| last.writer == it.start.writer));
+        true
     }
 
     /// Whether the archive need not be told the difference.
     pub fn says_as_much_as(&self, other: &Self) -> bool {
         let doubted = |accounts: &Self| Vec::from_iter(accounts.open.clone().into_iter().filter(|it| !it.1.is_whole()));
-        self.newest == other.newest && doubted(self) == doubted(other)
+        self.newest == other.newest && self.skipped == other.skipped && doubted(self) == doubted(other)
     }
 
     pub fn losses(&self, now: Timestamp) -> impl Iterator<Item = Loss> {
@@ -158,5 +175,25 @@ impl Account {
             node: Some(self.mark.header.node.clone()),
             error: error.into(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stream::Holder;
+
+    #[test]
+    fn a_stream_that_turns_up_after_a_later_one_is_whole_only_if_it_has_had_an_account() {
+        let (mut accounts, now) = (Accounts::default(), Timestamp::UNIX_EPOCH);
+        let holders = Vec::from_iter((0..).zip(["a", "b"]).map(|(group, node)| Holder { node: node.into(), group }));
+        let mark =
+            Mark { header: Header { node: "a".into(), opened: now, holders }, synced: vec![9; 2], is_final: true };
+        let are_whole = [4, 2, 2, 1, 3, 4].map(|number| {
+            let stream = StreamId { writer: 7, number };
+            accounts.note(stream, mark.clone(), now);
+            accounts.open.remove(&stream).unwrap().is_whole()
+        });
+        assert_eq!(are_whole, [false, false, true, false, false, true]);
     }
 }

@@ -14,6 +14,7 @@ pub(crate) const MARKS: &str = "query-log/marks";
 pub(crate) struct StreamId {
     /// Drawn when the process starts.
     pub writer: u64,
+    /// From 1.
     pub number: u64,
 }
 
