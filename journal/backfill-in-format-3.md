@@ -43,6 +43,17 @@ Later, 100 million events on 32 idle cores, 0.4.0 and 8ae94a34 in turn:
 That is 1.10 times per CPU-second and 1.98 by the clock, or 1.07 and 1.89 without the third run of 0.4.0, which the host slowed. The clock gained far more than the 1.3 that
 fewer bytes explain, and we did not find out why. Each version ran its own simulator, which now sends packed blocks, so some of it may be the source's.
 
+Other loads, at 05517dc5 and in the same way, with seed 810901. The backfills were cut to 2.5M and 15M events and took 1 to 4 s, so they are noisy. The host slowed format 3's third run.
+
+| | 0.4.0 | Format 3 |
+|---|---|---|
+| `sparse`, thousand events per CPU-second | 305, 291, 280 | 285, 289, 239 |
+| `huge-blocks`, the same | 962, 961, 916 | 1,014, 1,053, 475 |
+| `harness onboarding`, the slowest import, ms | 621, 249, 281 | 750, 625, 640 |
+| The same, p99 of other funds, ms | 206, 51, 33 | 203, 205, 204 |
+
+That p99 is a stall of 200 ms in the second in which a node is killed. It was not traced.
+
 ## Not tried
 
 - Shortening the start, and the time from W to the last answer.
