@@ -103,7 +103,9 @@ class Load:
         def insist(kind: str, ask: Ask) -> Entry:
             return self._insist(any_node(), kind, ask, deadline)
 
-        for user, _ in self._admin.users:
+        for user, own in self._admin.users:
+            # A named loss may excuse all that the user asked during the faults.
+            self._insist(any_node(), "holdings", {"fund": own}, deadline, user)
             insist("log", {"user": user.name, "limit": WHOLE_LOG})
         if (whole := insist("log", {"limit": WHOLE_LOG})).answered:
             for _ in range(LOG_WINDOWS):
