@@ -1,5 +1,6 @@
 //! The Corvid chain's formats and their verification. `docs/internals/chain-format.md` specifies the bytes.
 
+mod asset;
 mod block;
 pub mod body;
 mod checkpoint;
@@ -15,6 +16,7 @@ pub mod wire;
 pub mod word;
 
 pub use alloy_primitives::{Address, B256, B512, U256};
+pub use asset::{Asset, NotATokenId, TokenId};
 pub use block::{Block, BlockError, VerifiedBlock};
 pub use checkpoint::{CHECKPOINT_INTERVAL, Chain, Checkpoint, ends_on_checkpoint};
 pub use finality::{ChainKind, FinalityRule};

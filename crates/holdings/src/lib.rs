@@ -27,6 +27,7 @@ mod unexplained;
 
 pub use answer::*;
 pub use books::{BookEntry, Books, FundBooks};
+pub use corvid::{Asset, TokenId};
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
 pub use holdings_index::cpu::LARGE_NICENESS;
 pub use holdings_index::gather::Limits;
