@@ -80,6 +80,7 @@ impl State {
                 funds.keys().all(|fund| self.funds.since(fund, self.funds.version).is_none())
             }
             Command::ImportTokens(_) => self.tokens.iter(self.tokens.version).next().is_none(),
+            Command::ClosePeriod(_) => true,
             Command::AddAbi(_) => self.decoders.history().next().is_none(),
             Command::PutUser(user) => !self.access.users.contains_key(&user.name),
             _ => false,

@@ -122,6 +122,7 @@ pub enum Command {
     /// Does what [`Command::ImportFunds`] does, with the funds of those parts.
     ImportStagedFunds(crate::StagedImport),
     ReportArchive(crate::ArchiveReport),
+    ClosePeriod(Box<crate::Period>),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.
@@ -147,6 +148,8 @@ pub struct Genesis {
     pub numberings: Numberings,
     #[serde(default)]
     pub chain_kind: ChainKind,
+    #[serde(default)]
+    pub periods: crate::Periods,
 }
 
 /// A piece of an encoded [`Genesis`]. Pieces may come in any order, and more than once.

@@ -97,7 +97,7 @@ struct Waiting {
 }
 
 impl Command {
-    /// Whether it makes a version or a key that answers name.
+    /// Whether it makes a version, a period or a key that answers name.
     fn is_held_back(&self) -> bool {
         matches!(
             self,
@@ -105,6 +105,7 @@ impl Command {
                 | Self::ImportStagedFunds(_)
                 | Self::ImportTokens(_)
                 | Self::AddAbi(_)
+                | Self::ClosePeriod(_)
                 | Self::RotateSigningKey { .. }
         )
     }

@@ -77,6 +77,7 @@ pub struct State {
     pub pack_folders: crate::PackFolders,
     /// No rule of the ledger depends on it.
     pub chain_kind: ChainKind,
+    pub periods: crate::Periods,
 }
 
 impl Serialize for State {
@@ -182,6 +183,7 @@ impl State {
             awaits_settled_tip: false,
             numberings: self.numberings.clone(),
             chain_kind: self.chain_kind,
+            periods: self.periods.clone(),
         })
     }
 
@@ -251,6 +253,7 @@ impl State {
             Command::StageFunds(part) => self.staging.add(part, self.revision)?,
             Command::ImportStagedFunds(import) => return self.import_staged(import),
             Command::ImportTokens(tokens) => return Ok(Outcome::Tokens(self.tokens.import(tokens))),
+            Command::ClosePeriod(period) => self.periods.close(*period)?,
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
             Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
             Command::RemoveUser(name) => self.access.set_user(name, None)?,
@@ -321,12 +324,13 @@ impl State {
             awaits_settled_tip,
             numberings,
             chain_kind,
+            periods,
         } = genesis;
         decoders.newest_decoded_to = 0;
         self.founding.clear();
         (self.chain, self.access, self.funds, self.tokens) = (Some(chain), access, funds, tokens);
         (self.cluster, self.decoders, self.issued, self.chain_kind) = (cluster, decoders, issued, chain_kind);
-        (self.log.conflict, self.restored, self.numberings) = (conflict, restored, numberings);
+        (self.log.conflict, self.restored, self.numberings, self.periods) = (conflict, restored, numberings, periods);
         self.skip_versions(restored.map_or(0, |time| time.as_millisecond().try_into().unwrap_or(0)));
         if awaits_settled_tip {
             self.await_settled_tip(true);

@@ -39,6 +39,7 @@ pub fn genesis(old: old::Genesis) -> Genesis {
         restored: None,
         awaits_settled_tip: false,
         numberings: Default::default(),
+        periods: Default::default(),
     }
 }
 

@@ -101,8 +101,8 @@ impl Rules {
 
 /// The last fields of a [`State`], in their order, as they are after an upgrade from 0.4.0.
 fn added_to_state_since_0_4() -> impl Serialize {
-    let State { record, contracts, staging, pack_folders, chain_kind, .. } = State::default();
-    (record, contracts, staging, pack_folders, chain_kind)
+    let State { record, contracts, staging, pack_folders, chain_kind, periods, .. } = State::default();
+    (record, contracts, staging, pack_folders, chain_kind, periods)
 }
 
 /// The same from 0.3.0.
@@ -122,7 +122,8 @@ pub(super) fn added_to_genesis() -> impl Serialize {
 }
 
 fn added_to_genesis_since_0_4() -> impl Serialize {
-    Genesis::default().chain_kind
+    let Genesis { chain_kind, periods, .. } = Genesis::default();
+    (chain_kind, periods)
 }
 
 impl State {
