@@ -1,0 +1,61 @@
+"""What an accepted file proves, attests and warns of, in words."""
+
+from collections import Counter
+
+from .basics import Json
+
+
+def claims(document: Json, listed: list[Json] | None) -> str:
+    """What an accepted file proves, and what is only the cluster's word. `listed` is a package's certificates."""
+    proved = ["who signed it"]
+    attested = ["each log's size", "that all the log's blocks are the chain's, stored whole and undisputed"]
+    if "bound" in document:
+        proved.append(f"that block {document['bound']['block']} is settled and in the log, and any cut-off")
+    facts = {"since": "that the log extends the earlier one", "event": "that the event is in its block"}
+    proved += [fact for part, fact in facts.items() if part in document]
+    if dispute := document.get("dispute"):
+        proved.append("that the chain signed both checkpoints")
+        is_proved = dispute["lower"]["height"] == dispute["other"]["height"]
+        (proved if is_proved else attested).append("that no one history has both")
+    if "event" in document and "finality" in document:
+        attested.append("the hash of the event's transaction")
+    if "report" in document:
+        attested.append("the whole report: its rows, wallets, tokens' rules, books, versions and counts")
+    if package := document.get("package"):
+        attested.append(f"who closed the period {package['period']!a}, who prepared its package, and its index")
+    if listed is None:
+        lines = [f"{what}: {count}" for what, count in warnings(document).items()]
+        lines += ["the files that it lists were not checked: name the package's folder"] * ("package" in document)
+    else:
+        proved.append(f"that the folder has just the listed files, with {len(listed)} valid certificates of that block")
+        attested.append("each certificate's whole report")
+        counts = Counter(what for certificate in listed for what in warnings(certificate))
+        lines = [f"certificates with {what}: {count}" for what, count in counts.items()]
+    if "finality" in document and ("report" in document or listed):
+        lines.append("the rows leave out the native coin, which has no events")
+    warned = "".join(f"  WARNING: {line}.\n" for line in lines)
+    return f"{warned}  It proves {'; '.join(proved)}.\n  It only attests {'; '.join(attested)}.{trust(document)}"
+
+
+def warnings(document: Json) -> dict[str, int]:
+    report = document.get("report", {})
+    other_funds = report.get("answer", {}).get("reconciliation", {}).get("not_in_books", [])
+    has_unread = any(listed["rule"] == "unread" for listed in report.get("token_rules", []))
+    counts = {
+        "funds that it names and does not certify": len(other_funds),
+        "wallets that several funds own at once": len(report.get("shared_wallets", [])),
+        "tokens' events that are in no balance": report.get("unexplained", {}).get("wallet_events"),
+        "undecoded events that may be an unread token's transfers": has_unread and report["undecoded"]["wallet_events"],
+        "tokens that have emitted events which no rule counts": report.get("unexplained", {}).get("tokens"),
+    }
+    return {what: count for what, count in counts.items() if count}
+
+
+def trust(document: Json) -> str:
+    if "finality" not in document or "bound" not in document:
+        return ""
+    checkpoint, quorum = document["bound"]["checkpoint"], document["finality"]["ethereum"]["quorum"]
+    return (
+        f"\n  It trusts the finality signer that block {checkpoint['height']} is finalized with the hash "
+        f"{checkpoint['hash']}. The signer takes the word of its endpoints, of which at least {quorum} must agree."
+    )

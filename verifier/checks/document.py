@@ -1,0 +1,52 @@
+"""All the checks of one file."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+from .basics import Json, check_signature, digest, raw, require
+from .bound import check_bound, check_dispute, check_finality_rule
+from .event import check_event, check_log
+from .form import MAX_FILE_BYTES, parse
+from .log import check_since
+from .report import check_report, rises
+
+SIGNED_PREFIX = b"ledgerproof-evidence-v1"
+
+
+class Keys(NamedTuple):
+    chain: bytes
+    cluster: list[bytes]
+
+
+def read(name: Path) -> bytes:
+    """Reads just enough of an oversized file to have it rejected."""
+    with name.open("rb") as file:
+        return file.read(min(MAX_FILE_BYTES, name.stat().st_size or MAX_FILE_BYTES) + 1)
+
+
+def verify(file: bytes, keys: Keys) -> Json:
+    document = parse(file)
+    require(raw(document["chain_key"]) == keys.chain, "the file is for another chain key")
+    require(raw(document["cluster_key"]) in keys.cluster, "the file is signed with another cluster key")
+    if "finality" in document:
+        check_finality_rule(document["finality"]["ethereum"], document)
+    if "bound" in document:
+        header = check_bound(document["bound"], document)
+        if "event" in document:
+            (check_log if "finality" in document else check_event)(document["event"], header)
+        elif "package" in document:
+            require(rises(document["package"]["files"], "name"), "a listed file is repeated or out of order")
+        else:
+            check_report(document["report"], header.height)
+    if "opening" in document:
+        opening = check_bound(document["opening"], document)
+        statement = document.get("report", {}).get("answer", {}).get("statement", {})
+        require(statement.get("from_block") == opening.height + 1, "the opening is not just before a statement")
+        require("cut_off_ms" in document["opening"], "the opening has no cut-off")
+    if "since" in document:
+        check_since(document["since"], document["log"])
+    if "dispute" in document:
+        check_dispute(**document["dispute"], document=document)
+    signed = {name: member for name, member in document.items() if name != "signature"}
+    check_signature(document["cluster_key"], document["signature"], SIGNED_PREFIX + digest(signed), "cluster")
+    return document

@@ -1,0 +1,49 @@
+"""What can be checked of a report without the chain."""
+
+from itertools import pairwise
+
+from .basics import Json, digest, raw, require
+
+
+def rises(entries: list[Json], *names: str) -> bool:
+    """An entry that lacks a member comes first. IDs compare as numbers."""
+    keys = [[int(it.get(name, -1)) if name == "token_id" else it.get(name, "") for name in names] for it in entries]
+    return all(before < after for before, after in pairwise(keys))
+
+
+def total(row: Json, names: str) -> int:
+    return sum(int(row[name]) for name in names.split())
+
+
+def check_wallets(breaks: list[Json], funds: list[Json], block: int) -> None:
+    holds = ((fund["name"], hold) for fund in funds for hold in fund["wallets"] if hold["from_block"] <= block)
+    owned = {(name, hold["wallet"]) for name, hold in holds if hold["to_block"] is None or block < hold["to_block"]}
+    for row in breaks:
+        require(("wallet" in row) == (row["kind"] == "wallet_not_owned"), "a break's wallet does not fit its kind")
+        if "wallet" in row:
+            require(row["chain"] == "0" and (row["fund"], row["wallet"]) not in owned, "a wallet's break is false")
+
+
+def check_report(report: Json, block: int) -> None:
+    ((kind, answer),) = report["answer"].items()
+    lines, funds = answer["rows"], report["funds"]
+    require(rises(lines, "fund", "token", "token_id", "wallet"), "a row is repeated or out of order")
+    require(len(lines) == report["row_count"], "a row was removed or added")
+    require(digest(lines) == raw(report["rows_hash"]), "a row was altered")
+    require(rises(report.get("token_rules", []), "token"), "a token's rule is repeated or out of order")
+    require(rises(report.get("shared_wallets", []), "wallet"), "a shared wallet is repeated or out of order")
+    if kind == "reconciliation":
+        check_wallets(lines, funds, block)
+        require(all(total(row, "books") == total(row, "chain difference") for row in lines), "a row does not add up")
+        require(all(fund["name"] is not None for fund in funds) and rises(funds, "name"), "the funds are out of order")
+        require(rises(answer["books"], "fund", "token", "token_id"), "the books are out of order")
+        only_zeros = all(entry["amount"] == "0" for entry in answer["books"])
+        require("books_hash" not in answer or only_zeros, "books that are named by their digest list an amount")
+    else:
+        require(len(funds) == 1, "there is not exactly one fund")
+        holds = [(hold["from_block"], hold["to_block"]) for hold in funds[0]["wallets"]]
+        require(funds[0]["name"] is not None or holds == [(0, None)], "it is not of one wallet at every block")
+    if kind == "statement":
+        require(answer["from_block"] <= block, "the statement starts after its bound")
+        adds_up = all(total(row, "opening in joined") == total(row, "out left closing") for row in lines)
+        require(adds_up, "a row does not add up")
