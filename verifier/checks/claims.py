@@ -22,7 +22,7 @@ def claims(document: Json, listed: list[Json] | None) -> str:
     if "report" in document:
         attested.append("the whole report: its rows, wallets, tokens' rules, books, versions and counts")
     if package := document.get("package"):
-        attested.append(f"who closed the period {package['period']!a}, who prepared its package, and its index")
+        attested.append(f"when the period {package['period']!a} was closed, who prepared its package, and its index")
     if listed is None:
         lines = [f"{what}: {count}" for what, count in warnings(document).items()]
         lines += ["the files that it lists were not checked: name the package's folder"] * ("package" in document)

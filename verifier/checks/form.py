@@ -101,8 +101,9 @@ PARTS = {
         block_body=HEX,
     ),
     "package": record(
+        {"prepared_by": STRING},
+        period=STRING,
         files=array(record({"fund": STRING}, name=FILE_NAME, sha256=HASH)),
-        **dict.fromkeys(["period", "closed_by", "prepared_by"], STRING),
         **dict.fromkeys(["closed_ms", "issued_ms", "funds_version", "tokens_version", "decoder_version"], NUMBER),
     ),
     "report": record(

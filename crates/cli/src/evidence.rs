@@ -7,7 +7,8 @@ use super::print::Format;
 use anyhow::{Context, Result, bail, ensure};
 use corvid::{B256, Height};
 use evidence::{
-    Claim, Conflict, Document, Head, Keys, MAX_FILE_BYTES, Rejection, ReplayError, Replayed, Signed, Verdict,
+    Claim, Conflict, Document, Head, Keys, MAX_FILE_BYTES, Preparation, Rejection, ReplayError, Replayed, Signed,
+    Verdict,
 };
 use reqwest::{Method, Url};
 use serde_json::json;
@@ -20,7 +21,7 @@ use std::process::ExitCode;
 #[derive(clap::Subcommand)]
 pub enum Evidence {
     /// Makes a signed certificate of holdings, a statement or a reconciliation
-    Certify(Certify),
+    Certify(Box<Certify>),
     /// Makes a signed proof about the log
     #[command(subcommand)]
     Prove(Prove),
@@ -95,6 +96,9 @@ pub struct Output {
     /// Also writes a page fit to print
     #[arg(long, value_name = "PAGE")]
     html: Option<PathBuf>,
+    /// Whom the page names as its preparer [default: a line to write on]
+    #[arg(long, value_name = "NAME")]
+    preparer: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -178,7 +182,9 @@ impl Output {
         }
         let verdict = signed.verdict(None);
         write(&self.out, &file)?;
-        self.html.map(|path| write(&path, signed.page(&verdict).as_bytes())).transpose()?;
+        self.html
+            .map(|path| write(&path, signed.page(&verdict, &Preparation::now(self.preparer)).as_bytes()))
+            .transpose()?;
         let (path, Document { chain_key, cluster_key, .. }) = (self.out.display(), document);
         if options.format == Format::Json {
             let summary = json!({"file": path.to_string(), "title": verdict.title, "warnings": verdict.warnings, "digest": signed.digest()});
@@ -259,7 +265,7 @@ impl Verify {
             log => log.ok().filter(|_| self.one_log || files.len() > 1),
         };
         if let Some(path) = &self.html {
-            write(path, files[0].page(&verdicts[0]).as_bytes())?;
+            write(path, files[0].page(&verdicts[0], &Preparation::now(None)).as_bytes())?;
         }
         Ok((verdicts, log))
     }
@@ -269,7 +275,7 @@ impl Verify {
         let Some(url) = &self.replay else { return Ok(BTreeMap::new()) };
         let certificates = files.iter().enumerate().filter_map(|(nth, file)| match file.claim() {
             Claim::Certificate(bound, report) => Some((nth, (bound, report))),
-            Claim::Event(..) | Claim::Link(_) | Claim::Dispute(_) => None,
+            Claim::Event(..) | Claim::Link(_) | Claim::Dispute(_) | Claim::Package(..) => None,
         });
         let (places, certificates): (Vec<_>, Vec<_>) = certificates.unzip();
         let blocks = certificates.iter().map(|(bound, _)| bound.block + 1).max().unwrap_or(0);

@@ -3,7 +3,7 @@
 //! Books differ from the chain only in the breaks, so a replay can make them again, but for their entries of zero.
 
 use crate::Amount;
-use corvid::{Address, B256};
+use corvid::{Address, Asset, B256, TokenId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use std::fmt::Display;
@@ -16,7 +16,15 @@ pub const MAX_LISTED_ENTRIES: usize = 1_000_000;
 pub struct BookEntry {
     pub fund: String,
     pub token: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
     pub amount: Amount,
+}
+
+impl BookEntry {
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id }
+    }
 }
 
 /// Makes the digest of an array of [`BookEntry`] that is never held whole.
@@ -27,18 +35,20 @@ pub struct BooksHasher {
 }
 
 impl BooksHasher {
-    /// Entries come in order of fund and then token.
-    pub fn add(&mut self, fund: &str, token: Address, amount: impl Display) {
+    /// Entries come in order of fund and then asset.
+    pub fn add(&mut self, fund: &str, Asset { token, token_id }: Asset, amount: impl Display) {
         /// Its members are in canonical order.
         #[derive(Serialize)]
         struct Entry<'a> {
             amount: std::fmt::Arguments<'a>,
             fund: &'a str,
             token: Address,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            token_id: Option<TokenId>,
         }
         self.hash.update(if self.entry.is_empty() { "[" } else { "," });
         self.entry.clear();
-        serde_json::to_writer(&mut self.entry, &Entry { amount: format_args!("{amount}"), fund, token })
+        serde_json::to_writer(&mut self.entry, &Entry { amount: format_args!("{amount}"), fund, token, token_id })
             .expect("an entry is plain data");
         self.hash.update(&self.entry);
     }

@@ -1,6 +1,8 @@
-//! The one file format, which holds a certificate, an event's proof, a link between two sizes of the log or a dispute.
+//! The one file format, which holds a certificate, an event's proof, a link between two sizes of the log, a dispute or a
+//! package's manifest.
 
 use crate::canonical::Members;
+use crate::package::Manifest;
 use crate::rejection::Rejection;
 use crate::{Report, canonical};
 use alloy_primitives::Bytes;
@@ -12,6 +14,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum Format {
     #[serde(rename = "ledgerproof-evidence-v1")]
     V1,
+    /// Of a file with a member that the first format lacks.
+    #[serde(rename = "ledgerproof-evidence-v2")]
+    V2,
 }
 
 /// What a file says, whether or not it is true.
@@ -40,6 +45,8 @@ pub struct Document {
     pub opening: Option<Bound>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub dispute: Option<Dispute>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub package: Option<Manifest>,
     /// The cluster's, over everything else.
     pub signature: B512,
 }
@@ -185,6 +192,7 @@ pub enum Claim<'a> {
     Event(&'a Bound, &'a Event),
     Link(&'a Since),
     Dispute(&'a Dispute),
+    Package(&'a Bound, &'a Manifest),
 }
 
 impl Document {
@@ -194,12 +202,22 @@ impl Document {
     }
 
     pub fn claim(&self) -> Result<Claim<'_>, Rejection> {
-        match (&self.bound, &self.report, &self.event, &self.since, &self.dispute) {
-            (Some(bound), Some(report), None, _, None) => Ok(Claim::Certificate(bound, report)),
-            (Some(bound), None, Some(event), _, None) => Ok(Claim::Event(bound, event)),
-            (None, None, None, Some(since), None) => Ok(Claim::Link(since)),
-            (None, None, None, None, Some(dispute)) => Ok(Claim::Dispute(dispute)),
-            _ => Err(Rejection("the file is neither a certificate, an event's proof, a link nor a dispute".into())),
+        match (&self.bound, &self.report, &self.event, &self.since, &self.dispute, &self.package) {
+            (Some(bound), Some(report), None, _, None, None) => Ok(Claim::Certificate(bound, report)),
+            (Some(bound), None, Some(event), _, None, None) => Ok(Claim::Event(bound, event)),
+            (None, None, None, Some(since), None, None) => Ok(Claim::Link(since)),
+            (None, None, None, None, Some(dispute), None) => Ok(Claim::Dispute(dispute)),
+            (Some(bound), None, None, _, None, Some(manifest)) => Ok(Claim::Package(bound, manifest)),
+            _ => Err(Rejection("the file is no certificate, event's proof, link, dispute or manifest".into())),
+        }
+    }
+
+    /// The first format that has all of its members.
+    pub(crate) fn needed_format(&self) -> Format {
+        if self.package.is_some() || self.report.as_ref().is_some_and(Report::needs_v2) {
+            Format::V2
+        } else {
+            Format::V1
         }
     }
 }
@@ -209,7 +227,7 @@ pub(crate) fn digest(document: Members) -> B256 {
     document.without("signature").hash()
 }
 
-/// What the cluster signs.
+/// What the cluster signs, in every format. The digest covers the format's name.
 pub(crate) fn message(digest: B256) -> Vec<u8> {
     [b"ledgerproof-evidence-v1", digest.as_slice()].concat()
 }

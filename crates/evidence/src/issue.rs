@@ -1,6 +1,7 @@
 //! Signing a file, and checking it before it is handed out.
 
 use crate::document::{Format, digest, message};
+use crate::package::Manifest;
 use crate::{Bound, Dispute, Document, Event, Head, MAX_FILE_BYTES, Rejection, Report, Signed, Since, canonical};
 use corvid::{B256, B512, Chain, ChainKind};
 use ed25519_dalek::{Signer, SigningKey};
@@ -17,6 +18,7 @@ pub struct Draft {
     pub report: Option<Report>,
     pub event: Option<Event>,
     pub dispute: Option<Dispute>,
+    pub package: Option<Manifest>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -41,14 +43,25 @@ impl Draft {
             report: None,
             event: None,
             dispute: None,
+            package: None,
         }
     }
 
     fn unsigned(self, key: &SigningKey) -> Document {
-        let Self { chain: Chain { id, key: chain_key }, kind, log, since, bound, opening, report, event, dispute } =
-            self;
+        let Self {
+            chain: Chain { id, key: chain_key },
+            kind,
+            log,
+            since,
+            bound,
+            opening,
+            report,
+            event,
+            dispute,
+            package,
+        } = self;
         let (format, chain_id, cluster_key) = (Format::V1, id.to_string(), key.verifying_key().to_bytes().into());
-        Document {
+        let document = Document {
             format,
             chain_id,
             chain_key,
@@ -61,8 +74,10 @@ impl Draft {
             bound,
             opening,
             dispute,
+            package,
             signature: B512::ZERO,
-        }
+        };
+        Document { format: document.needed_format(), ..document }
     }
 
     /// Signs with an Ed25519 secret, whether or not the draft is true.

@@ -2,94 +2,157 @@
 //!
 //! The template engine escapes all text.
 
-use crate::verdict::rule_in_words;
-use crate::{Amount, Answer, BreakKind, Claim, Document, Fund, Report, SharedWallet, Signed, Verdict};
-use corvid::Address;
+mod index;
+
+pub use index::IndexPart;
+
+use crate::report::Label;
+use crate::verdict::{rule_in_words, time};
+use crate::{
+    Amount, Answer, Break, BreakKind, Claim, Document, Fund, Holding, Line, Report, SharedWallet, Signed, Verdict,
+};
+use corvid::Millis;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use serde_json::{Value, json};
 
 /// The page's inline style. Whatever shows the page under a security policy must allow it.
 pub const PAGE_STYLE: &str = include_str!("page.css");
 
-impl Signed {
-    /// One HTML file that runs no script and fetches nothing.
-    pub fn page(&self, verdict: &Verdict) -> String {
-        let document = &self.document;
-        html! {
-            (DOCTYPE)
-            html lang="en" {
-                head {
-                    meta charset="utf-8";
-                    meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
-                    meta name="viewport" content="width=device-width";
-                    title { (verdict.title) }
-                    style { (PreEscaped(PAGE_STYLE)) }
+/// An amount of up to this many characters is never broken over lines. Four such fit across a page.
+const UNBROKEN_CHARS: usize = 36;
+
+const LEGEND: &str = "Amounts are in whole tokens, with the smallest unit below. Where a token's decimals are not known, \
+    they are in its smallest unit alone. † marks a token that has emitted undecoded events, and ‡ one whose unexplained \
+    events may have moved a balance.";
+
+/// When a page was drawn, and for whom. A certificate has neither, so that one question always gives one file.
+#[derive(Clone, Debug, Default)]
+pub struct Preparation {
+    pub time_ms: Millis,
+    /// It is never taken from an account, whose name the firm may not want to give out.
+    pub by: Option<String>,
+}
+
+impl Preparation {
+    pub fn now(by: Option<String>) -> Self {
+        Self { time_ms: jiff::Timestamp::now().as_second().unsigned_abs() * 1000, by }
+    }
+}
+
+/// One HTML file that runs no script and fetches nothing.
+fn frame(title: &str, prepared: &Preparation, terms: Markup, body: Markup) -> String {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
+                meta name="viewport" content="width=device-width";
+                title { (title) }
+                style { (PreEscaped(PAGE_STYLE)) }
+            }
+            body {
+                header { p { "LedgerProof evidence" } h1 { (title) } }
+                dl {
+                    dt { "Issued" } dd { (time(prepared.time_ms)) }
+                    dt { "Prepared by" } dd { bdi { (prepared.by.clone().unwrap_or_else(|| "_".repeat(30))) } }
+                    (terms)
                 }
-                body {
-                    header { p { "LedgerProof evidence" } h1 { (verdict.title) } }
-                    dl {
-                        dt { "File digest" } dd { (self.digest) }
-                        dt { "Chain key" } dd { (document.chain_key) }
-                        dt { "Cluster key" } dd { (document.cluster_key) }
-                    }
-                    p {
-                        "This page only shows the signed file. Check the file with " code { "ledgerproof verify" }
-                        " and keys from a source that you trust. Its " code { "--html" } " option draws the page again."
-                    }
-                    @if !verdict.warnings.is_empty() {
-                        h2 { "Warnings" }
-                        ul { @for line in &verdict.warnings { li { b { (line) } } } }
-                    }
-                    h2 { "Proved by the file" }
-                    ul { @for line in &verdict.proved { li { (line) } } }
-                    h2 { "Only attested by the cluster" }
-                    ul { @for line in &verdict.attested { li { (line) } } }
-                    @if !verdict.trusted.is_empty() {
-                        h2 { "Trusted for finality" }
-                        ul { @for line in &verdict.trusted { li { (line) } } }
-                    }
-                    @if let Claim::Certificate(_, report) = self.claim() { (lists(report)) }
-                    h2 { "The rest of the file" }
-                    dl.rest { (members("", &rest(document))) }
-                }
+                (body)
             }
         }
-        .into_string()
     }
+    .into_string()
+}
+
+impl Signed {
+    pub fn page(&self, verdict: &Verdict, prepared: &Preparation) -> String {
+        let document = &self.document;
+        let terms = html! {
+            dt { "File digest" } dd { (self.digest) }
+            dt { "Chain key" } dd { (document.chain_key) }
+            dt { "Cluster key" } dd { (document.cluster_key) }
+        };
+        let body = html! {
+            p {
+                "This page only shows the signed file, and its own date and preparer are not signed. Check the file with "
+                code { "ledgerproof verify" } " and keys from a source that you trust. Its " code { "--html" }
+                " option draws the page again."
+            }
+            @if !verdict.warnings.is_empty() {
+                h2 { "Warnings" }
+                ul { @for line in &verdict.warnings { li { b { (line) } } } }
+            }
+            h2 { "Proved by the file" }
+            ul { @for line in &verdict.proved { li { (line) } } }
+            h2 { "Only attested by the cluster" }
+            ul { @for line in &verdict.attested { li { (line) } } }
+            @if !verdict.trusted.is_empty() {
+                h2 { "Trusted for finality" }
+                ul { @for line in &verdict.trusted { li { (line) } } }
+            }
+            @if let Claim::Certificate(_, report) = self.claim() { (lists(report)) }
+            h2 { "The rest of the file" }
+            dl.rest { (members("", &rest(document))) }
+        };
+        frame(&verdict.title, prepared, terms, body)
+    }
+}
+
+/// Up to `most` of an answer's rows.
+fn rows(answer: &Answer, most: usize) -> Markup {
+    /// If not all are shown, the balances of listed tokens come first, and items last.
+    fn chosen<T>(rows: &[T], most: usize, label: fn(&T) -> Label<'_>) -> impl Iterator<Item = &T> {
+        let mut rows = Vec::from_iter(rows);
+        if rows.len() > most {
+            rows.sort_by_key(|row| (label(row).asset.token_id.is_some(), label(row).symbol.is_none()));
+        }
+        rows.into_iter().take(most)
+    }
+    match answer {
+        Answer::Holdings { rows } => {
+            let row = |row: &Holding| html! { td { (token(row.label())) } (amounts([&row.amount], row.decimals)) };
+            table(&["Token"], &["Amount"], chosen(rows, most, Holding::label).map(row))
+        }
+        Answer::Statement { rows, .. } => {
+            table(&[], &["Opening", "In", "Out", "Closing"], chosen(rows, most, Line::label).flat_map(line))
+        }
+        Answer::Reconciliation { rows, .. } => {
+            let row = |row: &Break| {
+                let about = html! {
+                    td.caption colspan="3" {
+                        bdi.name { (row.fund) } ": " (token(row.label())) ": " b { (words(row.kind)) }
+                        @if let Some(wallet) = row.wallet { " " (format!("{wallet:#x}")) }
+                    }
+                };
+                [about, amounts([&row.books, &row.chain, &row.difference], row.decimals)]
+            };
+            table(&[], &["Books", "Chain", "Difference"], chosen(rows, most, Break::label).flat_map(row))
+        }
+    }
+}
+
+/// Seven amounts do not fit across a page. So the token has a line to itself, as have the three that are mostly zero.
+fn line(row: &Line) -> impl Iterator<Item = Markup> {
+    let rare = [("Joined", &row.joined), ("Left", &row.left), ("Internal", &row.internal)];
+    let rare = rare.iter().any(|(_, it)| !it.is_zero()).then(|| {
+        html! { td {} @for (name, it) in rare { td.number { i { (name) } br; (amount(it, row.decimals)) } } }
+    });
+    let main = amounts([&row.opening, &row.inflow, &row.outflow, &row.closing], row.decimals);
+    [html! { td.caption colspan="4" { (token(row.label())) } }, main].into_iter().chain(rare)
 }
 
 fn lists(report: &Report) -> Markup {
     html! {
         @match &report.answer {
-            Answer::Holdings { rows } => {
-                h2 { "Holdings: " (rows.len()) }
-                (table(&["Token"], &["Amount"], rows.iter().map(|row| html! {
-                    td { (token(row.token, &row.symbol, row.decimals, [row.undecoded, row.unexplained])) } (amounts([&row.amount]))
-                })))
-            }
-            Answer::Statement { rows, .. } => {
-                h2 { "Tokens: " (rows.len()) }
-                @let columns = ["Opening", "In", "Out", "Joined", "Left", "Closing", "Internal"];
-                // The token has a line to itself, or seven amounts would each be broken over several.
-                (table(&[], &columns, rows.iter().flat_map(|row| [
-                    html! { td.caption colspan="7" { (token(row.token, &row.symbol, row.decimals, [row.undecoded, row.unexplained])) } },
-                    amounts(row.amounts()),
-                ])))
-            }
+            Answer::Holdings { rows } => h2 { "Holdings: " (rows.len()) },
+            Answer::Statement { rows, .. } => h2 { "Tokens: " (rows.len()) },
             Answer::Reconciliation { rows, matched, .. } => {
                 h2 { "Breaks: " (rows.len()) ". Balances that agree: " (matched) }
-                (table(&["Fund", "Token", "Break"], &["Books", "Chain", "Difference"], rows.iter().map(|row| html! {
-                    td { (row.fund) }
-                    td { (token(row.token, &row.symbol, row.decimals, [row.undecoded, row.unexplained])) }
-                    td { (words(row.kind)) @if let Some(wallet) = row.wallet { " " (format!("{wallet:#x}")) } }
-                    (amounts([&row.books, &row.chain, &row.difference]))
-                })))
             }
         }
-        p {
-            "Amounts are in each token's smallest unit. † marks a token that has emitted undecoded events"
-            @if report.unexplained.is_some() { ", and ‡ one whose unexplained events may have moved a balance" } "."
-        }
+        (rows(&report.answer, usize::MAX))
+        p { (LEGEND) }
         (shared_wallets(report.shared_wallets.as_deref().unwrap_or_default()))
         @if let Answer::Reconciliation { books, not_in_books, .. } = &report.answer {
             @if let Some(names) = not_in_books.as_ref().filter(|names| !names.is_empty()) {
@@ -97,8 +160,8 @@ fn lists(report: &Report) -> Markup {
                 (table(&["Fund"], &[], names.iter().map(|name| html! { td { (name) } })))
             }
             h2 { "Listed entries of the books: " (books.len()) }
-            (table(&["Fund", "Token"], &["Amount"], books.iter().map(|entry| html! {
-                td { (entry.fund) } td { (format!("{:#x}", entry.token)) } (amounts([&entry.amount]))
+            (table(&["Fund", "Asset"], &["Amount, in the smallest unit"], books.iter().map(|entry| html! {
+                td { (entry.fund) } td { (entry.asset()) } (amounts([&entry.amount], None))
             })))
         }
         @if !report.rules().is_empty() {
@@ -152,12 +215,13 @@ fn rest(document: &Document) -> Value {
         bound,
         opening,
         dispute,
+        package,
         signature,
     } = document;
     json!({
         "format": format, "chain_id": chain_id, "chain_key": chain_key, "cluster_key": cluster_key, "log": log,
         "since": since, "report": report.as_ref().map(rest_of_report), "event": event, "bound": bound,
-        "opening": opening, "dispute": dispute, "signature": signature,
+        "opening": opening, "dispute": dispute, "package": package, "signature": signature,
         "finality": (!finality.is_corvid()).then_some(finality),
     })
 }
@@ -172,6 +236,7 @@ fn rest_of_report(report: &Report) -> Value {
         decoder_digest,
         token_rules: _,
         unexplained,
+        counts_items,
         undecoded,
         shared_wallets: _,
         row_count,
@@ -199,7 +264,7 @@ fn rest_of_report(report: &Report) -> Value {
         "funds_version": funds_version, "decoder_version": decoder_version, "tokens_version": tokens_version,
         "funds_digest": funds_digest, "tokens_digest": tokens_digest, "decoder_digest": decoder_digest,
         "unexplained": unexplained, "undecoded": undecoded, "row_count": row_count, "rows_hash": rows_hash,
-        "answer": answer, "funds with no wallet": without_wallets,
+        "counts_items": counts_items, "answer": answer, "funds with no wallet": without_wallets,
     })
 }
 
@@ -227,23 +292,43 @@ fn table(texts: &[&str], numbers: &[&str], rows: impl Iterator<Item = Markup>) -
     }
 }
 
-fn token(
-    address: Address,
-    symbol: &Option<String>,
-    decimals: Option<u8>,
-    [undecoded, unexplained]: [bool; 2],
-) -> Markup {
+fn token(Label { asset, symbol, decimals, marks: [undecoded, unexplained] }: Label<'_>) -> Markup {
     html! {
-        (format!("{address:#x}"))
+        (format!("{:#x}", asset.token))
         @if let Some(symbol) = symbol { " " bdi { b { (symbol) } } }
-        @if let Some(decimals) = decimals { " (" (decimals) " decimals)" }
+        @if let Some(id) = asset.token_id { ", item " (id) }
+        @match decimals {
+            Some(0) if asset.token_id.is_some() => {}
+            Some(decimals) => { " (" (decimals) " decimals)" }
+            None => " (smallest unit)",
+        }
         @if undecoded { " †" }
         @if unexplained { " ‡" }
     }
 }
 
-fn amounts<const N: usize>(amounts: [&Amount; N]) -> Markup {
-    html! { @for amount in amounts { td.number { (amount) } } }
+fn amounts<const N: usize>(amounts: [&Amount; N], decimals: Option<u8>) -> Markup {
+    html! { @for it in amounts { td.number { (amount(it, decimals)) } } }
+}
+
+/// In whole tokens, and below that as the file has it, if that differs.
+fn amount(amount: &Amount, decimals: Option<u8>) -> Markup {
+    let exact = amount.to_string();
+    let whole = decimals.map(|decimals| in_whole_tokens(&exact, decimals.into())).filter(|whole| *whole != exact);
+    let shown = whole.as_ref().unwrap_or(&exact);
+    html! {
+        span.unbroken[shown.len() <= UNBROKEN_CHARS] { (shown) }
+        @if whole.is_some() { small { (exact) } }
+    }
+}
+
+/// With commas between thousands, every digit, and no trailing zero.
+fn in_whole_tokens(amount: &str, decimals: usize) -> String {
+    let (sign, digits) = amount.split_at(usize::from(amount.starts_with('-')));
+    let digits = format!("{digits:0>width$}", width = decimals + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - decimals);
+    let groups = Vec::from_iter(whole.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy));
+    format!("{sign}{}{}", groups.join(","), format!(".{fraction}").trim_end_matches(['0', '.']))
 }
 
 fn words(kind: BreakKind) -> &'static str {

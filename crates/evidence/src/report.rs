@@ -3,7 +3,7 @@
 use crate::canonical::Canonical;
 use crate::rejection::{Rejection, require};
 use crate::{Amount, BookEntry, canonical};
-use corvid::{Address, B256, Height};
+use corvid::{Address, Asset, B256, Height, TokenId};
 use ledger::TokenRule;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -28,6 +28,9 @@ pub struct Report {
     pub token_rules: Option<Vec<RuledToken>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unexplained: Option<Unexplained>,
+    /// Whether ERC-721 and ERC-1155 items are in its balances. They are not under a token list of 0.4.0 or earlier.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub counts_items: bool,
     pub undecoded: Undecoded,
     /// In order of wallet. Absent for a lone wallet, and from the certificates of 0.4.0 and earlier.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -129,6 +132,16 @@ pub enum Answer {
     },
 }
 
+/// What any kind of row says of its asset.
+#[derive(Clone, Copy)]
+pub(crate) struct Label<'a> {
+    pub asset: Asset,
+    pub symbol: Option<&'a str>,
+    pub decimals: Option<u8>,
+    /// Whether it is marked `undecoded`, and whether `unexplained`.
+    pub marks: [bool; 2],
+}
+
 /// Declares a kind of row, which ends with what the cluster's lists say of its token.
 macro_rules! row {
     ($(#[$doc:meta])* $name:ident { $($fields:tt)* }) => {
@@ -146,15 +159,33 @@ macro_rules! row {
             #[serde(default, skip_serializing_if = "Not::not")]
             pub unexplained: bool,
         }
+
+        impl $name {
+            pub fn asset(&self) -> Asset {
+                Asset { token: self.token, token_id: self.token_id }
+            }
+
+            pub(crate) fn label(&self) -> Label<'_> {
+                let Self { symbol, decimals, undecoded, unexplained, .. } = self;
+                Label { asset: self.asset(), symbol: symbol.as_deref(), decimals: *decimals, marks: [*undecoded, *unexplained] }
+            }
+        }
     };
 }
 
-row!(Holding { pub token: Address, pub amount: Amount, });
+row!(Holding {
+    pub token: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
+    pub amount: Amount,
+});
 
 row!(
     /// `opening + in - out + joined - left = closing`.
     Line {
         pub token: Address,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub token_id: Option<TokenId>,
         pub opening: Amount,
         #[serde(rename = "in")]
         pub inflow: Amount,
@@ -170,6 +201,8 @@ row!(
 row!(Break {
     pub fund: String,
     pub token: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
     pub kind: BreakKind,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wallet: Option<Address>,
@@ -197,12 +230,12 @@ impl Line {
 }
 
 impl Answer {
-    /// What the rows are ordered by: the fund, where there can be several, the token, and a break's wallet.
-    fn keys(&self) -> Vec<(&str, Address, Option<Address>)> {
+    /// What the rows are ordered by: the fund, where there can be several, the asset, and a break's wallet.
+    fn keys(&self) -> Vec<(&str, Asset, Option<Address>)> {
         match self {
-            Self::Holdings { rows } => rows.iter().map(|row| ("", row.token, None)).collect(),
-            Self::Statement { rows, .. } => rows.iter().map(|row| ("", row.token, None)).collect(),
-            Self::Reconciliation { rows, .. } => rows.iter().map(|row| (&*row.fund, row.token, row.wallet)).collect(),
+            Self::Holdings { rows } => rows.iter().map(|row| ("", row.asset(), None)).collect(),
+            Self::Statement { rows, .. } => rows.iter().map(|row| ("", row.asset(), None)).collect(),
+            Self::Reconciliation { rows, .. } => rows.iter().map(|row| (&*row.fund, row.asset(), row.wallet)).collect(),
         }
     }
 
@@ -249,6 +282,7 @@ impl Report {
             decoder_digest,
             token_rules,
             unexplained,
+            counts_items: false,
             undecoded,
             shared_wallets,
             row_count,
@@ -256,6 +290,14 @@ impl Report {
             answer,
             funds,
         }
+    }
+
+    /// Whether it has a member that the first format lacks.
+    pub(crate) fn needs_v2(&self) -> bool {
+        let books = if let Answer::Reconciliation { books, .. } = &self.answer { &books[..] } else { &[] };
+        self.counts_items
+            || books.iter().any(|entry| entry.token_id.is_some())
+            || self.answer.keys().iter().any(|key| key.1.token_id.is_some())
     }
 
     pub(crate) fn rules(&self) -> &[RuledToken] {
@@ -296,12 +338,8 @@ impl Report {
     pub(crate) fn check(&self, block: Height) -> Result<(), Rejection> {
         let (keys, signed) = (self.answer.keys(), self.row_count);
         for (nth, pair) in (2u64..).zip(keys.windows(2)) {
-            require!(pair[0] != pair[1], "row {nth}, of token {:#x}, is repeated", pair[1].1);
-            require!(
-                pair[0] < pair[1],
-                "row {nth}, of token {:#x}, is out of order: rows were moved or repeated",
-                pair[1].1
-            );
+            require!(pair[0] != pair[1], "row {nth}, of {}, is repeated", pair[1].1);
+            require!(pair[0] < pair[1], "row {nth}, of {}, is out of order: rows were moved or repeated", pair[1].1);
         }
         let found = keys.len() as u64;
         require!(found >= signed, "a row was removed: there are {found}, and row_count is {signed}");
@@ -324,7 +362,7 @@ impl Report {
             require!(is_whole_or_zeros, "books that are named by their digest list an entry that is not zero");
             let is_in_order = self.funds.is_sorted_by(|a, b| a.name < b.name)
                 && self.funds.iter().all(|fund| fund.name.is_some())
-                && books.is_sorted_by(|a, b| (&a.fund, a.token) < (&b.fund, b.token));
+                && books.is_sorted_by(|a, b| (&a.fund, a.asset()) < (&b.fund, b.asset()));
             require!(is_in_order, "the funds or the books are unnamed, repeated or out of order");
         } else {
             require!(self.funds.len() == 1, "holdings and statements are of exactly one fund");

@@ -2,7 +2,7 @@
 
 use crate::rejection::{Rejection, require};
 use crate::{Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Line, Report, Wallet};
-use corvid::{Address, B256, Height, body::Event, token::Form};
+use corvid::{Address, Asset, B256, Height, U256, body::Event, token::Form, word::Word};
 use foldhash::{HashMap, HashSet};
 use ledger::TokenRule;
 use num_bigint::{BigInt, Sign};
@@ -36,6 +36,7 @@ impl Holds {
 /// What one report asks: balances at `last`, or a statement over the blocks `first` through `last`.
 struct Asked {
     tokens: HashMap<Address, TokenRule>,
+    counts_items: bool,
     first: Option<Height>,
     last: Height,
 }
@@ -44,6 +45,33 @@ impl Asked {
     fn rule(&self, token: &Address) -> TokenRule {
         self.tokens.get(token).copied().unwrap_or_default()
     }
+
+    fn counts_items_of(&self, token: &Address, form: Form) -> bool {
+        self.counts_items && self.rule(token).counts_items(form)
+    }
+
+    /// The balance that a transfer enters, if any, and its big-endian amount there.
+    fn read<'a>(&self, &Transfer { token, form, id, value, .. }: &Transfer<'a>) -> Option<(Asset, &'a [u8])> {
+        if self.counts_items_of(&token, form) {
+            return Some((
+                Asset::item(token, U256::from_be_bytes(*id)),
+                if form == Form::MultiToken { value } else { &[1] },
+            ));
+        }
+        let rule = Some(self.rule(&token)).filter(|rule| rule.counts(form))?;
+        Some((token.into(), if rule == TokenRule::NonFungible { &[1] } else { value }))
+    }
+}
+
+/// What an event moves, or one item of a batch.
+struct Transfer<'a> {
+    token: Address,
+    form: Form,
+    /// The sender and the recipient.
+    parties: [&'a [u8; 20]; 2],
+    /// Only ERC-1155 has an ID apart from the value.
+    id: &'a Word,
+    value: &'a Word,
 }
 
 /// What all the reports ask. A transfer costs two look-ups, however many they are.
@@ -59,11 +87,11 @@ pub struct Rules {
 #[derive(Default)]
 pub struct Tally(HashMap<FundId, Sums>);
 
-/// By token. A statement has lines, and any other report only balances, which take a quarter of the memory.
+/// By asset. A statement has lines, and any other report only balances, which take a quarter of the memory.
 #[derive(Default)]
 struct Sums {
-    balances: HashMap<Address, Amount>,
-    lines: HashMap<Address, Line>,
+    balances: HashMap<Asset, Amount>,
+    lines: HashMap<Asset, Line>,
     /// Standard token events that name the fund's wallets, and that no rule counts.
     unexplained: u64,
     /// Those of them that are an unread token's transfers, which a cluster counts as undecoded.
@@ -89,12 +117,21 @@ impl Rules {
         }
         let tokens = report.rules().iter().map(|listed| (listed.token, listed.rule)).collect();
         self.unread.extend(report.rules().iter().filter(|it| !it.rule.counts(Form::Transfer)).map(|it| it.token));
-        self.reports.push(Asked { tokens, first, last });
+        self.reports.push(Asked { tokens, counts_items: report.counts_items, first, last });
     }
 
     pub fn count(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
         self.count_unexplained(block, event, tally);
-        self.count_movement(block, event, tally);
+        let token = event.contract.into();
+        if let Some(moved) = event.movement() {
+            let (form, parties, value) = (moved.form, [moved.sender, moved.recipient], moved.value);
+            self.count_transfer(block, &Transfer { token, form, parties, id: value, value }, tally);
+        } else if let Some(moved) = event.multi_transfer() {
+            let (form, parties) = (Form::MultiToken, [moved.sender, moved.recipient]);
+            for (id, value) in moved.ids.iter().zip(moved.amounts) {
+                self.count_transfer(block, &Transfer { token, form, parties, id, value }, tally);
+            }
+        }
     }
 
     /// A token's other events are unexplained too, but a replay does not have the token list, which says what is a token.
@@ -110,6 +147,7 @@ impl Rules {
             block <= asked.last
                 && holds.answers_for(block, asked.last)
                 && !asked.rule(event.contract.into()).counts(form)
+                && !asked.counts_items_of(event.contract.into(), form)
         };
         for fund in BTreeSet::from_iter(named.filter(is_unexplained).map(|holds| holds.fund)) {
             let sums = tally.0.entry(fund).or_default();
@@ -118,27 +156,22 @@ impl Rules {
         }
     }
 
-    fn count_movement(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
-        let Some(movement) = event.movement() else { return };
-        let [token, sender, recipient] = [*event.contract, *movement.sender, *movement.recipient].map(Address::from);
-        let [senders, recipients] = [sender, recipient].map(|it| self.wallets.get(&it).map_or(&[][..], Vec::as_slice));
+    fn count_transfer(&self, block: Height, transfer: &Transfer<'_>, tally: &mut Tally) {
+        let holds_on = |wallet| self.wallets.get(&Address::from(wallet)).map_or(&[][..], Vec::as_slice);
+        let [senders, recipients] = transfer.parties.map(holds_on);
         for (sign, side, other_side) in [(Sign::Minus, senders, recipients), (Sign::Plus, recipients, senders)] {
             for holds in side {
-                let asked = &self.reports[holds.fund.0];
-                let (rule, first, last) = (asked.rule(&token), asked.first, asked.last);
-                if block > last || !rule.counts(movement.form) {
-                    continue;
-                }
-                let change =
-                    BigInt::from_bytes_be(sign, if rule == TokenRule::NonFungible { &[1] } else { movement.value });
+                let asked @ &Asked { first, last, .. } = &self.reports[holds.fund.0];
+                let Some((asset, amount)) = asked.read(transfer).filter(|_| block <= last) else { continue };
+                let change = BigInt::from_bytes_be(sign, amount);
                 let sums = tally.0.entry(holds.fund).or_default();
                 let Some(first) = first else {
                     if holds.owns(last) {
-                        sums.balances.entry(token).or_default().0 += change;
+                        sums.balances.entry(asset).or_default().0 += change;
                     }
                     continue;
                 };
-                let line = sums.lines.entry(token).or_default();
+                let line = sums.lines.entry(asset).or_default();
                 if holds.owns(last) {
                     line.closing.0 += &change;
                 }
@@ -162,18 +195,18 @@ impl Rules {
 }
 
 /// One fund's rows by token, each as the text of its figures.
-type Figures = BTreeMap<Address, String>;
+type Figures = BTreeMap<Asset, String>;
 
-type Balances<'a> = BTreeMap<Address, &'a Amount>;
+type Balances<'a> = BTreeMap<Asset, &'a Amount>;
 
 impl Sums {
     fn add(&mut self, other: Sums) {
         self.unexplained += other.unexplained;
         self.unread += other.unread;
-        other.balances.into_iter().for_each(|(token, more)| self.balances.entry(token).or_default().0 += more.0);
-        for (token, more) in other.lines {
+        other.balances.into_iter().for_each(|(asset, more)| self.balances.entry(asset).or_default().0 += more.0);
+        for (asset, more) in other.lines {
             let Line { opening, inflow, outflow, joined, left, closing, internal, .. } =
-                self.lines.entry(token).or_default();
+                self.lines.entry(asset).or_default();
             for (sum, more) in
                 [opening, inflow, outflow, joined, left, closing, internal].into_iter().zip(more.amounts())
             {
@@ -183,7 +216,7 @@ impl Sums {
     }
 
     fn held(&self) -> Balances<'_> {
-        self.balances.iter().filter(|(_, amount)| !amount.is_zero()).map(|(&token, amount)| (token, amount)).collect()
+        self.balances.iter().filter(|(_, amount)| !amount.is_zero()).map(|(&asset, amount)| (asset, amount)).collect()
     }
 }
 
@@ -215,14 +248,14 @@ impl Tally {
         });
         match &report.answer {
             Answer::Holdings { rows } => funds.try_for_each(|(name, sums)| {
-                let held = sums.held().into_iter().map(|(token, amount)| (token, amount.to_string()));
-                compare(name, rows.iter().map(|row| (row.token, row.amount.to_string())).collect(), held.collect())
+                let held = sums.held().into_iter().map(|(asset, amount)| (asset, amount.to_string()));
+                compare(name, rows.iter().map(|row| (row.asset(), row.amount.to_string())).collect(), held.collect())
             }),
             Answer::Statement { rows, .. } => funds.try_for_each(|(name, sums)| {
                 let figures = |line: &Line| format!("{:?}", line.amounts().map(|amount| &amount.0));
                 let lines = sums.lines.iter().filter(|(_, line)| !line.amounts().into_iter().all(Amount::is_zero));
-                let lines = lines.map(|(&token, line)| (token, figures(line)));
-                compare(name, rows.iter().map(|row| (row.token, figures(row))).collect(), lines.collect())
+                let lines = lines.map(|(&asset, line)| (asset, figures(line)));
+                compare(name, rows.iter().map(|row| (row.asset(), figures(row))).collect(), lines.collect())
             }),
             Answer::Reconciliation { rows, books, books_hash, matched, .. } => {
                 reconcile(funds, rows, *matched, books, *books_hash)
@@ -249,11 +282,11 @@ fn reconcile<'a>(
         let (chain, mut booked) = (sums.held(), Balances::new());
         if books_hash.is_some() {
             booked.extend(&chain);
-            booked.extend(own_rows.iter().map(|row| (row.token, &row.books)));
+            booked.extend(own_rows.iter().map(|row| (row.asset(), &row.books)));
             booked.retain(|_, amount| !amount.is_zero());
         }
-        booked.extend(listed.iter().map(|entry| (entry.token, &entry.amount)));
-        booked.iter().for_each(|(&token, amount)| hasher.add(name, token, amount));
+        booked.extend(listed.iter().map(|entry| (entry.asset(), &entry.amount)));
+        booked.iter().for_each(|(&asset, amount)| hasher.add(name, asset, amount));
         agreeing += reconcile_fund(name, &own_rows, booked, chain)?;
     }
     require!(rows.is_empty() && books.is_empty(), "the rows or the books have a fund with no list of wallets");
@@ -269,24 +302,21 @@ fn reconcile<'a>(
 fn reconcile_fund(name: &str, rows: &[&Break], books: Balances<'_>, mut chain: Balances<'_>) -> Result<u64, Rejection> {
     let figures = |kind: BreakKind, books: &Amount, chain: &Amount| format!("{kind:?}, books {books}, chain {chain}");
     let (zero, mut breaks, mut agreeing) = (Amount::default(), Figures::new(), 0);
-    for (token, amount) in books {
-        match chain.remove(&token).map_or((BreakKind::OnlyInBooks, &zero), |held| (BreakKind::Differs, held)) {
+    for (asset, amount) in books {
+        match chain.remove(&asset).map_or((BreakKind::OnlyInBooks, &zero), |held| (BreakKind::Differs, held)) {
             (_, held) if held == amount => agreeing += 1,
-            (kind, held) => _ = breaks.insert(token, figures(kind, amount, held)),
+            (kind, held) => _ = breaks.insert(asset, figures(kind, amount, held)),
         }
     }
-    breaks.extend(chain.into_iter().map(|(token, held)| (token, figures(BreakKind::OnlyOnChain, &zero, held))));
-    compare(name, rows.iter().map(|row| (row.token, figures(row.kind, &row.books, &row.chain))).collect(), breaks)?;
+    breaks.extend(chain.into_iter().map(|(asset, held)| (asset, figures(BreakKind::OnlyOnChain, &zero, held))));
+    compare(name, rows.iter().map(|row| (row.asset(), figures(row.kind, &row.books, &row.chain))).collect(), breaks)?;
     Ok(agreeing)
 }
 
 fn compare(fund: &str, certified: Figures, replayed: Figures) -> Result<(), Rejection> {
-    for token in certified.keys().chain(replayed.keys()) {
-        let [said, found] = [&certified, &replayed].map(|rows| rows.get(token).map_or("no row", String::as_str));
-        require!(
-            said == found,
-            "for {fund:?} and token {token:#x} the certificate has {said}, and the chain gives {found}"
-        );
+    for asset in certified.keys().chain(replayed.keys()) {
+        let [said, found] = [&certified, &replayed].map(|rows| rows.get(asset).map_or("no row", String::as_str));
+        require!(said == found, "for {fund:?} and {asset} the certificate has {said}, and the chain gives {found}");
     }
     Ok(())
 }

@@ -1,12 +1,16 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
+use crate::package::Manifest;
 use crate::{Answer, Bound, Claim, Dispute, Replayed, Report, RuledToken, Signed, Unexplained};
 use corvid::{B256, ChainKind, Millis};
 use ledger::TokenRule;
 use serde::Serialize;
+use std::collections::BTreeMap;
 
 /// Tokens whose rules a verdict spells out. The page and the file have them all.
 const NAMED_RULES: usize = 20;
+
+const UNCHECKED: &str = "The files that this manifest lists were not checked against it: verify the package's folder.";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Verdict {
@@ -20,6 +24,31 @@ pub struct Verdict {
     /// What ties the file's blocks to Ethereum. Empty for Corvid, which signs its own.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub trusted: Vec<String>,
+}
+
+impl Verdict {
+    /// That of a whole package, from its manifest's and those of all its certificates.
+    pub fn of_package(mut self, certificates: &[Verdict], is_replayed: bool) -> Self {
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for warning in certificates.iter().flat_map(|it| &it.warnings) {
+            *counts.entry(warning.split(':').next().unwrap_or_default().trim_end_matches('.')).or_default() += 1;
+        }
+        let all = certificates.len();
+        self.warnings =
+            counts.iter().map(|(what, count)| format!("{what}: in {count} of {all} certificates.")).collect();
+        self.proved.push(format!(
+            "The folder has every file that the manifest lists, unchanged, and no other. Its certificates ({all}) are \
+             valid, and all have this block, these versions and this log."
+        ));
+        let rows = "For its listed wallets and under its rules, each certificate's rows are right and complete";
+        match is_replayed {
+            true => self.proved.push(format!("{rows}: they were recomputed from all the chain's events.")),
+            false => self.attested.insert(0, format!("{rows}. `ledgerproof verify --replay` proves or refutes this.")),
+        }
+        self.attested
+            .push("Each certificate's wallets, rules and counts of other events. Verify it alone to read them.".into());
+        self
+    }
 }
 
 impl Signed {
@@ -83,6 +112,24 @@ impl Signed {
                 }
                 place
             }
+            Claim::Package(bound, manifest) => {
+                let Manifest { period, prepared_by, files, .. } = manifest;
+                let by = prepared_by
+                    .as_ref()
+                    .map_or(String::new(), |name| format!(", by a user who gave the name {name:?}"));
+                attested.push(format!(
+                    "The period was closed at {}, and the package was made at {}{by}.",
+                    time(manifest.closed_ms),
+                    time(manifest.issued_ms)
+                ));
+                attested.push("The index shows what the certificates say. Only they are evidence.".into());
+                let count = files.iter().filter(|entry| entry.is_certificate()).count();
+                format!(
+                    "Package of the period {period:?} (certificates: {count}) at block {} ({})",
+                    bound.block,
+                    time(bound.time_ms)
+                )
+            }
             Claim::Link(since) => format!("Link from the log of {} blocks to that of {}", since.size, log.size),
             Claim::Dispute(dispute @ Dispute { lower, other }) => {
                 proved.push(format!(
@@ -109,9 +156,10 @@ impl Signed {
         );
         let coin = (!self.document.finality.is_corvid())
             .then(|| "The rows leave out the native coin, which has no events.".into());
+        let of_report = self.document.report.iter().flat_map(|it| warnings(it, replayed).chain(coin.clone()));
         Verdict {
             title,
-            warnings: self.document.report.iter().flat_map(|it| warnings(it, replayed).chain(coin.clone())).collect(),
+            warnings: of_report.chain(self.document.package.iter().map(|_| UNCHECKED.into())).collect(),
             proved,
             attested,
             trusted: self.trusted(replayed),
@@ -178,7 +226,14 @@ fn claim_of_rows(report: &Report) -> String {
         Answer::Holdings { .. } | Answer::Statement { .. } => "rows' tokens and amounts".into(),
     };
     let (unread, listed) = unread_and_listed(report);
+    let standards = if report.counts_items { "ERC-20, ERC-721 or ERC-1155" } else { "ERC-20" };
     let ruled = if listed.is_empty() { "" } else { ", nor any event that the listed rules count" };
+    let is_one_count = |it: &&RuledToken| report.counts_items && it.rule == TokenRule::NonFungible;
+    let counted = if listed.iter().any(is_one_count) {
+        ", but for the ERC-1155 transfers of a token listed as not fungible"
+    } else {
+        ""
+    };
     let excepted = match &unread[..] {
         [] => String::new(),
         _ => {
@@ -190,7 +245,7 @@ fn claim_of_rows(report: &Report) -> String {
         }
     };
     format!(
-        "For the listed wallets and under the rules below, the {figures} are right, and leave out no ERC-20 transfer{ruled}{excepted}"
+        "For the listed wallets and under the rules below, the {figures} are right, and leave out no {standards} transfer{ruled}{counted}{excepted}"
     )
 }
 
@@ -256,8 +311,9 @@ fn rules(report: &Report) -> String {
     if !unread.is_empty() {
         named += &format!(" Tokens that are in no balance, by the decoder version's ABIs: {}.", unread.len());
     }
+    let items = if report.counts_items { ", and its items by those of ERC-721 and ERC-1155" } else { "" };
     format!(
-        "Tokens that have a rule in {version}the token list{}: {}.{named} Every other token counts by its ERC-20 transfers. \
+        "Tokens that have a rule in {version}the token list{}: {}.{named} Every other token counts by its ERC-20 transfers{items}. \
          No chain shows which rule is right.",
         content(report.tokens_digest),
         listed.len()
@@ -294,7 +350,7 @@ fn subject(report: &Report) -> String {
     }
 }
 
-fn time(ms: Millis) -> String {
+pub(crate) fn time(ms: Millis) -> String {
     let time = i64::try_from(ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
     time.map_or_else(|| format!("{ms} ms"), |time| time.to_string())
 }

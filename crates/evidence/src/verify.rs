@@ -55,6 +55,7 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
     require!(keys.cluster.contains(&cluster_key), "the file is signed with another cluster key, {cluster_key}");
     let id = document.chain_id.parse().ok().filter(|id: &u64| id.to_string() == document.chain_id);
     let chain = Chain { id: id.ok_or_else(|| Rejection("chain_id is not a 64-bit number".into()))?, key: chain_key };
+    require!(document.format == document.needed_format(), "the file's members are not those of its format");
     let kind = document.finality;
     if let ChainKind::Ethereum(rule) = kind {
         require!(rule.is_signed_by(&chain), "the finality rule is not signed with the chain key");
@@ -63,6 +64,7 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
     match document.claim()? {
         Claim::Certificate(bound, report) => check_bound(bound).and_then(|_| report.check(bound.block))?,
         Claim::Event(bound, event) => check_event(event, &check_bound(bound)?)?,
+        Claim::Package(bound, manifest) => check_bound(bound).and_then(|_| manifest.check())?,
         Claim::Link(_) => {}
         Claim::Dispute(dispute) => check_dispute(dispute, &chain, log)?,
     }

@@ -1,7 +1,7 @@
 //! The answers, as they are sent to clients. The caller adds the bound.
 
 use crate::Amount;
-use corvid::{Address, B256, Height};
+use corvid::{Address, Asset, B256, Height, TokenId};
 use jiff::Timestamp;
 use ledger::TokenRule;
 use serde::{Deserialize, Serialize};
@@ -129,9 +129,18 @@ pub struct BalancesPage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
     pub token: Address,
+    /// Of an ERC-721 or ERC-1155 item.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
     pub amount: Amount,
     #[serde(flatten)]
     pub label: Label,
+}
+
+impl Holding {
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +182,9 @@ pub struct Statement {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatementLine {
     pub token: Address,
+    /// Of an ERC-721 or ERC-1155 item.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
     pub opening: Amount,
     #[serde(rename = "in")]
     pub inflow: Amount,
@@ -187,6 +199,12 @@ pub struct StatementLine {
     pub internal: Amount,
     #[serde(flatten)]
     pub label: Label,
+}
+
+impl StatementLine {
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,11 +243,18 @@ pub struct Movement {
     pub amount: Amount,
     /// Which item moved, of a token that is not fungible.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub token_id: Option<Amount>,
-    /// The subject's balance of `token` after this row.
+    pub token_id: Option<TokenId>,
+    /// The subject's balance of its [asset](Self::asset) after this row.
     pub balance: Amount,
     #[serde(flatten)]
     pub label: Label,
+}
+
+impl Movement {
+    /// The balance that it enters. A token with the rule `non_fungible` has one for all its items.
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id.filter(|_| self.label.rule != Some(TokenRule::NonFungible)) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -243,7 +243,7 @@ fn movement(definition: &Definition, outline: &Outline, times: &Times, transfer:
     let WholeTransfer { position, tx_hash, token, form, sender, recipient, amount } = transfer;
     let rule = Some(outline.tokens.rule(&token));
     let rule = rule.filter(|rule| rule.counts(form) && outline.token.is_none_or(|only| only == token))?;
-    let token_id = (rule == TokenRule::NonFungible).then_some(amount.into());
+    let token_id = (rule == TokenRule::NonFungible).then_some(corvid::TokenId(amount));
     let Position { block, tx_index, event_index } = position;
     let kind = match (definition.owns(sender, block), definition.owns(recipient, block)) {
         (true, true) => MovementKind::Internal,

@@ -156,7 +156,7 @@ fn compare<'a>(
 ) -> Result<Compared, HoldingsError> {
     let (mut compared, mut marked, mut unheld) = (Compared::default(), Vec::new(), Vec::new());
     compared.warnings.add_wallets(&chain.warnings);
-    let mut note = |kind, wallet: Option<Address>, books: Amount, Holding { token, amount: chain, label }| {
+    let mut note = |kind, wallet: Option<Address>, books: Amount, Holding { token, amount: chain, label, .. }| {
         marked.extend((label.marks != Marks::default()).then_some((token, label.marks)));
         if books == chain && wallet.is_none() {
             compared.matched += 1;
@@ -175,11 +175,16 @@ fn compare<'a>(
         }
     }
     for (&(token, books), label) in unheld.iter().zip(tokens.labels(unheld.iter().map(|it| it.0))) {
-        note(BreakKind::OnlyInBooks, None, books, Holding { token, amount: Amount::ZERO, label })?;
+        note(BreakKind::OnlyInBooks, None, books, Holding { token, token_id: None, amount: Amount::ZERO, label })?;
     }
     for (wallet, &BookEntry { token, amount: books, .. }) in not_owned {
         let label = tokens.label(&token, tokens.marks(&[token])[0]);
-        note(BreakKind::WalletNotOwned, Some(wallet), books, Holding { token, amount: Amount::ZERO, label })?;
+        note(
+            BreakKind::WalletNotOwned,
+            Some(wallet),
+            books,
+            Holding { token, token_id: None, amount: Amount::ZERO, label },
+        )?;
     }
     compared.breaks.shrink_to_fit();
     compared.breaks.sort_by_key(|it| (rank(&it.token), it.wallet));

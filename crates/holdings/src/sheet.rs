@@ -137,7 +137,7 @@ impl Iterator for Rows<'_> {
         let amount = Amount::from_magnitude(&row[MAGNITUDE..], row[LENGTH].into(), has(NEGATIVE));
         let marks = Marks { undecoded: has(UNDECODED), unexplained: has(UNEXPLAINED) };
         let label = if has(LISTED) { self.tokens.label(&token, marks) } else { Label { marks, ..Label::default() } };
-        Some(Holding { token, amount: amount.expect("it was an amount"), label })
+        Some(Holding { token, token_id: None, amount: amount.expect("it was an amount"), label })
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

@@ -41,7 +41,7 @@ pub fn balances(
 ) -> Result<Page<Holding>, Malformed> {
     let row = |token, rule, postings: &[Posting]| {
         let amount = postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule));
-        (!amount.is_zero()).then(|| Holding { token, amount, label: Label::default() })
+        (!amount.is_zero()).then(|| Holding { token, token_id: None, amount, label: Label::default() })
     };
     page(tokens, excerpts, block, wanted, row, |row| (row.token, &mut row.label))
 }
@@ -106,7 +106,8 @@ fn count_events(warnings: &mut Warnings, postings: &[Posting]) {
 fn line(token: Address, rule: TokenRule, postings: &[Posting], first: Height) -> StatementLine {
     let [opening, inflow, outflow, joined, left, closing, internal] = [Amount::ZERO; 7];
     let label = Label::default();
-    let mut line = StatementLine { token, opening, inflow, outflow, joined, left, closing, internal, label };
+    let mut line =
+        StatementLine { token, token_id: None, opening, inflow, outflow, joined, left, closing, internal, label };
     for posting in postings {
         let (size, change) = (posting.size_under(rule), posting.change_under(rule));
         line.closing += change;

@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TokenRule {
-    /// By ERC-20 transfers alone.
+    /// By ERC-20 transfers, and its items by those of ERC-721 and ERC-1155.
     #[default]
     Standard,
     /// It also mints by `Deposit` and burns by `Withdrawal`.
     Wrapped,
-    /// Its transfers name an item, not an amount.
+    /// Its transfers name an item, not an amount. Its one balance is the number of items.
     NonFungible,
     /// It is fungible, though its transfers have the amount in a topic.
     IndexedAmount,
@@ -24,7 +24,7 @@ pub enum TokenRule {
 }
 
 impl TokenRule {
-    /// Whether events of this form enter the token's balances.
+    /// Whether events of this form enter the token's own balance.
     #[inline]
     pub fn counts(self, form: Form) -> bool {
         match form {
@@ -32,6 +32,17 @@ impl TokenRule {
             Form::IndexedTransfer => matches!(self, TokenRule::NonFungible | TokenRule::IndexedAmount),
             Form::Wrapping => self == TokenRule::Wrapped,
             Form::MultiToken | Form::Other => false,
+        }
+    }
+
+    /// Whether they enter the balances of its single items, in a version that [counts those](Tokens::counts_items).
+    /// No form is counted in both ways.
+    #[inline]
+    pub fn counts_items(self, form: Form) -> bool {
+        match self {
+            TokenRule::Standard | TokenRule::Wrapped => matches!(form, Form::IndexedTransfer | Form::MultiToken),
+            TokenRule::IndexedAmount => form == Form::MultiToken,
+            TokenRule::NonFungible | TokenRule::Unread => false,
         }
     }
 }

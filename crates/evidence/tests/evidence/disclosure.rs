@@ -7,7 +7,7 @@ use evidence::{Answer, Draft, Report, Signed, Wallet, verify};
 use serde_json::Value;
 
 fn page(signed: &Signed) -> String {
-    signed.page(&signed.verdict(None))
+    signed.page(&signed.verdict(None), &Default::default())
 }
 
 /// Every string and number, with the name of the member that holds it.

@@ -10,7 +10,7 @@ use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 use std::sync::LazyLock;
 
-static FILES: LazyLock<[Vec<u8>; 8]> = LazyLock::new(|| WORLD.files());
+static FILES: LazyLock<[Vec<u8>; 10]> = LazyLock::new(|| WORLD.files());
 
 fn accepted(file: &[u8]) -> Signed {
     verify(file, &WORLD.keys()).unwrap()
@@ -104,7 +104,7 @@ fn the_reason_says_what_happened() {
         ("/bound/checkpoint/signature", whole["signature"].clone(), "not signed with the chain key"),
         ("/log/root", json!(B256::ZERO), "not in the log"),
         ("/since/root", json!(B256::ZERO), "does not extend"),
-        ("/format", json!("ledgerproof-evidence-v2"), "expected `ledgerproof-evidence-v1`"),
+        ("/format", json!("ledgerproof-evidence-v3"), "expected `ledgerproof-evidence-v1`"),
     ];
     for (pointer, value, expected) in cases {
         let mut forgery = whole.clone();
@@ -154,10 +154,10 @@ fn files_are_in_one_log_only_if_their_proofs_lead_to_the_longest() {
 fn the_page_shows_text_as_text_and_fetches_nothing() {
     for (nth, file) in FILES.iter().enumerate() {
         let signed = accepted(file);
-        let page = signed.page(&signed.verdict(None));
+        let page = signed.page(&signed.verdict(None), &Default::default());
         assert!(["<script", "<b>Ü", "src=", "href=", "url("].iter().all(|markup| !page.contains(markup)));
         assert!(page.contains(&signed.digest().to_string()) && page.contains("Only attested"));
-        assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 5);
+        assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 5 || nth == 8);
     }
 }
 

@@ -35,6 +35,26 @@ async fn true_reports_are_proved_from_every_event() {
 }
 
 #[tokio::test]
+async fn items_are_replayed_just_if_the_report_counts_them_and_no_rule_says_otherwise() {
+    let url = serve(&WORLD.chain).await;
+    let replay = async |draft: &Draft| {
+        let certificate = (draft.bound.as_ref().unwrap(), draft.report.as_ref().unwrap());
+        let read = evidence::replay(&[certificate], (ChainKind::Corvid, &url), 3, drop).await;
+        read.map(|read| read[0].unexplained).map_err(|error| error.to_string())
+    };
+    for answer in [holdings(), statement(), reconciliation()] {
+        let (mut counted, mut omitted) = (WORLD.with_items(answer.clone()), WORLD.certificate(answer));
+        assert_eq!(replay(&counted).await, Ok(1));
+        omitted.report.as_mut().unwrap().counts_items = true;
+        let rules = counted.report.as_mut().unwrap().token_rules.as_mut().unwrap();
+        rules.push(RuledToken { token: crate::world::ITEMS, rule: TokenRule::NonFungible });
+        for draft in [omitted, counted] {
+            assert!(replay(&draft).await.is_err_and(|reason| reason.contains("item 7 of token 0xa5")));
+        }
+    }
+}
+
+#[tokio::test]
 async fn one_reading_of_the_chain_serves_every_bound_and_names_the_false_report() {
     let (url, last) = (serve(&WORLD.chain).await, BOUND + 1);
     let held =

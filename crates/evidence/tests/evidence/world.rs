@@ -5,6 +5,7 @@ use alloy_primitives::keccak256;
 use corvid::{Address, B256, Height, Span, U256};
 use corvid_sim::{Profile, Simulator};
 use ed25519_dalek::SigningKey;
+use evidence::package::{Entry, Manifest};
 use evidence::{
     Amount, Answer, BookEntry, Bound, Break, BreakKind, Dispute, Draft, Event, Fund, Head, Holding, Keys, Line, Report,
     RuledToken, SharedWallet, Undecoded, Unexplained, Wallet,
@@ -22,7 +23,7 @@ pub const FUND: &str = "<b>Ünï\"\\\u{7}\u{7f} 🦉</b>";
 pub const GOLD: Address = Address::repeat_byte(0xa1);
 pub const LEAD: Address = Address::repeat_byte(0xa2);
 const TIN: Address = Address::repeat_byte(0xa3);
-const ITEMS: Address = Address::repeat_byte(0xa5);
+pub const ITEMS: Address = Address::repeat_byte(0xa5);
 const TRANSFER: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
 
 /// The transfers of `ITEMS` that name the fund, and one of `GOLD` that is badly padded.
@@ -91,6 +92,7 @@ pub fn holdings() -> Answer {
     let symbol = Some("<script>alert(1)</script>".into());
     let gold = Holding {
         token: GOLD,
+        token_id: None,
         amount: amount("81203"),
         symbol,
         decimals: Some(18),
@@ -113,7 +115,7 @@ pub fn statement() -> Answer {
 }
 
 pub fn reconciliation() -> Answer {
-    let entry = |token, booked| BookEntry { fund: FUND.into(), token, amount: amount(booked) };
+    let entry = |token, booked| BookEntry { fund: FUND.into(), token, token_id: None, amount: amount(booked) };
     let row = |token, kind, figures: [&str; 3]| {
         let [books, chain, difference] = figures.map(amount);
         Break { fund: FUND.into(), token, kind, books, chain, difference, ..Break::default() }
@@ -146,7 +148,7 @@ pub fn reconciliation_with_other_names() -> Answer {
 pub fn reconciliation_by_digest() -> Answer {
     let mut answer = reconciliation();
     let Answer::Reconciliation { books, books_hash, matched, rows, .. } = &mut answer else { unreachable!() };
-    let zero = |token| BookEntry { fund: FUND.into(), token, amount: amount("0") };
+    let zero = |token| BookEntry { fund: FUND.into(), token, token_id: None, amount: amount("0") };
     books.insert(1, zero(LEAD));
     books.push(zero(Address::repeat_byte(0xa4)));
     (*matched, rows[1].kind) = (2, BreakKind::Differs);
@@ -207,6 +209,32 @@ impl World {
         Draft { report: Some(report(answer)), ..self.at(BOUND, BLOCKS) }
     }
 
+    /// A certificate that counts items. `ITEMS` sent 530 of item 7 to wallet 2, and as many to wallet 3 before it left.
+    pub fn with_items(&self, mut answer: Answer) -> Draft {
+        let (token, token_id) = (ITEMS, Some(corvid::TokenId(U256::from(7))));
+        match &mut answer {
+            Answer::Holdings { rows } => {
+                rows.push(Holding { token, token_id, amount: amount("530"), ..Holding::default() })
+            }
+            Answer::Statement { rows, .. } => {
+                let [opening, inflow, joined, left, closing] = ["-530", "530", "1060", "530", "530"].map(amount);
+                rows.push(Line { token, token_id, opening, inflow, joined, left, closing, ..Line::default() });
+            }
+            Answer::Reconciliation { books, matched, .. } => {
+                books.push(BookEntry { fund: FUND.into(), token, token_id, amount: amount("530") });
+                *matched += 1;
+            }
+        }
+        Draft { report: Some(Report { counts_items: true, ..report(answer) }), ..self.at(BOUND, BLOCKS) }
+    }
+
+    /// The manifest of a package with these files.
+    pub fn manifest(&self, files: Vec<Entry>) -> Draft {
+        let (period, prepared_by) = ("FY25".into(), Some("Ann".into()));
+        let versions = Manifest { funds_version: 1, tokens_version: 3, decoder_version: 2, ..Manifest::default() };
+        Draft { package: Some(Manifest { period, prepared_by, files, ..versions }), ..self.at(BOUND, BLOCKS) }
+    }
+
     /// Holdings of a wallet that is named by its address alone, and whether each file has the one form that means so.
     pub fn lone_wallets(&self) -> Vec<(Vec<u8>, bool)> {
         let hold = |from_block, to_block| Wallet { wallet: wallet(1), from_block, to_block };
@@ -227,14 +255,17 @@ impl World {
     }
 
     /// One true file of each kind.
-    pub fn files(&self) -> [Vec<u8>; 8] {
+    pub fn files(&self) -> [Vec<u8>; 10] {
         let holdings = Draft { since: self.link(192, BLOCKS).since, ..self.certificate(holdings()) };
         let (opening, bound) = (self.dated(99, self.time(99), 127), self.dated(BOUND, self.time(BOUND + 1) - 1, 255));
         let statement = Draft { opening, bound, ..self.certificate(statement()) };
         let [listed, by_digest] = [reconciliation(), reconciliation_by_digest()].map(|answer| self.certificate(answer));
         let earlier = self.certificate(reconciliation_with_other_names());
-        [holdings, statement, listed, by_digest, earlier, self.event(120, 256), self.link(128, 256), self.dispute()]
-            .map(file)
+        let entries =
+            vec![Entry::new("a.json".into(), b"", Some(FUND.into())), Entry::new("index.csv".into(), b"", None)];
+        let (items, manifest) = (self.with_items(reconciliation()), self.manifest(entries));
+        let (event, link) = (self.event(120, 256), self.link(128, 256));
+        [holdings, statement, listed, by_digest, earlier, event, link, self.dispute(), items, manifest].map(file)
     }
 
     /// Certificates with a cut-off around a checkpoint's block, and whether each proves it.

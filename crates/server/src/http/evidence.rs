@@ -71,6 +71,8 @@ struct Order {
     #[serde(default)]
     #[param(inline)]
     format: Format,
+    /// A name to print on the page. It is not in the signed file.
+    preparer: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize, ToSchema)]
@@ -94,13 +96,14 @@ impl Order {
             log_size,
             since,
             format,
+            preparer,
         } = self;
         if after.is_some() && kind != Some(Kind::Statement) {
             return Err(ApiError::invalid("only a statement has an `after`"));
         }
         let question =
             Question { fund, wallet, at, after, funds_version, tokens_version, decoder_version, ..Question::default() };
-        Ok((question, kind, Form { log_size, since, format }))
+        Ok((question, kind, Form { log_size, since, format, preparer }))
     }
 }
 
@@ -204,7 +207,7 @@ async fn prove_event(
     let stored = issuer.block(&*node.store, &bound).await?;
     let absent = || ApiError::not_found(format!("block {block} has no event {event_index} in transaction {tx_index}"));
     let event = Event::of(&stored, tx_index, event_index).ok_or_else(absent)?;
-    issuer.issue(&node, &bound, Content::Event(event), Form { log_size, since: None, format }).await
+    issuer.issue(&node, &bound, Content::Event(event), Form { log_size, format, ..Form::default() }).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -229,7 +232,7 @@ async fn prove_link(
     Params(LinkOrder { since, log_size }): Params<LinkOrder>,
 ) -> Result<Response> {
     let bound = certified(&node, &caller, log_size.and_then(|size| size.checked_sub(1))).await?;
-    let form = Form { log_size, since: Some(since), format: Format::Json };
+    let form = Form { log_size, since: Some(since), ..Form::default() };
     issuer.issue(&node, &bound, Content::Link, form).await
 }
 

@@ -46,7 +46,9 @@ pub fn balances(rows: Rows) -> Vec<u8> {
 /// What serde writes, in a quarter of the time if the token is not listed.
 #[inline]
 fn write_balance(row: &Holding, text: &mut Vec<u8>) {
-    let Holding { token, amount, label: Label { symbol: None, decimals: None, rule: None, marks } } = row else {
+    let Holding { token, token_id: None, amount, label: Label { symbol: None, decimals: None, rule: None, marks } } =
+        row
+    else {
         return serde_json::to_writer(text, row).expect("rows are plain data");
     };
     text.extend_from_slice(br#"{"token":""#);
@@ -156,7 +158,8 @@ mod tests {
         for (nth, amount) in (0..8).zip(["-7".to_owned(), "9".repeat(80)].iter().cycle()) {
             let marks = holdings::Marks { undecoded: nth & 1 != 0, unexplained: nth & 2 != 0 };
             let label = Label { symbol: (nth & 4 != 0).then(|| "A\"".into()), marks, ..Label::default() };
-            let row = Holding { token: [0xa0 + nth; 20].into(), amount: amount.parse().unwrap(), label };
+            let row =
+                Holding { token: [0xa0 + nth; 20].into(), token_id: None, amount: amount.parse().unwrap(), label };
             let mut text = Vec::new();
             write_balance(&row, &mut text);
             assert_eq!(text, serde_json::to_vec(&row).unwrap());

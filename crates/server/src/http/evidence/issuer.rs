@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use chain::{Header, VerifiedBlock};
 use corvid::{B256, Height, Millis, Span};
-use evidence::{Draft, Event, IssueError, ProofError, Prover, Report};
+use evidence::{Draft, Event, IssueError, Preparation, ProofError, Prover, Report};
 use futures::future::{OptionFuture, try_join_all};
 use ledger::State;
 use query::{Bound, QueryError};
@@ -30,10 +30,12 @@ pub enum Format {
 }
 
 /// What a client may choose of any file.
+#[derive(Default)]
 pub struct Form {
     pub log_size: Option<u64>,
     pub since: Option<u64>,
     pub format: Format,
+    pub preparer: Option<String>,
 }
 
 /// The moments by which a report's blocks were asked for, if they were.
@@ -95,7 +97,9 @@ impl Issuer {
                     .issue(&secret)?;
             Ok::<_, ApiError>(match form.format {
                 Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
-                Format::Html => Html(signed.page(&signed.verdict(None))).into_response(),
+                Format::Html => {
+                    Html(signed.page(&signed.verdict(None), &Preparation::now(form.preparer))).into_response()
+                }
             })
         })?;
         Ok(bounded(bound.stamp(), response))

@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Report {
     let row = |row: holdings::Holding| Holding {
         token: row.token,
+        token_id: row.token_id,
         amount: amount(row.amount),
         symbol: row.label.symbol,
         decimals: row.label.decimals,
@@ -27,6 +28,7 @@ pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Repor
 pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Report {
     let row = |row: holdings::StatementLine| Line {
         token: row.token,
+        token_id: row.token_id,
         opening: amount(row.opening),
         inflow: amount(row.inflow),
         outflow: amount(row.outflow),
@@ -49,11 +51,16 @@ fn kept_books(bound: &Bound, books: &Books) -> (Vec<BookEntry>, Option<B256>) {
     let all = || books.compared(&as_of);
     let hash = all().nth(MAX_LISTED_ENTRIES).map(|_| {
         let mut hasher = BooksHasher::default();
-        all().for_each(|(fund, token, booked)| hasher.add(fund, token, booked));
+        all().for_each(|(fund, token, booked)| hasher.add(fund, token.into(), booked));
         hasher.finish()
     });
     let listed = all().filter(|(.., booked)| hash.is_none() || booked.is_zero());
-    (listed.map(|(fund, token, booked)| BookEntry { fund: fund.into(), token, amount: amount(booked) }).collect(), hash)
+    (
+        listed
+            .map(|(fund, token, booked)| BookEntry { fund: fund.into(), token, token_id: None, amount: amount(booked) })
+            .collect(),
+        hash,
+    )
 }
 
 /// `books_sha256` is of the file that `books` were read from. They are all of it, or else one fund was asked about.
@@ -67,6 +74,7 @@ pub fn of_reconciliation(
     let row = |row: holdings::Break| Break {
         fund: row.fund,
         token: row.token,
+        token_id: None,
         kind: match row.kind {
             holdings::BreakKind::Differs => BreakKind::Differs,
             holdings::BreakKind::OnlyInBooks => BreakKind::OnlyInBooks,
