@@ -1,6 +1,8 @@
 //! Child processes that never outlive the harness.
 
 use anyhow::{Context, Result, anyhow};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use parking_lot::Mutex;
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -144,7 +146,7 @@ impl Drop for Process {
 
 /// Sends a signal, named without `SIG`, to one process. After `STOP` it waits for the stop, unless a disk holds that up.
 pub fn signal(pid: u32, name: &str) -> Result<()> {
-    run(Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]))?;
+    kill(Pid::from_raw(pid.try_into()?), format!("SIG{name}").parse::<Signal>()?)?;
     // The other threads go on until the first has had a core, and has stopped them.
     while name == "STOP" && stat(pid).is_ok_and(|stat| stat.starts_with(['R', 'S'])) {
         std::thread::sleep(Duration::from_millis(1));

@@ -1,5 +1,6 @@
 //! The load that a large cluster is built for: many analysts, who ask about funds, other wallets and transactions.
 
+use super::faults::{Bench, Fault, Victim};
 use super::{Setup, breakdown, measure, wallets};
 use crate::chain::Site;
 use crate::check::Latency;
@@ -36,31 +37,59 @@ pub struct Options {
     /// Prints each second's latency, and not only the worst.
     #[arg(long)]
     timeline: bool,
+    /// Does each of these to each of the victims for --seconds, and times the other nodes.
+    #[arg(long, value_delimiter = ',', conflicts_with = "url")]
+    faults: Vec<Fault>,
+    #[arg(long, value_delimiter = ',', default_value = "leader,tip-owner,other", requires = "faults")]
+    victims: Vec<Victim>,
+}
+
+impl Options {
+    fn plan(&self) -> Plan {
+        let mix = MIX.map(|(kind, share)| (kind, share * self.rate)).into_iter().chain([(Kind::Scan, self.scans)]);
+        Plan { rate: self.rate + self.scans, mix: mix.collect(), seed: rand::random(), ..Plan::default() }
+    }
 }
 
 /// The load begins as soon as the history is indexed.
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let (_chain, cluster, oracle) = options.setup.indexed(site, u64::MAX).await?;
-    run_on(options, &cluster.clients, Some(&cluster), &oracle).await
+    run_on(options, &cluster.clients, Some(&cluster), &oracle).await?;
+    if options.faults.is_empty() {
+        return Ok(());
+    }
+    let bench = Bench {
+        cluster: &cluster,
+        oracle: &oracle,
+        target: &Target::of_oracle(&analysts(&cluster.clients, options.users).await?, &oracle),
+        zones: options.setup.zones.map_or(cluster.nodes.len(), usize::from),
+        seconds: options.seconds,
+        has_timeline: options.timeline,
+        is_timed,
+    };
+    for &fault in &options.faults {
+        for &victim in &options.victims {
+            bench.run(&options.plan(), fault, victim).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Given the `cluster`, it also reports what a question costs.
 pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Cluster>, oracle: &Oracle) -> Result<()> {
     clients[0].certified(oracle.grid().through).await?;
     let target = Target::of_oracle(&analysts(clients, options.users).await?, oracle);
-    let mix = MIX.map(|(kind, share)| (kind, share * options.rate)).into_iter().chain([(Kind::Scan, options.scans)]);
-    let plan = Plan { rate: options.rate + options.scans, mix: mix.collect(), seed: rand::random(), ..Plan::default() };
     let (started, before) = (now(), wallets::cost(cluster)?);
     println!("{} analysts ask {:.0} questions a second from {started:.3}, in Unix time", options.users, options.rate);
     let mut after = None;
     // A node that was killed meanwhile has no CPU time to read, and the latencies still count.
     let ended = async { super::sleep(options.seconds).await.map(|()| after = wallets::cost(cluster).ok().flatten()) };
-    let entries = measure(&plan, &target, oracle, ended).await?;
+    let entries = measure(&options.plan(), &target, oracle, ended).await?;
     for (kind, group) in breakdown::grouped(exchanges(&entries), kind) {
         println!("  {kind:>13}: {}", Latency::of(group.iter().copied()));
         breakdown::unanswered(group.into_iter());
     }
-    let questions = Vec::from_iter(exchanges(&entries).filter(|it| kind(it).is_some_and(|kind| kind != "scans")));
+    let questions = Vec::from_iter(exchanges(&entries).filter(|it| is_timed(it)));
     breakdown::by_size(&questions, oracle);
     breakdown::worst_second(&questions, started);
     if options.timeline {
@@ -71,6 +100,10 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
         println!("  {each:.2} CPU-ms for each question, with the scans and the tip");
     }
     Ok(())
+}
+
+fn is_timed(exchange: &Exchange) -> bool {
+    kind(exchange).is_some_and(|kind| kind != "scans")
 }
 
 fn kind(exchange: &Exchange) -> Option<&'static str> {

@@ -3,6 +3,7 @@
 pub mod ageing;
 pub mod backfill;
 mod breakdown;
+mod faults;
 mod features;
 pub mod gap;
 pub mod mixed;
@@ -21,6 +22,7 @@ use crate::record::{Entry, Recorder};
 use crate::wait::{PATIENCE, require, within};
 use anyhow::{Context, Result};
 use corvid_sim::{Profile, Simulator};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -45,6 +47,9 @@ pub struct Setup {
     /// Nodes with every role.
     #[arg(long, default_value_t = 3)]
     nodes: usize,
+    /// Zones, which those nodes take in turn.
+    #[arg(long)]
+    zones: Option<NonZeroUsize>,
     /// Workers on each of those nodes [default: the product's].
     #[arg(long)]
     workers: Option<usize>,
@@ -76,8 +81,12 @@ impl Setup {
     /// A chain and a cluster, neither of them started.
     fn prepare(&self, site: &Site) -> Result<(Chain, Cluster)> {
         let chain = Chain::prepare(site, self.profile(site)?, "127.0.0.1", self.sources)?;
-        let options = self.workers.map(|workers| format!("workers={workers}")).unwrap_or_default();
-        let mut specs = vec![NodeSpec::on_loopback(&options); self.nodes];
+        let spec = |nth: usize| {
+            let workers = self.workers.map(|workers| format!("workers={workers}"));
+            let zone = self.zones.map(|zones| format!("zone=z{}", nth % zones));
+            NodeSpec::on_loopback(&Vec::from_iter(workers.into_iter().chain(zone)).join(","))
+        };
+        let mut specs = Vec::from_iter((0..self.nodes).map(spec));
         specs.extend(vec![NodeSpec::on_loopback("roles=worker,workers=1"); self.worker_nodes]);
         let cluster = Cluster::init(site, &chain, &specs)?;
         Ok((chain, cluster))
