@@ -270,6 +270,9 @@ pub enum Refusal {
     /// Store the files again, under new names.
     #[error("file {0} is not in the archive, and those that it replaces are")]
     NotArchived(FileId),
+    /// Send all of its parts again.
+    #[error("nothing was imported, since other imports came between the parts of this one: send it again")]
+    Interrupted,
 }
 
 impl Refusal {

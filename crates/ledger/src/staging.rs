@@ -3,10 +3,9 @@
 //! No request is then large enough to hold up heartbeats or the tip's commits. Each fund is sorted and hashed as its last
 //! part arrives, so the last step has little to do. Staged funds are in no version, and no answer reads them.
 
-use crate::command::require;
 use crate::digest::digest;
 use crate::funds::Wallets;
-use crate::{Command, Outcome, Ownership, Refusal, Revision, State};
+use crate::{Command, FundsVersion, Outcome, Ownership, Refusal, Revision, State};
 use corvid::B256;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -45,6 +44,8 @@ struct Staged {
     funds: OrdMap<String, Wallets>,
     open: Vector<Arc<[Ownership]>>,
     last_part: Revision,
+    /// Once it has taken effect, only the version that resulted is kept. Another sender of the same rows may still be at work.
+    made: Option<FundsVersion>,
 }
 
 impl Command {
@@ -87,13 +88,17 @@ fn cut(mut funds: BTreeMap<String, Vec<Ownership>>) -> (impl Iterator<Item = Fun
     ((0..import.rows).step_by(ROWS_PER_PART).map(part), import)
 }
 
-const DROPPED: &str =
-    "nothing was imported, since other large imports came between the parts of this one: send it again";
-
 impl Staging {
-    pub fn add(&mut self, FundsPart { import, offset, ended, open }: FundsPart, now: Revision) -> Result<(), Refusal> {
+    /// `current` is the version of the funds.
+    pub fn add(&mut self, part: FundsPart, now: Revision, current: FundsVersion) -> Result<(), Refusal> {
+        let FundsPart { import, offset, ended, open } = part;
         let staged = self.0.entry(import).or_default();
-        require!(offset <= staged.rows, "{DROPPED}");
+        staged.made.take_if(|made| *made != current);
+        if staged.made.is_some() {
+            return Ok(());
+        } else if offset > staged.rows {
+            return Err(Refusal::Interrupted);
+        }
         staged.last_part = now;
         if offset == staged.rows {
             for (name, last) in ended {
@@ -120,15 +125,19 @@ impl Staging {
 impl State {
     pub(crate) fn import_staged(&mut self, import: StagedImport) -> Result<Outcome, Refusal> {
         let staged = self.staging.0.remove(&import).unwrap_or_default();
-        require!(staged.rows == import.rows, "{DROPPED}");
-        Ok(Outcome::Funds(self.funds.redefine(staged.funds)))
+        if staged.rows != import.rows && staged.made != Some(self.funds.version) {
+            return Err(Refusal::Interrupted);
+        }
+        let version = self.funds.redefine(staged.funds);
+        self.staging.0.insert(import, Staged { last_part: staged.last_part, made: Some(version), ..Staged::default() });
+        Ok(Outcome::Funds(version))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{FundsVersion, Request};
+    use crate::Request;
     use corvid::Address;
 
     fn import(sizes: &[usize]) -> Command {
@@ -157,9 +166,9 @@ mod tests {
             assert_eq!((apply(&mut state, part), state.funds.version), (Ok(Outcome::Done), FundsVersion(0)));
         }
         assert_eq!(apply(&mut state, last), apply(&mut expected, whole));
-        assert!(state.funds == expected.funds && state.staging.0.len() == 1);
+        assert!(state.funds == expected.funds && state.staging.0.values().filter(|it| it.rows > 0).count() == 1);
         state.revision.0 += STALE_AFTER;
-        apply(&mut state, Command::Noop).unwrap();
+        (0..2).for_each(|_| _ = apply(&mut state, Command::Noop).unwrap());
         assert!(state.staging.0.is_empty());
     }
 
@@ -168,8 +177,22 @@ mod tests {
         for lost in 0..3 {
             let (mut state, (parts, last)) = (State::default(), import(&[7, 2 * ROWS_PER_PART]).in_parts());
             parts.enumerate().filter(|it| it.0 != lost).for_each(|(_, part)| _ = apply(&mut state, part));
-            assert_eq!(apply(&mut state, last), Err(Refusal::Invalid(DROPPED.into())));
+            assert_eq!(apply(&mut state, last), Err(Refusal::Interrupted));
             assert_eq!(state.funds.version, FundsVersion(0));
         }
+    }
+
+    #[test]
+    fn senders_of_the_same_rows_all_succeed_and_a_later_one_imports_them_again() {
+        let (mut state, whole) = (State::default(), import(&[2 * ROWS_PER_PART]));
+        let (parts, last) = whole.clone().in_parts();
+        let commands = Vec::from_iter(parts.chain([last]));
+        let send = |state: &mut State, order: &[usize]| {
+            order.iter().try_fold(Outcome::Done, |_, &nth| apply(state, commands[nth].clone()))
+        };
+        assert_eq!(send(&mut state, &[0, 0, 0, 1, 1, 2, 2, 1, 2]), Ok(Outcome::Funds(FundsVersion(1))));
+        apply(&mut state, import(&[1])).unwrap();
+        assert_eq!([1, 2].map(|nth| send(&mut state, &[nth])), [const { Err(Refusal::Interrupted) }; 2]);
+        assert_eq!(send(&mut state, &[0, 1, 2]), Ok(Outcome::Funds(FundsVersion(3))));
     }
 }

@@ -115,7 +115,7 @@ impl utoipa::IntoResponses for ApiError {
 impl From<LedgerError> for ApiError {
     fn from(error: LedgerError) -> Self {
         match error {
-            LedgerError::Refused(Refusal::Overtaken(_)) => {
+            LedgerError::Refused(Refusal::Overtaken(_) | Refusal::Interrupted) => {
                 Self { retry_after: Some(BUSY_SECONDS), ..Self::unavailable(error) }
             }
             LedgerError::Refused(Refusal::TooLarge { most, .. }) => Self::too_large("a change, as it is stored,", most),
