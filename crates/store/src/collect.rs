@@ -138,7 +138,7 @@ impl Collector {
             self.swept = Some((node.incarnation, Instant::now() + SWEEP_INTERVAL));
         }
         if self.lost.is_empty() {
-            self.refill.end_if_repaired(&self.node, state);
+            self.refill.end_if_repaired(&self.node, state, Instant::now().into());
         }
         self.collect(state)
     }

@@ -1,11 +1,12 @@
 //! Whether a store that started without its copies has them back, so that the next disk can be replaced.
 //!
 //! The ledger forgets who had a lost copy, and repair may make it anywhere. So such a store waits until no file is left
-//! that is short of copies on stores that are up, and has none here.
+//! that is short of copies on stores that are up, and has none here. A file that no such store has cannot be repaired, and
+//! is waited for only as long as a restart may take.
 
-use crate::durable;
+use crate::{durable, repair::GRACE};
 use ledger::{COPIES, File, NodeName, State};
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Instant};
 
 pub(crate) struct Refill {
     /// An empty file that carries the wait over a restart, after which nothing is found missing any more.
@@ -14,11 +15,13 @@ pub(crate) struct Refill {
     is_waiting: Option<bool>,
     /// False for a store that is only new, as all are after a restore. It does not wait for what the archive has.
     has_lost: bool,
+    /// Since when it has waited only for files that no store which is up has.
+    stranded_since: Option<Instant>,
 }
 
 impl Refill {
     pub fn new(mark: PathBuf) -> Self {
-        Self { mark, is_waiting: None, has_lost: false }
+        Self { mark, is_waiting: None, has_lost: false, stranded_since: None }
     }
 
     pub fn is_waiting(&self) -> Option<bool> {
@@ -38,7 +41,7 @@ impl Refill {
     }
 
     /// `state` must show every loss that this node has found.
-    pub fn end_if_repaired(&mut self, node: &NodeName, state: &State) {
+    pub fn end_if_repaired(&mut self, node: &NodeName, state: &State, now: Instant) {
         if self.is_waiting != Some(true) {
             return;
         }
@@ -51,7 +54,11 @@ impl Refill {
             let is_safe = if self.has_lost { file.is_in_bucket() } else { file.archive_copy().is_some() };
             file.copy_on(node).is_none() && !is_safe && counts.iter().any(|count| short.contains(count))
         };
-        if !state.files.all().values().any(is_awaited) {
+        let mut awaited = state.files.all().values().filter(|file| is_awaited(file)).peekable();
+        let is_repaired = awaited.peek().is_none();
+        let is_stranded = awaited.all(|file| !file.copies.iter().any(|copy| is_up(&copy.node)));
+        self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
+        if is_repaired || self.stranded_since.is_some_and(|since| now - since >= GRACE) {
             fs::remove_file(&self.mark).ok();
             self.is_waiting = Some(false);
         }

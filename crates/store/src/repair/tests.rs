@@ -1,7 +1,8 @@
 //! The planners of a whole cluster against the real state machine, with no disks and a clock of our own.
 
-use super::plan::{RepairPlanner, Step};
+use super::plan::{GRACE, RepairPlanner, Step};
 use crate::placement::{copy_sets, includes};
+use crate::refill::Refill;
 use ledger::{
     Command, CopyName, File, FileCopy, Health, Lease, NodeInfo, NodeName, Outcome, Request, Roles, State, Task, Work,
 };
@@ -351,4 +352,24 @@ fn a_drain_never_leaves_a_file_in_one_zone() {
     model.add_node(2);
     model.run(10);
     assert_eq!([1, 2].map(|nth| model.files_on(nth)), [0, 10]);
+}
+
+#[test]
+fn a_new_disk_waits_only_a_while_for_a_file_that_no_store_which_is_up_has() {
+    let (mut model, folder) = (Model::new(5, 0), tempfile::tempdir().unwrap());
+    model.write_to(&[0, 1, 2].map(name));
+    let mut refill = Refill::new(folder.path().join("mark"));
+    refill.begin(true, true);
+    let mut waits_after = |model: &mut Model, time| {
+        model.now += time;
+        refill.end_if_repaired(&name(4), &model.state, model.now);
+        refill.is_waiting().unwrap()
+    };
+    let file = model.state.files.all().values().next().unwrap().clone();
+    for FileCopy { node, incarnation, name } in file.copies.into_iter().take(2) {
+        model.apply(Command::Lose { node, incarnation, copies: vec![(file.id, name)] });
+    }
+    assert!(waits_after(&mut model, GRACE) && waits_after(&mut model, GRACE));
+    model.kill(2);
+    assert!(waits_after(&mut model, GRACE) && !waits_after(&mut model, GRACE));
 }
