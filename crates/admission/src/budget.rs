@@ -4,8 +4,8 @@ use crate::Busy;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use tokio::sync::oneshot;
 
 /// Its clones are the same budget.
@@ -28,6 +28,8 @@ struct Shared {
     begun: AtomicU64,
     /// Those too that have been ended, until their work has stopped.
     requests: AtomicUsize,
+    /// The request that [`Account::try_grow`] last refused, until its work has stopped.
+    leaving: Mutex<Weak<Request>>,
 }
 
 #[derive(Debug)]
@@ -179,6 +181,21 @@ impl Account {
         Ok(())
     }
 
+    /// For a request that takes its amount bit by bit, and ends if it is refused. Several may fill the budget together.
+    ///
+    /// One is refused at a time. The others may overdraw until it has given back what it has, so the last of them can finish.
+    pub fn try_grow(&self, amount: usize) -> Result<(), Busy> {
+        self.try_take(amount).or_else(|_| {
+            let (mut leaving, own) =
+                (self.shared.leaving.lock(), self.request.as_ref().map_or_else(Weak::new, Arc::downgrade));
+            if leaving.strong_count() > 0 && !leaving.ptr_eq(&own) {
+                self.take(amount);
+                return Ok(());
+            }
+            self.try_take(amount).inspect_err(|_| *leaving = own)
+        })
+    }
+
     /// For what is in use already. Nothing more can be taken until the account is within its limit again.
     pub fn take(&self, amount: usize) {
         self.used.fetch_add(amount, Relaxed);
@@ -269,5 +286,17 @@ mod tests {
         assert!(eve.try_hold(1).is_err());
         drop(first);
         assert!(eve.try_hold(66).is_err() && eve.try_hold(65).is_ok());
+    }
+
+    #[test]
+    fn of_requests_that_fill_the_budget_together_one_is_refused_at_a_time() {
+        let ann = Budget::new("memory", 90).account("ann");
+        let [first, second, third] = [(); 3].map(|()| ann.for_request());
+        assert!([&first, &second, &third].iter().all(|request| request.try_grow(30).is_ok()));
+        assert_eq!([&first, &second, &third, &first].map(|it| it.try_grow(10).is_ok()), [false, true, true, false]);
+        drop(first);
+        assert_eq!([&second, &third].map(|request| request.try_grow(20).is_ok()), [false, true]);
+        drop(second);
+        assert_eq!([30, 1].map(|amount| third.try_grow(amount).is_ok()), [true, false]);
     }
 }

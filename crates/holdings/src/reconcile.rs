@@ -77,7 +77,7 @@ impl BreakBudget {
         };
         let taken = match breaks == MAX_BREAKS || self.memory.used_by_request() + more > self.memory.limit() {
             true => Err(too_many(breaks)),
-            false => self.memory.try_take(more).map_err(|busy| HoldingsError::Busy(busy.to_string())),
+            false => self.memory.try_grow(more).map_err(|busy| HoldingsError::Busy(busy.to_string())),
         };
         // At once, so that of several reconciliations that fill the memory together, the last is answered.
         *kept = taken.clone().inspect_err(|_| self.memory.give_back(bytes)).map(|()| (breaks + 1, bytes + more));
