@@ -119,13 +119,31 @@ impl<'a> Page<'a> {
         numbers(&mut self.column(8)).into_iter().map(|nth| list[nth]).collect()
     }
 
+    /// For each event, 0 if it is a transfer and 1 if not.
+    fn streams(&self) -> impl Iterator<Item = usize> {
+        self.column(13).iter().flat_map(|byte| (0..8).map(move |bit| usize::from(!byte >> bit & 1)))
+    }
+
+    fn outcomes(&self) -> Vec<usize> {
+        let (mut bytes, mut shapes) = (self.column(19), numbers(&mut self.column(8)).into_iter());
+        let [usual, steps, others] = [(); 3].map(|()| numbers(&mut bytes));
+        let streams = self.streams().take(self.counts(11).iter().flatten().sum::<u32>() as usize);
+        let mut all = Vec::from_iter(streams.map(|it| usual[if it == 0 { 0 } else { 1 + shapes.next().unwrap() }]));
+        let mut event = 0;
+        for (step, outcome) in steps.into_iter().zip(others) {
+            event += step;
+            all[event] = outcome;
+        }
+        all
+    }
+
     fn bodies(&self, contracts: &Contracts) -> Vec<(Vec<u32>, Vec<u8>)> {
         let mut emitters = self.addresses([14, 9], 15, 18, contracts).map(Vec::into_iter);
         let mut addresses = self.addresses([4, 5], 3, 2, contracts).map(Vec::into_iter);
         let mut words = [self.words(16, 17), self.words(6, 1)].map(Vec::into_iter);
         let mut hashes =
             self.column(0).chunks(30).zip(self.column(10).chunks(2)).map(|(cell, tag)| [cell, tag].concat());
-        let mut streams = self.column(13).iter().flat_map(|byte| (0..8).map(move |bit| usize::from(!byte >> bit & 1)));
+        let mut streams = self.streams();
         let mut shapes = self.shapes().into_iter();
         let mut put_event = |event_index, out: &mut Vec<u8>| {
             let stream = streams.next().unwrap();
@@ -192,7 +210,8 @@ fn the_specification_is_enough_to_rebuild_the_blocks() {
         assert!(stored_events.eq(headers().map(|it| it.event_count as usize)));
         let signatures: usize = records.iter().map(|page| page.column(11).len() / 64).sum();
         assert_eq!(signatures, headers().filter(|it| it.height % 64 == 63).count());
-        let has_transfers = |page: &&Page<'_>| page.column(13).iter().any(|&byte| byte != 0);
-        assert!(events.iter().filter(has_transfers).all(|page| numbers(&mut page.column(19))[0] == 16));
+        let outcomes = Vec::from_iter(events.iter().flat_map(Page::outcomes));
+        assert_eq!(outcomes.len() as u64, sealed.summary.stored_events);
+        assert_eq!(outcomes.iter().filter(|&&outcome| outcome == 16).count(), sealed.transfers.rows.len());
     }
 }
