@@ -1,5 +1,7 @@
 # Four tests raced a busy machine
 
+> The last row's second guess was wrong, and its change is undone: [the product was at fault](fork-lists-blocks-that-stand.md).
+
 They failed in one run of every check, at a load average of 300 to 400.
 
 | Test | Cause | Now |

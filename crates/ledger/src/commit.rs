@@ -175,7 +175,7 @@ impl State {
             self.log.insert_segment(segment)?;
         }
         self.log.report_gaps(gaps, unsettled)?;
-        self.forks.note(&orphans, &self.log);
+        self.forks.note(rollback_from.unwrap_or_default(), &orphans, &self.log);
         Ok(files_of(&orphans))
     }
 

@@ -67,7 +67,7 @@ impl Branch {
         (self.start..).zip(&self.hashes[1..]).map(|(height, &hash)| Named { height, hash })
     }
 
-    fn hash_before(&self, end: Height) -> Option<B256> {
+    pub fn hash_before(&self, end: Height) -> Option<B256> {
         self.hashes.get(end.checked_sub(self.start)? as usize).copied()
     }
 
@@ -101,6 +101,14 @@ impl Branch {
         let mut gaps = log.gaps.range(log.frontier..).flat_map(|(_, gaps)| gaps);
         let gap = gaps.find(|gap| gap.block_hash.is_some_and(|hash| self.contradicts(gap.blocks.end, hash)));
         segment.map(|(span, _)| span.start).into_iter().chain(gap.map(|gap| gap.blocks.start)).min()
+    }
+
+    /// The first orphan, if that is known to lie within the segment at `start`: its blocks were those of `earlier`.
+    pub fn fork_within(&self, log: &IngestLog, start: Height, earlier: &Self) -> Option<Height> {
+        let segment =
+            log.segment_at(start).filter(|it| earlier.hash_before(it.span().end) == Some(it.summary.last_hash))?;
+        let first = earlier.blocks().find(|block| self.contradicts(block.height + 1, block.hash))?.height;
+        segment.span().contains(first).then_some(first)
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! It remembers nothing that matters. Each step compares the ledger with the endpoints' branches and commits the
 //! difference, so a new block, a fork of any depth, a filled hole and a takeover are all the same step.
+//!
+//! While too few stores take writes, it only checks the blocks, so that their gaps are listed all the same.
 
 mod branch;
 mod faults;
@@ -14,10 +16,12 @@ use crate::backfill::can_commit;
 use crate::pack::Unpublished;
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE};
 use branch::Branch;
-use corvid::{Checkpoint, Height};
+use corvid::{B256, Checkpoint, Height};
 use faults::{Awaited, GRACE};
 use futures::future::{Either, join_all, select};
 use ledger::{Grant, IngestLog, State, Task};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -74,6 +78,9 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
             ingest: ingest.clone(),
             grant,
             is_fallback,
+            can_store: can_commit(&ingest.ledger.view()),
+            checked: Mutex::default(),
+            followed: Mutex::default(),
             awaited: Awaited::default(),
             announced_end: AtomicU64::new(0),
         };
@@ -85,7 +92,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
 
 fn is_free(view: &State) -> bool {
     let is_needed = view.log.settled_tip().is_some_and(|newest| !view.leaves_tip_behind(newest));
-    is_needed && view.leases.tip().is_none() && can_commit(view)
+    is_needed && view.leases.tip().is_none()
 }
 
 struct Owner {
@@ -93,28 +100,36 @@ struct Owner {
     grant: Grant,
     /// Its endpoints are slow or it has lately given the tip up, and no other worker has taken it.
     is_fallback: bool,
+    /// It gives the tip up when that changes.
+    can_store: bool,
+    /// The hashes of the blocks that it has found whole, and could not store.
+    checked: Mutex<BTreeSet<B256>>,
+    /// The branch of its last step.
+    followed: Mutex<Option<Branch>>,
     awaited: Awaited,
     /// The end of the newest checkpoint that any of this node's endpoints has announced.
     announced_end: AtomicU64,
 }
 
 impl Owner {
-    /// Tells why it gave the tip up, unless it was taken away.
+    /// Tells why it gave the tip up, unless it was taken away or the cause lay with the stores.
     async fn run(self) -> Option<Exit> {
         let source = &self.ingest.source;
         let branches = watch::Sender::new(Branches::new());
-        let mut exit = Exit::Other;
+        let mut exit = Some(Exit::Other);
         {
             let tracing = join_all(source.endpoints().map(|endpoint| self.trace(endpoint, &branches)));
-            match select(tracing, pin!(self.follow(branches.subscribe()))).await {
-                Either::Right((Ok(why), _)) => exit = why,
+            let stores_change = pin!(self.ingest.view_where(|view| can_commit(view) != self.can_store));
+            match select(select(stores_change, tracing), pin!(self.follow(branches.subscribe()))).await {
+                Either::Right((Ok(why), _)) => exit = Some(why),
                 Either::Right((Err(error), _)) => tracing::warn!(%error, "the tip was not committed"),
+                Either::Left((Either::Left(_), _)) => exit = None,
                 Either::Left(_) => {}
             }
         }
         let gives_up = self.ingest.ledger.view().leases.get(self.grant.lease().epoch).is_some();
         self.grant.release().await;
-        gives_up.then_some(exit)
+        exit.filter(|_| gives_up)
     }
 
     /// Steps whenever a branch changes, until the lease ends, there is no branch to follow, or it is stuck at a block.
@@ -135,7 +150,7 @@ impl Owner {
             let branch = branch::choose(&log, branches.borrow_and_update().values().flatten(), signed.as_ref());
             if let Some(branch) = branch {
                 let (wanted, enough) =
-                    (lowest_wanted(&log, &branch), if self.is_fallback { FALLBACK_TIME } else { STUCK });
+                    (self.lowest_wanted(&log, &branch), if self.is_fallback { FALLBACK_TIME } else { STUCK });
                 let is_behind = self.is_behind(&branch);
                 if wanted.is_none() || wanted != lowest {
                     (lowest, since, tried) = (wanted, Instant::now(), Duration::ZERO);
@@ -155,7 +170,7 @@ impl Owner {
                 if retries && tried >= GRACE && branch.span().end < settled_end(&log) && !is_behind {
                     signed = self.step_over_hole(branch.span().end).await?.or(signed);
                 }
-                has_mended = (retries || has_mended) && self.mend(&branch).await?;
+                has_mended = self.can_store && (retries || has_mended) && self.mend(&branch).await?;
                 last_followed = Instant::now();
                 last_retry = if retries { last_followed } else { last_retry };
                 if has_stored || has_mended {
@@ -169,6 +184,14 @@ impl Owner {
         Ok(Exit::Other)
     }
 
+    /// The first block that is neither stored nor checked, of those that `branch` has or a checkpoint signs.
+    fn lowest_wanted(&self, log: &IngestLog, branch: &Branch) -> Option<Height> {
+        let is_checked =
+            |height| branch.hash_before(height + 1).is_some_and(|hash| self.checked.lock().contains(&hash));
+        let mut heights = log.frontier..branch.span().end.max(settled_end(log));
+        heights.find(|&height| log.segment_at(height).is_none() && !is_checked(height))
+    }
+
     fn patience(&self, has_heard_all: bool) -> Duration {
         match has_heard_all {
             true => PATIENCE,
@@ -180,9 +203,4 @@ impl Owner {
 
 fn settled_end(log: &IngestLog) -> Height {
     log.settled_tip().map_or(0, Checkpoint::end)
-}
-
-/// The first block that is not stored, of those that `branch` has or a checkpoint signs.
-fn lowest_wanted(log: &IngestLog, branch: &Branch) -> Option<Height> {
-    (log.frontier..branch.span().end.max(settled_end(log))).find(|&height| log.segment_at(height).is_none())
 }

@@ -21,7 +21,7 @@ const LATE: Duration = Duration::from_secs(2);
 
 /// The blocks of one commit.
 struct Fetched {
-    /// None crosses a checkpoint.
+    /// None crosses a checkpoint, or the place of a fork.
     runs: Vec<Run>,
     faults: Vec<Fault>,
 }
@@ -32,16 +32,18 @@ impl Owner {
     /// If the blocks take several commits, those of the next are fetched while one is sealed and stored.
     pub(super) async fn step(&self, log: &IngestLog, branch: &Branch, retries: bool) -> Result<bool, Unpublished> {
         let rollback_from = branch.rollback_from(log);
+        let earlier = self.followed.lock().replace(branch.clone());
+        let fork = rollback_from.map(|from| earlier.and_then(|it| branch.fork_within(log, from, &it)).unwrap_or(from));
         let step = Step { log, branch, rollback_from, began: Instant::now() };
         let is_wanted = |it: &Named| !step.is_stored(it.height) && (retries || step.listed(it.height).is_none());
-        let wanted: Vec<Named> = branch.blocks().filter(is_wanted).collect();
+        let wanted =
+            Vec::from_iter(branch.blocks().filter(|it| is_wanted(it) && !self.checked.lock().contains(&it.hash)));
         let obtaining = stream::iter(wanted).map(|block| obtain(&self.ingest.source, block, Priority::Tip));
         let mut obtaining = obtaining.buffered(BLOCKS_AT_ONCE).fuse();
-        let (mut next, mut rollback_from, mut has_stored) =
-            (Some(self.fetch(&mut obtaining).await), rollback_from, false);
+        let (mut next, mut rollback_from, mut has_stored) = (Some(self.fetch(&mut obtaining, fork).await), fork, false);
         while let Some(fetched) = next {
             let goes_on = fetched.faults.is_empty() && !obtaining.is_done();
-            let fetching = OptionFuture::from(goes_on.then(|| self.fetch(&mut obtaining)));
+            let fetching = OptionFuture::from(goes_on.then(|| self.fetch(&mut obtaining, fork)));
             let committing = self.commit(&step, fetched, rollback_from.take());
             let is_stored;
             (is_stored, next) = try_join(committing, fetching.map(Ok)).await?;
@@ -54,12 +56,17 @@ impl Owner {
     async fn commit(
         &self,
         step: &Step<'_>,
-        Fetched { runs, mut faults }: Fetched,
+        Fetched { mut runs, mut faults }: Fetched,
         rollback_from: Option<Height>,
     ) -> Result<bool, Unpublished> {
+        let mut checked_end = 0;
+        for block in runs.extract_if(.., |_| !self.can_store).flat_map(|run| run.blocks) {
+            self.checked.lock().insert(block.hash());
+            checked_end = block.header.height + 1;
+        }
         let (packed, unsealed) = self.ingest.pack_runs(Class::Tip, runs, 1).await;
         faults.extend(unsealed.into_iter().map(|gap| Fault { gaps: vec![gap], is_lacked: false }));
-        let gaps = step.news(faults, packed.last().map_or(0, |it| it.summary.span().end), &self.awaited);
+        let gaps = step.news(faults, packed.last().map_or(checked_end, |it| it.summary.span().end), &self.awaited);
         if rollback_from.is_some() || !packed.is_empty() || !gaps.is_empty() {
             let publishing = self.ingest.publish(&self.grant, Priority::Tip, &[], |files| Work::Tip {
                 rollback_from,
@@ -74,7 +81,11 @@ impl Owner {
 
     /// As many blocks as fit in memory. It ends sooner if the next is late, or if many in a row are slow to be refused:
     /// the rest may be made up, or this node's endpoints may serve no blocks at all.
-    async fn fetch(&self, obtaining: &mut (impl Stream<Item = Result<VerifiedBlock, Fault>> + Unpin)) -> Fetched {
+    async fn fetch(
+        &self,
+        obtaining: &mut (impl Stream<Item = Result<VerifiedBlock, Fault>> + Unpin),
+        fork: Option<Height>,
+    ) -> Fetched {
         let (mut runs, mut faults, mut bytes) = (Vec::<Run>::new(), Vec::new(), 0);
         let (mut unserved, mut last_served) = (0, Instant::now());
         while bytes < self.ingest.sizes.segment_bytes / 4 && (unserved < BLOCKS_AT_ONCE || last_served.elapsed() < LATE)
@@ -91,7 +102,8 @@ impl Owner {
             }
             let Ok(block) = result.map_err(|fault| faults.push(fault)) else { continue };
             bytes += weight(&block);
-            if ends_on_checkpoint(block.header.height) || runs.last().is_none_or(|run| !run.is_parent_of(&block)) {
+            let is_border = ends_on_checkpoint(block.header.height) || fork == Some(block.header.height);
+            if is_border || runs.last().is_none_or(|run| !run.is_parent_of(&block)) {
                 runs.push(Run::default());
             }
             let run = runs.last_mut().expect("one was just added");

@@ -92,7 +92,7 @@ fn new_block(dice: &Dice, height: Height, parent: B256, most_txs: u64) -> Block 
 
 /// Doomed blocks, which an endpoint serves in place of the canonical ones until the chain has passed them.
 #[derive(Clone)]
-pub struct Fork(Vec<Block>);
+pub struct Fork(pub Vec<Block>);
 
 impl Fork {
     pub fn new(dice: &Dice, canon: &Canon) -> Self {

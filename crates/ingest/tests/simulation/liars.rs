@@ -104,6 +104,21 @@ fn endpoints_on_different_branches_do_not_make_the_tip_flap() {
 }
 
 #[test]
+fn a_fork_within_a_segment_is_listed_with_only_its_orphans() {
+    on_seeds(async |seed| {
+        let (world, replicas) = world(seed);
+        let start = world.canon.end() - 10;
+        let fork = Fork::over(Span::new(start, start + 30), &world.dice, &world.canon);
+        replicas.iter().for_each(|replica| replica.mood.lock().fork = Some(fork.clone()));
+        let _nodes = ["n0", "n1", "n2"].map(|name| Node::start(&world, name, &replicas, true));
+        world.until("rolled back", MINUTE, |state| state.forks.iter().count() > 0).await;
+        let listed = *world.state().forks.iter().next().unwrap();
+        let events = fork.0.iter().take(listed.orphaned.len() as usize).map(|it| u64::from(it.header.event_count));
+        assert_eq!((listed.orphaned.start, listed.events), (start, events.sum()));
+    });
+}
+
+#[test]
 fn a_checkpoint_that_its_announcer_left_out_is_had_from_another_endpoint() {
     on_seeds(async |seed| {
         let (world, replicas) = world(seed);

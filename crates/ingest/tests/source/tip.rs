@@ -6,7 +6,7 @@ use corvid::wire::Request;
 use corvid::{Height, Span};
 use futures::stream::BoxStream;
 use ingest::{Endpoint, SourceError};
-use ledger::{Abi, Command, GapKind, Ledger, State};
+use ledger::{Abi, Command, GapKind, Health, Ledger, State};
 use serde_json::json;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -54,6 +54,25 @@ async fn the_tip_moves_on_whatever_becomes_of_head_notices() {
     rig.start();
     rig.certifies(HISTORY).await;
     follows_past(&rig, 64).await;
+}
+
+#[tokio::test]
+async fn a_gap_at_the_tip_is_listed_while_no_block_can_be_stored() {
+    let rig = Rig::history(1).await;
+    let store = rig.ledger.view().nodes.get(&"store".into()).unwrap().clone();
+    let set_writable = |writable| {
+        let (node, health) = (store.info.name.clone(), Health { writable, ..store.health.clone() });
+        rig.ledger.apply(Command::SetHealth { node, incarnation: store.incarnation, health }).unwrap();
+    };
+    let (block, tx, _) = rig.busy_transaction(HISTORY + 12);
+    rig.control_all("withhold", json!({"block": block, "tx_index": tx, "event_index": 2})).await;
+    set_writable(false);
+    rig.start();
+    let view = rig.until("listed it", |view| reported(view) == [(block, tx, 2, GapKind::Missing)]).await;
+    assert!(view.log.segments.is_empty());
+    set_writable(true);
+    rig.release().await;
+    rig.until("stored the tip", |view| view.log.linked_end() == HISTORY + 30 && view.log.gaps.is_empty()).await;
 }
 
 #[tokio::test]

@@ -138,10 +138,8 @@ test("a fork is listed with the blocks that it orphaned", async () => {
   });
   await user.sees("Orphaned head");
   const depth = Number((await user.column(2))[0]);
-  // One of the chain's own forks may adjoin it, and be rolled back with it.
-  const [{ block: first }] = (await demo.api("console/chain")).forks;
-  assert.ok(first <= block && first + depth > block && first + depth <= block + 30, `${first} ${depth}`);
-  const ends = depth === 1 ? [first] : [first, first + depth - 1];
+  assert.ok(depth >= 1 && depth <= 30, String(depth));
+  const ends = depth === 1 ? [block] : [block, block + depth - 1];
   assert.equal((await user.column(1))[0], ends.map((end) => end.toLocaleString("en-GB")).join(" – "));
   await user.photograph("overview");
 });

@@ -35,6 +35,10 @@ fn known_reason(view: &State, certified_losses: &[(Span, Loss)]) -> Option<Strin
     if let Some((blocks, loss)) = certified_losses.first() {
         return Some(format!("certified blocks {} to {} cannot be read: {loss}", blocks.start, blocks.last()));
     }
+    // No gap clears meanwhile.
+    if view.nodes.iter().filter(|node| node.takes_writes()).count() < 2 {
+        return Some("fewer than two stores take writes".into());
+    }
     let unsettled = view.log.settled_tip().map_or(0, |tip| tip.end());
     if let Some(gap) = view.log.gaps.values().flatten().next().filter(|gap| gap.blocks.start < unsettled) {
         let (block, kind) = (gap.blocks.start, format!("{:?}", gap.kind).to_lowercase());
@@ -48,9 +52,6 @@ fn known_reason(view: &State, certified_losses: &[(Span, Loss)]) -> Option<Strin
     }
     if let Some((blocks, loss)) = view.losses_in(Span::new(0, unsettled)).next() {
         return Some(format!("blocks {} to {} cannot be read: {loss}", blocks.start, blocks.last()));
-    }
-    if view.nodes.iter().filter(|node| node.takes_writes()).count() < 2 {
-        return Some("fewer than two stores take writes".into());
     }
     if !view.nodes.can_commit() {
         return Some("the stores that take writes are all in one zone".into());
