@@ -2,7 +2,6 @@
 //!
 //! Nothing here uses the index, the stores or the decoder, so a fault in those cannot hide from [`replay()`].
 
-mod amount;
 mod books;
 mod canonical;
 mod document;
@@ -19,7 +18,7 @@ mod tally;
 mod verdict;
 mod verify;
 
-pub use amount::Amount;
+pub use reconciliation::Amount;
 pub use books::{BookEntry, BooksHasher, MAX_LISTED_ENTRIES};
 pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
 pub use document::{Bound, Claim, Dispute, Document, Event, Head, Since};

@@ -1,0 +1,201 @@
+//! Classes and totals differences under the user's policy. None is ever dropped.
+
+use crate::{Amount, Money, Rounding};
+use bigdecimal::BigDecimal;
+use corvid::{Asset, B256};
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Not;
+
+/// What the user has said may differ. By default nothing may.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Policy {
+    /// The decimal places of a whole token that the books keep.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub places: Option<u8>,
+    /// Whether the books drop the other places, and do not round to the nearest.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub truncated: bool,
+    /// A difference that is worth less is immaterial.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub threshold: Option<Money>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prices_sha256: Option<B256>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub exclude_sha256: Option<B256>,
+}
+
+/// A policy, with what its files hold. A token with no ID stands for all its items too.
+#[derive(Debug, Default)]
+pub struct Valuation {
+    pub policy: Policy,
+    /// Of a whole token.
+    pub prices: HashMap<Asset, Money>,
+    pub excluded: HashSet<Asset>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    Material,
+    Unpriced,
+    Immaterial,
+    Rounding,
+    Excluded,
+}
+
+impl Class {
+    pub fn is_break(self) -> bool {
+        matches!(self, Self::Material | Self::Unpriced)
+    }
+
+    pub fn name(self) -> &'static str {
+        ["material", "unpriced", "immaterial", "rounding", "excluded"][self as usize]
+    }
+}
+
+/// What a policy makes of one difference. Without a policy it is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assessment {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub class: Option<Class>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub price: Option<Box<Money>>,
+    /// The difference in whole tokens, times the price.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<Box<Money>>,
+    /// How many rounded rows of the books were added up, if several were.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub summed_rows: Option<u32>,
+}
+
+impl Assessment {
+    pub fn is_break(&self) -> bool {
+        self.class.is_none_or(Class::is_break)
+    }
+}
+
+/// A key that puts the largest value first. What has no price may be worth more than any, and so stands before it.
+pub fn by_value(assessment: &Assessment) -> impl Ord + use<> {
+    assessment.value.as_ref().map(|value| Reverse(value.0.abs()))
+}
+
+/// What is known of a difference apart from the policy.
+#[derive(Clone, Copy)]
+pub struct Assessed<'a> {
+    pub books: &'a Amount,
+    pub chain: &'a Amount,
+    pub decimals: Option<u8>,
+    /// How many rows of the books make up the amount. `None` if rounding cannot be the cause.
+    pub rows: Option<u32>,
+    /// Whether it matters however small it is, as the claim to a stranger's wallet does.
+    pub is_qualitative: bool,
+}
+
+impl Policy {
+    pub fn is_exact(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn rounding(&self, decimals: Option<u8>) -> Rounding {
+        Rounding::new(self.places, self.truncated, decimals)
+    }
+
+    fn assess(&self, it: Assessed, price: Option<&Money>, is_excluded: bool) -> Assessment {
+        let priced = price.zip(it.decimals);
+        let whole_tokens = |decimals: u8| BigDecimal::new(&it.books.0 - &it.chain.0, decimals.into());
+        let value = priced.map(|(price, decimals)| Money(whole_tokens(decimals) * &price.0));
+        let is_rounded = |rows: u32| self.rounding(it.decimals).agrees(&it.books.0, &it.chain.0, rows as usize);
+        let is_small = |value: &Money| self.threshold.as_ref().is_some_and(|most| value.0.abs() < most.0);
+        let class = match &value {
+            _ if it.rows.is_some_and(is_rounded) => Class::Rounding,
+            _ if is_excluded => Class::Excluded,
+            Some(value) if is_small(value) && !it.is_qualitative => Class::Immaterial,
+            Some(_) => Class::Material,
+            None => Class::Unpriced,
+        };
+        Assessment {
+            class: Some(class),
+            price: priced.map(|(price, _)| price.clone().into()),
+            value: value.map(Box::new),
+            summed_rows: it.rows.filter(|&rows| rows > 1 && class == Class::Rounding),
+        }
+    }
+}
+
+impl Valuation {
+    pub fn assess(&self, asset: Asset, it: Assessed) -> Assessment {
+        if self.policy.is_exact() {
+            return Assessment::default();
+        }
+        let keys = [asset, asset.token.into()];
+        let price = keys.iter().find_map(|key| self.prices.get(key));
+        self.policy.assess(it, price, keys.iter().any(|key| self.excluded.contains(key)))
+    }
+}
+
+/// The differences of one class.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Total {
+    pub class: Class,
+    pub count: u64,
+    /// How many of them are in neither sum.
+    pub without_price: u64,
+    pub net_value: Money,
+    /// The sum of the values without their signs.
+    pub gross_value: Money,
+}
+
+/// A policy and its outcome, as an answer and a certificate carry them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Materiality {
+    pub policy: Policy,
+    /// Of each class that has a difference, in the order of [`Class`].
+    pub totals: Vec<Total>,
+}
+
+impl Materiality {
+    /// `None` for an exact comparison.
+    pub fn of<'a>(policy: &Policy, all: impl Iterator<Item = &'a Assessment>) -> Option<Self> {
+        let mut totals = BTreeMap::new();
+        for (class, value) in all.filter_map(|it| Some((it.class?, &it.value))) {
+            let (count, without_price, net_value, gross_value) = Default::default();
+            let total = totals.entry(class).or_insert(Total { class, count, without_price, net_value, gross_value });
+            total.count += 1;
+            total.without_price += u64::from(value.is_none());
+            if let Some(value) = value {
+                total.net_value.0 += &value.0;
+                total.gross_value.0 += value.0.abs();
+            }
+        }
+        (!policy.is_exact()).then(|| Self { policy: policy.clone(), totals: totals.into_values().collect() })
+    }
+
+    /// The gross value of the immaterial differences, if together they reach the threshold.
+    pub fn material_in_aggregate(&self) -> Option<&Money> {
+        let gross = &self.totals.iter().find(|total| total.class == Class::Immaterial)?.gross_value;
+        Some(gross).filter(|&gross| Some(gross) >= self.policy.threshold.as_ref())
+    }
+
+    /// Checks that each row's class and value, and the totals, follow from the policy. Prices and exclusions are taken as given.
+    pub fn check<'a>(
+        stated: Option<&Self>,
+        rows: impl Iterator<Item = (Assessed<'a>, &'a Assessment)> + Clone,
+    ) -> Result<(), String> {
+        for (nth, (it, said)) in (1u64..).zip(rows.clone()) {
+            let assess = |all: &Self| all.policy.assess(it, said.price.as_deref(), said.class == Some(Class::Excluded));
+            if stated.map(assess).unwrap_or_default() != *said {
+                return Err(format!("the class or the value of row {nth} does not follow from the policy"));
+            }
+        }
+        match stated.and_then(|all| Self::of(&all.policy, rows.map(|row| row.1))).as_ref() == stated {
+            true => Ok(()),
+            false => Err("the totals of the classes are not those of the rows".into()),
+        }
+    }
+}

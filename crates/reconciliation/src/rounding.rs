@@ -1,0 +1,41 @@
+//! Tells whether an amount in the books is the chain's, kept to fewer places.
+
+use num_bigint::{BigInt, Sign};
+
+/// How the books keep one token's amounts.
+#[derive(Clone, Debug, Default)]
+pub struct Rounding {
+    /// The base units in the last place that is kept. `None` if all are.
+    unit: Option<BigInt>,
+    is_truncated: bool,
+}
+
+impl Rounding {
+    /// A token whose decimals are unknown is compared exactly.
+    pub fn new(places: Option<u8>, is_truncated: bool, decimals: Option<u8>) -> Self {
+        let dropped = decimals.zip(places).map_or(0, |(decimals, places)| decimals.saturating_sub(places));
+        Self { unit: (dropped > 0).then(|| BigInt::from(10).pow(dropped.into())), is_truncated }
+    }
+
+    /// Whether `books`, a sum of so many `terms` that were each rounded, can stand for `chain`.
+    pub fn agrees(&self, books: &BigInt, chain: &BigInt, terms: usize) -> bool {
+        let Some(unit) = self.unit.as_ref().filter(|_| books != chain) else { return books == chain };
+        if self.is_truncated && terms <= 1 {
+            return self.apply(chain).as_ref() == Some(books);
+        }
+        books % unit == BigInt::ZERO && (books - chain).magnitude() <= self.most_lost(terms).magnitude()
+    }
+
+    /// The most by which so many terms can be out together.
+    pub(crate) fn most_lost(&self, terms: usize) -> BigInt {
+        let each = |unit: &BigInt| if self.is_truncated { unit - 1 } else { unit / 2 };
+        self.unit.as_ref().map_or(BigInt::ZERO, |unit| each(unit) * terms.max(1))
+    }
+
+    /// What the books make of `chain`, if they round at all. A half goes away from zero.
+    pub(crate) fn apply(&self, chain: &BigInt) -> Option<BigInt> {
+        let unit = self.unit.as_ref()?;
+        let half = if self.is_truncated { BigInt::ZERO } else { unit / 2 };
+        Some((if chain.sign() == Sign::Minus { chain - half } else { chain + half }) / unit * unit)
+    }
+}

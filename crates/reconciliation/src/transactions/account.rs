@@ -1,0 +1,166 @@
+//! One fund's rows and movements of one asset, and what has become of each. Both are named by their places in it.
+
+use super::{Counts, Entry, Kind, Leg, Terms};
+use crate::Rounding;
+use num_bigint::BigInt;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    Free,
+    /// It has its counterpart, or needs none.
+    Settled,
+    Reported,
+}
+
+/// A break to be.
+pub struct Finding {
+    pub kind: Kind,
+    pub rows: Vec<usize>,
+    pub legs: Vec<usize>,
+    /// Of a duplicate: the row that it repeats, and a movement of their transaction if they name one.
+    pub original: Option<(usize, Option<usize>)>,
+}
+
+/// A match that no hash confirms: the books' amount, the first row and the first movement.
+pub type Inferred = (BigInt, usize, usize);
+
+pub struct Account<'a> {
+    pub terms: &'a Terms,
+    pub rounding: Rounding,
+    pub rows: &'a [Entry],
+    pub legs: &'a [Leg],
+    pub row_states: Vec<State>,
+    pub leg_states: Vec<State>,
+    /// Whether the books have each row in the period.
+    pub is_booked_inside: Vec<bool>,
+    pub findings: Vec<Finding>,
+    pub inferred: Vec<Inferred>,
+    /// The books less the chain, over all that is settled in the period.
+    pub rounded_off: BigInt,
+    /// Whether some row of the fund is dated outside the period, so that the file was not cut to it.
+    goes_beyond: bool,
+    need_no_row: u64,
+}
+
+impl<'a> Account<'a> {
+    pub fn new(terms: &'a Terms, rounding: Rounding, rows: &'a [Entry], legs: &'a [Leg], goes_beyond: bool) -> Self {
+        Self {
+            terms,
+            rounding,
+            rows,
+            legs,
+            row_states: vec![State::Free; rows.len()],
+            leg_states: vec![State::Free; legs.len()],
+            is_booked_inside: rows.iter().map(|row| terms.overlaps(row.when)).collect(),
+            findings: Vec::new(),
+            inferred: Vec::new(),
+            rounded_off: BigInt::ZERO,
+            goes_beyond,
+            need_no_row: 0,
+        }
+    }
+
+    pub fn booked(&self, row: usize) -> &'a BigInt {
+        &self.rows[row].amount.0
+    }
+
+    pub fn moved(&self, leg: usize) -> &'a BigInt {
+        &self.legs[leg].amount.0
+    }
+
+    pub fn sum_booked(&self, rows: &[usize]) -> BigInt {
+        rows.iter().map(|&row| self.booked(row)).sum()
+    }
+
+    pub fn sum_moved(&self, legs: &[usize]) -> BigInt {
+        legs.iter().map(|&leg| self.moved(leg)).sum()
+    }
+
+    pub fn is_inside(&self, leg: usize) -> bool {
+        self.terms.has(self.legs[leg].block)
+    }
+
+    /// The other side of an internal transfer.
+    pub fn other_side(&self, leg: usize) -> usize {
+        if *self.moved(leg) > BigInt::ZERO { leg + 1 } else { leg - 1 }
+    }
+
+    /// Whether a movement is within the window of a row's date.
+    pub fn is_near(&self, row: usize, leg: usize) -> bool {
+        self.rows[row].when.widened(self.terms.window_ms()).contains(&self.legs[leg].time)
+    }
+
+    pub fn free_rows(&self) -> Vec<usize> {
+        (0..self.rows.len()).filter(|&row| self.row_states[row] == State::Free).collect()
+    }
+
+    pub fn free_legs(&self) -> Vec<usize> {
+        (0..self.legs.len()).filter(|&leg| self.leg_states[leg] == State::Free).collect()
+    }
+
+    /// The books may have rounded each row, or each movement before they added those up.
+    pub fn agree(&self, rows: &[usize], legs: &[usize]) -> bool {
+        let external = legs.iter().filter(|&&leg| !self.legs[leg].is_internal()).count();
+        let terms = if rows.is_empty() { 1 } else { rows.len().max(external) };
+        self.rounding.agrees(&self.sum_booked(rows), &self.sum_moved(legs), terms)
+    }
+
+    /// Records that rows stand for movements, of which there is at least one, and all on one side of the period's edge.
+    pub fn settle(&mut self, rows: &[usize], legs: &[usize]) {
+        let (is_inside, time) = (self.is_inside(legs[0]), self.legs[legs[0]].time);
+        if self.goes_beyond && !is_inside {
+            // The edge cuts this date in two, and the chain says on which side the row belongs.
+            let rightly_dated = rows.iter().filter(|&&row| self.rows[row].when.widened(0).contains(&time));
+            rightly_dated.for_each(|&row| self.is_booked_inside[row] = false);
+        }
+        if rows.iter().any(|&row| self.is_booked_inside[row] != is_inside) {
+            return self.report(Kind::WrongPeriod, rows, legs);
+        }
+        if is_inside {
+            self.rounded_off += self.sum_booked(rows) - self.sum_moved(legs);
+        }
+        self.mark(State::Settled, rows, legs);
+    }
+
+    /// Records that movements of the period add up to nothing that the books could show.
+    pub fn excuse(&mut self, legs: &[usize]) {
+        let is_second_side = |leg: usize| self.legs[leg].is_internal() && self.other_side(leg) < leg;
+        self.need_no_row += legs.iter().filter(|&&leg| !is_second_side(leg)).count() as u64;
+        self.rounded_off -= self.sum_moved(legs);
+        self.mark(State::Settled, &[], legs);
+    }
+
+    /// It is a break if any of it is in the period.
+    pub fn report(&mut self, kind: Kind, rows: &[usize], legs: &[usize]) {
+        self.add(Finding { kind, rows: rows.into(), legs: legs.into(), original: None });
+    }
+
+    pub fn report_duplicate(&mut self, row: usize, of: usize, leg: Option<usize>) {
+        self.add(Finding { kind: Kind::Duplicate, rows: vec![row], legs: Vec::new(), original: Some((of, leg)) });
+    }
+
+    fn add(&mut self, mut finding: Finding) {
+        let is_of_period = finding.rows.iter().any(|&row| self.is_booked_inside[row])
+            || finding.legs.iter().any(|&leg| self.is_inside(leg));
+        self.mark(if is_of_period { State::Reported } else { State::Settled }, &finding.rows, &finding.legs);
+        finding.rows.sort_unstable();
+        self.findings.extend(is_of_period.then_some(finding));
+    }
+
+    pub fn mark(&mut self, state: State, rows: &[usize], legs: &[usize]) {
+        rows.iter().for_each(|&row| self.row_states[row] = state);
+        legs.iter().for_each(|&leg| self.leg_states[leg] = state);
+    }
+
+    pub fn is_exact(&self) -> bool {
+        self.findings.is_empty() && self.rounded_off == BigInt::ZERO
+    }
+
+    pub fn counts(&self) -> Counts {
+        let settled = |is_inside: bool| {
+            let all = self.row_states.iter().zip(&self.is_booked_inside);
+            all.filter(|&it| it == (&State::Settled, &is_inside)).count() as u64
+        };
+        Counts { matched: settled(true), outside_period: settled(false), need_no_row: self.need_no_row }
+    }
+}

@@ -1,0 +1,168 @@
+//! The result, as it is sent to clients and signed.
+
+use super::Direction;
+use crate::{Amount, Assessed, Assessment};
+use corvid::{Address, Asset, B256, Height, TokenId};
+use num_bigint::BigInt;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reconciled {
+    pub counts: Counts,
+    /// Every break, whatever its class, by fund, asset and time.
+    pub rows: Vec<Break>,
+    /// One for each fund and asset that has a break or a difference, in that order.
+    pub bridges: Vec<Bridge>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Counts {
+    /// Rows of the period that agree with the chain.
+    pub matched: u64,
+    /// Rows that are dated outside the period, and are in no break.
+    pub outside_period: u64,
+    /// Movements of the period that have no row and need none, since they leave the books' balance as it was.
+    pub need_no_row: u64,
+}
+
+impl std::ops::AddAssign for Counts {
+    fn add_assign(&mut self, other: Self) {
+        self.matched += other.matched;
+        self.outside_period += other.outside_period;
+        self.need_no_row += other.need_no_row;
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Unrecorded,
+    NotOnChain,
+    Duplicate,
+    WrongAmount,
+    WrongPeriod,
+}
+
+/// Where a movement is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub block: Height,
+    pub time: String,
+    pub movement: Direction,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tx_index: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub event_index: Option<u32>,
+}
+
+/// Equal amounts, any of which may be the one that a break is about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Candidates {
+    /// Of them all. Only the nearest are listed.
+    pub count: u64,
+    pub lines: Vec<u32>,
+    pub tx_hashes: Vec<B256>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Break {
+    pub fund: String,
+    pub token: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
+    pub kind: Kind,
+    /// Of its rows in the file.
+    pub lines: Vec<u32>,
+    /// Of the first of those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub date: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tx_hash: Option<B256>,
+    /// Of its first movement.
+    #[serde(flatten)]
+    pub place: Option<Place>,
+    /// What each side has of it in the period.
+    pub books: Amount,
+    pub chain: Amount,
+    /// `books - chain`.
+    pub difference: Amount,
+    /// The line that a duplicate repeats.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub duplicate_of: Option<u32>,
+    /// In place of its line or its movement, if it cannot be told which that is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub candidates: Option<Candidates>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub symbol: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decimals: Option<u8>,
+    #[serde(flatten)]
+    pub assessment: Assessment,
+}
+
+impl Break {
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id }
+    }
+
+    /// Rounding has been allowed for in the matching.
+    pub fn assessed(&self) -> Assessed<'_> {
+        Assessed { books: &self.books, chain: &self.chain, decimals: self.decimals, rows: None, is_qualitative: false }
+    }
+}
+
+/// Leads from the chain's closing balance of one asset to the books'.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bridge {
+    pub fund: String,
+    pub token: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
+    /// That of its earliest break. `None` if it has only rounding.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_divergent_block: Option<Height>,
+    /// The chain's balance before the period, and at its end.
+    pub opening: Amount,
+    pub chain: Amount,
+    pub unrecorded: Amount,
+    pub not_on_chain: Amount,
+    pub duplicate: Amount,
+    pub wrong_amount: Amount,
+    pub wrong_period: Amount,
+    pub rounding: Amount,
+    /// `opening` and the period's rows.
+    pub books: Amount,
+    /// `books - chain`, and also the sum of the [steps](Self::steps).
+    pub difference: Amount,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub symbol: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decimals: Option<u8>,
+}
+
+impl Bridge {
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id }
+    }
+
+    /// One for each [`Kind`], in order, and then the rounding.
+    pub fn steps(&self) -> [&Amount; 6] {
+        [&self.unrecorded, &self.not_on_chain, &self.duplicate, &self.wrong_amount, &self.wrong_period, &self.rounding]
+    }
+
+    /// Whether its steps are the sums of `breaks`, and lead from one balance to the other.
+    pub fn adds_up(&self, breaks: &[Break]) -> bool {
+        self.steps().into_iter().zip(&sums_by_kind(breaks)).all(|(step, sum)| step == sum)
+            && self.steps().into_iter().map(|step| &step.0).sum::<BigInt>() == self.difference.0
+            && &self.books.0 - &self.chain.0 == self.difference.0
+    }
+}
+
+pub(super) fn sums_by_kind(breaks: &[Break]) -> [Amount; 5] {
+    let mut sums: [Amount; 5] = Default::default();
+    breaks.iter().for_each(|row| sums[row.kind as usize].0 += &row.difference.0);
+    sums
+}

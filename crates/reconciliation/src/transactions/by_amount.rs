@@ -1,0 +1,216 @@
+//! Matches the rows that have no hash, by amount and date.
+//!
+//! A row may stand for a transfer, a transaction or a day, and several rows for one transfer. No other sums are tried:
+//! among enough amounts some always add up, and that would hide errors.
+
+use super::account::{Account, State};
+use super::{DAY_MS, When, pairing};
+use corvid::Millis;
+use foldhash::HashMap;
+use num_bigint::BigInt;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// The most rows that are added up for one movement, unless they are all that is left of their date.
+const MOST_PARTS: usize = 8;
+
+/// The most movements of nearly a sum's amount that are looked at for it.
+const MOST_TRIED: usize = 32;
+
+/// What one row may stand for.
+#[derive(Clone, Copy, PartialEq)]
+enum Unit {
+    Transfer,
+    /// The same, or a side of an internal transfer whose other side has a row too.
+    Side,
+    Transaction,
+    /// All that a transaction brought in, or all that it paid out.
+    HalfTransaction,
+    Day,
+    HalfDay,
+}
+
+/// An amount may fit several units, and the first to be tried takes it. So each way of keeping books has its own order.
+const HABITS: [&[Unit]; 4] = [&[], &[Unit::Side], &[Unit::Transaction], &[Unit::Day, Unit::HalfDay]];
+
+/// What follows any of those.
+const ALL_UNITS: [Unit; 6] =
+    [Unit::Transfer, Unit::Transaction, Unit::HalfTransaction, Unit::Side, Unit::Day, Unit::HalfDay];
+
+pub fn run(account: &mut Account) {
+    let (zeros, rows): (Vec<_>, _) = account.free_rows().into_iter().partition(|&it| account.rows[it].amount.is_zero());
+    account.mark(State::Settled, &zeros, &[]);
+    if rows.is_empty() {
+        return;
+    }
+    let mut best = Plan::make(account, &rows, HABITS[0]);
+    for habit in &HABITS[1..] {
+        // Only a row that is left over can gain from another order.
+        if best.rows.iter().any(|&row| account.is_booked_inside[row]) && !best.legs.is_empty() {
+            best = std::cmp::min_by_key(best, Plan::make(account, &rows, habit), |plan| plan.left_over(account));
+        }
+    }
+    for (rows, legs) in best.matches {
+        let (rows, legs) = (&best.matched_rows[rows], &best.matched_legs[legs]);
+        account.inferred.push((account.sum_booked(rows), rows[0], legs[0]));
+        account.settle(rows, legs);
+    }
+}
+
+/// One way of matching, which is not yet recorded.
+#[derive(Default)]
+struct Plan {
+    /// Those that are still free, in order.
+    rows: Vec<usize>,
+    legs: Vec<usize>,
+    /// Each is a range of `matched_rows`, and one of `matched_legs`.
+    matches: Vec<(Range<usize>, Range<usize>)>,
+    matched_rows: Vec<usize>,
+    matched_legs: Vec<usize>,
+}
+
+impl Plan {
+    fn make(account: &Account, rows: &[usize], habit: &[Unit]) -> Self {
+        let mut plan = Self { rows: rows.into(), legs: account.free_legs(), ..Self::default() };
+        // A match across the period's edge is a break, so it is the last resort.
+        for is_across in [false, true] {
+            for &unit in habit.iter().chain(&ALL_UNITS) {
+                plan.step(account, |plan| plan.match_equal(account, unit, is_across));
+            }
+            for unit in [Unit::Transfer, Unit::Transaction] {
+                plan.step(account, |plan| plan.match_split(account, unit, is_across));
+            }
+        }
+        plan
+    }
+
+    fn left_over(&self, account: &Account) -> usize {
+        self.rows.iter().filter(|&&row| account.is_booked_inside[row]).count()
+    }
+
+    fn step(&mut self, account: &Account, step: impl FnOnce(&mut Self)) {
+        let drop_taken = |free: &mut Vec<usize>, taken: &[usize], all: usize| {
+            let mut is_taken = vec![false; all];
+            taken.iter().for_each(|&nth| is_taken[nth] = true);
+            free.retain(|&nth| !is_taken[nth]);
+        };
+        if !self.rows.is_empty() && !self.legs.is_empty() {
+            let (rows, legs) = (self.matched_rows.len(), self.matched_legs.len());
+            step(self);
+            drop_taken(&mut self.rows, &self.matched_rows[rows..], account.rows.len());
+            drop_taken(&mut self.legs, &self.matched_legs[legs..], account.legs.len());
+        }
+    }
+
+    fn add(&mut self, rows: &[usize], legs: &[usize]) {
+        let append = |all: &mut Vec<usize>, more: &[usize]| {
+            all.extend(more);
+            all.len() - more.len()..all.len()
+        };
+        self.matches.push((append(&mut self.matched_rows, rows), append(&mut self.matched_legs, legs)));
+    }
+
+    /// Matches single rows with units of their amount.
+    fn match_equal(&mut self, account: &Account, unit: Unit, is_across: bool) {
+        let mut amounts = HashMap::<&BigInt, usize>::default();
+        let class_of_row = |&row: &usize| {
+            let (next, when) = (amounts.len(), account.rows[row].when);
+            let class = (*amounts.entry(account.booked(row)).or_insert(next), account.is_booked_inside[row]);
+            (class, when.last, row)
+        };
+        let mut rows = Vec::from_iter(self.rows.iter().map(class_of_row));
+        let units = self.units(account, unit);
+        let mut units = Vec::from_iter(units.iter().filter_map(|legs| {
+            let moved = account.sum_moved(legs);
+            let amount = amounts.get(&moved).copied();
+            let amount = amount.or_else(|| amounts.get(&account.rounding.apply(&moved)?).copied())?;
+            Some(((amount, account.is_inside(legs[0]) != is_across), legs))
+        }));
+        rows.sort_unstable();
+        units.sort_unstable();
+        let (mut rest, mut found) = (&units[..], Vec::new());
+        for rows in rows.chunk_by(|a, b| a.0 == b.0) {
+            rest = &rest[rest.iter().take_while(|unit| unit.0 < rows[0].0).count()..];
+            match (rows, &rest[..rest.iter().take_while(|unit| unit.0 == rows[0].0).count()]) {
+                (_, []) => {}
+                (&[(.., row)], &[(_, legs)]) => found.extend(account.is_near(row, legs[0]).then_some((row, legs))),
+                (_, units) => {
+                    let dates = Vec::from_iter(rows.iter().map(|row| account.rows[row.2].when));
+                    let times = Vec::from_iter(units.iter().map(|unit| account.legs[unit.1[0]].time));
+                    let pairs = pairing::pairs(&dates, &times, account.terms.window_ms());
+                    found.extend(pairs.into_iter().map(|(row, unit)| (rows[row].2, units[unit].1)));
+                }
+            }
+        }
+        let sides = found.iter().map(|(_, legs)| legs[0]).filter(|&leg| account.legs[leg].is_internal());
+        let sides = BTreeSet::from_iter(sides);
+        found.retain(|(_, legs)| !sides.contains(&legs[0]) || sides.contains(&account.other_side(legs[0])));
+        found.into_iter().for_each(|(row, legs)| self.add(&[row], legs));
+    }
+
+    /// Matches units with rows of one date that follow one another among those that are free.
+    fn match_split(&mut self, account: &Account, unit: Unit, is_across: bool) {
+        let units = self.units(account, unit);
+        let mut free: BTreeSet<(bool, BigInt, Millis, &[usize])> = units
+            .iter()
+            .map(|legs| (account.is_inside(legs[0]), account.sum_moved(legs), account.legs[legs[0]].time, legs))
+            .collect();
+        let mut take = |rows: &[usize]| {
+            let (side, booked) = (account.is_booked_inside[rows[0]] != is_across, account.sum_booked(rows));
+            let (lost, times) = (account.rounding.most_lost(rows.len()), account.rows[rows[0]].when);
+            let times = times.widened(account.terms.window_ms());
+            let near = (side, &booked - &lost, *times.start(), &[][..])..=(side, booked + lost, *times.end(), &[usize::MAX]);
+            let fits = |it: &&(_, _, Millis, &[usize])| times.contains(&it.2) && account.agree(rows, it.3);
+            let found = free.range(near).take(MOST_TRIED).find(fits)?.clone();
+            free.take(&found).map(|it| it.3)
+        };
+        let (mut rows, day) = (self.rows.clone(), |&row: &usize| (account.rows[row].date, account.is_booked_inside[row]));
+        rows.sort_by_key(day);
+        for all in rows.chunk_by(|a, b| day(a) == day(b)) {
+            let mut rest = all;
+            while rest.len() > 1 {
+                let whole = (rest.len() == all.len() && all.len() > MOST_PARTS).then_some(all.len());
+                let mut lengths = whole.into_iter().chain(2..=rest.len().min(MOST_PARTS));
+                let found = lengths.find_map(|length| Some((length, take(&rest[..length])?)));
+                found.inspect(|&(length, legs)| self.add(&rest[..length], legs));
+                rest = &rest[found.map_or(1, |it| it.0)..];
+            }
+        }
+    }
+
+    fn units(&self, account: &Account, unit: Unit) -> Units {
+        // Only the rows know the books' zone.
+        let dates = self.rows.iter().take_while(|_| matches!(unit, Unit::Day | Unit::HalfDay));
+        let days: BTreeSet<When> =
+            dates.map(|&row| account.rows[row].when).filter(|when| when.last - when.first > DAY_MS / 2).collect();
+        let key = |nth: usize| {
+            let leg = Some(&account.legs[nth]).filter(|leg| unit == Unit::Side || !leg.is_internal())?;
+            let group = match unit {
+                Unit::Transfer | Unit::Side => (nth as u64, None),
+                Unit::Transaction | Unit::HalfTransaction => leg.transaction(),
+                Unit::Day | Unit::HalfDay => {
+                    let day = days.range(..=When { first: leg.time, last: Millis::MAX }).next_back();
+                    (day.filter(|day| leg.time <= day.last)?.first, None)
+                }
+            };
+            let is_paid = matches!(unit, Unit::HalfTransaction | Unit::HalfDay) && leg.amount.0 < BigInt::ZERO;
+            Some(((group, is_paid, account.is_inside(nth)), nth))
+        };
+        let mut keyed = Vec::from_iter(self.legs.iter().copied().filter_map(key));
+        keyed.sort();
+        let lengths = keyed.chunk_by(|a, b| a.0 == b.0).map(<[_]>::len).collect();
+        Units { legs: keyed.into_iter().map(|it| it.1).collect(), lengths }
+    }
+}
+
+/// Groups of free movements, end to end.
+struct Units {
+    legs: Vec<usize>,
+    lengths: Vec<usize>,
+}
+
+impl Units {
+    fn iter(&self) -> impl Iterator<Item = &[usize]> {
+        self.lengths.iter().scan(&self.legs[..], |rest, &length| rest.split_off(..length))
+    }
+}

@@ -1,0 +1,100 @@
+//! Matches a fund's booked transactions with its movements, one asset at a time.
+//!
+//! `by_hash` goes first. `by_amount` then matches the rows that have no hash, and `leftovers` names what remains. All
+//! three record their outcomes in an `account`, from which `report` makes the breaks and the bridge.
+
+mod account;
+mod answer;
+mod by_amount;
+mod by_hash;
+mod input;
+mod leftovers;
+mod pairing;
+mod report;
+mod rivals;
+
+pub use answer::{Break, Bridge, Candidates, Counts, Kind, Place, Reconciled};
+pub use input::{DAY_MS, Direction, Entry, Leg, Terms, When};
+
+use crate::{Amount, Valuation};
+use account::Account;
+use corvid::{Asset, Height, Millis};
+
+/// What the chain and the token list say of an asset.
+#[derive(Default)]
+pub struct Facts {
+    pub symbol: Option<String>,
+    pub decimals: Option<u8>,
+    /// The fund's balance at the end of the period.
+    pub closing: Amount,
+}
+
+/// One fund's books and movements.
+pub struct Sides<'a> {
+    pub fund: &'a str,
+    /// By asset, and then by line.
+    pub entries: &'a [Entry],
+    /// In any order: those that the terms [reach](Terms::reach), and those whose hashes they [seek](Terms::sought).
+    pub legs: Vec<Leg>,
+}
+
+/// A result that still needs the blocks of some dates.
+#[derive(Default)]
+pub struct Compared {
+    result: Reconciled,
+    /// For each bridge, the earliest date of a break that has no block in the period.
+    dates: Vec<Option<Millis>>,
+}
+
+/// `make_room` is told how many breaks and bridges are about to be added, and may refuse them.
+pub fn compare<E>(
+    Sides { fund, entries, legs }: Sides,
+    (terms, valuation): (&Terms, &Valuation),
+    facts: impl Fn(Asset) -> Facts,
+    mut make_room: impl FnMut(usize) -> Result<(), E>,
+) -> Result<Compared, E> {
+    let legs = input::in_order(legs);
+    let (mut rows, mut legs, mut compared) = (entries, &legs[..], Compared::default());
+    let goes_beyond = entries.iter().any(|entry| !terms.overlaps(entry.when));
+    while let Some(asset) = rows.first().map(|it| it.asset).into_iter().chain(legs.first().map(|it| it.asset)).min() {
+        let (own_rows, own_legs);
+        (own_rows, rows) = rows.split_at(rows.iter().take_while(|it| it.asset == asset).count());
+        (own_legs, legs) = legs.split_at(legs.iter().take_while(|it| it.asset == asset).count());
+        let facts = facts(asset);
+        let mut account =
+            Account::new(terms, valuation.policy.rounding(facts.decimals), own_rows, own_legs, goes_beyond);
+        by_hash::run(&mut account);
+        by_amount::run(&mut account);
+        leftovers::run(&mut account);
+        compared.result.counts += account.counts();
+        if !account.is_exact() {
+            make_room(account.findings.len() + 1)?;
+            report::add(&account, (fund, asset, facts), valuation, &mut compared);
+        }
+    }
+    Ok(compared)
+}
+
+impl Compared {
+    /// Adds a fund whose name comes later.
+    pub fn append(&mut self, mut other: Self) {
+        self.result.counts += other.result.counts;
+        self.result.rows.append(&mut other.result.rows);
+        self.result.bridges.append(&mut other.result.bridges);
+        self.dates.append(&mut other.dates);
+    }
+
+    /// The moments that [`Self::finish`] will ask about.
+    pub fn dates(&self) -> impl Iterator<Item = Millis> {
+        self.dates.iter().flatten().copied()
+    }
+
+    /// `first_block_from` gives the first block at or after a moment, if there is one.
+    pub fn finish(mut self, terms: &Terms, first_block_from: impl Fn(Millis) -> Option<Height>) -> Reconciled {
+        let in_period = |date| first_block_from(date).unwrap_or(Height::MAX).max(terms.from_block).min(terms.to_block);
+        for (bridge, date) in self.result.bridges.iter_mut().zip(self.dates) {
+            bridge.first_divergent_block = bridge.first_divergent_block.into_iter().chain(date.map(in_period)).min();
+        }
+        self.result
+    }
+}
