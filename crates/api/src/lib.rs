@@ -4,8 +4,10 @@ mod csv;
 pub mod export;
 pub mod rows;
 pub mod status;
+mod zone;
 
 pub use csv::{Csv, csv_cell};
+pub use zone::{parse_zone, split_zone};
 
 /// The largest request body that is held in memory.
 pub const MAX_BODY_BYTES: usize = 128 << 20;

@@ -18,7 +18,6 @@ mod tally;
 mod verdict;
 mod verify;
 
-pub use reconciliation::Amount;
 pub use books::{BookEntry, BooksHasher, MAX_LISTED_ENTRIES};
 pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
 pub use document::{Bound, Claim, Dispute, Document, Event, Head, Since};
@@ -26,6 +25,7 @@ pub use history::{Conflict, check_no_conflict, check_one_log};
 pub use issue::{Draft, IssueError};
 pub use page::{IndexPart, PAGE_STYLE, Preparation};
 pub use prover::{ProofError, Prover, Tree};
+pub use reconciliation::Amount;
 pub use rejection::Rejection;
 pub use replay::{ReplayError, Replayed, replay};
 pub use report::{

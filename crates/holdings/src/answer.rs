@@ -4,6 +4,7 @@ use crate::Amount;
 use corvid::{Address, Asset, B256, Height, TokenId};
 use jiff::Timestamp;
 use ledger::TokenRule;
+use reconciliation::{Assessment, Materiality};
 use serde::{Deserialize, Serialize};
 use std::ops::Not;
 
@@ -263,8 +264,10 @@ pub struct Reconciliation {
     pub funds: u64,
     /// How many balances agree.
     pub matched: u64,
-    /// By fund, token and wallet.
+    /// Every difference, whatever its class, by fund, asset and wallet.
     pub breaks: Vec<Break>,
+    /// Unless the comparison is exact.
+    pub materiality: Option<Materiality>,
     /// Registered funds that were not compared, because the books do not mention them.
     pub not_in_books: Vec<String>,
     #[serde(flatten)]
@@ -285,6 +288,8 @@ pub enum BreakKind {
 pub struct Break {
     pub fund: String,
     pub token: Address,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
     pub kind: BreakKind,
     /// Of [`BreakKind::WalletNotOwned`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -295,4 +300,19 @@ pub struct Break {
     pub difference: Amount,
     #[serde(flatten)]
     pub label: Label,
+    #[serde(flatten)]
+    pub assessment: Assessment,
+}
+
+impl Break {
+    /// One that no policy has been applied to.
+    pub fn new(fund: String, kind: BreakKind, wallet: Option<Address>, books: Amount, held: Holding) -> Self {
+        let Holding { token, token_id, amount: chain, label } = held;
+        let (difference, assessment) = (books - chain, Assessment::default());
+        Self { fund, token, token_id, kind, wallet, books, chain, difference, label, assessment }
+    }
+
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id }
+    }
 }

@@ -1,7 +1,7 @@
 //! A client's own record of what each fund holds.
 
 use crate::{Amount, AsOf};
-use corvid::{Address, Height};
+use corvid::{Address, Asset, Height, TokenId};
 use holdings_index::definition::owns;
 use holdings_index::shard::Shard;
 use itertools::Itertools;
@@ -15,12 +15,19 @@ pub struct Books {
 }
 
 /// One row of the books. It is kept small, since there may be millions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BookEntry {
     pub token: Address,
+    pub token_id: Option<Box<TokenId>>,
     /// Its place among the books' wallets, counted from 1, if the row names one.
     pub wallet: Option<NonZeroU32>,
     pub amount: Amount,
+}
+
+impl BookEntry {
+    pub fn asset(&self) -> Asset {
+        Asset { token: self.token, token_id: self.token_id.as_deref().copied() }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,24 +37,24 @@ pub struct FundBooks {
 }
 
 impl Books {
-    /// The balances that a reconciliation compares with the chain, by fund and then token.
-    pub fn compared<'a>(&'a self, as_of: &'a AsOf) -> impl Iterator<Item = (&'a str, Address, Amount)> {
+    /// The balances that a reconciliation compares with the chain, by fund and then asset.
+    pub fn compared<'a>(&'a self, as_of: &'a AsOf) -> impl Iterator<Item = (&'a str, Asset, Amount)> {
         self.funds.iter().flat_map(|(fund, books)| {
             let holds = as_of.view.funds.get(fund, as_of.funds).map(|(_, holds)| holds).unwrap_or_default();
-            books.owned(Shard::ALL, holds, as_of.block).map(move |(token, amount)| (fund.as_str(), token, amount))
+            books.owned(Shard::ALL, holds, as_of.block).map(move |(asset, amount)| (fund.as_str(), asset, amount))
         })
     }
 }
 
 impl FundBooks {
-    /// `entries` rise strictly by token and then by wallet, and `wallets` by address.
+    /// `entries` rise strictly by asset and then by wallet, and `wallets` by address.
     pub fn new(entries: Vec<BookEntry>, wallets: Arc<[Address]>) -> Self {
         Self { entries: Arc::new(entries), wallets }
     }
 
-    /// Each token's sum, in token order, whoever owns the wallets.
-    pub fn totals(&self) -> impl Iterator<Item = (Address, Amount)> {
-        sum_by_token(self.entries.iter())
+    /// Each asset's sum, in order, whoever owns the wallets.
+    pub fn totals(&self) -> impl Iterator<Item = (Asset, Amount)> {
+        sum_by_asset(self.entries.iter())
     }
 
     /// The same for one shard, without the entries of wallets that `holds` do not cover at `block`.
@@ -56,9 +63,9 @@ impl FundBooks {
         shard: Shard,
         holds: impl AsRef<[Ownership]>,
         block: Height,
-    ) -> impl Iterator<Item = (Address, Amount)> {
+    ) -> impl Iterator<Item = (Asset, Amount)> {
         let is_owned = move |entry: &&BookEntry| self.wallet_not_owned(entry, holds.as_ref(), block).is_none();
-        sum_by_token(self.entries_in(shard).iter().filter(is_owned))
+        sum_by_asset(self.entries_in(shard).iter().filter(is_owned))
     }
 
     /// The entries that [`Self::owned`] leaves out, each with its wallet.
@@ -72,6 +79,15 @@ impl FundBooks {
         entries.filter_map(move |entry| Some((self.wallet_not_owned(entry, holds, block)?, entry)))
     }
 
+    /// How many entries [`Self::owned`] adds up for an asset.
+    pub(crate) fn count_owned(&self, asset: Asset, holds: &[Ownership], block: Height) -> usize {
+        let entries = self.entries[self.entries.partition_point(|it| it.asset() < asset)..].iter();
+        entries
+            .take_while(|it| it.asset() == asset)
+            .filter(|it| self.wallet_not_owned(it, holds, block).is_none())
+            .count()
+    }
+
     fn wallet_not_owned(&self, entry: &BookEntry, holds: &[Ownership], block: Height) -> Option<Address> {
         let wallet = self.wallets[entry.wallet?.get() as usize - 1];
         (!owns(holds, wallet, block)).then_some(wallet)
@@ -83,18 +99,27 @@ impl FundBooks {
     }
 }
 
-/// Of balances that name no wallet, in token order.
-impl FromIterator<(Address, Amount)> for FundBooks {
-    fn from_iter<I: IntoIterator<Item = (Address, Amount)>>(balances: I) -> Self {
-        let entries = balances.into_iter().map(|(token, amount)| BookEntry { token, wallet: None, amount });
-        Self::new(entries.collect(), Arc::default())
+/// Of balances that name no wallet, in order.
+impl<A: Into<Asset>> FromIterator<(A, Amount)> for FundBooks {
+    fn from_iter<I: IntoIterator<Item = (A, Amount)>>(balances: I) -> Self {
+        let entry = |(asset, amount): (A, Amount)| {
+            let Asset { token, token_id } = asset.into();
+            BookEntry { token, token_id: token_id.map(Box::new), wallet: None, amount }
+        };
+        Self::new(balances.into_iter().map(entry).collect(), Arc::default())
     }
 }
 
-fn sum_by_token<'a>(entries: impl Iterator<Item = &'a BookEntry>) -> impl Iterator<Item = (Address, Amount)> {
+fn sum_by_asset<'a>(entries: impl Iterator<Item = &'a BookEntry>) -> impl Iterator<Item = (Asset, Amount)> {
     entries.peekable().batching(|rest| {
         let first = rest.next()?;
-        let others = rest.peeking_take_while(|entry| entry.token == first.token);
-        Some((first.token, others.fold(first.amount, |sum, entry| sum + entry.amount)))
+        let others = rest.peeking_take_while(|entry| entry.token == first.token && entry.token_id == first.token_id);
+        Some((first.asset(), others.fold(first.amount, |sum, entry| sum + entry.amount)))
     })
+}
+
+/// The same amount, in the arithmetic of certificates.
+pub fn unbounded(amount: Amount) -> reconciliation::Amount {
+    let (bytes, length) = amount.magnitude();
+    reconciliation::Amount::from_magnitude(&bytes[..length], amount.is_negative())
 }

@@ -26,7 +26,7 @@ mod totals;
 mod unexplained;
 
 pub use answer::*;
-pub use books::{BookEntry, Books, FundBooks};
+pub use books::{BookEntry, Books, FundBooks, unbounded};
 pub use corvid::{Asset, TokenId};
 pub use cursor::{Cursor, MAX_PAGE_ROWS};
 pub use holdings_index::cpu::LARGE_NICENESS;

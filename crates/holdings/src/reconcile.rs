@@ -5,10 +5,10 @@ use crate::sheet::Sheet;
 use crate::tokens::Tokens;
 use crate::{
     Amount, AsOf, BookEntry, Books, Break, BreakKind, FundBooks, Holding, Holdings, HoldingsError, Label, Marks,
-    Reconciliation, Subject, Warnings,
+    Reconciliation, Subject, Warnings, unbounded,
 };
 use admission::Account;
-use corvid::{Address, Height};
+use corvid::{Address, Asset, Height};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use holdings_index::cpu::compute;
 use holdings_index::definition::{Definition, Name};
@@ -16,6 +16,7 @@ use holdings_index::section::rank;
 use holdings_index::shard::Shard;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::Mutex;
+use reconciliation::{Assessed, Materiality, Valuation};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use store::blocking;
@@ -26,10 +27,13 @@ const FUNDS_PER_BATCH: usize = 24;
 /// Batches under way at once: one for each keeper, within these limits on this node's memory.
 const BATCHES_AT_ONCE: RangeInclusive<usize> = 8..=64;
 
-const MAX_BREAKS: usize = 2_000_000;
+pub const MAX_BREAKS: usize = 2_000_000;
 
 /// Each break is held twice by the time that it is sent: its JSON is about as large as it is.
 const BREAK_COPIES: usize = 2;
+
+/// What a price and a value add to a break, with their JSON.
+const VALUE_BYTES: usize = 256;
 
 /// A fund's name, and its part of the books.
 type Booked = (String, FundBooks);
@@ -146,48 +150,70 @@ impl Holdings {
     }
 }
 
+impl Reconciliation {
+    /// Classes and totals the differences that were found between `books` and the chain.
+    pub fn assess(
+        &mut self,
+        (as_of, books): (&AsOf, &Books),
+        valuation: &Valuation,
+        memory: &Account,
+    ) -> Result<(), HoldingsError> {
+        if valuation.policy.is_exact() {
+            return Ok(());
+        }
+        memory.try_take(self.breaks.len() * VALUE_BYTES).map_err(|busy| HoldingsError::Busy(busy.to_string()))?;
+        for rows in self.breaks.chunk_by_mut(|a, b| a.fund == b.fund) {
+            let (_, holds) = as_of.view.funds.get(&rows[0].fund, as_of.funds).expect("it has been compared");
+            let books = &books.funds[&rows[0].fund];
+            for row in rows {
+                let is_qualitative = row.kind == BreakKind::WalletNotOwned;
+                let rows = (!is_qualitative).then(|| books.count_owned(row.asset(), &holds, as_of.block) as u32);
+                let (books, chain, decimals) = (&unbounded(row.books), &unbounded(row.chain), row.label.decimals);
+                row.assessment =
+                    valuation.assess(row.asset(), Assessed { books, chain, decimals, rows, is_qualitative });
+            }
+        }
+        self.materiality = Materiality::of(&valuation.policy, self.breaks.iter().map(|row| &row.assessment));
+        Ok(())
+    }
+}
+
 fn compare<'a>(
     tokens: &Tokens,
     fund: &str,
-    (owned, not_owned): (impl Iterator<Item = (Address, Amount)>, impl Iterator<Item = (Address, &'a BookEntry)>),
+    (owned, not_owned): (impl Iterator<Item = (Asset, Amount)>, impl Iterator<Item = (Address, &'a BookEntry)>),
     chain: Sheet,
     all_marked: &Marked,
     budget: &BreakBudget,
 ) -> Result<Compared, HoldingsError> {
     let (mut compared, mut marked, mut unheld) = (Compared::default(), Vec::new(), Vec::new());
     compared.warnings.add_wallets(&chain.warnings);
-    let mut note = |kind, wallet: Option<Address>, books: Amount, Holding { token, amount: chain, label, .. }| {
-        marked.extend((label.marks != Marks::default()).then_some((token, label.marks)));
-        if books == chain && wallet.is_none() {
+    let mut note = |kind, wallet: Option<Address>, books: Amount, held: Holding| {
+        marked.extend((held.label.marks != Marks::default()).then_some((held.token, held.label.marks)));
+        if books == held.amount && wallet.is_none() {
             compared.matched += 1;
         } else {
-            budget.add(fund, &label)?;
-            let (fund, difference) = (fund.to_owned(), books - chain);
-            compared.breaks.push(Break { fund, token, kind, wallet, books, chain, difference, label });
+            budget.add(fund, &held.label)?;
+            compared.breaks.push(Break::new(fund.to_owned(), kind, wallet, books, held));
         }
         Ok::<_, HoldingsError>(())
     };
-    for pair in owned.merge_join_by(chain.rows(tokens), |books, chain| rank(&books.0).cmp(&rank(&chain.token))) {
+    let place = |asset: Asset| (rank(&asset.token), asset.token_id);
+    for pair in owned.merge_join_by(chain.rows(tokens), |books, chain| place(books.0).cmp(&place(chain.asset()))) {
         match pair {
             EitherOrBoth::Both((_, books), chain) => note(BreakKind::Differs, None, books, chain)?,
-            EitherOrBoth::Left(books) => unheld.push(books),
+            EitherOrBoth::Left((asset, books)) => unheld.push((asset, books, None)),
             EitherOrBoth::Right(chain) => note(BreakKind::OnlyOnChain, None, Amount::ZERO, chain)?,
         }
     }
-    for (&(token, books), label) in unheld.iter().zip(tokens.labels(unheld.iter().map(|it| it.0))) {
-        note(BreakKind::OnlyInBooks, None, books, Holding { token, token_id: None, amount: Amount::ZERO, label })?;
-    }
-    for (wallet, &BookEntry { token, amount: books, .. }) in not_owned {
-        let label = tokens.label(&token, tokens.marks(&[token])[0]);
-        note(
-            BreakKind::WalletNotOwned,
-            Some(wallet),
-            books,
-            Holding { token, token_id: None, amount: Amount::ZERO, label },
-        )?;
+    unheld.extend(not_owned.map(|(wallet, entry)| (entry.asset(), entry.amount, Some(wallet))));
+    let labels = tokens.labels(unheld.iter().map(|it| it.0.token));
+    for ((Asset { token, token_id }, books, wallet), label) in unheld.into_iter().zip(labels) {
+        let kind = if wallet.is_some() { BreakKind::WalletNotOwned } else { BreakKind::OnlyInBooks };
+        note(kind, wallet, books, Holding { token, token_id, amount: Amount::ZERO, label })?;
     }
     compared.breaks.shrink_to_fit();
-    compared.breaks.sort_by_key(|it| (rank(&it.token), it.wallet));
+    compared.breaks.sort_by_key(|it| (place(it.asset()), it.wallet));
     all_marked.add(&marked);
     Ok(compared)
 }
@@ -206,5 +232,5 @@ fn report(
     let matched = all().map(|part| part.matched).sum();
     let mut breaks = Vec::with_capacity(all().map(|part| part.breaks.len()).sum());
     parts.into_iter().for_each(|(_, compared)| breaks.extend(compared.breaks));
-    Reconciliation { funds, matched, warnings, breaks, not_in_books }
+    Reconciliation { funds, matched, warnings, breaks, materiality: None, not_in_books }
 }

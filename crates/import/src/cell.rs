@@ -2,7 +2,7 @@
 
 use crate::number::{Mark, Notation, Number};
 use crate::stand_ins::{NO_NAME, is_stand_in};
-use corvid::{Address, Height};
+use corvid::{Address, Height, TokenId};
 use std::str::FromStr;
 
 /// The longest name of a fund or symbol, in bytes. Names are kept in every node's memory.
@@ -54,9 +54,31 @@ impl<'a> Cell<'a> {
         Ok(number)
     }
 
-    /// `None` for an empty cell, or the NULL that a database exports for one.
+    /// Whether it is empty, or has the NULL that a database exports for that.
+    fn is_null(self) -> bool {
+        self.text.is_empty() || self.text.eq_ignore_ascii_case("null") || self.text == "\\N"
+    }
+
+    /// The same, or the dash that accountants write for nothing.
+    pub fn is_nil(self) -> bool {
+        self.is_null() || matches!(self.text, "-" | "\u{2013}" | "\u{2014}")
+    }
+
+    pub fn token_id(self) -> Result<Option<TokenId>, String> {
+        if self.is_nil() {
+            return Ok(None);
+        }
+        match as_text(self.text).parse() {
+            Ok(id) => Ok(Some(id)),
+            Err(_) => {
+                self.integer()?.map(Some).ok_or_else(|| self.complaint("is not a whole number from 0 to 2^256 - 1"))
+            }
+        }
+    }
+
+    /// `None` for an empty cell.
     pub fn block(self) -> Result<Option<Height>, String> {
-        if self.text.is_empty() || self.text.eq_ignore_ascii_case("null") || self.text == "\\N" {
+        if self.is_null() {
             return Ok(None);
         }
         let block = self.integer()?.filter(|&block: &Height| i64::try_from(block).is_ok());

@@ -24,6 +24,7 @@ pub enum Holds {
     Decimals,
     Blocks,
     Amounts,
+    Ids,
 }
 
 impl Holds {

@@ -79,7 +79,7 @@ impl Input<'_> {
 }
 
 /// Runs each job on a thread of its own, unless there is only one.
-pub(crate) fn in_parallel<T: Send>(jobs: impl ExactSizeIterator<Item = impl FnOnce() -> T + Send>) -> Vec<T> {
+fn in_parallel<T: Send>(jobs: impl ExactSizeIterator<Item = impl FnOnce() -> T + Send>) -> Vec<T> {
     if jobs.len() == 1 {
         return jobs.map(|job| job()).collect();
     }
@@ -90,6 +90,17 @@ pub(crate) fn in_parallel<T: Send>(jobs: impl ExactSizeIterator<Item = impl FnOn
             .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
             .collect()
     })
+}
+
+/// What `job` makes of each item, in any order, on so many threads.
+pub(crate) fn map_in_parallel<I: Iterator + Send, T: Send>(
+    threads: usize,
+    items: I,
+    job: impl Fn(I::Item) -> T + Sync,
+) -> Vec<T> {
+    let items = Mutex::new(items);
+    let some = || std::iter::from_fn(|| items.lock().next()).map(&job).collect::<Vec<_>>();
+    in_parallel((0..threads).map(|_| some)).into_iter().flatten().collect()
 }
 
 /// The rows from `offset` on, which is on `line`.

@@ -1,4 +1,4 @@
-//! Funds, books and token lists from files as people save them. `docs/files.md` is the user's guide.
+//! Funds, books, transactions, prices and token lists from files as people save them. `docs/files.md` is the user's guide.
 //!
 //! A file is taken whole or not at all. `text` and `workbook` give rows, `header` finds the columns, and `table` hands
 //! each row's cells to `funds`, `tokens` or `books`. Whatever could be read in two ways is refused, and so is whatever
@@ -6,6 +6,7 @@
 
 mod books;
 mod cell;
+mod dates;
 mod funds;
 mod header;
 mod large;
@@ -20,8 +21,11 @@ mod tokens;
 mod unread;
 mod workbook;
 
-pub use books::{AsOfHeading, BooksFile, DigitsCheck, Lists, Unit, UnitCheck, books, books_from, token_named};
+pub use books::transactions::{Conventions, Doubts, TransactionsFile, transactions};
+pub use books::valuation::{excluded, prices};
+pub use books::{AsOfHeading, BooksFile, DigitsCheck, LeftOut, Lists, Unit, UnitCheck, books, books_from, token_named};
 pub use cell::address;
+pub use dates::{DateOrder, may_be_day};
 pub use funds::{funds, funds_from};
 pub use large::Input;
 pub use names::plain as plain_name;

@@ -45,7 +45,7 @@ pub fn check<'a, const N: usize>(
             Some(_) if is_blank_from(shape.least_width) && !is_padded => continue,
             Some(Holds::Text | Holds::Addresses) => is_thousands || is_fraction,
             Some(Holds::Decimals) => is_thousands,
-            Some(Holds::Blocks | Holds::Amounts) => is_thousands && (is_too_wide || is_padded),
+            Some(Holds::Blocks | Holds::Amounts | Holds::Ids) => is_thousands && (is_too_wide || is_padded),
         };
         // Any amount and the block after it could be a fraction. These are likelier to be one than a bound is to be so.
         let is_likely_fraction = is_fraction && neighbour == Some(Holds::Blocks) && (next.len() < 3 || start == "0");

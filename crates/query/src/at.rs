@@ -1,9 +1,9 @@
 //! A block, or a moment that names one.
 
 use crate::QueryError;
+use api::parse_zone;
 use corvid::Height;
-use jiff::fmt::temporal::DateTimeParser;
-use jiff::{Timestamp, civil, tz::TimeZone};
+use jiff::{Timestamp, civil};
 use serde::Deserialize;
 use sql::error::invalid;
 use std::{fmt, str::FromStr};
@@ -64,15 +64,6 @@ fn parse_moment(text: &str) -> Result<Timestamp, Box<dyn std::error::Error>> {
         clock.split_at(clock.find(|c: char| !c.is_ascii_digit() && !":.".contains(c)).unwrap_or(clock.len()));
     // A local time that a change of the clocks skips or repeats is refused, not guessed.
     Ok(parse_zone(zone)?.to_ambiguous_timestamp(date.to_datetime(clock.parse()?)).unambiguous()?)
-}
-
-fn parse_zone(text: &str) -> Result<TimeZone, Box<dyn std::error::Error>> {
-    match text.trim().trim_start_matches('[').trim_end_matches(']') {
-        "" => Err("it has no zone".into()),
-        "Z" | "z" | "UTC" => Ok(TimeZone::UTC),
-        zone if zone.starts_with(['+', '-']) => Ok(DateTimeParser::new().parse_time_zone(zone)?),
-        zone => Ok(TimeZone::get(zone)?),
-    }
 }
 
 impl TryFrom<serde_json::Value> for At {

@@ -1,6 +1,6 @@
 //! Exact amounts, in arithmetic that is not the index's.
 
-use num_bigint::BigInt;
+use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{fmt, str::FromStr};
 
@@ -12,6 +12,11 @@ const MAX_DIGITS: usize = 100;
 pub struct Amount(pub BigInt);
 
 impl Amount {
+    /// `bytes` start with the least significant.
+    pub fn from_magnitude(bytes: &[u8], is_negative: bool) -> Self {
+        Self(BigInt::from_bytes_le(if is_negative { Sign::Minus } else { Sign::Plus }, bytes))
+    }
+
     pub fn is_zero(&self) -> bool {
         self.0 == BigInt::ZERO
     }

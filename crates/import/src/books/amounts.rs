@@ -1,8 +1,10 @@
 //! Reads the amounts of a books file, in the unit and with the decimal mark that the whole file shows.
 
+use super::lists::TokenNames;
 use super::{File, Unit};
 use crate::cell::Cell;
 use crate::number::{Mark, Notation, Number};
+use corvid::Asset;
 use holdings::Amount;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -37,15 +39,19 @@ impl<'a> Amounts<'a> {
         cell.number()?.settled(|| self.survey().mark).map_err(|cause| cell.complaint(cause))
     }
 
-    /// The `number` that is [written](Self::as_written) in `cell`.
+    /// The `number` that is [written](Self::as_written) in `cell`. Items are counted, whatever the unit.
     pub fn in_base_units(
         &self,
         cell: Cell,
         number: &Number,
-        decimals: impl FnOnce() -> Result<u8, String>,
+        asset: Asset,
+        tokens: &TokenNames,
     ) -> Result<Amount, String> {
         if number.is_zero() {
             return Ok(Amount::ZERO);
+        }
+        if asset.token_id.is_some() {
+            return cell.parse(|_| number.integer()?.ok_or("has a fraction, which a count of items cannot have"));
         }
         if self.stated.is_none() && !number.fraction.is_empty() {
             if !self.survey().is_in_tokens {
@@ -56,7 +62,7 @@ impl<'a> Amounts<'a> {
         match self.stated.unwrap_or_else(|| self.assumed()) {
             Unit::Base => cell.parse(|_| number.integer()?.ok_or("has a fraction, which a base unit cannot have")),
             Unit::Tokens => {
-                let decimals = decimals()?;
+                let decimals = tokens.decimals(asset.token)?;
                 let too_fine = || cell.complaint(&format!("has more decimal places than the token's {decimals}"));
                 cell.parse(|_| number.scaled(decimals.into()))?.ok_or_else(too_fine)
             }
@@ -83,17 +89,19 @@ impl Survey {
         // For each mark that the file may turn out to have.
         let (mut has_fraction, mut has_bare) = ([false; 2], [false; 2]);
         // What is wrong with the file is reported by the pass that asked for this one.
-        _ = file.read(|_, [fund, token, amount, ..]| {
-            let Ok(number) = amount.number() else { return Ok(()) };
-            places = places.max(number.fraction.len());
-            if let Notation::Shows(mark) = number.notation {
-                shown[mark as usize] = true;
-            }
-            if !(number.is_zero() || fund.text.is_empty() || token.text.is_empty()) {
-                for mark in [Mark::Point, Mark::Comma] {
-                    let is_bare = number.fraction.is_empty() || number.notation == Notation::Ambiguous(mark.other());
-                    has_bare[mark as usize] |= is_bare;
-                    has_fraction[mark as usize] |= !is_bare && number.is_fractional();
+        _ = (file.read_amounts)(file, &mut |_, cells, shows_unit| {
+            for number in cells.iter().filter(|cell| !cell.is_nil()).filter_map(|cell| cell.number().ok()) {
+                places = places.max(number.fraction.len());
+                if let Notation::Shows(mark) = number.notation {
+                    shown[mark as usize] = true;
+                }
+                if shows_unit && !number.is_zero() {
+                    for mark in [Mark::Point, Mark::Comma] {
+                        let is_bare =
+                            number.fraction.is_empty() || number.notation == Notation::Ambiguous(mark.other());
+                        has_bare[mark as usize] |= is_bare;
+                        has_fraction[mark as usize] |= !is_bare && number.is_fractional();
+                    }
                 }
             }
             Ok(())

@@ -43,19 +43,8 @@ impl DigitsCheck {
     }
 
     /// Refuses the books if dropped digits would explain a break, unless more amounts have kept theirs.
-    pub fn judge(&self, breaks: &[Break]) -> Result<(), ImportError> {
-        let explained: Vec<_> = breaks.iter().filter_map(|row| Some((self.line_of_cut(row)?, row))).collect();
-        match explained.iter().min_by_key(|(line, _)| line).filter(|_| explained.len() >= self.long) {
-            None => Ok(()),
-            Some((line, Break { books, chain, .. })) => Err(ImportError::at(
-                (*line).into(),
-                format!(
-                    "the books have {books} base units and the chain has {chain}, so a spreadsheet, which keeps {KEPT} \
-                     digits, may have saved the others as zeros. Format the column as text and enter the amounts again. \
-                     Or, if this is a true break, state that the digits are exact (--exact-digits)"
-                ),
-            )),
-        }
+    pub fn judge<'a>(&self, breaks: impl Iterator<Item = &'a Break>) -> Result<(), ImportError> {
+        refuse_cut(breaks.filter_map(|row| Some((self.line_of_cut(row)?, row.books, row.chain))).collect(), self.long)
     }
 
     /// The first line of the round amounts behind a break, if it is smaller than what they may have lost together.
@@ -66,4 +55,23 @@ impl DigitsCheck {
         let most_lost = own().fold(Amount::ZERO, |sum, it| sum + POWERS_OF_TEN[usize::from(it.zeros)]);
         own().map(|it| it.line).min().filter(|_| row.difference.max(-row.difference) < most_lost)
     }
+}
+
+/// Whether `books` could be `chain` with the digits lost that are not kept.
+pub fn may_be_cut(books: Amount, chain: Amount) -> bool {
+    let zeros = usize::from(zeros_after_kept(books));
+    books.to_string().ends_with(&"0".repeat(zeros)) && (books - chain).max(chain - books) < POWERS_OF_TEN[zeros]
+}
+
+/// `cut` has the line and both amounts of each break that lost digits would explain, and `long` amounts have lost none.
+pub fn refuse_cut(cut: Vec<(u32, Amount, Amount)>, long: usize) -> Result<(), ImportError> {
+    let Some((line, books, chain)) = cut.iter().min().filter(|_| cut.len() >= long) else { return Ok(()) };
+    Err(ImportError::at(
+        (*line).into(),
+        format!(
+            "the books have {books} base units and the chain has {chain}, so a spreadsheet, which keeps {KEPT} \
+             digits, may have saved the others as zeros. Format the column as text and enter the amounts again. \
+             Or, if this is a true break, state that the digits are exact (--exact-digits)"
+        ),
+    ))
 }

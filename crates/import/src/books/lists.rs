@@ -3,9 +3,9 @@
 use crate::ImportError;
 use crate::cell::{self, Cell, quoted};
 use crate::names::{Names, as_typed, plain};
-use corvid::Address;
+use corvid::{Address, Asset};
 use foldhash::HashMap;
-use ledger::{Tokens, TokensVersion};
+use ledger::{TokenRule, Tokens, TokensVersion};
 use std::cell::OnceCell;
 
 /// Spellings of tokens that are remembered, so that a checksum or a symbol is worked out once.
@@ -108,6 +108,12 @@ impl<'a> TokenNames<'a> {
         self.listed_decimals(token).ok_or_else(|| {
             format!("the decimals of {token:#x} are unknown: have it added to the token list, or use base units")
         })
+    }
+
+    /// The balance that an asset is in. A token with the rule `non_fungible` has one for all its items.
+    pub fn balance_of(&self, asset: Asset) -> Asset {
+        let rule = || self.lists.tokens.get(&asset.token, self.lists.tokens_version).map(|token| token.rule);
+        Asset { token_id: asset.token_id.filter(|_| rule() != Some(TokenRule::NonFungible)), ..asset }
     }
 
     fn listed_decimals(&self, token: Address) -> Option<u8> {

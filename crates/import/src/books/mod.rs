@@ -6,42 +6,51 @@
 mod amounts;
 mod digits;
 mod labels;
+mod left_out;
 mod lists;
 mod totals;
+pub mod transactions;
 mod unit;
+pub mod valuation;
 
 pub use digits::DigitsCheck;
+pub use left_out::LeftOut;
 pub use lists::{Lists, token_named};
 pub use unit::{Unit, UnitCheck};
 
 use crate::cell::{self, Cell, quoted};
 use crate::header::{Column, Holds, same_words};
-use crate::large::{Input, in_parallel};
-use crate::names::plain;
+use crate::large::{Input, map_in_parallel};
 use crate::number::TOO_LONG;
-use crate::unread::{Ignored, says_something};
 use crate::{ImportError, Options};
 use amounts::Amounts;
-use corvid::Address;
+use corvid::{Address, Asset, TokenId};
 use digits::Round;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use holdings::{Amount, BookEntry, Books, FundBooks};
+use left_out::check_outside_text;
 use lists::{FundNames, TokenNames};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::{Arc, LazyLock, OnceLock};
 
-const COLUMNS: [Column; 7] = [
+const TOKEN: Column = Column::required(
+    "token",
+    &["token address", "contract address", "contract", "token", "asset", "token symbol", "symbol", "ticker"],
+);
+const TOKEN_ID: Column = Column::optional("token_id", &["token_id", "item id", "nft id"]).of(Holds::Ids);
+const SYMBOL: Column = Column::optional("symbol", &["token symbol", "symbol", "ticker", "token", "asset"]);
+const DECIMALS: Column = Column::optional("decimals", &["decimals", "token decimals"]).of(Holds::Decimals);
+
+const COLUMNS: [Column; 8] = [
     crate::funds::FUND,
-    Column::required(
-        "token",
-        &["token address", "contract address", "contract", "token", "asset", "token symbol", "symbol", "ticker"],
-    ),
+    TOKEN,
     Column::required("amount", &["amount", "balance", "closing balance", "quantity"]).of(Holds::Amounts),
+    TOKEN_ID,
     Column::optional("wallet", &["wallet", "wallet address"]),
-    Column::optional("symbol", &["token symbol", "symbol", "ticker", "token", "asset"]),
-    Column::optional("decimals", &["decimals", "token decimals"]).of(Holds::Decimals),
+    SYMBOL,
+    DECIMALS,
     Column::optional("as_of", &["as_of", "as at", "as of date", "as of block"]).of(Holds::Blocks),
 ];
 
@@ -54,28 +63,10 @@ pub struct BooksFile {
     pub as_of_heading: AsOfHeading,
     /// The refusal that is due unless the user gives that bound too, if in every row it could be part of an amount.
     pub as_of_doubt: Option<ImportError>,
-    /// The first line of each fund that is not in the lists.
-    pub unlisted_funds: BTreeMap<String, u64>,
-    /// Those that were taken for other funds than the one asked about, the most like it first.
-    pub skipped_funds: Vec<String>,
+    pub left_out: LeftOut,
     /// The unit that the amounts were taken to be in, if the user did not state it.
     pub assumed_unit: Option<Unit>,
     pub digits: DigitsCheck,
-    pub titles: crate::TitleLines,
-}
-
-impl BooksFile {
-    /// Takes the unlisted funds for others than `fund`, if the user names them. Any of them could be a typo for it.
-    pub fn skip_unlisted_beside(&mut self, fund: &str, options: &Options) -> Result<(), ImportError> {
-        let mut others: Vec<_> = self.unlisted_funds.iter().map(|(name, &line)| (line, name.clone())).collect();
-        let own = plain(fund);
-        others.sort_by_cached_key(|(_, name)| strsim::osa_distance(&plain(name), &own));
-        let doubt = format!("may be meant for the fund {}", quoted(fund));
-        Ignored::by(options).check(others.iter().cloned(), &doubt)?;
-        self.skipped_funds = others.into_iter().map(|(_, name)| name).collect();
-        self.unlisted_funds.clear();
-        Ok(())
-    }
 }
 
 /// What the heading of `as_of` says of a bare number in it, which may be a block, or a date that has lost its format.
@@ -101,17 +92,37 @@ impl AsOfHeading {
 struct File<'a> {
     input: Input<'a>,
     options: &'a Options,
+    read_amounts: fn(File, &mut EachAmount) -> Result<(), ImportError>,
 }
 
+/// Takes a row's line, its cell in each column of amounts, and whether those [show the unit](shows_unit).
+type EachAmount<'a> = dyn FnMut(u64, &[Cell], bool) -> Result<(), String> + Send + 'a;
+
 impl File<'_> {
-    fn read(self, each: impl FnMut(u64, [Cell<'_>; 7]) -> Result<(), String> + Send) -> Result<(), ImportError> {
-        self.input.read(self.options, &COLUMNS, vec![each]).map(drop)
+    fn read<const N: usize>(
+        self,
+        columns: &[Column; N],
+        each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String> + Send,
+    ) -> Result<(), ImportError> {
+        self.input.read(self.options, columns, vec![each]).map(drop)
     }
+}
+
+fn read_amounts(file: File, each: &mut EachAmount) -> Result<(), ImportError> {
+    file.read(&COLUMNS, |line, [fund, token, amount, token_id, ..]| {
+        each(line, &[amount], shows_unit(fund, token, token_id))
+    })
+}
+
+/// A total does not, nor does a count of items.
+fn shows_unit(fund: Cell, token: Cell, token_id: Cell) -> bool {
+    !fund.text.is_empty() && !token.text.is_empty() && token_id.is_nil()
 }
 
 /// One row. It is kept small, since there may be millions.
 struct Balance {
     token: Address,
+    token_id: Option<Box<TokenId>>,
     amount: Amount,
     line: u32,
     /// Counted from 1 in order of appearance. 0 if the row names none.
@@ -127,7 +138,7 @@ pub fn books(bytes: &[u8], options: &Options, unit: Option<Unit>, lists: Lists) 
 
 /// The same for a file that may be on disk. Only its balances are held in memory.
 pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Lists) -> Result<BooksFile, ImportError> {
-    let file = File { input, options };
+    let file = File { input, options, read_amounts };
     let shared = Shared { amounts: Amounts::new(file, unit), wallets: Mutex::default(), as_of: OnceLock::new() };
     let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
     let header = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
@@ -141,28 +152,14 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
         let read = reader.funds.into_names().into_iter().zip(reader.balances);
         read.for_each(|(fund, rows)| funds.entry(fund).or_default().push(rows));
     }
-    totals.sort_unstable();
-    totals::check(file, &Vec::from_iter(totals.iter().map(|&(line, _)| line)), &shared.amounts)?;
-    let titles = header.titles.iter().map(|title| (title.line, title.joined())).filter(|it| says_something(&it.1));
-    let doubt = "could change what the books mean, as \"in thousands\" or a row above the header would";
-    Ignored::by(options).check(titles.chain(labels::unread(totals, lists)), doubt)?;
-    let remarks = header.remarks.iter().map(|it| (header.row.line, it.clone()));
-    let doubt = "could change what the books mean. It stands in a comment, a text box, or the page's header or footer";
-    Ignored::by(options).check(remarks, doubt)?;
-    if funds.is_empty() {
-        return Err(ImportError::of_file("there are no rows but totals"));
-    }
-    let listed: HashSet<&str> = lists.funds.iter().copied().collect();
-    let unlisted_funds = (funds.iter().filter(|(fund, _)| !listed.contains(fund.as_str())))
-        .filter_map(|(fund, parts)| Some((fund.clone(), parts.iter().flatten().map(|row| row.line.into()).min()?)))
-        .collect();
-    let (funds, (wallets, places)) = (Mutex::new(funds.into_iter()), in_order(shared.wallets.into_inner()));
+    let lines = funds.iter().map(|(fund, parts)| (fund, parts.iter().flatten().map(|row| row.line)));
+    let left_out = LeftOut::check(file, &header, (totals, &shared.amounts), lines, lists)?;
+    let (wallets, places) = in_order(shared.wallets.into_inner());
     let sum = |(fund, parts): (String, Vec<Vec<_>>)| {
         let rows = parts.into_iter().reduce(|mut all, part| (all.extend(part), all).1).unwrap_or_default();
         entries(&fund, rows, &places).map(|(entries, round)| (fund, FundBooks::new(entries, wallets.clone()), round))
     };
-    let sum_some = || std::iter::from_fn(|| funds.lock().next()).map(sum).collect::<Vec<_>>();
-    let mut sums: Vec<_> = in_parallel((0..input.threads()).map(|_| sum_some)).into_iter().flatten().collect();
+    let mut sums = map_in_parallel(input.threads(), funds.into_iter(), sum);
     sums.sort_by_key(|sum| sum.as_ref().err().map(|error| error.line));
     let mut books = Books::default();
     for sum in sums {
@@ -173,18 +170,7 @@ pub fn books_from(input: Input, options: &Options, unit: Option<Unit>, lists: Li
     let assumed_unit = shared.amounts.assumed_unit();
     let [.., as_of_heading] = header.texts(&header.row).map(AsOfHeading::of);
     let as_of = shared.as_of.into_inner().filter(|as_of| !as_of.is_empty());
-    let (titles, skipped_funds) = (header.title_lines(), Vec::new());
-    Ok(BooksFile {
-        books,
-        as_of,
-        as_of_heading,
-        as_of_doubt,
-        unlisted_funds,
-        skipped_funds,
-        assumed_unit,
-        digits,
-        titles,
-    })
+    Ok(BooksFile { books, as_of, as_of_heading, as_of_doubt, left_out, assumed_unit, digits })
 }
 
 /// What all readers of a file must agree on.
@@ -222,12 +208,12 @@ impl<'a> Reader<'a> {
         Self { shared, funds, tokens, last_wallet, balances, totals, long_amounts, split, has_sure_as_of }
     }
 
-    fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 7]) -> Result<(), String> + Send {
+    fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 8]) -> Result<(), String> + Send {
         |line, cells| self.take(line, cells)
     }
 
-    fn take(&mut self, line: u64, cells: [Cell<'_>; 7]) -> Result<(), String> {
-        let [fund, token, amount, wallet, symbol, decimals, as_of] = cells;
+    fn take(&mut self, line: u64, cells: [Cell<'_>; 8]) -> Result<(), String> {
+        let [fund, token, amount, token_id, wallet, symbol, decimals, as_of] = cells;
         if is_total(fund, token, wallet, &self.funds, &self.tokens) && !amount.text.is_empty() {
             let label = [fund, token, wallet, symbol].map(|cell| cell.text).join(" ");
             self.totals.push((line, label.trim().into()));
@@ -245,14 +231,15 @@ impl<'a> Reader<'a> {
             None => self.has_sure_as_of = true,
         }
         let number = self.shared.amounts.as_written(amount)?;
-        let amount = self.shared.amounts.in_base_units(amount, &number, || self.tokens.decimals(token))?;
+        let asset = Asset { token, token_id: token_id.token_id()? };
+        let amount = self.shared.amounts.in_base_units(amount, &number, asset, &self.tokens)?;
         let is_long = number.significant_digits() > digits::KEPT;
         self.long_amounts += usize::from(is_long);
         let zeros = if is_long { 0 } else { digits::zeros_after_kept(amount) };
         let line = u32::try_from(line).map_err(|_| "the file has too many lines")?;
         let wallet = self.number_wallet(wallet)?;
         self.balances.resize_with(self.balances.len().max(nth + 1), Vec::new);
-        self.balances[nth].push(Balance { token, amount, line, wallet, zeros });
+        self.balances[nth].push(Balance { token, token_id: asset.token_id.map(Box::new), amount, line, wallet, zeros });
         Ok(())
     }
 
@@ -299,19 +286,16 @@ fn in_order(numbers: HashMap<Address, u32>) -> (Arc<[Address]>, Vec<u32>) {
 fn entries(fund: &str, mut rows: Vec<Balance>, places: &[u32]) -> Result<(Vec<BookEntry>, Vec<Round>), ImportError> {
     rows.iter_mut().for_each(|row| row.wallet = places[row.wallet as usize]);
     let prefix = |row: &Balance| u128::from_be_bytes(*row.token.first_chunk().expect("16 of 20 bytes"));
-    let rest = |row: &Balance| (row.token, row.wallet, row.line);
+    let rest = |row: &Balance| (row.token, row.token_id.as_deref().copied(), row.wallet, row.line);
     // A stable sort merges the runs that a sorted file gives each thread.
     rows.sort_by(|a, b| prefix(a).cmp(&prefix(b)).then_with(|| rest(a).cmp(&rest(b))));
-    for rows in rows.chunk_by(|a, b| a.token == b.token) {
-        let token = rows[0].token;
+    for rows in rows.chunk_by(|a, b| a.token == b.token && a.token_id == b.token_id) {
+        let asset = Asset { token: rows[0].token, token_id: rows[0].token_id.as_deref().copied() };
         for [earlier, row] in rows.array_windows() {
             let (first, last) = (earlier.line.min(row.line), earlier.line.max(row.line).into());
             if earlier.wallet == row.wallet || earlier.wallet == 0 {
                 let advice = "give one row for each token, or one for each wallet and token";
-                return Err(ImportError::at(
-                    last,
-                    format!("{fund} has token {token:#x} on line {first} too: {advice}"),
-                ));
+                return Err(ImportError::at(last, format!("{fund} has {asset} on line {first} too: {advice}")));
             }
         }
         // Any of the rows may be left out of the sum, and what remains lies between these two.
@@ -321,9 +305,15 @@ fn entries(fund: &str, mut rows: Vec<Balance>, places: &[u32]) -> Result<(Vec<Bo
             *sum = add(*sum, row.amount).ok_or_else(|| ImportError::at(last, format!("the sum {TOO_LONG}")))?;
         }
     }
-    let entry = |&Balance { token, amount, wallet, .. }| BookEntry { token, wallet: NonZeroU32::new(wallet), amount };
     let round = |&Balance { token, line, zeros, .. }| (zeros > 0).then_some(Round { token, line, zeros });
-    Ok((rows.iter().map(entry).collect(), rows.iter().filter_map(round).collect()))
+    let (round, mut entries) = (rows.iter().filter_map(round).collect(), Vec::with_capacity(rows.len()));
+    entries.extend(rows.into_iter().map(|Balance { token, token_id, amount, wallet, .. }| BookEntry {
+        token,
+        token_id,
+        wallet: NonZeroU32::new(wallet),
+        amount,
+    }));
+    Ok((entries, round))
 }
 
 /// `None` if the sum is longer than an amount may be.

@@ -13,17 +13,28 @@ enum Total {
 /// Each total on `lines` must be the sum, as they are written, of the amounts since the total before, of all that stand
 /// above it, or of all in the file.
 pub fn check(file: File, lines: &[u64], amounts: &Amounts) -> Result<(), ImportError> {
-    if lines.is_empty() {
-        return Ok(());
+    let mut column = 0;
+    while !lines.is_empty() && check_column(file, lines, amounts, column)? {
+        column += 1;
     }
-    let places = amounts.places();
+    Ok(())
+}
+
+/// Says whether the file has another column of amounts.
+fn check_column(file: File, lines: &[u64], amounts: &Amounts, column: usize) -> Result<bool, ImportError> {
+    let (places, mut has_more) = (amounts.places(), false);
     let (mut totals, mut recent, mut all, mut has_rows) = (Vec::new(), Amount::ZERO, Amount::ZERO, false);
-    file.read(|line, [_, _, amount, ..]| {
+    (file.read_amounts)(file, &mut |line, cells, _| {
+        let amount = cells[column];
+        has_more = cells[column + 1..].iter().any(|cell| cell.is_present);
+        if amount.is_nil() {
+            return Ok(());
+        }
         let exact = || {
             let number = amounts.as_written(amount)?;
             amount.parse(|_| number.scaled(places)?.ok_or(TOO_LONG))
         };
-        if lines.get(totals.len()) == Some(&line) {
+        if lines.binary_search(&line).is_ok() {
             let total =
                 Rounded::parse(amount.text).map_or_else(|| exact().map(Total::Exact), |it| Ok(Total::Rounded(it)))?;
             // Such as `'000` under the heading. It would pass for the sum of no rows.
@@ -54,7 +65,7 @@ pub fn check(file: File, lines: &[u64], amounts: &Amounts) -> Result<(), ImportE
             return Err(ImportError::at(line, cause));
         }
     }
-    Ok(())
+    Ok(has_more)
 }
 
 /// `scaled` over ten to the power of `places`.

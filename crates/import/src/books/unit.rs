@@ -1,6 +1,7 @@
 //! The unit of a books file, and a check of an assumed one against the chain.
 
 use crate::ImportError;
+use corvid::Address;
 use holdings::{Amount, Books, Break, FundBooks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
@@ -22,11 +23,27 @@ impl std::fmt::Display for Unit {
     }
 }
 
+/// What the books and the chain have of one thing.
+#[derive(Clone, Copy)]
+pub struct Difference<'a> {
+    pub fund: &'a str,
+    pub token: Address,
+    pub books: Amount,
+    pub chain: Amount,
+    pub decimals: Option<u8>,
+}
+
+impl<'a> From<&'a Break> for Difference<'a> {
+    fn from(row: &'a Break) -> Self {
+        Self { fund: &row.fund, token: row.token, books: row.books, chain: row.chain, decimals: row.label.decimals }
+    }
+}
+
 /// No spelling tells 50000 whole tokens from 50000 base units, but the chain's balances can.
 pub struct UnitCheck {
-    assumed: Unit,
-    /// How many balances in the books are not zero.
-    booked: usize,
+    pub(super) assumed: Unit,
+    /// How many amounts in the books are not zero.
+    pub(super) booked: usize,
 }
 
 impl UnitCheck {
@@ -36,15 +53,18 @@ impl UnitCheck {
     }
 
     /// Refuses the books if the other unit would fix more breaks than there are balances that agree.
-    pub fn judge(&self, breaks: &[Break]) -> Result<(), ImportError> {
-        let booked = || breaks.iter().filter(|row| !row.books.is_zero());
+    pub fn judge<'a>(
+        &self,
+        breaks: impl Iterator<Item = impl Into<Difference<'a>>> + Clone,
+    ) -> Result<(), ImportError> {
+        let booked = || breaks.clone().map(Into::into).filter(|row: &Difference| !row.books.is_zero());
         let agreed = self.booked.saturating_sub(booked().count());
-        let is_fixed = |row: &&Break| match (self.assumed, row.label.decimals) {
+        let is_fixed = |row: &Difference| match (self.assumed, row.decimals) {
             (_, None | Some(0)) => false,
             (Unit::Base, Some(decimals)) => is_in_tokens(row.books, row.chain, decimals),
             (Unit::Tokens, Some(decimals)) => is_in_tokens(row.chain, row.books, decimals),
         };
-        let Some(Break { fund, token, .. }) = booked().filter(is_fixed).nth(agreed) else { return Ok(()) };
+        let Some(Difference { fund, token, .. }) = booked().filter(is_fixed).nth(agreed) else { return Ok(()) };
         let other = if self.assumed == Unit::Base { "whole tokens" } else { "base units" };
         Err(ImportError::of_file(format!(
             "the unit is in doubt, since more amounts agree with the chain if they are {other}, such as that of \

@@ -1,8 +1,8 @@
 //! What a books file means: its unit, names, wallets, totals and date.
 
 use crate::{CASH, CHECKSUMMED, GOLD, TWINS, WALLET, amounts, assert_refused, books, books_with, token, token_list};
-use corvid::Address;
-use holdings::{Amount, Break, BreakKind, Label};
+use corvid::{Address, Asset};
+use holdings::{Amount, Break, BreakKind, Holding, Label};
 use import::{BooksFile, ImportError, Lists, Options, Unit, UnitCheck};
 use proptest::prelude::*;
 
@@ -80,14 +80,13 @@ proptest! {
 fn an_assumed_unit_is_refused_if_the_chain_agrees_better_with_the_other() {
     let judge = |cash: &str, gold: &str, chain: [&str; 2]| {
         let file = pair(cash, gold, None).unwrap();
-        let compare = |(((token, books), chain), decimals): (((Address, Amount), &str), u8)| {
-            let (fund, chain, label) =
-                ("Yew".into(), chain.parse().unwrap(), Label { decimals: Some(decimals), ..Label::default() });
-            let (kind, difference) = (BreakKind::Differs, books - chain);
-            (books != chain).then_some(Break { fund, token, kind, wallet: None, books, chain, difference, label })
+        let compare = |(((asset, books), chain), decimals): (((Asset, Amount), &str), u8)| {
+            let label = Label { decimals: Some(decimals), ..Label::default() };
+            let held = Holding { token: asset.token, token_id: None, amount: chain.parse().unwrap(), label };
+            (books != held.amount).then(|| Break::new("Yew".into(), BreakKind::Differs, None, books, held))
         };
         let breaks: Vec<_> = file.books.funds["Yew"].totals().zip(chain).zip([6, 18]).filter_map(compare).collect();
-        UnitCheck::new(file.assumed_unit.unwrap(), &file.books).judge(&breaks)
+        UnitCheck::new(file.assumed_unit.unwrap(), &file.books).judge(breaks.iter())
     };
     for chain in ["2500000000", "2500999999", "2499500000"] {
         assert_refused(judge("2500", "0", [chain, "0"]), None, "if they are whole tokens");

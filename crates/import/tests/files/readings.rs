@@ -1,7 +1,7 @@
 //! Typos that leave a well-formed file. Each keeps its meaning or is refused, and the refusal's way out works.
 
 use crate::{CASH, GOLD, WALLET, amounts, assert_refused, books, books_with, funds_with, ignoring, naming};
-use holdings::{Amount, Break, BreakKind, Label};
+use holdings::{Break, BreakKind, Holding, Label};
 use import::{BooksFile, ImportError, Options, Unit};
 use proptest::prelude::*;
 
@@ -85,7 +85,7 @@ fn an_unlisted_fund_is_skipped_only_if_it_is_named() {
     for other in ["Yew II", "Yeww", "Yew*", "fund-0011", "#WORD!", "-", "A|B"] {
         let skipped = |options: &Options| {
             let mut file = books(format!("fund,token,amount\nYew,GOLD,7\nAlder and Birch,GOLD,2\n{other},GOLD,1"))?;
-            file.skip_unlisted_beside("Yew", options).map(|()| file.skipped_funds)
+            file.left_out.skip_unlisted_beside("Yew", options).map(|()| file.left_out.skipped_funds)
         };
         assert_refused(skipped(&naming("Alder and Birch")), 4, "may be meant for the fund \"Yew\"");
         let advised = as_advised(&skipped(&Options::default()).unwrap_err());
@@ -144,11 +144,11 @@ fn an_amount_with_a_bare_comma_passes_for_no_other_column() {
 
 /// Judges books of `GOLD` in several wallets against the chain's balance.
 fn judge(file: &BooksFile, chain: u128) -> Result<(), ImportError> {
-    let (fund, chain) = ("Yew".into(), chain.to_string().parse::<Amount>().unwrap());
-    let (token, books) = file.books.funds["Yew"].totals().find(|it| it.0 == GOLD).unwrap();
-    let (kind, difference, label) = (BreakKind::Differs, books - chain, Label::default());
-    let found = (books != chain).then_some(Break { fund, token, kind, wallet: None, books, chain, difference, label });
-    file.digits.judge(found.as_slice())
+    let held =
+        Holding { token: GOLD, token_id: None, amount: chain.to_string().parse().unwrap(), label: Label::default() };
+    let (_, books) = file.books.funds["Yew"].totals().find(|it| it.0.token == GOLD).unwrap();
+    let found = (books != held.amount).then(|| Break::new("Yew".into(), BreakKind::Differs, None, books, held));
+    file.digits.judge(found.iter())
 }
 
 proptest! {

@@ -133,7 +133,7 @@ fn funds_that_differ_in_an_apostrophe_stay_apart() {
     let file = format!("fund,wallet\nJames's,{WALLET}\nJames\u{2019}s,{WALLET}\nYew,{WALLET}\nYew',{WALLET}");
     assert_eq!(import::funds(file.as_bytes(), &Options::default(), &registry).unwrap().0.len(), 4);
     let read = books("fund,token,amount\nYew,GOLD,7\nYew',CASH,1").unwrap();
-    assert_eq!(Vec::from_iter(read.unlisted_funds.keys()), ["Yew'"]);
+    assert_eq!(Vec::from_iter(read.left_out.unlisted_funds.keys()), ["Yew'"]);
 }
 
 #[test]
@@ -231,8 +231,13 @@ fn a_token_loses_its_rule_only_when_the_file_says_so() {
 fn title_rows_are_listed_and_blank_ones_are_not() {
     let titled = format!("As of block 60\n,,\n\n,Unaudited\nfund,token,amount\nA,{WALLET},1\n");
     assert_eq!(
-        books_with(titled, &crate::naming("As of block 60|Unaudited"), None).unwrap().titles.listed().as_deref(),
+        books_with(titled, &crate::naming("As of block 60|Unaudited"), None)
+            .unwrap()
+            .left_out
+            .titles
+            .listed()
+            .as_deref(),
         Some("1, 4")
     );
-    assert_eq!(books(format!("\nfund,token,amount\nA,{WALLET},1\n")).unwrap().titles.listed(), None);
+    assert_eq!(books(format!("\nfund,token,amount\nA,{WALLET},1\n")).unwrap().left_out.titles.listed(), None);
 }

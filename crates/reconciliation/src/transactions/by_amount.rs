@@ -159,12 +159,14 @@ impl Plan {
             let (side, booked) = (account.is_booked_inside[rows[0]] != is_across, account.sum_booked(rows));
             let (lost, times) = (account.rounding.most_lost(rows.len()), account.rows[rows[0]].when);
             let times = times.widened(account.terms.window_ms());
-            let near = (side, &booked - &lost, *times.start(), &[][..])..=(side, booked + lost, *times.end(), &[usize::MAX]);
+            let near =
+                (side, &booked - &lost, *times.start(), &[][..])..=(side, booked + lost, *times.end(), &[usize::MAX]);
             let fits = |it: &&(_, _, Millis, &[usize])| times.contains(&it.2) && account.agree(rows, it.3);
             let found = free.range(near).take(MOST_TRIED).find(fits)?.clone();
             free.take(&found).map(|it| it.3)
         };
-        let (mut rows, day) = (self.rows.clone(), |&row: &usize| (account.rows[row].date, account.is_booked_inside[row]));
+        let (mut rows, day) =
+            (self.rows.clone(), |&row: &usize| (account.rows[row].date, account.is_booked_inside[row]));
         rows.sort_by_key(day);
         for all in rows.chunk_by(|a, b| day(a) == day(b)) {
             let mut rest = all;

@@ -74,9 +74,9 @@ impl<'a> Case<'a> {
         };
         let is_named = finding.rows.iter().any(|&row| rows[row].tx_hash.is_some());
         let other_legs = match finding.legs[..] {
-            [leg] if !is_named && account.is_inside(leg) && !legs[leg].is_internal() => {
-                rivals.of_leg(leg).filter(|run| run.known().any(|it| legs[it.1].transaction() != legs[leg].transaction()))
-            }
+            [leg] if !is_named && account.is_inside(leg) && !legs[leg].is_internal() => rivals
+                .of_leg(leg)
+                .filter(|run| run.known().any(|it| legs[it.1].transaction() != legs[leg].transaction())),
             _ => None,
         };
         Self { account, finding, other_rows, other_legs }

@@ -1,0 +1,246 @@
+//! The transactions file: a client's record of what each fund received and paid.
+
+use super::amounts::Amounts;
+use super::lists::{FundNames, TokenNames};
+use super::unit::Difference;
+use super::{DECIMALS, EachAmount, File, LeftOut, Lists, SYMBOL, TOKEN, TOKEN_ID, Unit, UnitCheck, digits, is_total};
+use crate::cell::{self, Cell};
+use crate::dates::{DateOrder, Written};
+use crate::header::{Column, Holds, same_words};
+use crate::large::{Input, map_in_parallel};
+use crate::{ImportError, Options};
+use corvid::{Asset, B256};
+use holdings::Amount;
+use jiff::{civil::Date, tz::TimeZone};
+use reconciliation::transactions::{Entry, Kind, Reconciled, When};
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+const COLUMNS: [Column; 11] = [
+    crate::funds::FUND,
+    Column::required(
+        "date",
+        &["date", "transaction date", "trade date", "posting date", "timestamp", "date time", "time"],
+    ),
+    TOKEN,
+    TOKEN_ID,
+    Column::optional("amount", &["amount", "quantity", "net amount"]).of(Holds::Amounts),
+    Column::optional("debit", &["debit", "dr", "in", "received", "inflow"]).of(Holds::Amounts),
+    Column::optional("credit", &["credit", "cr", "out", "sent", "paid", "outflow"]).of(Holds::Amounts),
+    Column::optional("direction", &["direction", "in/out", "dr/cr", "debit/credit"]),
+    Column::optional("tx_hash", &["tx_hash", "transaction hash", "txn hash", "hash", "txid"]),
+    SYMBOL,
+    DECIMALS,
+];
+
+/// The words for a receipt, and those for a payment. An asset's account is debited with what comes in.
+const DIRECTIONS: [&str; 2] =
+    ["in debit dr d receive received receipt deposit", "out credit cr c send sent payment withdrawal"];
+
+/// What the user says of a file's dates and amounts.
+pub struct Conventions {
+    pub unit: Option<Unit>,
+    /// Of the dates that name none.
+    pub zone: TimeZone,
+    pub date_order: Option<DateOrder>,
+}
+
+#[derive(Debug)]
+pub struct TransactionsFile {
+    /// In base units, under the funds' registered names. Each fund's are by asset and then by line.
+    pub funds: BTreeMap<String, Vec<Entry>>,
+    pub left_out: LeftOut,
+    pub doubts: Doubts,
+}
+
+/// What the file alone cannot show.
+#[derive(Debug)]
+pub struct Doubts {
+    assumed_unit: Option<Unit>,
+    /// How many amounts have more digits than a spreadsheet keeps.
+    long_amounts: usize,
+}
+
+impl Doubts {
+    /// Refuses the file if its wrong amounts show that it is in the other unit, or that it has lost digits.
+    pub fn judge(&self, result: &Reconciled, has_exact_digits: bool) -> Result<(), ImportError> {
+        let wrong = result.rows.iter().filter(|row| row.kind == Kind::WrongAmount);
+        let wrong = Vec::from_iter(wrong.filter_map(|row| {
+            let (books, chain) = (row.books.to_string().parse().ok()?, row.chain.to_string().parse().ok()?);
+            Some((
+                *row.lines.first()?,
+                Difference { fund: &row.fund, token: row.token, books, chain, decimals: row.decimals },
+            ))
+        }));
+        if let Some(assumed) = self.assumed_unit {
+            let booked = result.counts.matched as usize + wrong.len();
+            UnitCheck { assumed, booked }.judge(wrong.iter().map(|it| it.1))?;
+        }
+        let cut = wrong.into_iter().filter(|(_, it)| !has_exact_digits && digits::may_be_cut(it.books, it.chain));
+        digits::refuse_cut(cut.map(|(line, it)| (line, it.books, it.chain)).collect(), self.long_amounts)
+    }
+}
+
+pub fn transactions(
+    input: Input,
+    options: &Options,
+    conventions: &Conventions,
+    lists: Lists,
+) -> Result<TransactionsFile, ImportError> {
+    let file = File { input, options, read_amounts };
+    let shared = Shared { file, conventions, amounts: Amounts::new(file, conventions.unit), order: OnceLock::new() };
+    let mut readers: Vec<_> = (0..input.threads()).map(|_| Reader::new(&shared, lists)).collect();
+    let header = input.read(options, &COLUMNS, readers.iter_mut().map(Reader::taker).collect())?;
+    let long_amounts = readers.iter().map(|reader| reader.long_amounts).sum();
+    let (mut totals, mut funds) = (Vec::new(), BTreeMap::<String, Vec<Entry>>::new());
+    for reader in readers {
+        totals.extend(reader.totals);
+        let read = reader.funds.into_names().into_iter().zip(reader.entries);
+        read.for_each(|(fund, mut rows)| funds.entry(fund).or_default().append(&mut rows));
+    }
+    let first_lines = funds.iter().map(|(fund, rows)| (fund, rows.iter().map(|row| row.line)));
+    let left_out = LeftOut::check(file, &header, (totals, &shared.amounts), first_lines, lists)?;
+    map_in_parallel(input.threads(), funds.values_mut(), |rows| rows.sort_unstable_by_key(|row| (row.asset, row.line)));
+    Ok(TransactionsFile {
+        funds,
+        left_out,
+        doubts: Doubts { assumed_unit: shared.amounts.assumed_unit(), long_amounts },
+    })
+}
+
+fn read_amounts(file: File, each: &mut EachAmount) -> Result<(), ImportError> {
+    file.read(&COLUMNS, |line, [fund, _, token, token_id, amount, debit, credit, ..]| {
+        each(line, &[amount, debit, credit], super::shows_unit(fund, token, token_id))
+    })
+}
+
+/// What all readers of a file must agree on.
+struct Shared<'a> {
+    file: File<'a>,
+    conventions: &'a Conventions,
+    amounts: Amounts<'a>,
+    order: OnceLock<Option<DateOrder>>,
+}
+
+impl Shared<'_> {
+    /// The one that the user states, or else that some date shows and none contradicts.
+    fn date_order(&self) -> Option<DateOrder> {
+        let survey = || {
+            let mut shown = [None; 2];
+            // What is wrong with the file is reported by the pass that asked for this one.
+            _ = self.file.read(&COLUMNS, |_, [_, date, ..]| {
+                Written::parse(date.text).iter().flat_map(Written::shows).for_each(|it| shown[it as usize] = Some(it));
+                Ok(())
+            });
+            shown[0].xor(shown[1])
+        };
+        self.conventions.date_order.or_else(|| *self.order.get_or_init(survey))
+    }
+}
+
+/// One thread's rows.
+struct Reader<'a> {
+    shared: &'a Shared<'a>,
+    funds: FundNames<'a>,
+    tokens: TokenNames<'a>,
+    /// For each of `funds`.
+    entries: Vec<Vec<Entry>>,
+    /// Their lines and labels.
+    totals: Vec<(u64, String)>,
+    long_amounts: usize,
+}
+
+impl<'a> Reader<'a> {
+    fn new(shared: &'a Shared<'a>, lists: Lists<'a>) -> Self {
+        let (entries, totals, long_amounts) = Default::default();
+        Self { shared, funds: FundNames::new(lists), tokens: TokenNames::new(lists), entries, totals, long_amounts }
+    }
+
+    fn taker(&mut self) -> impl FnMut(u64, [Cell<'_>; 11]) -> Result<(), String> + Send {
+        |line, cells| self.take(line, cells)
+    }
+
+    fn take(&mut self, line: u64, cells: [Cell<'_>; 11]) -> Result<(), String> {
+        let [fund, date, token, token_id, amount, debit, credit, direction, tx_hash, symbol, decimals] = cells;
+        let has_amount = [amount, debit, credit].iter().any(|cell| !cell.is_nil());
+        if has_amount && is_total(fund, token, tx_hash, &self.funds, &self.tokens) {
+            let label = [fund, date, token, tx_hash, symbol].map(|cell| cell.text).join(" ");
+            self.totals.push((line, label.trim().into()));
+            return Ok(());
+        }
+        let (nth, token) = (self.funds.number(fund)?, self.tokens.identify(token, symbol, decimals)?);
+        let asset = Asset { token, token_id: token_id.token_id()? };
+        let ((date, when), amount) = (self.date(date)?, self.signed(asset, [amount, debit, credit, direction])?);
+        let entry = Entry {
+            line: u32::try_from(line).map_err(|_| "the file has too many lines")?,
+            date,
+            when,
+            tx_hash: (!tx_hash.is_nil()).then(|| tx_hash.parse(hash)).transpose()?,
+            asset: self.tokens.balance_of(asset),
+            amount: holdings::unbounded(amount),
+        };
+        self.entries.resize_with(self.entries.len().max(nth + 1), Vec::new);
+        self.entries[nth].push(entry);
+        Ok(())
+    }
+
+    fn date(&self, cell: Cell) -> Result<(Date, When), String> {
+        cell.parse(|text| {
+            let written = Written::parse(text)?;
+            let date = written.date(|| self.shared.date_order())?;
+            Ok((date, written.when(date, &self.shared.conventions.zone)?))
+        })
+    }
+
+    /// What a row adds to the balance. It may say so in several ways, if they agree.
+    fn signed(&mut self, asset: Asset, [amount, debit, credit, direction]: [Cell; 4]) -> Result<Amount, String> {
+        let [net, received, paid] = [amount, debit, credit].map(|cell| self.amount(asset, cell));
+        let (net, received, paid) = (net?, received?, paid?);
+        if let Some((cell, _)) =
+            [(debit, received), (credit, paid)].iter().find(|it| it.1.is_some_and(|it| it.is_negative()))
+        {
+            return Err(cell.complaint(
+                "could be a reversal, or only show its side: write it with no sign, in the column that is meant",
+            ));
+        }
+        if let Some(refusal) =
+            [debit, credit].iter().find_map(|cell| cell.split()).filter(|_| received.and(paid).is_some())
+        {
+            return Err(refusal);
+        }
+        let is_among = |words: &&str| words.split(' ').any(|word| same_words(word, direction.text));
+        let net = match net {
+            Some(net) if direction.is_present && !net.is_zero() => match DIRECTIONS.iter().position(is_among) {
+                _ if net.is_negative() => {
+                    let advice = "if all amounts have their signs, ignore that column (--ignore-columns)";
+                    return Err(amount.complaint(&format!("has a sign beside its direction: {advice}")));
+                }
+                Some(side) => Some(if side == 0 { net } else { -net }),
+                None => return Err(direction.complaint("is none of in, out, debit and credit")),
+            },
+            other => other,
+        };
+        match (net, received.or(paid).map(|_| received.unwrap_or_default() - paid.unwrap_or_default())) {
+            (Some(net), Some(other)) if net != other => Err(amount.complaint("is not the row's debit less its credit")),
+            (Some(net), _) | (_, Some(net)) => Ok(net),
+            (None, None) => Err("there is no amount, debit or credit".into()),
+        }
+    }
+
+    fn amount(&mut self, asset: Asset, cell: Cell) -> Result<Option<Amount>, String> {
+        if cell.is_nil() {
+            return Ok(None);
+        }
+        let number = self.shared.amounts.as_written(cell)?;
+        self.long_amounts += usize::from(number.significant_digits() > digits::KEPT);
+        let amount = self.shared.amounts.in_base_units(cell, &number, asset, &self.tokens)?;
+        // No sum of such rows is then too long for a certificate.
+        let is_possible = amount.magnitude().1 <= size_of::<B256>() + 3;
+        is_possible.then_some(Some(amount)).ok_or_else(|| cell.complaint("is more than any transaction can move"))
+    }
+}
+
+fn hash(text: &str) -> cell::Parsed<B256> {
+    let digits = Some(cell::hex_digits(text).unwrap_or(cell::as_text(text))).filter(|digits| digits.len() == 64);
+    digits.and_then(|it| it.parse().ok()).ok_or("is not a hash of 64 hexadecimal digits: correct it, or leave it empty")
+}
