@@ -267,6 +267,7 @@ pub struct Reconciliation {
     /// Every difference, whatever its class, by fund, asset and wallet.
     pub breaks: Vec<Break>,
     /// Unless the comparison is exact.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub materiality: Option<Materiality>,
     /// Registered funds that were not compared, because the books do not mention them.
     pub not_in_books: Vec<String>,

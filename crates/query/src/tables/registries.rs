@@ -200,15 +200,17 @@ pub struct Extra {
 }
 
 impl Extra {
-    /// The table `books`, from each line's fund, token and decimal amount.
-    pub fn books(lines: impl IntoIterator<Item = (String, Address, String)>) -> Result<Self, QueryError> {
+    /// The table `books`, from each line's fund, asset and decimal amount.
+    pub fn books(lines: impl IntoIterator<Item = (String, corvid::Asset, String)>) -> Result<Self, QueryError> {
         let lines: Vec<_> = lines.into_iter().collect();
         let columns = vec![
             texts(lines.iter().map(|(fund, ..)| Some(fund))),
-            bytes(lines.iter().map(|(_, token, _)| Some(token))),
+            bytes(lines.iter().map(|(_, asset, _)| Some(&asset.token))),
             texts(lines.iter().map(|(.., amount)| Some(amount))),
+            texts(lines.iter().map(|(_, asset, _)| asset.token_id.map(|id| id.to_string()))),
         ];
-        let schema = schema(&[("fund", DataType::Utf8), ("token", ADDRESS), ("amount", NUMERIC)]);
+        let schema =
+            schema(&[("fund", DataType::Utf8), ("token", ADDRESS), ("amount", NUMERIC), ("token_id", NUMERIC)]);
         Ok(Self { name: "books".into(), rows: batch(schema, columns)? })
     }
 }

@@ -57,7 +57,8 @@ impl HoldingsSource for OneTokenEach {
 async fn a_limited_user_sees_only_their_funds_and_their_own_books() {
     let cluster = Cluster::empty(None, |config| config.holdings = Some(Arc::new(OneTokenEach))).await.filled().await;
     let ask = async |sql: &str| {
-        let books = Extra::books([("alpha".into(), EDGE.parse().unwrap(), "-510".into())]).unwrap();
+        let books =
+            Extra::books([("alpha".into(), EDGE.parse::<corvid::Address>().unwrap().into(), "-510".into())]).unwrap();
         let answer = cluster
             .engine()
             .sql(ledger::Ledger::view(&*cluster.ledger), sql, Ask::default(), &user(Some(&["alpha"])), vec![books])

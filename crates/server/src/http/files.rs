@@ -123,10 +123,10 @@ impl FileParams {
         fund.map(check).transpose()?;
         // To let only a registered fund's rows pass would tell a limited caller which funds there are.
         if let Some(fund) = fund.filter(|_| caller.user.funds.is_some()) {
-            file.skip_unlisted_beside(fund, &self.options())?;
+            file.left_out.skip_unlisted_beside(fund, &self.options())?;
         }
         // A misspelt fund's rows would be lost, and a total under a label such as `Total` would be counted twice.
-        if let Some((name, line)) = file.unlisted_funds.iter().min_by_key(|&(_, line)| line) {
+        if let Some((name, line)) = file.left_out.unlisted_funds.iter().min_by_key(|&(_, line)| line) {
             check(name).map_err(|mut error| {
                 error.message.insert_str(0, &format!("line {line}: "));
                 error
@@ -161,6 +161,7 @@ pub struct Unread {
 
 impl Unread {
     pub fn of(file: &BooksFile) -> Self {
+        let file = &file.left_out;
         let funds = (!file.skipped_funds.is_empty()).then(|| {
             let named = file.skipped_funds.iter().take(FUNDS_IN_A_HINT).map(|name| ("fund", name));
             let mut header = form_urlencoded::Serializer::new(String::new());
@@ -258,8 +259,8 @@ pub async fn compare(
     let result = node.holdings.reconcile(&as_of(&bound), file.books.clone(), memory).await?;
     if !result.breaks.is_empty() {
         block_in_place(|| {
-            file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(&result.breaks))?;
-            file.digits.judge(&result.breaks)
+            file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(result.breaks.iter()))?;
+            file.digits.judge(result.breaks.iter())
         })?;
     }
     Ok((bound, result))

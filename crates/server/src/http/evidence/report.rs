@@ -51,13 +51,18 @@ fn kept_books(bound: &Bound, books: &Books) -> (Vec<BookEntry>, Option<B256>) {
     let all = || books.compared(&as_of);
     let hash = all().nth(MAX_LISTED_ENTRIES).map(|_| {
         let mut hasher = BooksHasher::default();
-        all().for_each(|(fund, token, booked)| hasher.add(fund, token.into(), booked));
+        all().for_each(|(fund, asset, booked)| hasher.add(fund, asset, booked));
         hasher.finish()
     });
     let listed = all().filter(|(.., booked)| hash.is_none() || booked.is_zero());
     (
         listed
-            .map(|(fund, token, booked)| BookEntry { fund: fund.into(), token, token_id: None, amount: amount(booked) })
+            .map(|(fund, corvid::Asset { token, token_id }, booked)| BookEntry {
+                fund: fund.into(),
+                token,
+                token_id,
+                amount: amount(booked),
+            })
             .collect(),
         hash,
     )
@@ -74,7 +79,7 @@ pub fn of_reconciliation(
     let row = |row: holdings::Break| Break {
         fund: row.fund,
         token: row.token,
-        token_id: None,
+        token_id: row.token_id,
         kind: match row.kind {
             holdings::BreakKind::Differs => BreakKind::Differs,
             holdings::BreakKind::OnlyInBooks => BreakKind::OnlyInBooks,
