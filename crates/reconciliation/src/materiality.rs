@@ -78,9 +78,9 @@ impl Assessment {
     }
 }
 
-/// A key that puts the largest value first. What has no price may be worth more than any, and so stands before it.
+/// A key that puts the largest value first. What has no price comes last.
 pub fn by_value(assessment: &Assessment) -> impl Ord + use<> {
-    assessment.value.as_ref().map(|value| Reverse(value.0.abs()))
+    Reverse(assessment.value.as_ref().map(|value| value.0.abs()))
 }
 
 /// What is known of a difference apart from the policy.

@@ -4,6 +4,7 @@ mod books;
 mod large;
 mod readings;
 mod tables;
+mod transactions;
 mod typos;
 mod workbooks;
 

@@ -3,7 +3,7 @@
 use super::selection;
 use crate::{QueryError, Snapshot};
 use async_trait::async_trait;
-use corvid::{Address, Height};
+use corvid::{Asset, Height};
 use datafusion::arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{MemTable, Session, TableProvider};
@@ -201,7 +201,7 @@ pub struct Extra {
 
 impl Extra {
     /// The table `books`, from each line's fund, asset and decimal amount.
-    pub fn books(lines: impl IntoIterator<Item = (String, corvid::Asset, String)>) -> Result<Self, QueryError> {
+    pub fn books(lines: impl IntoIterator<Item = (String, Asset, String)>) -> Result<Self, QueryError> {
         let lines: Vec<_> = lines.into_iter().collect();
         let columns = vec![
             texts(lines.iter().map(|(fund, ..)| Some(fund))),

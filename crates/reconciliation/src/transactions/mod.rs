@@ -50,7 +50,7 @@ pub struct Compared {
 pub fn compare<E>(
     Sides { fund, entries, legs }: Sides,
     (terms, valuation): (&Terms, &Valuation),
-    facts: impl Fn(Asset) -> Facts,
+    mut facts: impl FnMut(Asset) -> Facts,
     mut make_room: impl FnMut(usize) -> Result<(), E>,
 ) -> Result<Compared, E> {
     let legs = input::in_order(legs);

@@ -1,0 +1,151 @@
+//! What real ledgers hold.
+
+use crate::*;
+
+#[track_caller]
+fn expect(entries: &[Entry], legs: &[Leg], breaks: &str) {
+    assert_eq!(summary(&reconcile(entries, legs)), breaks);
+}
+
+#[test]
+fn a_transaction_may_be_booked_gross_net_or_split_with_or_without_its_hash() {
+    let legs = [moved(20, 1, 700), moved(20, 1, 500), moved(20, 1, -30), internal(20, 1, 90)];
+    for amounts in [&[700, 500, -30][..], &[1170], &[1200, -30], &[585, 585], &[350, 350, 500, -30, 90, -90]] {
+        for tx in [0, 1] {
+            expect(&Vec::from_iter(amounts.iter().map(|&amount| booked(21, tx, amount))), &legs, "");
+        }
+    }
+}
+
+#[test]
+fn an_error_within_a_transaction_is_named_alone() {
+    let legs = [moved(20, 1, 700), moved(20, 1, 500)];
+    for (amounts, breaks) in [
+        (&[700][..], "Unrecorded [] @20 -500"),
+        (&[700, 50], "WrongAmount [2] @20 -450"),
+        (&[-1200], "WrongAmount [1] @20 -2400"),
+        (&[700, 500, 9], "NotOnChain [3] 9"),
+        (&[700, 500, 700], "Duplicate [3] @20 700"),
+        (&[1200, 1200], "Duplicate [2] @20 1200"),
+        (&[600, 600, 600], "Duplicate [3] @20 600"),
+        (&[1300, -1300, 1200], ""),
+    ] {
+        expect(&Vec::from_iter(amounts.iter().map(|&amount| booked(20, 1, amount))), &legs, breaks);
+    }
+}
+
+#[test]
+fn a_hash_is_never_overruled_by_an_amount() {
+    expect(&[booked(20, 2, 700)], &[moved(20, 1, 700)], "NotOnChain [1] 700; Unrecorded [] @20 -700");
+    expect(&[booked(90, 1, 700)], &[moved(20, 1, 700)], "");
+}
+
+#[test]
+fn what_leaves_the_balance_as_it_was_needs_no_row_but_may_not_have_half() {
+    let sweep = [moved(20, 1, 90), internal(20, 2, 90), moved(30, 3, 40), moved(30, 3, -40), moved(40, 4, 0)];
+    assert_eq!(
+        reconcile(&[booked(20, 0, 90)], &sweep).counts,
+        Counts { matched: 1, outside_period: 0, need_no_row: 3 }
+    );
+    expect(&[booked(20, 0, 90), booked(20, 0, 90), booked(20, 0, -90)], &sweep, "");
+    expect(&[booked(20, 0, 90), booked(20, 0, 90)], &sweep, "Duplicate [2] 90");
+    expect(&[booked(20, 1, 90), booked(20, 2, 90)], &sweep, "Unrecorded [] @20 90");
+    expect(&[booked(20, 0, 90), booked(30, 0, 40)], &sweep, "Unrecorded [] @30 40");
+}
+
+#[test]
+fn a_wallet_that_joins_or_leaves_needs_a_row() {
+    let carried = |day, direction, amount| Leg { event: None, direction, ..moved(day, 0, amount) };
+    let legs = [carried(20, Direction::Joined, 800), carried(50, Direction::Left, -300)];
+    expect(&[booked(20, 0, 500), booked(20, 0, 300)], &legs, "Unrecorded [] @50 300");
+}
+
+#[test]
+fn a_row_may_be_a_days_total() {
+    let legs = [moved(20, 1, 700), moved(20, 2, 500), moved(20, 3, -30), moved(21, 4, 7)];
+    expect(&[booked(20, 0, 1170), booked(21, 0, 7)], &legs, "");
+    expect(&[booked(20, 0, 1200), booked(20, 0, -30), booked(21, 0, 7)], &legs, "");
+}
+
+#[test]
+fn errors_that_offset_are_both_found() {
+    let breaks = "WrongAmount [1] @20 5; WrongAmount [2] @20 -5";
+    expect(&[booked(20, 0, 705), booked(20, 0, 95)], &[moved(20, 1, 700), moved(20, 2, 100)], breaks);
+}
+
+#[test]
+fn cut_off_is_tested_at_both_edges_and_in_both_directions() {
+    for tx in [0, 1] {
+        for (day_booked, day_moved, breaks, diverges) in [
+            (99, 100, "WrongPeriod [1] @100 7", Some(99)),
+            (100, 99, "WrongPeriod [1] @99 -7", Some(99)),
+            (11, 9, "WrongPeriod [1] @9 7", Some(11)),
+            (9, 10, "WrongPeriod [1] @10 -7", Some(10)),
+            (100, 101, "", None),
+        ] {
+            let result = reconcile(&[booked(day_booked, tx, 7)], &[moved(day_moved, 1, 7)]);
+            let block = result.bridges.first().and_then(|it| it.first_divergent_block);
+            assert_eq!((&*summary(&result), block), (breaks, diverges));
+        }
+    }
+    expect(&[booked(99, 0, 7)], &[moved(97, 1, 7), moved(100, 2, 7)], "");
+    expect(&[booked(100, 1, 7), booked(99, 1, 7)], &[moved(100, 1, 7)], "Duplicate [2] @100 7");
+}
+
+#[test]
+fn a_day_that_the_bound_cuts_is_in_the_period_unless_the_file_goes_on() {
+    let terms = Terms { at_ms: noon(100) - 1, ..TERMS };
+    let judge = |entries: &[Entry]| summary(&reconcile_under(terms, Policy::default(), entries, &[moved(100, 1, 7)]));
+    assert_eq!(judge(&[booked(100, 1, 7)]), "WrongPeriod [1] @100 7");
+    assert_eq!(judge(&[booked(100, 1, 7), booked(120, 2, 8)]), "");
+}
+
+#[test]
+fn equal_amounts_are_never_told_apart_by_a_guess() {
+    let legs = [moved(20, 1, 7), moved(21, 2, 7), moved(40, 3, 7)];
+    expect(&[booked(22, 0, 7), booked(22, 0, 7), booked(40, 0, 7)], &legs, "");
+    expect(&[booked(20, 0, 7), booked(21, 0, 7)], &legs, "Unrecorded [] @40 -7");
+    let result = reconcile(&[booked(20, 0, 7), booked(40, 0, 7)], &legs);
+    assert_eq!((&*summary(&result), result.bridges[0].first_divergent_block), ("Unrecorded [] -7 of 2", Some(20)));
+    assert_eq!(result.rows[0].candidates.as_ref().unwrap().tx_hashes, [hash(2), hash(1)]);
+    expect(&[booked(39, 0, 7), booked(41, 0, 7)], &legs[2..], "Duplicate [] 7 of 2");
+    expect(&[booked(39, 0, 7), booked(41, 3, 7)], &legs[2..], "Duplicate [1] 7");
+    let alike = [moved(20, 1, 700), moved(21, 2, 720)];
+    expect(&[booked(20, 0, 710)], &alike, "NotOnChain [1] 710; Unrecorded [] @20 -700; Unrecorded [] @21 -720");
+    expect(&[booked(20, 0, 13)], &alike[..1], "NotOnChain [1] 13; Unrecorded [] @20 -700");
+}
+
+#[test]
+fn daily_payments_that_are_booked_late_all_match() {
+    let legs = Vec::from_iter((20..90).map(|day| moved(day, day as u32, 7)));
+    expect(&Vec::from_iter((22..92).map(|day| booked(day, 0, 7))), &legs, "");
+}
+
+/// A matcher that compared each row with each movement would not finish.
+#[test]
+fn very_many_equal_amounts_may_share_a_window() {
+    let legs = Vec::from_iter((0..200_000).map(|tx| moved(20 + u64::from(tx) / 70_000, tx + 1, 7)));
+    let result = reconcile(&Vec::from_iter((0..150_000).map(|nth| booked(20 + nth % 4, 0, 7))), &legs);
+    assert_eq!((result.counts.matched, result.rows.len()), (150_000, 50_000));
+    assert!(result.rows.iter().all(|row| row.candidates.as_ref().is_some_and(|it| it.tx_hashes.len() == 10)));
+}
+
+#[test]
+fn rounded_rows_match_and_what_was_rounded_off_is_in_the_bridge() {
+    let legs = [moved(20, 1, 1049), moved(30, 2, -250), moved(40, 3, 350), moved(50, 4, 49), moved(60, 5, 870)];
+    for tx in [0, 1] {
+        let entries =
+            [booked(20, tx, 1000), booked(30, 2 * tx, -200), booked(40, 3 * tx, 400), booked(60, 5 * tx, 800)];
+        let result = reconcile_under(TERMS, Policy { places: Some(0), ..Policy::default() }, &entries, &legs);
+        assert_eq!(summary(&result), "WrongAmount [4] @60 -70");
+        assert_eq!([&result.bridges[0].rounding, &result.bridges[0].difference].map(Amount::to_string), ["2", "-68"]);
+    }
+}
+
+#[test]
+fn an_entry_comes_back_from_its_text() {
+    let item = Entry { asset: corvid::Asset::item(Address::ZERO, corvid::U256::MAX), ..booked(20, 1, -7) };
+    for entry in [booked(20, 0, 7), item] {
+        assert_eq!(serde_json::from_value::<Entry>(serde_json::json!(entry)).unwrap(), entry);
+    }
+}

@@ -1,0 +1,69 @@
+//! Rounding and materiality.
+
+use corvid::{Address, Asset, B256, U256};
+use reconciliation::{Amount, Assessed, Assessment, Class, Materiality, Policy, Rounding, Valuation, by_value};
+
+#[test]
+fn only_what_rounding_could_have_made_agrees() {
+    for (is_truncated, books, chain, terms, agrees) in [
+        (false, 1200, 1150, 1, true),
+        (false, 1200, 1250, 1, true),
+        (false, 1200, 1251, 1, false),
+        (false, -1200, -1149, 1, false),
+        (false, 1201, 1200, 1, false),
+        (false, 1200, 1300, 2, true),
+        (false, 1200, 1301, 2, false),
+        (true, -1200, -1299, 1, true),
+        (true, 1200, 1199, 1, false),
+        (true, 1200, 1300, 1, false),
+    ] {
+        let rounding = Rounding::new(Some(4), is_truncated, Some(6));
+        assert_eq!(rounding.agrees(&books.into(), &chain.into(), terms), agrees, "{books} for {chain}");
+    }
+    for decimals in [None, Some(4), Some(2)] {
+        assert!(!Rounding::new(Some(4), false, decimals).agrees(&1200.into(), &1201.into(), 1));
+    }
+}
+
+#[test]
+fn differences_are_classed_sorted_and_totalled_and_a_changed_class_is_noticed() {
+    let [cash, spam, unknown] = [1, 2, 3].map(|byte| Asset::from(Address::repeat_byte(byte)));
+    let valuation = Valuation {
+        policy: Policy {
+            places: Some(1),
+            threshold: "10".parse().ok(),
+            prices_sha256: Some(B256::ZERO),
+            ..Policy::default()
+        },
+        prices: [(cash, "2.50".parse().unwrap())].into_iter().collect(),
+        excluded: [spam].into_iter().collect(),
+    };
+    let cases = [
+        (cash, 400, Class::Material),
+        (cash, -399, Class::Immaterial),
+        (cash, 300, Class::Immaterial),
+        (cash, 4, Class::Rounding),
+        (unknown, 6, Class::Unpriced),
+        (Asset::item(spam.token, U256::ONE), 900, Class::Excluded),
+    ];
+    let (books, held) = (Amount::default(), cases.map(|it| Amount(it.1.into())));
+    let facts = held.each_ref().map(|chain| Assessed {
+        books: &books,
+        chain,
+        decimals: Some(2),
+        rows: Some(0),
+        is_qualitative: false,
+    });
+    let mut all: Vec<Assessment> = cases.iter().zip(facts).map(|(case, it)| valuation.assess(case.0, it)).collect();
+    assert!(all.iter().map(|it| it.class.unwrap()).eq(cases.map(|it| it.2)) && all.is_sorted_by_key(by_value));
+
+    let outcome = Materiality::of(&valuation.policy, all.iter()).unwrap();
+    let small = serde_json::json!({"class": "immaterial", "count": 2, "without_price": 0, "net_value": "2.475", "gross_value": "17.475"});
+    assert_eq!(serde_json::json!(outcome.totals[2]), small);
+    assert_eq!(outcome.material_in_aggregate().map(|it| it.in_cents()), Some("17.48".into()));
+    assert_eq!(Materiality::check(Some(&outcome), facts.into_iter().zip(&all)), Ok(()));
+    assert!(Materiality::check(Some(&outcome), facts.into_iter().zip(&all).skip(1)).is_err());
+    all[4].class = Some(Class::Immaterial);
+    let outcome = Materiality::of(&valuation.policy, all.iter());
+    assert!(Materiality::check(outcome.as_ref(), facts.into_iter().zip(&all)).is_err());
+}
