@@ -34,20 +34,21 @@ def options() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=1, help="of any other question")
     parser.add_argument("--time-limit", type=float, default=60, help="seconds for one answer")
     parser.add_argument("--explain", action="store_true", help="print each question and its plan too")
-    duckdb = parser.add_mutually_exclusive_group()
-    duckdb.add_argument("--check", action="store_true", help="compare every answer with DuckDB's")
-    duckdb.add_argument("--compare", action="store_true", help="compare CPU time with DuckDB's own table")
-    return parser.parse_args()
+    parser.add_argument("--check", action="store_true", help="compare every answer with DuckDB's")
+    parser.add_argument("--compare", action="store_true", help="the same, and CPU time with DuckDB's own table")
+    given = parser.parse_args()
+    given.check |= given.compare
+    return given
 
 
 class Benchmark:
     def __init__(self, cluster: Cluster, given: argparse.Namespace, questions: list[Question]) -> None:
         self.cluster, self.given, self.subjects = cluster, given, Subjects(cluster, given.seed)
-        if given.check or given.compare:
+        if given.check:
             from .reference import Reference  # A machine that only times a cluster needs no DuckDB.
 
             statements = " ".join(question.plain_sql or question.sql for question in questions)
-            self.reference = Reference(cluster, statements.replace(")", " ").replace(",", " "), given.check)
+            self.reference = Reference(cluster, statements.replace(")", " ").replace(",", " "), given.compare)
 
     def ask(self, question: Question) -> tuple[str, bool]:
         """The question's figures, and whether all went well."""
