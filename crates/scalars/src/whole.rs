@@ -20,14 +20,14 @@ pub fn write_whole(negative: bool, bytes: &[u8], out: &mut Vec<u8>) {
 }
 
 /// Lengths vary at random, so all sixteen bytes are written and then cut short, with no branch.
-#[inline]
+#[inline(always)]
 pub fn write_i128(value: i128, out: &mut Vec<u8>) {
     let padding = (value ^ (value >> 127)).leading_zeros() / 8;
-    let (len, mut bytes) = (16 - padding as u8, [0; 17]);
-    bytes[0] = (ZERO + len) ^ sign_byte(value < 0);
-    bytes[1..].copy_from_slice(&value.unbounded_shl(8 * padding).to_be_bytes());
-    out.extend_from_slice(&bytes);
-    out.truncate(out.len() - padding as usize);
+    // Bytes that were stored in pieces cannot be loaded as one without a wait, so no buffer joins these.
+    out.push((ZERO + 16 - padding as u8) ^ sign_byte(value < 0));
+    let (end, bytes) = (out.len() + 16 - padding as usize, value.wrapping_shl(8 * padding));
+    out.extend_from_slice(&bytes.to_be_bytes());
+    out.truncate(end);
 }
 
 /// Appends the number that is the first `len` of `bytes`. It is not negative, and starts with no zero.

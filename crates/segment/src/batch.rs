@@ -3,36 +3,39 @@
 use crate::decode::text;
 use crate::decode::types::{Type, WORD, Word, size_at};
 use crate::error::bad;
-use crate::events::{Addresses, Cells, Part, Unpacked};
+use crate::events::{Cells, Part, Unpacked};
 use crate::read::{Picked, Wanted};
 use crate::table::{Fact, Rows, Source};
 use crate::{Column, Damage, Kind, Record, Scan, whole};
 use arrow::array::*;
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use corvid::{Position, body::Event};
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 /// A block, or one of its transactions.
 type RecordRow<'a> = (&'a Record, usize);
 
-/// The scan's columns of those of `rows` that pass `filters`. All of them must belong to its table.
-pub fn of_events(scan: &Scan, schema: &SchemaRef, filters: &[Wanted], rows: Picked<'_>) -> Result<RecordBatch, Damage> {
-    let Some((filter, others)) = filters.split_first() else {
-        return batch(scan, schema, rows.numbers.len(), |column, data_type| match data_type {
-            DataType::Dictionary(..) => contracts(rows),
-            _ => event_column(column, rows),
-        });
-    };
-    let mut passes = vec![false; rows.numbers.len()];
-    for source in &filter.sources {
-        let Cells { values, absent } = cells::<WORD>(source, rows).ok_or_else(|| bad("events"))?;
-        for ((row, passes), value) in (0..).zip(&mut passes).zip(&values) {
-            *passes |= filter.values.contains(value) && absent.binary_search(&row).is_err();
+/// The scan's columns of `rows`, which must belong to its table.
+pub fn of_events(scan: &Scan, schema: &SchemaRef, rows: Picked<'_>) -> Result<RecordBatch, Damage> {
+    batch(scan, schema, rows.numbers.len(), |column| event_column(column, rows))
+}
+
+/// The numbers of those of `rows` that pass `filters`.
+pub fn passing<'a>(filters: &[Wanted], rows: Picked<'a>) -> Result<Cow<'a, [u32]>, Damage> {
+    let mut numbers = Cow::from(rows.numbers);
+    for filter in filters {
+        let mut passes = vec![false; numbers.len()];
+        for source in &filter.sources {
+            let Cells { values, absent } =
+                cells::<WORD>(source, Picked { numbers: &numbers, ..rows }).ok_or_else(|| bad("events"))?;
+            for ((row, passes), value) in (0..).zip(&mut passes).zip(&values) {
+                *passes |= filter.values.contains(value) && absent.binary_search(&row).is_err();
+            }
         }
+        numbers = numbers.iter().zip(passes).filter_map(|(&number, it)| it.then_some(number)).collect();
     }
-    let numbers: Vec<u32> = rows.numbers.iter().zip(passes).filter_map(|(&number, it)| it.then_some(number)).collect();
-    of_events(scan, schema, others, Picked { numbers: &numbers, ..rows })
+    Ok(numbers)
 }
 
 pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result<RecordBatch, Damage> {
@@ -43,47 +46,21 @@ pub fn of_records(scan: &Scan, filters: &[Wanted], records: &[Record]) -> Result
         let hashes = |record| filter.sources.iter().filter_map(move |source| record_hash(source, record));
         rows.retain(|(record, _)| hashes(record).any(|hash| filter.values.contains(hash)));
     }
-    batch(scan, &schema(scan, false), rows.len(), |column, _| record_column(column, &rows))
+    batch(scan, &schema(scan), rows.len(), |column| record_column(column, &rows))
 }
 
 /// The scan must be valid.
-pub fn schema(scan: &Scan, by_id: bool) -> SchemaRef {
-    let field = |&nth: &usize| match by_id && scan.table.columns[nth].is_contract() {
-        true => scan.table.schema.field(nth).clone().with_data_type(contracts_type()).into(),
-        false => scan.table.schema.fields()[nth].clone(),
-    };
-    Arc::new(Schema::new(Fields::from_iter(scan.projection.iter().map(field))))
-}
-
-/// Contracts as a page stores them: a dictionary, each of whose entries has an ID among the ledger's [`ledger::Contracts`] and
-/// an address. The address counts only if the ID is `UNLISTED`. A contract may have several entries, of either kind.
-pub fn contracts_type() -> DataType {
-    DataType::Dictionary(DataType::UInt32.into(), DataType::Struct(entry_fields()).into())
-}
-
-fn entry_fields() -> Fields {
-    vec![Field::new("id", DataType::UInt32, false), Field::new("address", Kind::Address.data_type(), false)].into()
-}
-
-fn contracts(Picked { page, numbers, .. }: Picked<'_>) -> Option<ArrayRef> {
-    let Addresses { ids, entries, shared, .. } = &page.contracts;
-    let columns = vec![
-        Arc::new(UInt32Array::from(shared.clone())),
-        fixed(Cells { values: entries.clone(), absent: Vec::new() })?,
-    ];
-    let entries = Arc::new(StructArray::try_new(entry_fields(), columns, None).ok()?);
-    let keys = UInt32Array::from(Vec::from_iter(numbers.iter().map(|&number| ids[number as usize])));
-    Some(Arc::new(DictionaryArray::try_new(keys, entries).ok()?))
+pub fn schema(scan: &Scan) -> SchemaRef {
+    Arc::new(scan.table.schema.project(&scan.projection).expect("the scan is valid"))
 }
 
 fn batch(
     scan: &Scan,
     schema: &SchemaRef,
     rows: usize,
-    build: impl Fn(&Column, &DataType) -> Option<ArrayRef>,
+    build: impl Fn(&Column) -> Option<ArrayRef>,
 ) -> Result<RecordBatch, Damage> {
-    let columns = scan.projection.iter().map(|&nth| &scan.table.columns[nth]).zip(schema.fields());
-    let built: Option<_> = columns.map(|(column, field)| build(column, field.data_type())).collect();
+    let built: Option<_> = scan.projection.iter().map(|&nth| build(&scan.table.columns[nth])).collect();
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     built
         .and_then(|columns| RecordBatch::try_new_with_options(schema.clone(), columns, &options).ok())
@@ -141,7 +118,9 @@ fn event_column(column: &Column, rows: Picked<'_>) -> Option<ArrayRef> {
     match (&column.source, column.kind) {
         (Source::Block, _) => {
             i64::try_from(rows.page.cut.span.end).ok()?;
-            Some(Arc::new(Int64Array::from(rows.page.blocks(rows.numbers))))
+            let mut blocks = Vec::with_capacity(rows.numbers.len());
+            rows.page.block_runs(rows.numbers).for_each(|(block, end)| blocks.resize(end, block as i64));
+            Some(Arc::new(Int64Array::from(blocks)))
         }
         (Source::TxIndex, _) => of_position(|position| position.tx_index.into()),
         (Source::EventIndex, _) => of_position(|position| position.event_index.into()),

@@ -24,13 +24,12 @@ mod table;
 mod transfers;
 mod watch;
 
-pub use batch::contracts_type;
 pub use decode::{Decode, Decoder, Failure, Outcome, Row};
 pub use error::{AbiError, Damage, Discrepancy, ReadError, SealError};
-pub use events::{INLINE, Shape};
+pub use events::{ContractCodes, INLINE, Shape};
 pub use keys::{Key, PageKeys};
 pub use pages::Buffers;
-pub use read::{AnyOf, Reader, Scan, Wallets, WholeTransfer, scan, scan_by_id};
+pub use read::{AnyOf, Encoded, Encodings, Reader, Scan, Wallets, WholeTransfer, scan, scan_encoded};
 pub use records::Record;
 pub use scalars::whole;
 pub use seal::{Outcomes, Sealed, Sealer, Verified, checkpoints, redecode, seal, unseal, verify};

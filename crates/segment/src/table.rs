@@ -50,13 +50,6 @@ pub struct Column {
     pub(crate) source: Source,
 }
 
-impl Column {
-    /// Whether it is the contract that emitted the event.
-    pub fn is_contract(&self) -> bool {
-        matches!(self.source, Source::Contract)
-    }
-}
-
 /// Where a column's values come from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
@@ -117,6 +110,17 @@ pub struct Table {
 impl Table {
     pub fn column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// The column of the contract that emitted each event, in a table of events.
+    pub fn contracts(&self) -> Option<usize> {
+        self.columns.iter().position(|column| column.source == Source::Contract)
+    }
+
+    /// The column of amounts, in the table of ERC-20 transfers.
+    pub fn amounts(&self) -> Option<usize> {
+        let is_data = |column: &Column| matches!(column.source, Source::Field { .. });
+        self.columns.iter().position(is_data).filter(|_| self.rows == Rows::Decoded(0))
     }
 
     pub(crate) fn new(name: String, rows: Rows, fields: Vec<Field>) -> Self {

@@ -2,6 +2,7 @@
 
 pub(crate) mod chain;
 pub(crate) mod count;
+pub(crate) mod encoded;
 pub(crate) mod holders;
 pub(crate) mod index;
 pub(crate) mod legs;

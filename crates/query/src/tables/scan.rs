@@ -147,12 +147,10 @@ pub(crate) struct ScanExec {
     pub reading: Arc<Reading>,
     pub morsels: Morsels,
     decoder: Arc<Decoder>,
-    table: Arc<Table>,
+    pub(super) table: Arc<Table>,
     /// Of the reading's columns.
     pub(super) read_schema: SchemaRef,
     holders: Option<Arc<Holders>>,
-    /// Whether contracts come as [`segment::contracts_type`].
-    is_by_id: bool,
     properties: Arc<PlanProperties>,
     rows: Precision<usize>,
 }
@@ -179,18 +177,7 @@ impl ScanExec {
             Boundedness::Bounded,
         ));
         let (reading, rows) = (Arc::new(reading), Precision::Absent);
-        let mut scan = Self {
-            source,
-            reading,
-            morsels,
-            decoder,
-            table,
-            read_schema,
-            holders: None,
-            is_by_id: false,
-            properties,
-            rows,
-        };
+        let mut scan = Self { source, reading, morsels, decoder, table, read_schema, holders: None, properties, rows };
         let per_match = if scan.reading.any_of.is_empty() { 1 } else { ROWS_PER_MATCH };
         scan.rows = Precision::Inexact((scan.rows_read() / per_match) as usize * scan.reading.legs + 1);
         Ok(scan)
@@ -201,18 +188,6 @@ impl ScanExec {
         let partitions = self.properties.partitioning.partition_count();
         let scan = Self::new(self.source.clone(), reading, self.morsels.clone(), partitions)?;
         Ok(Self { holders: self.holders.clone(), ..scan })
-    }
-
-    /// The same rows with `column` as [`segment::contracts_type`], if it has contracts and every row is read once.
-    pub fn by_id(&self, column: usize) -> Option<Self> {
-        let Reading { columns, legs: 1, any_of, order: None, .. } = &*self.reading else { return None };
-        self.table.columns.get(columns[column]).filter(|it| it.is_contract() && any_of.is_empty())?;
-        let mut fields = self.read_schema.fields().to_vec();
-        Arc::make_mut(&mut fields[column]).set_data_type(segment::contracts_type());
-        let read_schema = Arc::new(Schema::new(fields));
-        let known = EquivalenceProperties::new(read_schema.clone());
-        let properties = PlanProperties::clone(&self.properties).with_eq_properties(known).into();
-        Some(Self { read_schema, properties, is_by_id: true, ..self.clone() })
     }
 
     /// Leaves the short morsels of a search to the nodes that have them.
@@ -281,7 +256,7 @@ impl ScanExec {
         mine
     }
 
-    fn is_read_ahead(&self, morsel: &Morsel) -> bool {
+    pub(super) fn is_read_ahead(&self, morsel: &Morsel) -> bool {
         !self.reading.any_of.is_empty() && morsel.is_short()
     }
 
@@ -301,8 +276,8 @@ impl ScanExec {
         stream::iter(morsels).map(start).buffered(at_once).try_flatten().boxed()
     }
 
-    pub(super) fn read(self: Arc<Self>, morsel: Morsel) -> Batches {
-        let Source { store, view } = self.source.clone();
+    /// What to ask of a morsel's segment.
+    pub(super) fn of_segment(&self, morsel: &Morsel) -> segment::Scan {
         let stored = self.table.columns.len();
         // The block's time is looked up by the block's number, which is column 0.
         let mut projection: Vec<usize> =
@@ -313,18 +288,21 @@ impl ScanExec {
         projection.dedup();
         let filters = self.reading.any_of.iter().cloned().map(|(columns, values)| AnyOf { columns, values }).collect();
         let (decoder, table) = (self.decoder.clone(), self.table.clone());
+        let is_limited = self.reading.wanted.is_some() && self.reading.order != Some(Order::Reversed);
+        segment::Scan { decoder, table, projection, span: morsel.span, filters, is_limited }
+    }
+
+    pub(super) fn read(self: Arc<Self>, morsel: Morsel) -> Batches {
+        let (Source { store, view }, scan) = (self.source.clone(), Arc::new(self.of_segment(&morsel)));
         let is_reversed = self.reading.order == Some(Order::Reversed);
-        let is_limited = self.reading.wanted.is_some() && !is_reversed;
-        let scan = Arc::new(segment::Scan { decoder, table, projection, span: morsel.span, filters, is_limited });
-        let read = if self.is_by_id { segment::scan_by_id } else { segment::scan };
-        let (found, this) = (read(store, view, morsel.segment.clone(), scan.clone()), self);
+        let (found, this) = (segment::scan(store, view, morsel.segment.clone(), scan.clone()), self);
         // Most morsels have no row that passes a filter, so times wait for the first.
         let read = Arc::new((this, morsel, scan, OnceCell::new()));
         let batches = found.map_err(QueryError::unavailable).and_then(move |batch| {
             let read = read.clone();
             async move {
                 let (this, morsel, scan, times) = &*read;
-                this.to_sql(&batch, morsel, scan, times.get_or_try_init(|| this.times(morsel)).await?)
+                this.to_sql(&batch, &scan.projection, morsel, times.get_or_try_init(|| this.times(morsel)).await?)
             }
         });
         if !is_reversed {
@@ -339,7 +317,7 @@ impl ScanExec {
     }
 
     /// The time of each of a morsel's blocks, if a column needs them.
-    async fn times(&self, morsel: &Morsel) -> Result<Vec<Millis>, QueryError> {
+    pub(super) async fn times(&self, morsel: &Morsel) -> Result<Vec<Millis>, QueryError> {
         if !self.reading.columns.contains(&self.table.columns.len()) {
             return Ok(Vec::new());
         }
@@ -354,19 +332,19 @@ impl ScanExec {
             && self.table.columns.get(column).is_some_and(|it| it.name == "checkpoint_signature")
     }
 
-    /// `times` has one entry for each block of the scan's span.
-    fn to_sql(
+    /// `batch` has the table's columns in `projection`, and `times` one entry for each block of the morsel.
+    pub(super) fn to_sql(
         &self,
         batch: &RecordBatch,
+        projection: &[usize],
         morsel: &Morsel,
-        scan: &segment::Scan,
         times: &[Millis],
     ) -> Result<RecordBatch, QueryError> {
         let column = |&nth: &usize| -> Result<ArrayRef, QueryError> {
             let Some(column) = self.table.columns.get(nth) else {
-                return Ok(block_times(batch.column(0).as_primitive::<Int64Type>().values(), scan.span.start, times));
+                return Ok(block_times(batch.column(0).as_primitive::<Int64Type>().values(), morsel.span.start, times));
             };
-            let values = batch.column(scan.projection.partition_point(|&read| read < nth));
+            let values = batch.column(projection.partition_point(|&read| read < nth));
             match column.kind {
                 Kind::Time => strict_cast(values, &instant_type()),
                 _ if self.is_signature(nth) => {

@@ -7,6 +7,7 @@
 mod addresses;
 mod columns;
 mod dictionary;
+mod encoded;
 mod fill;
 mod layout;
 mod needs;
@@ -25,6 +26,7 @@ mod write;
 
 pub use addresses::{Addresses, INLINE, WINDOW_BYTES, tag};
 pub use columns::{Cells, Part};
+pub use encoded::ContractCodes;
 pub use layout::Layout;
 pub use needs::Needs;
 pub use outline::Outline;

@@ -68,15 +68,6 @@ impl Page {
         outline::events_in(self.cut, &self.borders, span)
     }
 
-    /// The block of each of these events, which must rise.
-    pub fn blocks(&self, numbers: &[u32]) -> Vec<i64> {
-        let mut blocks = Vec::with_capacity(numbers.len());
-        for (block, &end) in self.cut.span.heights().zip(&self.borders[1..]) {
-            blocks.resize(numbers.partition_point(|&number| number < end), block as i64);
-        }
-        blocks
-    }
-
     /// Those of `numbers` that pass a test. Events of all kinds are mixed at random, so the loop has no branch.
     #[inline(always)]
     pub fn pick(&self, numbers: impl ExactSizeIterator<Item = u32>, passes: impl Fn(u32) -> bool) -> Vec<u32> {

@@ -1,5 +1,6 @@
 //! Reads stored segments.
 
+mod encoded;
 mod fetch;
 mod pick;
 mod scan;
@@ -7,8 +8,9 @@ mod search;
 mod sieve;
 mod step;
 
+pub use encoded::{Encoded, Encodings};
 pub use pick::WholeTransfer;
-pub use scan::{AnyOf, Scan, scan, scan_by_id};
+pub use scan::{AnyOf, Scan, scan, scan_encoded};
 pub(crate) use search::Picked;
 pub(crate) use sieve::Wanted;
 

@@ -1,6 +1,7 @@
 //! A segment's part of any table, as Arrow batches.
 
 use super::Reader;
+use super::encoded::{Encoded, Encodings, Gathered};
 use super::search::{Keep, Picked, Query, Search};
 use super::sieve::{Sieve, Wanted, Words};
 use crate::batch;
@@ -8,10 +9,10 @@ use crate::decode::types::{Scalar, Type};
 use crate::events::Needs;
 use crate::table::{Rows, Source};
 use crate::{Damage, Decoder, Kind, ReadError, Table};
-use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
+use arrow::array::RecordBatch;
 use async_stream::try_stream;
 use corvid::{B256, Span};
-use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use ledger::{Segment, View};
 use std::sync::Arc;
 use store::{Store, blocking};
@@ -20,12 +21,8 @@ use store::{Store, blocking};
 const BATCH_BLOCKS: u64 = 2048;
 /// The most events in one batch. Only a page with an outsized block has more.
 const BATCH_EVENTS: usize = 16_384;
-/// Batches are joined until they have this many rows, since each one costs as much as hundreds of rows.
-const FEW_ROWS: usize = 1024;
-/// Or this many bytes, since a thousand huge events would not fit one batch.
-const FEW_BYTES: usize = 4 << 20;
 
-type Batches = BoxStream<'static, Result<RecordBatch, ReadError>>;
+type Batches<T = RecordBatch> = BoxStream<'static, Result<T, ReadError>>;
 
 /// Which rows and columns of a table to read. Its filters are exact.
 #[derive(Clone, Debug)]
@@ -70,7 +67,7 @@ impl Scan {
         Ok(self.filters.iter().map(wanted).collect())
     }
 
-    fn needs(&self) -> Needs {
+    fn needs(&self, encodings: Encodings) -> Needs {
         let mut needs = Needs::default();
         for &nth in self.projection.iter().chain(self.filters.iter().flat_map(|filter| &filter.columns)) {
             match &self.table.columns[nth].source {
@@ -91,21 +88,29 @@ impl Scan {
                 Source::Reason | Source::Record(_) => {}
             }
         }
-        needs
+        Needs {
+            blocks: needs.blocks || encodings.blocks,
+            contract: needs.contract || encodings.contracts,
+            numbers: needs.numbers || encodings.amounts,
+            skips_shared: !needs.contract,
+            ..needs
+        }
     }
 }
 
 /// Reads a segment's part of a table, in chain order. Events are decoded by the thread that polls, a page at a time.
 pub fn scan(store: Arc<dyn Store>, view: View, segment: Arc<Segment>, scan: Arc<Scan>) -> Batches {
-    read(store, view, segment, scan, false)
+    scan_encoded(store, view, segment, scan, Encodings::default()).map_ok(|(batch, _)| batch).boxed()
 }
 
-/// As [`scan`], with each contract as [`contracts_type`](crate::contracts_type) has it.
-pub fn scan_by_id(store: Arc<dyn Store>, view: View, segment: Arc<Segment>, scan: Arc<Scan>) -> Batches {
-    read(store, view, segment, scan, true)
-}
-
-fn read(store: Arc<dyn Store>, view: View, segment: Arc<Segment>, scan: Arc<Scan>, by_id: bool) -> Batches {
+/// As [`scan`], with some more columns beside each batch. Only a table of events can have any.
+pub fn scan_encoded(
+    store: Arc<dyn Store>,
+    view: View,
+    segment: Arc<Segment>,
+    scan: Arc<Scan>,
+    encodings: Encodings,
+) -> Batches<(RecordBatch, Encoded)> {
     Box::pin(try_stream! {
         let reader = Reader::new(&*store, &view, &segment);
         let wanted: Arc<[Wanted]> = scan.wanted()?.into();
@@ -115,7 +120,7 @@ fn read(store: Arc<dyn Store>, view: View, segment: Arc<Segment>, scan: Arc<Scan
                 for start in span.heights().step_by(BATCH_BLOCKS as usize) {
                     let records = reader.records(Span::new(start, span.end.min(start + BATCH_BLOCKS))).await?;
                     let (scan, wanted) = (scan.clone(), wanted.clone());
-                    yield blocking(move || batch::of_records(&scan, &wanted, &records)).await?;
+                    yield (blocking(move || batch::of_records(&scan, &wanted, &records)).await?, Encoded::default());
                 }
                 return;
             }
@@ -124,52 +129,31 @@ fn read(store: Arc<dyn Store>, view: View, segment: Arc<Segment>, scan: Arc<Scan
             Rows::Decoded(table) => Some((scan.decoder.clone(), Keep::Table(table))),
         };
         let sieves = wanted.iter().filter_map(Sieve::of).collect();
-        let wanted: Vec<_> = wanted.iter().filter(|it| !it.is_exact_by_id()).cloned().collect();
-        let (needs, schema) = (scan.needs(), batch::schema(&scan, by_id));
-        let needs = Needs { skips_shared: by_id && scan.filters.is_empty(), ..needs };
-        let query = Query { span, keep, needs, sieves, is_limited: scan.is_limited };
-        let (mut search, mut few) = (Search::start(reader, query).await?, Vec::new());
+        let wanted = wanted.iter().filter(|it| !it.is_exact_by_id()).cloned().collect();
+        let query = Query { span, keep, needs: scan.needs(encodings), sieves, is_limited: scan.is_limited };
+        let (mut search, mut gathered) = (Search::start(reader, query).await?, Gathered::new(scan, wanted, encodings));
         while let Some(mut step) = search.next().await? {
             tokio::task::coop::consume_budget().await;
-            let mut batches = Vec::new();
-            while step.visit_next(|picked| add_batches(&scan, &schema, &wanted, picked, &mut batches))? {
-                for batch in std::mem::take(&mut batches) {
-                    few.push(batch);
-                    if scan.is_limited || is_enough(&few) {
-                        yield joined(std::mem::take(&mut few))?;
-                    }
+            let mut ready = Vec::new();
+            while step.visit_next(|picked| gather(picked, &mut gathered, &mut ready))? {
+                for rows in std::mem::take(&mut ready) {
+                    yield rows;
                 }
                 tokio::task::coop::consume_budget().await;
             }
         }
-        if !few.is_empty() {
-            yield joined(few)?;
+        if gathered.rows > 0 {
+            yield gathered.take()?;
         }
     })
 }
 
-fn add_batches(
-    scan: &Scan,
-    schema: &SchemaRef,
-    wanted: &[Wanted],
-    picked: Picked<'_>,
-    batches: &mut Vec<RecordBatch>,
-) -> Result<(), Damage> {
+fn gather(picked: Picked<'_>, gathered: &mut Gathered, ready: &mut Vec<(RecordBatch, Encoded)>) -> Result<(), Damage> {
     for numbers in picked.numbers.chunks(BATCH_EVENTS) {
-        let batch = batch::of_events(scan, schema, wanted, Picked { numbers, ..picked })?;
-        batches.extend((batch.num_rows() > 0).then_some(batch));
+        gathered.add(Picked { numbers, ..picked })?;
+        if gathered.is_enough() {
+            ready.push(gathered.take()?);
+        }
     }
     Ok(())
-}
-
-fn is_enough(batches: &[RecordBatch]) -> bool {
-    let total = |measure: fn(&RecordBatch) -> usize| batches.iter().map(measure).sum::<usize>();
-    total(RecordBatch::num_rows) >= FEW_ROWS || total(RecordBatch::get_array_memory_size) >= FEW_BYTES
-}
-
-fn joined(mut batches: Vec<RecordBatch>) -> Result<RecordBatch, Damage> {
-    match batches.len() {
-        1 => Ok(batches.remove(0)),
-        _ => concat_batches(batches[0].schema_ref(), &batches).map_err(|error| Damage(error.to_string())),
-    }
 }

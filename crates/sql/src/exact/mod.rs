@@ -8,6 +8,7 @@ pub mod float;
 pub mod function;
 pub mod interval;
 pub(crate) mod letters;
+pub mod narrow;
 pub mod number;
 mod pattern;
 pub mod picking;
@@ -60,13 +61,16 @@ pub fn numbers(
     mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<(), QueryError>,
 ) -> Result<ArrayRef, QueryError> {
     let (mut bytes, mut offsets) = (Vec::with_capacity(rows * 12 + 32), Vec::with_capacity(rows + 1));
+    let mut has_nulls = false;
     offsets.push(0);
     for row in 0..rows {
+        let start = bytes.len();
         write(row, &mut bytes)?;
+        has_nulls |= bytes.len() == start;
         offsets.push(bytes.len() as i64);
     }
-    let nulls = NullBuffer::new(BooleanBuffer::collect_bool(rows, |row| offsets[row] < offsets[row + 1]));
-    let nulls = Some(nulls).filter(|nulls| nulls.null_count() > 0);
+    let nulls =
+        has_nulls.then(|| NullBuffer::new(BooleanBuffer::collect_bool(rows, |row| offsets[row] < offsets[row + 1])));
     Ok(Arc::new(LargeBinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls)))
 }
 

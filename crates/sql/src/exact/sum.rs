@@ -233,6 +233,23 @@ impl Total {
         Ok(())
     }
 
+    /// Adds a whole number that stands for `count` rows. What it allocates is added to `allocated`.
+    #[inline(always)]
+    pub fn add_short(&mut self, value: i128, count: i64, allocated: &mut usize) {
+        self.count += count;
+        match self.short.overflowing_add(value) {
+            (sum, false) => self.short = sum,
+            _ => self.add_long(value < 0, &value.to_be_bytes(), allocated),
+        }
+    }
+
+    /// The same for one in big-endian two's complement, whose rows have been counted.
+    #[cold]
+    pub fn add_long(&mut self, negative: bool, floor: &[u8], allocated: &mut usize) {
+        *allocated += if self.long.is_none() { size_of::<Long>() } else { 0 };
+        self.long.get_or_insert_default().add(Number { negative, floor, fraction: &[] }, false);
+    }
+
     #[inline(never)]
     fn add(&mut self, bytes: &[u8], count: i64) -> Result<(), QueryError> {
         let number = Number::read(bytes)?;
@@ -244,22 +261,24 @@ impl Total {
         Ok(())
     }
 
+    #[inline(always)]
     fn write(&self, summing: Summing, out: &mut Vec<u8>) -> Result<(), QueryError> {
-        if self.count == 0 {
-            return Ok(());
+        match (summing, &self.long) {
+            _ if self.count == 0 => {}
+            (Summing::Sum | Summing::SumOfInt4, None) => number::write_i128(self.short, out),
+            _ => return self.write_any(summing, out),
         }
-        match (summing, self.long.as_deref()) {
-            (Summing::Sum | Summing::SumOfInt4, None) => {
-                number::write_i128(self.short, out);
-                return Ok(());
-            }
-            (Summing::Sum | Summing::SumOfInt4, Some(Long { wide, fractions: 0, rest: None })) => {
-                let short = Wide::from(self.short.unsigned_abs());
-                let whole = if self.short < 0 { wide.wrapping_sub(short) } else { wide.wrapping_add(short) };
-                number::write_whole(whole.bit(Wide::BITS - 1), &whole.to_be_bytes::<40>(), out);
-                return Ok(());
-            }
-            _ => {}
+        Ok(())
+    }
+
+    fn write_any(&self, summing: Summing, out: &mut Vec<u8>) -> Result<(), QueryError> {
+        if let Summing::Sum | Summing::SumOfInt4 = summing
+            && let Some(Long { wide, fractions: 0, rest: None }) = self.long.as_deref()
+        {
+            let short = Wide::from(self.short.unsigned_abs());
+            let whole = if self.short < 0 { wide.wrapping_sub(short) } else { wide.wrapping_add(short) };
+            number::write_whole(whole.bit(Wide::BITS - 1), &whole.to_be_bytes::<40>(), out);
+            return Ok(());
         }
         let result = match summing {
             Summing::Average => divide(&self.value(), &self.count.into()),

@@ -5,7 +5,7 @@ mod orders;
 mod pacing;
 mod restraint;
 
-pub(crate) use {orders::ForgetOrders, restraint::Restrain};
+pub(crate) use {orders::ForgetOrders, pacing::yielding, restraint::Restrain};
 
 use super::{groups::with_quick_groups, recursion::with_own_rounds};
 use crate::memory::{Copying, Seen};

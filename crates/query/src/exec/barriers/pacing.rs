@@ -69,7 +69,7 @@ pub(super) fn cut(batches: SendableRecordBatchStream, context: &TaskContext) -> 
     }
 }
 
-pub(super) fn yielding(batches: SendableRecordBatchStream) -> impl Stream<Item = Result<RecordBatch>> {
+pub(crate) fn yielding<S: Stream + Unpin>(batches: S) -> impl Stream<Item = S::Item> {
     stream::unfold((batches, Instant::now()), async |(mut batches, mut slice_began)| {
         if slice_began.elapsed() > TIME_SLICE {
             tokio::task::yield_now().await;

@@ -1,156 +1,129 @@
-//! Groups by contract without looking at each row's address. A page's entries are numbered by their IDs, through an array.
+//! Numbers a scan's encoded contracts through an array by their IDs, and looks at an address only if it has none.
 
-use super::numbering::{Numbering, numbering};
-use super::{Plan, columns_in};
-use crate::{exec::barriers, tables::scan::ScanExec};
-use datafusion::arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, Int32Array};
-use datafusion::arrow::compute::take;
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, UInt32Type};
+use super::table::{Table, Words};
+use datafusion::arrow::array::{ArrayRef, FixedSizeBinaryArray};
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
-use datafusion::physical_plan::execution_plan::replace_children_if_necessary as over;
 use ledger::Contracts;
+use segment::ContractCodes;
 use std::sync::Arc;
 
 /// The array has only the first IDs, which are those of the busiest contracts.
 const MOST_IDS: u32 = 1 << 20;
 
-/// The input of an aggregate, changed to give one of its keys as [`segment::contracts_type`].
-pub(super) struct ById {
-    pub input: Plan,
-    key: usize,
+/// A contract gets two numbers if one page has its ID and another its address.
+pub(super) struct ContractNumbers {
     listed: Contracts,
-}
-
-impl ById {
-    /// `None` unless `step` reads a scan directly, and uses its contracts as a key and for nothing else.
-    pub fn of(step: &AggregateExec) -> Option<Self> {
-        let keys = || step.group_expr().expr().iter().map(|(key, _)| key.clone());
-        let with_key = |(key, expr): (usize, Arc<dyn super::PhysicalExpr>)| {
-            let column = expr.downcast_ref::<Column>()?.index();
-            let others = (keys().take(key).chain(keys().skip(key + 1)))
-                .chain(step.aggr_expr().iter().flat_map(|total| total.expressions()))
-                .chain(step.filter_expr().iter().flatten().cloned());
-            let (input, listed) = by_id(step.input(), column).filter(|_| !columns_in(others).contains(&column))?;
-            Some(Self { input, key, listed })
-        };
-        keys().filter(|_| step.mode().input_mode() != AggregateInputMode::Partial).enumerate().find_map(with_key)
-    }
-
-    pub fn numbering(self, keys: &[FieldRef]) -> Option<Box<dyn Numbering>> {
-        let (Self { key, listed, .. }, mut keys) = (self, keys.to_vec());
-        let contract = std::mem::replace(&mut keys[key], Field::new("contract", DataType::Int32, false).into());
-        let whole = if keys.len() > 1 { Some(numbering(&keys)?) } else { None };
-        Some(Box::new(ByContract { key, listed, places: Vec::new(), addresses: numbering(&[contract])?, whole }))
-    }
-}
-
-fn by_id(step: &Plan, column: usize) -> Option<(Plan, Contracts)> {
-    if let Some(scan) = step.downcast_ref::<ScanExec>() {
-        return Some((Arc::new(scan.by_id(column)?), scan.source.view.contracts.clone()));
-    }
-    let (input, listed) = by_id(barriers::passed_on(step)?, column)?;
-    Some((over(step.clone(), vec![input]).ok()?, listed))
-}
-
-struct ByContract {
-    key: usize,
-    listed: Contracts,
-    /// By ID, one more than the contract's number in `addresses`, or zero if it has not been met under its ID.
+    /// A contract's *index* is its ID if that is under this. For any other it is this plus its number in `others`.
+    ids: u32,
+    others: Table<5>,
+    /// By index, one more than the contract's number, or zero if no row has had it.
     places: Vec<u32>,
-    /// Every contract is numbered by its address first, since one page may have its ID and another its address.
-    addresses: Box<dyn Numbering>,
-    /// If there are other keys: of them all, with the contract's number in its place.
-    whole: Option<Box<dyn Numbering>>,
+    /// By number.
+    indexes: Vec<u32>,
 }
 
-/// A column of contracts, taken apart.
-struct Entries<'a> {
-    of_rows: &'a [u32],
-    ids: &'a [u32],
-    addresses: &'a [[u8; 20]],
+fn words(address: &[u8; 20]) -> Words<5> {
+    std::array::from_fn(|nth| u32::from_ne_bytes(address.as_chunks().0[nth]))
 }
 
-impl<'a> Entries<'a> {
-    fn of(column: &'a ArrayRef) -> Self {
-        let column = column.as_dictionary::<UInt32Type>();
-        let entries = column.values().as_struct();
-        let (ids, addresses) =
-            (entries.column(0).as_primitive::<UInt32Type>(), entries.column(1).as_fixed_size_binary());
-        Self { of_rows: column.keys().values(), ids: ids.values(), addresses: addresses.value_data().as_chunks().0 }
+impl ContractNumbers {
+    pub fn new(listed: Contracts) -> Self {
+        let ids = listed.len().min(MOST_IDS);
+        Self { listed, ids, others: Table::default(), places: vec![0; ids as usize], indexes: Vec::new() }
     }
 
-    fn addresses(&self, entries: &[u32], listed: &Contracts) -> Result<ArrayRef> {
-        let mut all = Vec::with_capacity(entries.len());
-        for &entry in entries {
-            all.push(match self.ids[entry as usize] {
-                Contracts::UNLISTED => self.addresses[entry as usize],
-                id => listed.get(id).ok_or_else(|| internal_datafusion_err!("contract {id} is not listed"))?.0.0,
+    /// Sets `numbers` to that of each row's contract.
+    pub fn number(&mut self, column: &ContractCodes, numbers: &mut Vec<usize>) -> Result<()> {
+        let (codes, mut rows) = (&column.codes[..], vec![0; column.codes.len()]);
+        numbers.resize(codes.len(), 0);
+        let others = rows_with(&mut rows, codes.iter().map(|&code| code >= self.ids));
+        let address = |&row: &u32| match codes[row as usize].checked_sub(ContractCodes::FIRST_UNLISTED) {
+            Some(nth) => Ok(words(&column.unlisted[nth as usize])),
+            None => self.listed_words(codes[row as usize]),
+        };
+        let mut addresses = Vec::with_capacity(others.len());
+        others.iter().try_for_each(|row| address(row).map(|it| addresses.push(it)))?;
+        self.others.number(&addresses, &mut numbers[..others.len()])?;
+        let mut indexes = codes.to_vec();
+        others.iter().zip(&*numbers).for_each(|(&row, &other)| indexes[row as usize] = self.ids + other as u32);
+        self.places.resize(self.ids as usize + self.others.len(), 0);
+        // With no branch in this loop, many places are on their way from memory at once.
+        let places = &mut self.places[..];
+        let is_new = indexes.iter().zip(&mut *numbers).map(|(&index, number)| {
+            *number = (places[index as usize] as usize).wrapping_sub(1);
+            *number == usize::MAX
+        });
+        for &row in rows_with(&mut rows, is_new) {
+            let place = &mut places[indexes[row as usize] as usize];
+            if *place == 0 {
+                self.indexes.push(indexes[row as usize]);
+                *place = self.indexes.len() as u32;
+            }
+            numbers[row as usize] = *place as usize - 1;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn listed_words(&self, id: u32) -> Result<Words<5>> {
+        Ok(words(self.listed.get(id).ok_or_else(|| internal_datafusion_err!("contract {id} is not listed"))?))
+    }
+
+    pub fn len(&self) -> usize {
+        self.indexes.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        (self.places.capacity() + self.indexes.capacity()) * size_of::<u32>() + self.others.bytes()
+    }
+
+    /// The addresses in the order of their numbers, which it then forgets.
+    pub fn take(&mut self) -> Result<ArrayRef> {
+        let (others, mut all) = (self.others.take(), Vec::with_capacity(self.len()));
+        for index in std::mem::take(&mut self.indexes) {
+            self.places[index as usize] = 0;
+            all.push(match index.checked_sub(self.ids) {
+                Some(other) => others[other as usize],
+                None => self.listed_words(index)?,
             });
         }
         Ok(Arc::new(FixedSizeBinaryArray::try_new(20, all.into_flattened().into(), None)?))
     }
 }
 
-impl ByContract {
-    /// For each entry that a row uses, one more than its contract's number.
-    fn places_of(&mut self, entries: &Entries) -> Result<Vec<u32>> {
-        // The last stands for all other contracts, and stays zero.
-        let last = self.listed.len().min(MOST_IDS);
-        if self.places.is_empty() {
-            self.places = vec![0; last as usize + 1];
-        }
-        let mut places = Vec::from_iter(entries.ids.iter().map(|&id| self.places[id.min(last) as usize]));
-        let mut is_used = vec![false; places.len()];
-        entries.of_rows.iter().for_each(|&entry| is_used[entry as usize] = true);
-        let (mut all, mut numbers) = (Vec::from_iter(0..places.len() as u32), Vec::new());
-        let unmet = super::numbering::keep(&mut all, |entry| is_used[entry as usize] & (places[entry as usize] == 0));
-        self.addresses.number(&[entries.addresses(unmet, &self.listed)?], &mut numbers)?;
-        for (&entry, number) in unmet.iter().zip(numbers) {
-            places[entry as usize] = number as u32 + 1;
-            self.places[entries.ids[entry as usize].min(last) as usize] = number as u32 + 1;
-        }
-        self.places[last as usize] = 0;
-        Ok(places)
+/// The rows whose flags are set, found with no branch. `room` has one for each flag.
+#[inline(always)]
+fn rows_with(room: &mut [u32], flags: impl Iterator<Item = bool>) -> &[u32] {
+    let mut found = 0usize;
+    for (row, flag) in flags.enumerate() {
+        room[found] = row as u32;
+        found = found.wrapping_add(flag.into());
     }
+    &room[..found]
 }
 
-impl Numbering for ByContract {
-    fn number(&mut self, keys: &[ArrayRef], groups: &mut Vec<usize>) -> Result<()> {
-        let entries = Entries::of(&keys[self.key]);
-        let places = self.places_of(&entries)?;
-        let numbers = entries.of_rows.iter().map(|&entry| places[entry as usize] - 1);
-        let Some(whole) = &mut self.whole else {
-            groups.clear();
-            groups.extend(numbers.map(|number| number as usize));
-            return Ok(());
-        };
-        let mut keys = keys.to_vec();
-        keys[self.key] = Arc::new(Int32Array::from(Vec::from_iter(numbers.map(|number| number as i32))));
-        whole.number(&keys, groups)
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use corvid::Address;
+    use datafusion::arrow::array::AsArray;
 
-    fn plain(&self, mut keys: Vec<ArrayRef>) -> Result<Vec<ArrayRef>> {
-        let entries = Entries::of(&keys[self.key]);
-        keys[self.key] = entries.addresses(entries.of_rows, &self.listed)?;
-        Ok(keys)
-    }
-
-    fn len(&self) -> usize {
-        self.whole.as_ref().unwrap_or(&self.addresses).len()
-    }
-
-    fn bytes(&self) -> usize {
-        size_of_val(&self.places[..]) + self.addresses.bytes() + self.whole.as_ref().map_or(0, |whole| whole.bytes())
-    }
-
-    fn take(&mut self) -> Result<Vec<ArrayRef>> {
-        self.places = Vec::new();
-        let addresses = self.addresses.take()?;
-        let Some(whole) = &mut self.whole else { return Ok(addresses) };
-        let mut keys = whole.take()?;
-        keys[self.key] = take(&addresses[0], &keys[self.key], None)?;
-        Ok(keys)
+    #[test]
+    fn each_row_gets_its_contract_by_a_low_id_a_high_id_or_its_address() {
+        let mut listed = Contracts::default();
+        listed.extend((0..4).map(Address::repeat_byte));
+        let mut contracts = ContractNumbers { ids: 2, ..ContractNumbers::new(listed) };
+        let unlisted = ContractCodes::FIRST_UNLISTED;
+        for codes in [[3, unlisted + 2, 0, 3, unlisted, 1, 0], [1, 2, unlisted, 2, 1, 3, unlisted + 3]] {
+            let (column, mut numbers) =
+                (ContractCodes { codes: codes.into(), unlisted: vec![[7; 20], [8; 20], [9; 20], [1; 20]] }, Vec::new());
+            contracts.number(&column, &mut numbers).unwrap();
+            let addresses = contracts.take().unwrap();
+            assert_eq!(addresses.len(), 5);
+            for (code, number) in codes.into_iter().zip(numbers) {
+                let wanted = code.checked_sub(unlisted).map_or([code as u8; 20], |nth| column.unlisted[nth as usize]);
+                assert_eq!(addresses.as_fixed_size_binary().value(number), wanted);
+            }
+        }
     }
 }

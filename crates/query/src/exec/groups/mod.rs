@@ -3,31 +3,33 @@
 //! It gives the same rows and states. What does not fit in memory is left to DataFusion's step, which spills.
 
 mod contracts;
+mod keys;
 mod numbering;
+mod pushdown;
 mod runs;
+mod table;
+mod totals;
 
-use contracts::ById;
-use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch};
-use datafusion::arrow::compute::take_record_batch;
+use super::barriers::yielding;
+use crate::tables::encoded::EncodedRows;
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::{PhysicalExpr, utils::collect_columns};
-use datafusion::physical_plan::aggregates::{
-    AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode, GroupClusteringMode, aggregate_expressions,
-    evaluate_many,
-};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, AggregateOutputMode, GroupClusteringMode};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
-use numbering::{Numbering, numbering};
+use keys::{Key, Keys, Numbered};
+use numbering::numbering;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, fmt, sync::Arc};
+use totals::Totals;
 
 /// A partial step with so many groups gives up if its rows have hardly repeated, and passes the rest on one by one.
 const TRIAL_GROUPS: usize = 100_000;
@@ -39,7 +41,9 @@ const CACHED_GROUPS: usize = 6_000;
 
 type Plan = Arc<dyn ExecutionPlan>;
 type Batches = BoxStream<'static, Result<RecordBatch>>;
-type Rest = Option<(Groups, Batches)>;
+type Expr = Arc<dyn PhysicalExpr>;
+type Input = BoxStream<'static, Result<EncodedRows>>;
+type Rest = Option<(Groups, Input)>;
 
 /// `plan` must be ready to run: no rule, and nothing that sends plans, knows the steps that this puts in.
 pub(crate) fn with_quick_groups(plan: Plan) -> Result<Plan> {
@@ -53,20 +57,27 @@ pub(crate) fn with_quick_groups(plan: Plan) -> Result<Plan> {
 }
 
 fn is_taken(step: &AggregateExec) -> bool {
-    step.group_expr().is_single()
+    let has_its_keys = match step.group_expr().is_true_no_grouping() {
+        true => pushdown::scan_of(step).is_some(),
+        false => step.group_expr().is_single() && numbering(&key_fields(step)).is_some(),
+    };
+    has_its_keys
         && *step.group_clustering_mode() == GroupClusteringMode::None
         && step.properties().output_ordering().is_none()
         && step.limit_options().is_none()
         && step.aggr_expr().iter().all(|total| total.groups_accumulator_supported() && total.order_bys().is_empty())
-        && numbering(&key_fields(step)).is_some()
 }
 
 fn key_fields(step: &AggregateExec) -> Vec<FieldRef> {
     step.schema().fields()[..step.group_expr().expr().len()].to_vec()
 }
 
-fn columns_in(exprs: impl IntoIterator<Item = Arc<dyn PhysicalExpr>>) -> BTreeSet<usize> {
-    exprs.into_iter().flat_map(|expr| collect_columns(&expr)).map(|column| column.index()).collect()
+fn columns_in<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<usize> {
+    exprs.into_iter().flat_map(collect_columns).map(|column| column.index()).collect()
+}
+
+fn values_of(expr: &Expr, batch: &RecordBatch) -> Result<ArrayRef> {
+    expr.evaluate(batch)?.into_array(batch.num_rows())
 }
 
 #[derive(Debug)]
@@ -103,14 +114,19 @@ impl ExecutionPlan for GroupsExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let by_id = ById::of(&self.0);
-        let input = by_id.as_ref().map_or(self.0.input(), |it| &it.input).execute(partition, context.clone())?.boxed();
+        let (step, mut totals) = (self.0.clone(), Totals::new(&self.0)?);
+        let mut keys = Vec::from_iter(step.group_expr().input_exprs().into_iter().map(Key::OfRow));
+        let (may_give_up, input) = match pushdown::push_down(&step, &mut keys, &mut totals.each)? {
+            Some(scan) => (false, yielding(scan.execute(partition)).boxed()),
+            None if keys.is_empty() => return step.execute(partition, context),
+            None => (true, step.input().execute(partition, context.clone())?.map_ok(EncodedRows::from).boxed()),
+        };
         let next = async |rest: Rest| match rest {
             Some((groups, input)) => groups.round(input).await.map(Some),
             None => Ok(None),
         };
-        let batches =
-            stream::try_unfold(Some((Groups::new(self.0.clone(), by_id, context)?, input)), next).try_flatten();
+        let groups = Groups::new(step, keys, totals, may_give_up, context)?;
+        let batches = stream::try_unfold(Some((groups, input)), next).try_flatten();
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
@@ -119,64 +135,58 @@ impl ExecutionPlan for GroupsExec {
 struct Groups {
     step: Arc<AggregateExec>,
     context: Arc<TaskContext>,
-    keys: Box<dyn Numbering>,
-    /// The one column of the input that all keys are made from, if there is just one.
-    keyed_by: Option<usize>,
+    keys: Keys,
+    totals: Totals,
     /// A partial step passes its groups on once it has so many.
     most_groups: usize,
-    totals: Vec<Box<dyn GroupsAccumulator>>,
-    arguments: Vec<Vec<Arc<dyn PhysicalExpr>>>,
+    /// Whether a partial step can pass rows on one by one, which it cannot if they are encoded.
+    may_give_up: bool,
     /// The keys, and then each total's state.
     states: SchemaRef,
     memory: MemoryReservation,
 }
 
-/// A batch as the totals see it.
-struct Rows {
-    /// For each total.
-    arguments: Vec<Vec<ArrayRef>>,
-    filters: Vec<Option<ArrayRef>>,
-}
-
 impl Groups {
-    fn new(step: Arc<AggregateExec>, by_id: Option<ById>, context: Arc<TaskContext>) -> Result<Self> {
+    fn new(
+        step: Arc<AggregateExec>,
+        keys: Vec<Key>,
+        totals: Totals,
+        may_give_up: bool,
+        context: Arc<TaskContext>,
+    ) -> Result<Self> {
         let mut fields = key_fields(&step);
-        let keys = by_id.map_or_else(|| numbering(&fields), |it| it.numbering(&fields)).expect("the step was taken");
-        let columns = columns_in(step.group_expr().input_exprs());
-        let keyed_by = columns.first().copied().filter(|_| columns.len() == 1);
-        let arguments = aggregate_expressions(step.aggr_expr(), step.mode(), fields.len())?;
-        let totals = step.aggr_expr().iter().map(|total| total.create_groups_accumulator()).collect::<Result<_>>()?;
+        let keys = Keys::new(keys, &fields);
         for total in step.aggr_expr() {
             fields.extend(total.state_fields()?);
         }
         let states = if Self::is_last(&step) { Arc::new(Schema::new(fields)) } else { step.schema() };
         let memory = MemoryConsumer::new("GroupsExec").with_can_spill(true).register(context.memory_pool());
-        Ok(Self { step, context, keys, keyed_by, most_groups: usize::MAX, totals, arguments, states, memory })
+        Ok(Self { step, context, keys, totals, most_groups: usize::MAX, may_give_up, states, memory })
     }
 
     fn is_last(step: &AggregateExec) -> bool {
         step.mode().output_mode() == AggregateOutputMode::Final
     }
 
-    fn takes_states(&self) -> bool {
-        self.step.mode().input_mode() == AggregateInputMode::Partial
-    }
-
     /// Reads until the input ends or memory is full, and gives what is then due.
-    async fn round(mut self, mut input: Batches) -> Result<(Batches, Rest)> {
-        let (is_last, mut rows, mut numbers) = (Self::is_last(&self.step), 0, Vec::new());
+    async fn round(mut self, mut input: Input) -> Result<(Batches, Rest)> {
+        let (is_last, mut rows, mut numbered) = (Self::is_last(&self.step), 0, Numbered::default());
         while let Some(batch) = input.try_next().await? {
-            self.add(&batch, &mut numbers)?;
-            rows += batch.num_rows();
-            let bytes = self.keys.bytes() + self.totals.iter().map(|total| total.size()).sum::<usize>();
-            let (groups, is_full) = (self.keys.len(), self.memory.try_resize(bytes).is_err());
+            if batch.plain.num_rows() == 0 {
+                continue;
+            }
+            self.keys.number(&batch, &mut numbered)?;
+            self.totals.add(&batch, &mut numbered, self.keys.groups)?;
+            rows += batch.plain.num_rows();
+            let bytes = self.keys.bytes() + self.totals.bytes();
+            let (groups, is_full) = (self.keys.groups, self.memory.try_resize(bytes).is_err());
             let is_useless = groups >= TRIAL_GROUPS && 100 * rows < LEAST_ROWS_PERCENT * groups;
             if !is_last && groups >= TRIAL_GROUPS && 100 * rows < FEW_ROWS_PERCENT * groups {
                 self.most_groups = CACHED_GROUPS;
             }
             if is_last && is_full {
                 return Ok((self.hand_over(input)?, None));
-            } else if !is_last && is_useless {
+            } else if !is_last && is_useless && self.may_give_up {
                 return Ok((self.states_then(input)?, None));
             } else if is_full || groups >= self.most_groups {
                 return Ok((self.take(false)?, Some((self, input))));
@@ -185,50 +195,12 @@ impl Groups {
         Ok((self.take(is_last)?, None))
     }
 
-    fn keys_of(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        self.step.group_expr().expr().iter().map(|(key, _)| key.evaluate(batch)?.into_array(batch.num_rows())).collect()
-    }
-
-    fn number(&mut self, batch: &RecordBatch, numbers: &mut Vec<usize>) -> Result<()> {
-        let Some(starts) = self.keyed_by.and_then(|column| runs::starts(batch, column)) else {
-            return self.keys.number(&self.keys_of(batch)?, numbers);
-        };
-        self.keys.number(&self.keys_of(&take_record_batch(batch, &starts)?)?, numbers)?;
-        runs::spread(numbers, &starts, batch.num_rows());
-        Ok(())
-    }
-
-    fn rows(&self, batch: &RecordBatch) -> Result<Rows> {
-        let column = |expr: &Arc<dyn PhysicalExpr>| expr.evaluate(batch)?.into_array(batch.num_rows());
-        let filter = |filter: &Option<_>| filter.as_ref().filter(|_| !self.takes_states()).map(column).transpose();
-        Ok(Rows {
-            arguments: evaluate_many(&self.arguments, batch)?,
-            filters: self.step.filter_expr().iter().map(filter).collect::<Result<_>>()?,
-        })
-    }
-
-    fn add(&mut self, batch: &RecordBatch, numbers: &mut Vec<usize>) -> Result<()> {
-        let (Rows { arguments, filters }, takes_states) = (self.rows(batch)?, self.takes_states());
-        self.number(batch, numbers)?;
-        for (nth, total) in self.totals.iter_mut().enumerate() {
-            let (filter, groups) = (filters[nth].as_ref().map(AsArray::as_boolean), self.keys.len());
-            match takes_states {
-                true => total.merge_batch(&arguments[nth], numbers, groups)?,
-                false => total.update_batch(&arguments[nth], numbers, filter, groups)?,
-            }
-        }
-        Ok(())
-    }
-
     /// All groups, with their results or their states. Their memory stays reserved until the last has been read.
     fn take(&mut self, as_results: bool) -> Result<Batches> {
-        if self.keys.len() == 0 {
+        if self.keys.groups == 0 {
             return Ok(stream::empty().boxed());
         }
-        let mut columns = self.keys.take()?;
-        for total in &mut self.totals {
-            columns.extend(if as_results { vec![total.evaluate(EmitTo::All)?] } else { total.state(EmitTo::All)? });
-        }
+        let columns = [self.keys.take()?, self.totals.take(as_results)?].concat();
         let all = RecordBatch::try_new(if as_results { self.step.schema() } else { self.states.clone() }, columns)?;
         let (memory, most) = (self.memory.take(), self.context.session_config().batch_size());
         memory.resize(memory.size().min(all.get_array_memory_size()));
@@ -240,24 +212,17 @@ impl Groups {
     }
 
     /// The states of the groups so far, and then one for each further row.
-    fn states_then(mut self, input: Batches) -> Result<Batches> {
+    fn states_then(mut self, input: Input) -> Result<Batches> {
         let held = self.take(false)?;
-        let as_states = move |batch: Result<RecordBatch>| {
-            let batch = batch?;
-            let (mut columns, Rows { arguments, filters }) =
-                (self.keys.plain(self.keys_of(&batch)?)?, self.rows(&batch)?);
-            for ((total, arguments), filter) in self.totals.iter().zip(arguments).zip(filters) {
-                columns.extend(match self.takes_states() {
-                    true => arguments,
-                    false => total.convert_to_state(&arguments, filter.as_ref().map(AsArray::as_boolean))?,
-                });
-            }
+        let as_states = move |rows: Result<EncodedRows>| {
+            let batch = rows?.plain;
+            let columns = [self.keys.values(&batch)?, self.totals.states_of(&batch)?].concat();
             Ok(RecordBatch::try_new(self.states.clone(), columns)?)
         };
         Ok(held.chain(input.map(as_states)).boxed())
     }
 
-    fn hand_over(self, input: Batches) -> Result<Batches> {
+    fn hand_over(self, input: Input) -> Result<Batches> {
         let (step, schema, context) = (self.step.clone(), self.states.clone(), self.context.clone());
         let states = Arc::new(Started { schema: schema.clone(), batches: Mutex::new(Some(self.states_then(input)?)) });
         let states = Arc::new(StreamingTableExec::try_new(schema, vec![states], None, [], false, None)?);

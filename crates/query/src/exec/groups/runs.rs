@@ -1,4 +1,4 @@
-//! Works out a key once for each run of rows, if it depends only on their block or their time.
+//! Finds the runs of rows in a plain column of blocks or times, so that a key is worked out once for each.
 
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
 use datafusion::arrow::datatypes::DataType;
@@ -25,12 +25,4 @@ pub(super) fn starts(batch: &RecordBatch, column: usize) -> Option<UInt32Array> 
         row += values[row..].iter().take_while(|&&other| other == value).count();
     }
     Some(starts.into())
-}
-
-/// Turns the group of each run into that of each of the `rows`.
-pub(super) fn spread(groups: &mut Vec<usize>, starts: &UInt32Array, rows: usize) {
-    let ends = starts.values().iter().skip(1).map(|&end| end as usize).chain([rows]);
-    for (group, end) in groups.split_off(0).into_iter().zip(ends) {
-        groups.resize(end, group);
-    }
 }
