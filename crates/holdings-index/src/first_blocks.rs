@@ -98,6 +98,15 @@ impl Fact {
         })
     }
 
+    /// Keeps the earliest of each contract's facts of one kind, in no order.
+    pub(crate) fn keep_earliest(facts: &mut Vec<Self>) {
+        let mut table = Table::default();
+        table.reserve(facts.len());
+        facts.iter().for_each(|&fact| _ = table.note(fact));
+        // Now only the earliest are not turned away.
+        facts.retain(|&fact| table.note(fact));
+    }
+
     /// `kind` is one that only counts events.
     #[inline]
     pub(crate) fn of(decoder: DecoderVersion, emitter: Emitter, kind: Kind, form: Form, block: Height) -> Self {

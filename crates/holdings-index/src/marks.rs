@@ -68,7 +68,7 @@ pub fn facts(transfers: &Transfers, decoder: DecoderVersion, seen: Option<&SeenE
             signs,
             block,
         };
-        let listed = seen.map_or_else(|| listed.clone(), |seen| seen.sift(emissions));
+        let listed = seen.map_or_else(|| listed.clone(), |seen| seen.sift(emissions, decoder));
         for Emission { contract, signs, block } in listed.into_iter().map(resolve).collect_vec().iter().chain(unlisted)
         {
             add(contract, *block, (signs.is_token(), signs.irregular(), signs.is_undecoded()));
@@ -96,6 +96,8 @@ pub fn of_emitters(
     let (seen, decoder) = earlier.unzip();
     let mut facts = facts(transfers, decoder.unwrap_or_default(), seen);
     if let Some(seen) = seen {
+        // Other workers change the table meanwhile, so it could pass a later fact and turn the file's earliest away.
+        Fact::keep_earliest(&mut facts);
         facts = seen.firsts.note(&facts);
     }
     Fact::to_list(decoder.unwrap_or_default(), facts)
@@ -113,4 +115,53 @@ pub fn without_earlier(list: Excerpt, mut earlier: Vec<Excerpt>) -> Result<Bytes
         writer.push(&contract, postings, &[]);
     })?;
     Ok(writer.finish())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ledger::Contracts;
+    use segment::Signs;
+
+    fn contract(id: u32) -> Address {
+        Address::left_padding_from(&id.to_be_bytes())
+    }
+
+    /// Each of `count` contracts has an undecoded event in the block `listed`, and one in `unlisted` before it got its ID.
+    fn transfers(count: u32, unlisted: Option<Height>, listed: Height) -> Transfers {
+        let (signs, mut contracts) =
+            ((0..8).map(|bit| Signs(1 << bit)).find(|it| it.is_undecoded()).unwrap(), Contracts::default());
+        contracts.extend((0..count).map(contract));
+        let unlisted =
+            (0..count).filter_map(|id| Some(Emission { contract: contract(id), signs, block: unlisted? })).collect();
+        let listed = (0..count).map(|contract| Emission { contract, signs, block: listed }).collect();
+        Transfers { emissions: Some(Emissions { listed, unlisted, contracts }), ..Transfers::default() }
+    }
+
+    fn blocks(transfers: &Transfers, seen: &SeenEmitters, decoder: u64) -> Vec<Height> {
+        of_emitters(transfers, Some((seen, DecoderVersion(decoder)))).map(|(_, posting)| posting.source).collect()
+    }
+
+    #[test]
+    fn an_event_that_an_older_decoder_skipped_does_not_stand_for_one_that_a_newer_skips() {
+        let seen = SeenEmitters::default();
+        let listed = [(50, 1), (60, 1), (200, 2), (210, 2)]
+            .map(|(block, decoder)| blocks(&transfers(1, None, block), &seen, decoder));
+        assert_eq!(listed, [vec![50], vec![], vec![200], vec![]]);
+    }
+
+    #[test]
+    fn a_file_lists_its_earliest_fact_or_none_whatever_another_worker_notes_meanwhile() {
+        let (own, others) =
+            (transfers(8000, Some(100), 200), facts(&transfers(8000, None, 50), DecoderVersion(0), None));
+        let seen = SeenEmitters::default();
+        std::thread::scope(|scope| {
+            let lister = scope.spawn(|| (0..20).flat_map(|_| blocks(&own, &seen, 0)).all(|block| block == 100));
+            while !lister.is_finished() {
+                seen.clear();
+                seen.firsts.note(&others);
+            }
+            assert!(lister.join().unwrap());
+        });
+    }
 }

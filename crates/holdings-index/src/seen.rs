@@ -2,7 +2,7 @@
 
 use crate::FirstBlocks;
 use corvid::Height;
-use ledger::Contracts;
+use ledger::{Contracts, DecoderVersion};
 use parking_lot::Mutex;
 use segment::{Emission, Emissions};
 
@@ -16,6 +16,8 @@ pub struct SeenEmitters {
 #[derive(Default)]
 struct ById {
     contracts: Contracts,
+    /// Which events are undecoded depends on it.
+    decoder: DecoderVersion,
     /// Signs in the low byte. Above it, a block by which the contract had shown them all.
     seen: Vec<u64>,
 }
@@ -28,8 +30,15 @@ impl SeenEmitters {
     }
 
     /// Notes the listed emissions, and gives at least those with a sign that no earlier block is known to have.
-    pub(crate) fn sift(&self, Emissions { listed, contracts, .. }: &Emissions) -> Vec<Emission<u32>> {
-        let ById { contracts: known, seen } = &mut *self.by_id.lock();
+    pub(crate) fn sift(
+        &self,
+        Emissions { listed, contracts, .. }: &Emissions,
+        decoder: DecoderVersion,
+    ) -> Vec<Emission<u32>> {
+        let ById { contracts: known, decoder: last, seen } = &mut *self.by_id.lock();
+        if std::mem::replace(last, decoder) != decoder {
+            seen.fill(0);
+        }
         if !known.includes(contracts.version()) {
             // A ledger that has gone back gives its last IDs to other contracts.
             if !contracts.includes(known.version()) {
@@ -79,7 +88,7 @@ mod tests {
                 let contracts = dictionaries[nth.min(2)].clone();
                 let (address, listed) = (*contracts.get(contract).unwrap(), vec![Emission { contract, signs: Signs(signs), block }]);
                 let shown = all.iter().filter(|it| it.0 == address && it.2 < block).fold(0, |shown, it| shown | it.1);
-                let news = seen.sift(&Emissions { listed, unlisted: Vec::new(), contracts });
+                let news = seen.sift(&Emissions { listed, unlisted: Vec::new(), contracts }, DecoderVersion(0));
                 prop_assert!(!news.is_empty() || signs & !shown == 0);
                 all.push((address, signs, block));
             }

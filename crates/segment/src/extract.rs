@@ -254,8 +254,11 @@ fn add_emissions(emissions: &mut Emissions, page: &Page, by_id: &mut [Signs], si
         let (place, block) = (place as usize, page.position(number).block);
         match by_id.get_mut(shared[place] as usize) {
             Some(known) => {
-                *known = seen[place];
-                emissions.listed.push(Emission { contract: shared[place], signs, block });
+                // A page may have two entries for one contract.
+                let signs = known.add(signs);
+                if signs != Signs::default() {
+                    emissions.listed.push(Emission { contract: shared[place], signs, block });
+                }
             }
             None => emissions.unlisted.push(Emission { contract: entries[place].into(), signs, block }),
         }

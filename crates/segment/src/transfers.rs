@@ -31,7 +31,7 @@ pub struct Transfers {
 /// At least each contract's first event with each sign.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Emissions {
-    /// Of the contracts that the pages name by their IDs in `contracts`.
+    /// Of the contracts that the pages name by their IDs in `contracts`. Each has a sign only once.
     pub listed: Vec<Emission<u32>>,
     pub unlisted: Vec<Emission<Address>>,
     pub contracts: Contracts,

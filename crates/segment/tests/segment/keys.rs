@@ -124,3 +124,17 @@ fn fingerprints_never_change() {
         [Key::Address(address), Key::Contract(address), Key::Transaction(hash)].map(|key| key.fingerprint());
     assert_eq!(fingerprints, [0x698a43ab80781198, 0xb913e9e537c85b7c, 0xcda092e6dd2e0192]);
 }
+
+/// With so many contracts, a page's dictionary has some of them twice.
+#[test]
+fn a_listed_contract_shows_each_sign_once() {
+    let contract = |nth: u32| Address::from_word(corvid::Header::hash_content(&nth.to_le_bytes()));
+    let mut contracts = ledger::Contracts::default();
+    contracts.extend((0..1500).map(contract));
+    let block = || vec![Vec::from_iter((0..1500).map(|nth| Log { contract: contract(nth).into(), ..Log::default() }))];
+    let mut sealer = Sealer::watching(&[decoder(&[]).unwrap()], 0, Default::default(), None);
+    sealer.use_contracts(&contracts);
+    blocks(&[block(), block()]).iter().for_each(|block| sealer.push(block).unwrap());
+    let listed = sealer.finish(&[]).unwrap().transfers.emissions.unwrap().listed;
+    assert!(listed.iter().map(|emission| emission.contract).eq(0..1500));
+}
