@@ -1,30 +1,33 @@
 //! The rows of a JSON reply, as the command line prints them and the console exports them.
 
 use anyhow::Result;
-use corvid::{Address, Height};
+use corvid::{Address, Asset, Height, TokenId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 pub const MOVEMENT_COLUMNS: &str = "block tx_index event_index kind token amount balance symbol sender recipient \
     tx_hash token_id time whole_amount whole_balance";
-pub const WALLET_COLUMNS: &str = "wallet token symbol whole_amount amount decimals undecoded unexplained";
+pub const WALLET_COLUMNS: &str = "wallet token symbol whole_amount amount decimals undecoded unexplained token_id";
 
 /// What a list in pages is narrowed to.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Narrowed {
     token: Option<Address>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    token_id: Option<TokenId>,
     from_block: Height,
 }
 
 impl Narrowed {
     /// `None` for the whole list.
-    pub fn to(token: Option<Address>, from_block: Height) -> Option<Self> {
-        Some(Self { token, from_block }).filter(|it| *it != Self::default())
+    pub fn to(only: Option<Asset>, from_block: Height) -> Option<Self> {
+        let (token, token_id) = (only.map(|it| it.token), only.and_then(|it| it.token_id));
+        Some(Self { token, token_id, from_block }).filter(|it| *it != Self::default())
     }
 
     /// What it adds to the heading of a CSV file.
     pub fn in_heading(self) -> String {
-        let token = self.token.map(|token| format!("; only token {token:#x}"));
+        let token = self.token.map(|token| format!("; only {}", Asset { token, token_id: self.token_id }));
         token.into_iter().chain((self.from_block > 0).then(|| format!("; from block {}", self.from_block))).collect()
     }
 }

@@ -42,9 +42,8 @@ pub enum Ask {
         /// Lists the balances of each wallet that the fund owns
         #[arg(long, conflicts_with = "wallet")]
         by_wallet: bool,
-        /// Shows only this token's balance
-        #[arg(long, value_name = "ADDRESS|SYMBOL")]
-        of_token: Option<String>,
+        #[command(flatten)]
+        only: AssetOptions,
         #[command(flatten)]
         bound: BoundOptions,
     },
@@ -71,9 +70,8 @@ pub enum Ask {
         /// Lists each movement, with its time and a running balance. For a long list use --format csv, which streams
         #[arg(long)]
         movements: bool,
-        /// Shows only this token's line or movements
-        #[arg(long, value_name = "ADDRESS|SYMBOL")]
-        of_token: Option<String>,
+        #[command(flatten)]
+        only: AssetOptions,
         #[command(flatten)]
         bound: BoundOptions,
     },
@@ -114,6 +112,22 @@ pub struct SubjectOptions {
     /// Any address, in place of a fund
     #[arg(long, value_name = "ADDRESS")]
     wallet: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct AssetOptions {
+    /// Shows only this token, with all its items
+    #[arg(long, value_name = "ADDRESS|SYMBOL")]
+    of_token: Option<String>,
+    /// Shows only this ERC-721 or ERC-1155 item of that token
+    #[arg(long, value_name = "ID", requires = "of_token")]
+    token_id: Option<String>,
+}
+
+impl AssetOptions {
+    fn add_to(self, call: Call) -> Call {
+        call.with("token", self.of_token).with("token_id", self.token_id)
+    }
 }
 
 #[derive(clap::Args, serde::Serialize)]
@@ -172,23 +186,26 @@ impl Ask {
             Ask::Sql { query, books, books_options, bound } => {
                 sql(client, format, query, books.map(|books| (books, books_options)), bound).await?
             }
-            Ask::Holdings { subject, by_wallet: true, of_token, bound } => {
-                pages::by_wallet(client, format, |call| bound.add_to(subject.add_to(call)).with("token", of_token))
-                    .await?;
+            Ask::Holdings { subject, by_wallet: true, only, bound } => {
+                pages::by_wallet(client, format, |call| only.add_to(bound.add_to(subject.add_to(call)))).await?;
             }
-            Ask::Holdings { subject, by_wallet: false, of_token, bound } => {
-                let call = bound.add_to(subject.add_to(Call::get("holdings"))).with("token", of_token);
-                let reply = client.json(&call).await?;
-                print_answer(format, &reply, "holdings", "token amount symbol decimals undecoded unexplained")?;
+            Ask::Holdings { subject, by_wallet: false, only, bound } => {
+                let reply = client.json(&only.add_to(bound.add_to(subject.add_to(Call::get("holdings"))))).await?;
+                print_answer(
+                    format,
+                    &reply,
+                    "holdings",
+                    "token amount symbol decimals undecoded unexplained token_id",
+                )?;
             }
-            Ask::Statement { subject, after, movements: false, of_token, bound } => {
-                let call =
-                    bound.add_to(subject.add_to(Call::get("statement"))).with("after", after).with("token", of_token);
-                let columns = "token opening in out joined left closing internal symbol decimals undecoded unexplained";
+            Ask::Statement { subject, after, movements: false, only, bound } => {
+                let call = only.add_to(bound.add_to(subject.add_to(Call::get("statement")))).with("after", after);
+                let columns =
+                    "token opening in out joined left closing internal symbol decimals undecoded unexplained token_id";
                 print_answer(format, &client.json(&call).await?, "lines", columns)?;
             }
-            Ask::Statement { subject, after, movements: true, of_token, bound } => {
-                let question = |call| bound.add_to(subject.add_to(call)).with("after", after).with("token", of_token);
+            Ask::Statement { subject, after, movements: true, only, bound } => {
+                let question = |call| only.add_to(bound.add_to(subject.add_to(call))).with("after", after);
                 pages::movements(client, format, question).await?;
             }
             Ask::Balances { subject, tokens, of_token, bound } => {

@@ -35,11 +35,28 @@ pub fn table(rows: &Rows) -> Table {
     table
 }
 
+/// On a screen, the column `token_id` stands beside `token`, and is left out if it is empty. A file's columns never move.
+fn with_ids_in_sight(Rows { columns, rows }: &Rows) -> Option<Rows> {
+    let [token, id] = ["token", "token_id"].map(|name| columns.iter().position(|column| column == name));
+    let (token, id) = token.zip(id).filter(|(token, id)| token < id)?;
+    let mut order = Vec::from_iter((0..columns.len()).filter(|&nth| nth != id));
+    if rows.iter().any(|row| !row[id].is_null()) {
+        order.insert(token + 1, id);
+    }
+    let rows = rows.iter().map(|row| order.iter().map(|&nth| row[nth].clone()).collect()).collect();
+    Some(Rows { columns: order.iter().map(|&nth| columns[nth].clone()).collect(), rows })
+}
+
 impl Format {
     /// Prints `rows`, with the bound if `reply` names one; or, as JSON, all of `reply`.
     pub fn print(self, reply: &Value, rows: &Rows) -> Result<()> {
         match self {
-            Format::Table => Ok(writeln!(stdout(), "{}{}", table(rows), bound_note(reply, PROVISIONAL))?),
+            Format::Table => Ok(writeln!(
+                stdout(),
+                "{}{}",
+                table(with_ids_in_sight(rows).as_ref().unwrap_or(rows)),
+                bound_note(reply, PROVISIONAL)
+            )?),
             Format::Json => Ok(writeln!(stdout(), "{reply}")?),
             Format::Csv => Ok(stdout().write_all(&rows.add_to(&mut rows.csv_heading(reply)?))?),
             Format::Parquet => self.check_printable(),

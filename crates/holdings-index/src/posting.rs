@@ -107,10 +107,11 @@ impl Posting {
         measure(rule, self.change())
     }
 
-    /// What it adds to the balance of its item.
+    /// An item's posting with its size as its amount. ERC-721 has no amounts, and each transfer moves one.
     #[inline]
-    pub fn change_of_item(&self) -> Amount {
-        self.change_under(if self.form == Form::MultiToken { TokenRule::Standard } else { TokenRule::NonFungible })
+    pub fn of_item(&self) -> Self {
+        let rule = if self.form == Form::MultiToken { TokenRule::Standard } else { TokenRule::NonFungible };
+        Self { amount: self.size_under(rule), ..*self }
     }
 
     #[inline]

@@ -112,7 +112,7 @@ pub struct Undecoded {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balances {
-    /// By token, without zero balances.
+    /// By asset, without zero balances.
     pub holdings: Vec<Holding>,
     #[serde(flatten)]
     pub warnings: Warnings,
@@ -146,7 +146,7 @@ impl Holding {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WalletsPage {
-    /// By wallet and then token, without zero balances.
+    /// By wallet and then asset, without zero balances.
     pub holdings: Vec<WalletHolding>,
     /// The cursor of the next page, or `None` after the last.
     pub next: Option<String>,
@@ -173,7 +173,7 @@ pub struct StatementPage {
 pub struct Statement {
     /// The period's first block. Its last is the bound.
     pub from_block: Height,
-    /// By token: those with a balance or a movement.
+    /// By asset: those with a balance or a movement.
     pub lines: Vec<StatementLine>,
     #[serde(flatten)]
     pub warnings: Warnings,

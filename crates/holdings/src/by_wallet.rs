@@ -4,7 +4,7 @@ use crate::{
     AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError, Marks, Subject, WalletHolding, WalletsPage,
     Warnings,
 };
-use corvid::Address;
+use corvid::{Address, Asset};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use std::collections::BTreeMap;
@@ -30,20 +30,20 @@ impl Holdings {
         let owned = owned.sorted_unstable().dedup().collect_vec();
         let mut wallets = owned.iter().copied().filter(|wallet| *wallet >= from.0);
         let starts =
-            wallets.by_ref().take(MAX_PAGE_WALLETS).map(|it| if it == from.0 { from } else { (it, Address::ZERO) });
-        let look_ups = starts.map(|start| self.of_wallet(as_of, start, cursor.token, limit).boxed()).collect_vec();
+            wallets.by_ref().take(MAX_PAGE_WALLETS).map(|it| if it == from.0 { from } else { (it, Asset::default()) });
+        let look_ups = starts.map(|start| self.of_wallet(as_of, start, cursor.only, limit).boxed()).collect_vec();
 
         let rows = async {
             let (mut found, mut rows) = (stream::iter(look_ups).buffered(WALLETS_AT_ONCE), Vec::new());
             while let Some((more, next)) = found.try_next().await? {
                 rows.extend(more);
-                let next = rows.get(limit).map(|row: &WalletHolding| (row.wallet, row.holding.token)).or(next);
+                let next = rows.get(limit).map(|row| place_of(row, &rows[limit - 1])).or(next);
                 if next.is_some() {
                     rows.truncate(limit);
                     return Ok((rows, next));
                 }
             }
-            Ok((rows, wallets.next().map(|wallet| (wallet, Address::ZERO))))
+            Ok((rows, wallets.next().map(|wallet| (wallet, Asset::default()))))
         };
         let fund = Subject::Fund(fund.clone());
         let ((holdings, next), (mut warnings, of_fund)) =
@@ -53,12 +53,12 @@ impl Holdings {
         let others = holdings.iter().map(|row| (row.holding.token, row.holding.label.marks));
         let others = others.filter(|(token, marks)| marks.any() && !of_fund.contains_key(token));
         for (token, marks) in others.unique_by(|(token, _)| *token).collect_vec() {
-            let earlier = &owned[..owned.partition_point(|&wallet| (wallet, token) < from)];
+            let earlier = &owned[..owned.partition_point(|&wallet| (wallet, token.into()) < from)];
             if !self.is_held_by_any(as_of, earlier, token).await? {
                 warnings.count_token(marks);
             }
         }
-        let next = next.map(|(wallet, token)| cursor.at(wallet, token));
+        let next = next.map(|(wallet, asset)| cursor.at(wallet, asset));
         Ok(WalletsPage { holdings, next: next.map(|cursor| cursor.to_string()), warnings })
     }
 
@@ -69,7 +69,7 @@ impl Holdings {
         fund: &Subject,
         cursor: &Cursor,
     ) -> Result<(Warnings, BTreeMap<Address, Marks>), HoldingsError> {
-        let mut parts = match cursor.token {
+        let mut parts = match cursor.only {
             None => self.holdings_in_parts(as_of, fund, |rows| marked(rows)).await?,
             Some(token) => {
                 let Balances { holdings, warnings } = self.holding(as_of, fund, token).await?;
@@ -93,7 +93,8 @@ impl Holdings {
         token: Address,
     ) -> Result<bool, HoldingsError> {
         // The nearest wallets were looked up for the last page, and are remembered.
-        let look_ups = wallets.iter().rev().map(|&it| self.of_wallet(as_of, (it, token), Some(token), 1).boxed());
+        let look_ups =
+            wallets.iter().rev().map(|&it| self.of_wallet(as_of, (it, token.into()), Some(token.into()), 1).boxed());
         let found = stream::iter(look_ups.collect_vec()).buffered(WALLETS_AT_ONCE);
         found.try_any(|(rows, _)| std::future::ready(!rows.is_empty())).await
     }
@@ -102,22 +103,29 @@ impl Holdings {
     async fn of_wallet(
         self: &Arc<Self>,
         as_of: &AsOf,
-        (wallet, from): (Address, Address),
-        only: Option<Address>,
+        (wallet, from): (Address, Asset),
+        only: Option<Asset>,
         limit: usize,
-    ) -> Result<(Vec<WalletHolding>, Option<(Address, Address)>), HoldingsError> {
+    ) -> Result<(Vec<WalletHolding>, Option<(Address, Asset)>), HoldingsError> {
         let subject = Subject::Wallet(wallet);
         let (holdings, next) = match only {
             Some(token) => (self.holding(as_of, &subject, token).await?.holdings, None),
             None => {
                 let cursor = Cursor::first_of_holdings(as_of, subject).at(Address::ZERO, from);
                 let BalancesPage { holdings, next, .. } = self.holdings_page(as_of, &cursor, limit).await?;
-                (holdings, next.map(|next| next.parse::<Cursor>()).transpose()?.map(|next| next.from_token))
+                (holdings, next.map(|next| next.parse::<Cursor>()).transpose()?.map(|next| next.from_asset))
             }
         };
-        let rows = holdings.into_iter().map(|holding| WalletHolding { wallet, holding });
+        let rows =
+            holdings.into_iter().filter(|it| it.asset() >= from).map(|holding| WalletHolding { wallet, holding });
         Ok((rows.collect(), next.map(|token| (wallet, token))))
     }
+}
+
+/// Where a page starts that has `row` first. It is within a token only if that has the row `before` it too.
+fn place_of(row: &WalletHolding, before: &WalletHolding) -> (Address, Asset) {
+    let has_begun = (row.wallet, row.holding.token) == (before.wallet, before.holding.token);
+    (row.wallet, if has_begun { row.holding.asset() } else { row.holding.token.into() })
 }
 
 fn marked(rows: impl Iterator<Item = Holding>) -> Vec<(Address, Marks)> {

@@ -2,12 +2,12 @@
 
 use crate::{AsOf, HoldingsError, Subject};
 use alloy_primitives::hex;
-use corvid::{Address, B256, Height};
+use corvid::{Address, Asset, B256, Height};
 use ledger::{DecoderVersion, FundsVersion, TokensVersion};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 /// The most rows in a page.
 pub const MAX_PAGE_ROWS: usize = 10_000;
@@ -30,15 +30,16 @@ pub struct Cursor {
     pub decoder: DecoderVersion,
     /// Of the digests of its own fund, the tokens and the decoder, since another cluster may have the same numbers for other content.
     content: [u8; 8],
-    pub token: Option<Address>,
+    /// One token with all its items, or one item.
+    pub only: Option<Asset>,
     /// The block that the first page started in.
     pub period_start: Height,
     /// The block that the page starts in.
     pub from_block: Height,
     /// The rows of that block that earlier pages gave.
     pub(crate) skip: u64,
-    /// The token that a page of balances or of a statement starts at.
-    pub(crate) from_token: Address,
+    /// The asset that a page of balances or of a statement starts at.
+    pub(crate) from_asset: Asset,
     /// The wallet that a page of balances by wallet starts at.
     from_wallet: Address,
     /// `None` at the start of a list in chain order, which is the same for both.
@@ -65,7 +66,7 @@ fn content(AsOf { view, funds, tokens, decoder, .. }: &AsOf, subject: &Option<Su
 
 impl Cursor {
     /// The start of the rows from `from_block` through the bound, of one token or all.
-    pub fn first(as_of: &AsOf, subject: Option<Subject>, from_block: Height, token: Option<Address>) -> Self {
+    pub fn first(as_of: &AsOf, subject: Option<Subject>, from_block: Height, only: Option<Asset>) -> Self {
         let AsOf { block, block_hash, funds, tokens, decoder, .. } = *as_of;
         Self {
             content: content(as_of, &subject).unwrap_or_default(),
@@ -75,11 +76,11 @@ impl Cursor {
             funds,
             tokens,
             decoder,
-            token,
+            only,
             period_start: from_block,
             from_block,
             skip: 0,
-            from_token: Address::ZERO,
+            from_asset: Asset::default(),
             from_wallet: Address::ZERO,
             list: None,
         }
@@ -91,8 +92,8 @@ impl Cursor {
     }
 
     /// The start of a fund's balances by wallet, of one token or all.
-    pub fn first_by_wallet(as_of: &AsOf, fund: String, token: Option<Address>) -> Self {
-        Self::first(as_of, Some(Subject::Fund(fund)), 0, token).of(List::ByWallet)
+    pub fn first_by_wallet(as_of: &AsOf, fund: String, only: Option<Asset>) -> Self {
+        Self::first(as_of, Some(Subject::Fund(fund)), 0, only).of(List::ByWallet)
     }
 
     /// The start of a subject's statement.
@@ -105,31 +106,31 @@ impl Cursor {
     }
 
     pub(crate) fn is_first(&self) -> bool {
-        (self.from_block, self.skip, self.from_wallet, self.from_token)
-            == (self.period_start, 0, Address::ZERO, Address::ZERO)
+        (self.from_block, self.skip, self.from_wallet, self.from_asset)
+            == (self.period_start, 0, Address::ZERO, Asset::default())
     }
 
-    /// Whose wallets it lists, and from which wallet and token on.
+    /// Whose wallets it lists, and from which wallet and asset on.
     pub(crate) fn place_by_wallet(
         &self,
         as_of: &AsOf,
         limit: usize,
-    ) -> Result<(&String, (Address, Address)), HoldingsError> {
+    ) -> Result<(&String, (Address, Asset)), HoldingsError> {
         self.check(List::ByWallet, as_of, limit)?;
         let Some(Subject::Fund(fund)) = &self.subject else { return Err(not_a_cursor()) };
-        Ok((fund, (self.from_wallet, self.from_token)))
+        Ok((fund, (self.from_wallet, self.from_asset)))
     }
 
-    /// Whose statement it lists, and from which token on.
-    pub(crate) fn place_in_statement(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Address), HoldingsError> {
+    /// Whose statement it lists, and from which asset on.
+    pub(crate) fn place_in_statement(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Asset), HoldingsError> {
         self.check(List::Statement, as_of, limit)?;
-        Ok((self.subject.as_ref().ok_or_else(not_a_cursor)?, self.from_token))
+        Ok((self.subject.as_ref().ok_or_else(not_a_cursor)?, self.from_asset))
     }
 
-    /// Whose balances it lists, and from which token on.
-    pub(crate) fn place_in_holdings(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Address), HoldingsError> {
+    /// Whose balances it lists, and from which asset on.
+    pub(crate) fn place_in_holdings(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Asset), HoldingsError> {
         self.check(List::Holdings, as_of, limit)?;
-        Ok((self.subject.as_ref().ok_or_else(not_a_cursor)?, self.from_token))
+        Ok((self.subject.as_ref().ok_or_else(not_a_cursor)?, self.from_asset))
     }
 
     /// Itself as a place in `list`, and how many rows from `from_block` on make a page of `limit`: those given before,
@@ -157,13 +158,13 @@ impl Cursor {
         (rows.split_off(rows.len().min(self.skip as usize)), next)
     }
 
-    /// The `next` of a page of rows by token, whose first row beyond is this token's.
-    pub(crate) fn going_on_at(&self, token: Option<Address>) -> Option<String> {
-        token.map(|token| self.at(self.from_wallet, token).to_string())
+    /// The `next` of a page of rows by asset, whose range ends at this one.
+    pub(crate) fn going_on_at(&self, asset: Option<Asset>) -> Option<String> {
+        asset.map(|asset| self.at(self.from_wallet, asset).to_string())
     }
 
-    pub(crate) fn at(&self, from_wallet: Address, from_token: Address) -> Self {
-        Self { from_wallet, from_token, ..self.clone() }
+    pub(crate) fn at(&self, from_wallet: Address, from_asset: Asset) -> Self {
+        Self { from_wallet, from_asset, ..self.clone() }
     }
 
     /// Refuses a list or a bound other than the one that the earlier pages had.
@@ -226,12 +227,12 @@ mod tests {
             funds: FundsVersion(2),
             tokens: TokensVersion(7),
             decoder: DecoderVersion(3),
-            token: Some(Address::repeat_byte(4)),
+            only: Some(Asset::item(Address::repeat_byte(4), corvid::U256::ONE)),
             from_block: 500,
             skip: 6,
             content: [5; 8],
             period_start: 400,
-            from_token: Address::ZERO,
+            from_asset: Asset::default(),
             from_wallet: Address::ZERO,
             list: Some(List::Movements),
         }

@@ -3,7 +3,7 @@
 use crate::HoldingsError;
 use crate::parts::Asked;
 use crate::tokens::Tokens;
-use corvid::{Address, Height, Span};
+use corvid::{Asset, Height, Span};
 use holdings_index::plan::Detail;
 use holdings_index::posting::Posting;
 use holdings_index::section::Excerpt;
@@ -42,8 +42,8 @@ struct Survey {
 
 impl<'a> Legs<'a> {
     /// Given `only`, the windows may lack other tokens.
-    pub fn new(asked: &'a Asked, tokens: &'a Tokens, start: Height, only: Option<Address>) -> Self {
-        let shard = only.map_or(Shard::ALL, |token| asked.shard_of(&token));
+    pub fn new(asked: &'a Asked, tokens: &'a Tokens, start: Height, only: Option<Asset>) -> Self {
+        let shard = only.map_or(Shard::ALL, |only| asked.shard_of(&only.token));
         let horizon = if shard == Shard::ALL && asked.shards.len() > 1 { FIRST_HORIZON } else { u64::MAX };
         Self { asked, tokens, shard, horizon, survey: Survey::default(), end: start }
     }
@@ -52,7 +52,7 @@ impl<'a> Legs<'a> {
     pub async fn next(
         &mut self,
         count: usize,
-        is_wanted: impl Fn(Address, &Posting) -> bool + Send + 'static,
+        is_wanted: impl Fn(Asset, &Posting) -> bool + Send + 'static,
     ) -> Result<Option<Vec<Excerpt>>, HoldingsError> {
         if self.end > self.asked.as_of.block {
             return Ok(None);
@@ -71,17 +71,17 @@ impl<'a> Legs<'a> {
     async fn look_ahead(
         &mut self,
         count: usize,
-        is_wanted: impl Fn(Address, &Posting) -> bool + Send + 'static,
+        is_wanted: impl Fn(Asset, &Posting) -> bool + Send + 'static,
     ) -> Result<(), HoldingsError> {
         let rest = Span::new(self.end, self.end.saturating_add(self.horizon).min(self.asked.as_of.block + 1));
         self.horizon = self.horizon.saturating_mul(HORIZON_GROWTH);
         let (ahead, tokens) = (self.asked.gather(self.shard, rest, Detail::SUMS).await?, self.tokens.clone());
         let survey = blocking(move || {
             let (mut first, mut wanted, mut all) = (rest.end, 0u64, 0u64);
-            let merged = tokens.merge(&ahead, |token, _, postings| {
-                for posting in postings.iter() {
+            let merged = tokens.merge(&ahead, |asset, _, postings| {
+                for posting in postings {
                     all += posting.count.unsigned_abs();
-                    if is_wanted(token, posting) {
+                    if is_wanted(asset, posting) {
                         (first, wanted) = (first.min(posting.source), wanted + posting.count.unsigned_abs());
                     }
                 }

@@ -8,7 +8,7 @@ use crate::times::{self, Times};
 use crate::tokens::Tokens;
 use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements};
 use admission::Held;
-use corvid::{Address, Height, Position, Span, U256};
+use corvid::{Address, Asset, Height, Position, Span, TokenId, U256};
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
 use holdings_index::definition::Definition;
@@ -30,34 +30,83 @@ struct Outline {
     tokens: Tokens,
     /// The page's first block, and the end of those outlined so far.
     span: Span,
-    token: Option<Address>,
-    /// At the start of `span`.
-    balances: HashMap<Address, Amount>,
-    /// The amounts of each block's transfers.
+    only: Option<Asset>,
+    /// At the start of `span`, of the assets that have a row.
+    balances: HashMap<Asset, Amount>,
+    /// The amounts of each block's transfers, or their items' IDs.
     transfers: BTreeMap<Height, Vec<U256>>,
     /// Balances brought and taken by wallets, at blocks that may lie beyond `span`.
-    carried: BTreeMap<(Height, Kind, Address), Amount>,
+    carried: BTreeMap<(Height, Kind, Asset), Amount>,
 }
 
 impl Outline {
-    /// Takes in excerpts that end at `end`. They may be sums only if they lie before the page.
+    /// Takes in excerpts, and goes on to `end`. Those from before the page come last, and only they may be sums.
     fn add(mut self, excerpts: &[Excerpt], end: Height) -> Result<Self, Malformed> {
-        let Self { tokens, span, token: only, balances, transfers, carried } = &mut self;
-        tokens.merge(excerpts, |token, rule, postings| {
-            for posting in postings.iter().filter(|posting| is_wanted(*only, token, posting)) {
+        let Self { tokens, span, only, balances, transfers, carried } = &mut self;
+        tokens.merge(excerpts, |asset, rule, postings| {
+            let (mut opening, mut has_row) = (Amount::ZERO, false);
+            for posting in postings.iter().filter(|posting| is_wanted(*only, asset, posting)) {
+                has_row |= posting.effective >= span.start;
                 match posting.kind {
-                    _ if posting.effective < span.start => {
-                        *balances.entry(token).or_default() += posting.change_under(rule)
-                    }
+                    _ if posting.effective < span.start => opening += posting.change_under(rule),
                     kind if kind.is_transfer() => {
-                        transfers.entry(posting.source).or_default().push(posting.amount.as_word())
+                        let sought = asset.token_id.map_or_else(|| posting.amount.as_word(), |id| id.0);
+                        transfers.entry(posting.source).or_default().push(sought)
                     }
-                    kind => *carried.entry((posting.effective, kind, token)).or_default() += posting.size_under(rule),
+                    kind => *carried.entry((posting.effective, kind, asset)).or_default() += posting.size_under(rule),
                 }
             }
+            let balance = if has_row { Some(balances.entry(asset).or_default()) } else { balances.get_mut(&asset) };
+            balance.into_iter().for_each(|balance| *balance += opening);
         })?;
         self.span.end = end;
         Ok(self)
+    }
+
+    /// What [`Picking`] needs to find its transfers.
+    fn wanted(&self) -> impl Iterator<Item = (Height, U256)> {
+        self.transfers.iter().flat_map(|(&block, all)| all.iter().map(move |&amount| (block, amount)))
+    }
+
+    fn carried_rows(&self) -> impl Iterator<Item = (&(Height, Kind, Asset), &Amount)> {
+        self.carried.iter().filter(|((block, ..), amount)| self.span.contains(*block) && !amount.is_zero())
+    }
+
+    /// The block of each row that is no transfer.
+    fn carried_blocks(&self) -> impl Iterator<Item = Height> {
+        self.carried_rows().map(|(&(block, ..), _)| block)
+    }
+
+    /// Its first `count` rows, with running balances. `found` is in chain order, and may have any other transfers of its span too.
+    fn into_rows(
+        self,
+        definition: &Definition,
+        found: Vec<WholeTransfer>,
+        times: &Times,
+        count: usize,
+    ) -> Result<Vec<Movement>, HoldingsError> {
+        let transfers = found.into_iter().filter_map(|it| movement(definition, &self, times, it));
+        let transfers = transfers.collect_vec();
+        if transfers.len() != self.transfer_count() {
+            let span = self.span;
+            return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
+        }
+        let carried = self.carried_rows().take(count).map(|(&(block, kind, asset), &amount)| {
+            let kind = if kind == Kind::Joined { MovementKind::Joined } else { MovementKind::Left };
+            row(block, times, kind, asset, amount)
+        });
+        let mut rows: Vec<Movement> = carried.merge_by(transfers, |a, b| a.block <= b.block).take(count).collect();
+        let mut balances = self.balances;
+        for row in &mut rows {
+            let balance = balances.entry(row.asset()).or_default();
+            *balance += match row.kind {
+                MovementKind::In | MovementKind::Joined => row.amount,
+                MovementKind::Out | MovementKind::Left => -row.amount,
+                MovementKind::Internal => Amount::ZERO,
+            };
+            row.balance = *balance;
+        }
+        Ok(rows)
     }
 
     fn transfer_count(&self) -> usize {
@@ -85,8 +134,8 @@ impl Outline {
     }
 }
 
-fn is_wanted(only: Option<Address>, token: Address, posting: &Posting) -> bool {
-    !posting.kind.is_count() && only.is_none_or(|only| only == token)
+fn is_wanted(only: Option<Asset>, asset: Asset, posting: &Posting) -> bool {
+    !posting.kind.is_count() && only.is_none_or(|only| only.includes(&asset))
 }
 
 impl Holdings {
@@ -126,7 +175,7 @@ impl Holdings {
         let ((rows, end), mut warnings) = futures::try_join!(rows, asked.warnings_of_page(cursor))?;
         let given: HashSet<Address> = rows.iter().take(cursor.skip as usize).map(|row| row.token).collect();
         let (mut movements, next) = cursor.page(rows, wanted, end, |row| row.block);
-        let labels = tokens.labels(movements.iter().map(|row| row.token));
+        let labels = tokens.labels(movements.iter().map(Movement::asset));
         movements.iter_mut().zip(labels).for_each(|(row, label)| row.label = label);
         let marked = movements.iter().filter(|row| row.label.marks.any() && !given.contains(&row.token));
         let marked = marked.map(|row| (row.token, row.label.marks)).collect();
@@ -134,62 +183,34 @@ impl Holdings {
         Ok(Movements { movements, next, warnings })
     }
 
-    /// The outline's first `count` rows, with running balances.
     async fn rows(&self, asked: &Asked, outline: Outline, count: usize) -> Result<Vec<Movement>, HoldingsError> {
-        let wanted = outline.transfers.iter().flat_map(|(&block, all)| all.iter().map(move |&amount| (block, amount)));
         let picking = Picking { store: &*self.store, view: &asked.as_of.view };
-        let carried = || {
-            let all = outline.carried.iter();
-            all.filter(|((block, ..), amount)| outline.span.contains(*block) && !amount.is_zero()).take(count)
-        };
-        let blocks = carried().map(|(&(block, ..), _)| block).collect();
         let ((found, mut times), of_carried) = futures::try_join!(
-            picking.run(&self.gatherer.remote, wanted.collect()),
-            times::of(&*self.store, picking.view, blocks),
+            picking.run(&self.gatherer.remote, outline.wanted().collect()),
+            times::of(&*self.store, picking.view, outline.carried_blocks().take(count).collect()),
         )?;
         times.extend(of_carried);
-        let transfers = found.into_iter().filter_map(|it| movement(&asked.definition, &outline, &times, it));
-        let transfers = transfers.collect_vec();
-        if transfers.len() != outline.transfer_count() {
-            let span = outline.span;
-            return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
-        }
-        let carried = carried().map(|(&(block, kind, token), &amount)| {
-            let kind = if kind == Kind::Joined { MovementKind::Joined } else { MovementKind::Left };
-            row(block, &times, kind, token, amount)
-        });
-        let mut rows: Vec<Movement> = carried.merge_by(transfers, |a, b| a.block <= b.block).take(count).collect();
-        let mut balances = outline.balances;
-        for row in &mut rows {
-            let balance = balances.entry(row.token).or_default();
-            *balance += match row.kind {
-                MovementKind::In | MovementKind::Joined => row.amount,
-                MovementKind::Out | MovementKind::Left => -row.amount,
-                MovementKind::Internal => Amount::ZERO,
-            };
-            row.balance = *balance;
-        }
-        Ok(rows)
+        outline.into_rows(&asked.definition, found, &times, count)
     }
 }
 
 async fn outline(asked: &Asked, tokens: &Tokens, cursor: &Cursor, limit: usize) -> Result<Outline, HoldingsError> {
-    let (start, token, (balances, transfers, carried)) = (cursor.from_block, cursor.token, Default::default());
-    let outline =
-        Outline { tokens: tokens.clone(), span: Span::new(start, start), token, balances, transfers, carried };
-    let shards = token.map_or_else(|| asked.shards.clone(), |token| vec![asked.shard_of(&token)]);
+    let (start, only, (balances, transfers, carried)) = (cursor.from_block, cursor.only, Default::default());
+    let mut outline =
+        Outline { tokens: tokens.clone(), span: Span::new(start, start), only, balances, transfers, carried };
+    let shards = only.map_or_else(|| asked.shards.clone(), |only| vec![asked.shard_of(&only.token)]);
     let before = Asked { shards, ..asked.clone() };
     let before = before.by_shard(move |asked, shard| async move { asked.below(shard, start).await }).try_concat();
-    let (mut legs, is_wanted) = (Legs::new(asked, tokens, start, token), move |of, it: &_| is_wanted(token, of, it));
+    let (mut legs, is_wanted) = (Legs::new(asked, tokens, start, only), move |of, it: &_| is_wanted(only, of, it));
     let (before, mut window) = futures::try_join!(before, legs.next(limit, is_wanted))?;
-    let mut outline = blocking(move || outline.add(&before, start)).await?;
     while let Some(excerpts) = window {
         let end = legs.end;
         outline = blocking(move || outline.add(&excerpts, end)).await?;
         let Some(lacking) = outline.cut_or_count_lacking(&asked.as_of.view, limit) else { break };
         window = legs.next(lacking, is_wanted).await?;
     }
-    Ok(outline)
+    let end = outline.span.end;
+    Ok(blocking(move || outline.add(&before, end)).await?)
 }
 
 /// Those of `marked` that have no row from the start of the cursor's period up to the block that its page starts in.
@@ -203,19 +224,19 @@ async fn unmoved(
     if earlier.is_empty() {
         return Ok(marked);
     }
-    let mut carried = HashMap::<(Address, Kind), Amount>::default();
+    let mut carried = HashMap::<(Asset, Kind), Amount>::default();
     for shard in marked.keys().sorted_unstable().map(|token| asked.shard_of(token)).dedup().collect_vec() {
         let (mut excerpts, period) =
             futures::try_join!(asked.below(shard, earlier.start), asked.gather(shard, earlier, Detail::SUMS))?;
         excerpts.extend(period);
         let tokens = tokens.clone();
         let sifting = blocking(move || {
-            let merged = tokens.merge(&excerpts, |token, rule, postings| {
+            let merged = tokens.merge(&excerpts, |asset, rule, postings| {
                 for posting in postings.iter().filter(|it| !it.kind.is_count() && earlier.contains(it.effective)) {
                     if posting.kind.is_transfer() {
-                        marked.remove(&token);
-                    } else if marked.contains_key(&token) {
-                        *carried.entry((token, posting.kind)).or_default() += posting.size_under(rule);
+                        marked.remove(&asset.token);
+                    } else if marked.contains_key(&asset.token) {
+                        *carried.entry((asset, posting.kind)).or_default() += posting.size_under(rule);
                     }
                 }
             });
@@ -223,15 +244,16 @@ async fn unmoved(
         });
         (marked, carried) = sifting.await?;
     }
-    for ((token, _), sum) in carried {
+    let are_zero = carried.into_iter().map(|((asset, _), sum)| (asset.token, sum.is_zero()));
+    for (token, is_zero) in are_zero.into_grouping_map().min() {
         // The rows of several blocks may add up to nothing.
         let has_row = async || {
             let mut first = cursor.clone();
-            (first.token, first.from_block) = (Some(token), earlier.start);
+            (first.only, first.from_block) = (Some(token.into()), earlier.start);
             let rows = outline(asked, tokens, &first, 1).await?.carried;
             Ok::<_, HoldingsError>(rows.iter().any(|((block, ..), it)| earlier.contains(*block) && !it.is_zero()))
         };
-        if marked.contains_key(&token) && (!sum.is_zero() || has_row().await?) {
+        if marked.contains_key(&token) && (!is_zero || has_row().await?) {
             marked.remove(&token);
         }
     }
@@ -240,10 +262,19 @@ async fn unmoved(
 
 /// `None` for a transfer that only shares its block and amount with one of the outline's.
 fn movement(definition: &Definition, outline: &Outline, times: &Times, transfer: WholeTransfer) -> Option<Movement> {
-    let WholeTransfer { position, tx_hash, token, form, sender, recipient, amount } = transfer;
-    let rule = Some(outline.tokens.rule(&token));
-    let rule = rule.filter(|rule| rule.counts(form) && outline.token.is_none_or(|only| only == token))?;
-    let token_id = (rule == TokenRule::NonFungible).then_some(corvid::TokenId(amount));
+    let WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item } = transfer;
+    let rule = outline.tokens.rule(&token);
+    let (token_id, amount) = match item {
+        Some(id) => (Some(TokenId(id)), amount.into()),
+        None if rule.counts_items(form) || rule.listed == TokenRule::NonFungible => {
+            (Some(TokenId(amount)), Amount::ONE)
+        }
+        None => (None, amount.into()),
+    };
+    let asset = Asset { token, token_id: token_id.filter(|_| rule.counts_items(form)) };
+    if !rule.explains(form) || outline.only.is_some_and(|only| !only.includes(&asset)) {
+        return None;
+    }
     let Position { block, tx_index, event_index } = position;
     let kind = match (definition.owns(sender, block), definition.owns(recipient, block)) {
         (true, true) => MovementKind::Internal,
@@ -253,11 +284,11 @@ fn movement(definition: &Definition, outline: &Outline, times: &Times, transfer:
     };
     let (tx_index, event_index, tx_hash) = (Some(tx_index), Some(event_index), Some(tx_hash));
     let (sender, recipient) = (Some(sender), Some(recipient));
-    let row = row(block, times, kind, token, token_id.map_or(amount.into(), |_| Amount::ONE));
-    Some(Movement { tx_index, event_index, tx_hash, sender, recipient, token_id, ..row })
+    let (row, label) = (row(block, times, kind, asset, amount), Label { rule: Some(rule.listed), ..Label::default() });
+    Some(Movement { tx_index, event_index, tx_hash, sender, recipient, token_id, label, ..row })
 }
 
-fn row(block: Height, times: &Times, kind: MovementKind, token: Address, amount: Amount) -> Movement {
+fn row(block: Height, times: &Times, kind: MovementKind, Asset { token, token_id }: Asset, amount: Amount) -> Movement {
     Movement {
         block,
         time: times[&block],
@@ -269,7 +300,7 @@ fn row(block: Height, times: &Times, kind: MovementKind, token: Address, amount:
         sender: None,
         recipient: None,
         amount,
-        token_id: None,
+        token_id,
         balance: Amount::ZERO,
         label: Label::default(),
     }

@@ -5,7 +5,7 @@ use crate::tokens::Tokens;
 use crate::totals::{self, Page, Wanted};
 use crate::{AsOf, Balances, BalancesPage, Cursor, Holding, Holdings, HoldingsError};
 use crate::{Statement, StatementLine, Subject, Warnings, keepers};
-use corvid::{Address, Height, Span};
+use corvid::{Address, Asset, Height, Span};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -56,14 +56,14 @@ impl Holdings {
         }))
     }
 
-    /// One token's balance. Of the unexplained events, only that token's are counted.
+    /// One token's balances, or one item's. Of the unexplained events, only that token's are counted.
     pub async fn holding(
         self: &Arc<Self>,
         as_of: &AsOf,
         subject: &Subject,
-        token: Address,
+        asset: Asset,
     ) -> Result<Balances, HoldingsError> {
-        let Page { rows: holdings, warnings, .. } = self.asked(as_of, subject).await?.balance(token).await?;
+        let Page { rows: holdings, warnings, .. } = self.asked(as_of, subject).await?.balance(asset).await?;
         Ok(Balances { holdings, warnings })
     }
 
@@ -166,8 +166,8 @@ impl Asked {
         Ok(section::combine_each(vec![excerpts], shard, page).await?.remove(0))
     }
 
-    async fn balance(&self, token: Address) -> Result<Page<Holding>, HoldingsError> {
-        self.with_undecoded(self.balances(self.shard_of(&token), Wanted::only(token)).boxed()).await
+    async fn balance(&self, asset: Asset) -> Result<Page<Holding>, HoldingsError> {
+        self.with_undecoded(self.balances(self.shard_of(&asset.token), Wanted::only(asset)).boxed()).await
     }
 
     /// A shard's lines from the start of `from_block` through the bound.
@@ -191,15 +191,15 @@ impl Asked {
         Ok(section::combine_each(vec![excerpts], shard, part).await?.remove(0))
     }
 
-    /// Up to `limit` rows from the token `first` on. It reads the shards that it reaches, and no others.
+    /// Up to `limit` rows from the asset `first` on. It reads the shards that it reaches, and no others.
     pub async fn page<'a, T>(
         &self,
-        first: Address,
+        first: Asset,
         limit: usize,
         of_shard: impl Fn(Shard, Wanted) -> BoxFuture<'a, Result<Page<T>, HoldingsError>>,
     ) -> Result<Page<T>, HoldingsError> {
         let (mut rows, mut warnings) = (Vec::new(), Warnings::default());
-        for &shard in &self.shards[self.shards.partition_point(|shard| shard.is_below(&first))..] {
+        for &shard in &self.shards[self.shards.partition_point(|shard| shard.is_below(&first.token))..] {
             let part = of_shard(shard, Wanted { first, limit: limit - rows.len(), ..Wanted::ALL }).await?;
             rows.extend(part.rows);
             warnings.add(&part.warnings);
@@ -216,7 +216,7 @@ impl Asked {
         page: BoxFuture<'_, Result<Page<T>, HoldingsError>>,
     ) -> Result<Page<T>, HoldingsError> {
         let mut page = page.await?;
-        let zero = self.balances(self.shard_of(&Address::ZERO), Wanted::only(Address::ZERO)).await?;
+        let zero = self.balances(self.shard_of(&Address::ZERO), Wanted::only(Asset::default())).await?;
         page.warnings.undecoded.wallet_events = zero.warnings.undecoded.wallet_events;
         Ok(page)
     }
@@ -232,9 +232,9 @@ impl Asked {
     /// The same on the first page of a list, and none on the others. A list of one token has only its unexplained events.
     pub async fn warnings_of_page(&self, cursor: &Cursor) -> Result<Warnings, HoldingsError> {
         let mut warnings = Warnings::default();
-        match cursor.token {
+        match cursor.only {
             _ if !cursor.is_first() => {}
-            Some(token) => warnings.add_wallets(&self.balance(token).await?.warnings),
+            Some(asset) => warnings.add_wallets(&self.balance(asset).await?.warnings),
             None => warnings = self.clone().wallets_warnings().await?,
         }
         Ok(warnings)

@@ -23,7 +23,7 @@ static READS: Semaphore = Semaphore::const_new(64);
 type Item = (FileId, Vec<(Height, U256)>);
 
 /// A [`WholeTransfer`], as it is sent, and its block's time.
-type Row = (Position, B256, [Address; 3], u8, U256, Timestamp);
+type Row = (Position, B256, [Address; 3], u8, (U256, Option<U256>), Timestamp);
 
 #[derive(Serialize, Deserialize)]
 pub struct Pick {
@@ -66,7 +66,7 @@ impl Picking<'_> {
             rest = beyond;
         }
         let rows = store::on_holders(remote, self.view, self, items).try_concat().await?;
-        let transfer = |(position, tx_hash, [token, sender, recipient], form, amount, _): Row| WholeTransfer {
+        let transfer = |(position, tx_hash, [token, sender, recipient], form, (amount, item), _): Row| WholeTransfer {
             position,
             tx_hash,
             token,
@@ -74,9 +74,10 @@ impl Picking<'_> {
             sender,
             recipient,
             amount,
+            item,
         };
         let times = rows.iter().map(|&(position, .., time)| (position.block, time)).collect();
-        Ok((rows.into_iter().sorted_unstable_by_key(|row| row.0).map(transfer).collect(), times))
+        Ok((rows.into_iter().sorted_by_key(|row| row.0).map(transfer).collect(), times))
     }
 
     async fn read(&self, (events, wanted): Item) -> Found<Row> {
@@ -86,8 +87,8 @@ impl Picking<'_> {
         let (transfers, times) =
             futures::try_join!(reader.transfers_of(wanted.into_iter().collect()).err_into(), times)?;
         let times = Times::from_iter(times);
-        let row = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount }| {
-            (position, tx_hash, [token, sender, recipient], form as u8, amount, times[&position.block])
+        let row = |WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item }| {
+            (position, tx_hash, [token, sender, recipient], form as u8, (amount, item), times[&position.block])
         };
         Ok(transfers.into_iter().map(row).collect())
     }

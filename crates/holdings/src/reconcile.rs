@@ -207,7 +207,7 @@ fn compare<'a>(
         }
     }
     unheld.extend(not_owned.map(|(wallet, entry)| (entry.asset(), entry.amount, Some(wallet))));
-    let labels = tokens.labels(unheld.iter().map(|it| it.0.token));
+    let labels = tokens.labels(unheld.iter().map(|it| it.0));
     for ((Asset { token, token_id }, books, wallet), label) in unheld.into_iter().zip(labels) {
         let kind = if wallet.is_some() { BreakKind::WalletNotOwned } else { BreakKind::OnlyInBooks };
         note(kind, wallet, books, Holding { token, token_id, amount: Amount::ZERO, label })?;

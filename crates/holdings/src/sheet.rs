@@ -1,20 +1,23 @@
 //! What a definition holds of one shard at a block, in about 32 bytes a row.
 //!
 //! A keeper makes a *draft*, which needs only the excerpts and the tokens' rules. The node that is asked has the lists of
-//! emitters, and marks it. A row is a token, a byte of flags, a byte for the amount's length, and its magnitude.
+//! emitters, and marks it. A row is a token, a byte of flags, a byte for the amount's length, and its magnitude. An
+//! item's goes on with the length and the bytes of its ID.
 
 use crate::tokens::{Rules, Tokens, shows_token};
 use crate::{Amount, Holding, Label, Marks, Warnings};
 use bytes::Bytes;
-use corvid::{Address, Height, varint};
+use corvid::{Address, Asset, Height, U256, varint};
 use holdings_index::posting::Kind;
 use holdings_index::section::{self, Excerpt, Malformed};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 const NEGATIVE: u8 = 1;
 const UNDECODED: u8 = 2;
 const UNEXPLAINED: u8 = 4;
 const LISTED: u8 = 8;
+const ITEM: u8 = 16;
 
 /// Where in a row its flags, its amount's length and its magnitude are.
 const FLAGS: usize = size_of::<Address>();
@@ -23,7 +26,7 @@ const MAGNITUDE: usize = LENGTH + 1;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sheet {
-    /// In token order, without zero balances.
+    /// In order of asset, without zero balances.
     rows: Bytes,
     len: usize,
     /// A draft's have no token counted, nor any of the events in `doubts`.
@@ -38,14 +41,14 @@ impl Sheet {
         let room = excerpts.iter().map(|excerpt| excerpt.section.len()).max().unwrap_or(0);
         let (mut rows, mut len, mut warnings, mut doubts) =
             (Vec::with_capacity(room), 0, Warnings::default(), Vec::new());
-        section::merge(excerpts, |contract, postings| {
+        section::merge_with_items(excerpts, |contract, postings, items| {
             let (rule, mut balance, mut events) = (rules.of(&contract), Amount::ZERO, 0);
             for posting in postings.iter().filter(|posting| posting.effective <= block) {
-                match (posting.kind, rule.counts(posting.form)) {
-                    (Kind::Undecoded, _) => warnings.undecoded.wallet_events += posting.count.unsigned_abs(),
-                    (Kind::Irregular, false) => events += posting.count.unsigned_abs(),
-                    (_, true) => balance += posting.change_under(rule),
-                    (_, false) => {}
+                match posting.kind {
+                    Kind::Undecoded => warnings.undecoded.wallet_events += posting.count.unsigned_abs(),
+                    Kind::Irregular if !rule.explains(posting.form) => events += posting.count.unsigned_abs(),
+                    _ if rule.counts(posting.form) => balance += posting.change_under(rule.listed),
+                    _ => {}
                 }
             }
             if events == 0 || postings.iter().any(shows_token) {
@@ -54,14 +57,11 @@ impl Sheet {
                 doubts.extend_from_slice(contract.as_slice());
                 varint::put(events, &mut doubts);
             }
-            if !balance.is_zero() {
-                let (magnitude, length) = balance.magnitude();
-                let end = rows.len() + MAGNITUDE + length;
-                rows.extend_from_slice(contract.as_slice());
-                rows.extend_from_slice(&[NEGATIVE * u8::from(balance.is_negative()), length as u8]);
-                rows.extend_from_slice(&magnitude);
-                rows.truncate(end);
-                len += 1;
+            len += put_row(&mut rows, contract, None, balance);
+            for same in rule.by_item(items) {
+                let counted = same.iter().filter(|(_, posting)| posting.effective <= block);
+                let balance = counted.fold(Amount::ZERO, |sum, (_, posting)| sum + posting.of_item().change().0);
+                len += put_row(&mut rows, contract, Some(same[0].0), balance);
             }
         })?;
         // Copies have no spare capacity, so the cache's weights are true.
@@ -71,14 +71,17 @@ impl Sheet {
     /// Finishes a draft.
     pub fn marked(self, tokens: &Tokens) -> Self {
         let (mut rows, mut warnings) = (self.rows.to_vec(), self.warnings.clone());
-        let held: Vec<Address> = self.starts().map(token_of).collect();
+        let (counts, held): (Vec<usize>, Vec<Address>) = self.starts().map(token_of).dedup_with_count().unzip();
         let (mut at, mut is_listed) = (0, tokens.is_listed_in_order());
-        for (token, marks) in held.iter().zip(tokens.marks(&held)) {
+        for ((token, marks), count) in held.iter().zip(tokens.marks(&held)).zip(counts) {
             warnings.count_token(marks);
-            rows[at + FLAGS] |= (UNDECODED * u8::from(marks.undecoded))
+            let flags = (UNDECODED * u8::from(marks.undecoded))
                 | (UNEXPLAINED * u8::from(marks.unexplained))
                 | (LISTED * u8::from(is_listed(token)));
-            at += MAGNITUDE + usize::from(rows[at + LENGTH]);
+            for _ in 0..count {
+                rows[at + FLAGS] |= flags;
+                at += row_bytes(&rows[at..]);
+            }
         }
         let (mut rest, mut contracts, mut counts) = (&self.doubts[..], Vec::new(), Vec::<u64>::new());
         while let Some(contract) = rest.split_off(..size_of::<Address>()) {
@@ -108,6 +111,35 @@ impl Sheet {
     }
 }
 
+/// Gives the number of rows that it wrote, which is none for a balance of zero.
+#[inline]
+fn put_row(rows: &mut Vec<u8>, token: Address, id: Option<U256>, balance: Amount) -> usize {
+    if balance.is_zero() {
+        return 0;
+    }
+    rows.extend_from_slice(token.as_slice());
+    rows.push((NEGATIVE * u8::from(balance.is_negative())) | (ITEM * u8::from(id.is_some())));
+    for number in [Some(balance), id.map(Amount::from)].into_iter().flatten() {
+        let (magnitude, length) = number.magnitude();
+        let end = rows.len() + 1 + length;
+        rows.push(length as u8);
+        rows.extend_from_slice(&magnitude);
+        rows.truncate(end);
+    }
+    1
+}
+
+/// Where the length of the row's ID stands, if it has one.
+#[inline]
+fn id_at(row: &[u8]) -> usize {
+    MAGNITUDE + usize::from(row[LENGTH])
+}
+
+#[inline]
+fn row_bytes(row: &[u8]) -> usize {
+    if row[FLAGS] & ITEM == 0 { id_at(row) } else { id_at(row) + 1 + usize::from(row[id_at(row)]) }
+}
+
 #[inline]
 fn token_of(row: &[u8]) -> Address {
     Address::new(*row.first_chunk().expect("a row starts with its token"))
@@ -116,10 +148,10 @@ fn token_of(row: &[u8]) -> Address {
 /// Gives the next row with all that follows it.
 #[inline]
 fn take_row<'a>(rest: &mut &'a [u8]) -> &'a [u8] {
-    std::mem::replace(rest, &rest[MAGNITUDE + usize::from(rest[LENGTH])..])
+    std::mem::replace(rest, &rest[row_bytes(rest)..])
 }
 
-/// Some balances, in token order. Only the row of a listed token allocates.
+/// Some balances, in order of asset. Only the row of a listed token allocates.
 pub struct Rows<'a> {
     rest: &'a [u8],
     len: usize,
@@ -136,8 +168,15 @@ impl Iterator for Rows<'_> {
         let (token, has) = (token_of(row), |flag| row[FLAGS] & flag != 0);
         let amount = Amount::from_magnitude(&row[MAGNITUDE..], row[LENGTH].into(), has(NEGATIVE));
         let marks = Marks { undecoded: has(UNDECODED), unexplained: has(UNEXPLAINED) };
-        let label = if has(LISTED) { self.tokens.label(&token, marks) } else { Label { marks, ..Label::default() } };
-        Some(Holding { token, token_id: None, amount: amount.expect("it was an amount"), label })
+        let asset = match has(ITEM) {
+            true => Asset::item(token, U256::from_le_slice(&row[id_at(row) + 1..row_bytes(row)])),
+            false => token.into(),
+        };
+        let label = match has(LISTED) {
+            true => self.tokens.label(asset, marks),
+            false => Label { marks, decimals: asset.token_id.map(|_| 0), ..Label::default() },
+        };
+        Some(Holding { token, token_id: asset.token_id, amount: amount.expect("it was an amount"), label })
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

@@ -2,7 +2,7 @@
 
 use crate::totals::{Page, Wanted};
 use crate::{AsOf, Cursor, Holdings, HoldingsError, Statement, StatementPage, Subject};
-use corvid::{Address, Height};
+use corvid::{Asset, Height};
 use futures::FutureExt;
 use std::convert::identity;
 use std::sync::Arc;
@@ -22,17 +22,17 @@ impl Holdings {
         Ok(StatementPage { statement: Statement { from_block, lines, warnings }, next: cursor.going_on_at(next) })
     }
 
-    /// One token's line. Of the unexplained events, only that token's are counted.
+    /// One token's lines, or one item's. Of the unexplained events, only that token's are counted.
     pub async fn statement_of_token(
         self: &Arc<Self>,
         as_of: &AsOf,
         subject: &Subject,
         from_block: Height,
-        token: Address,
+        asset: Asset,
     ) -> Result<Statement, HoldingsError> {
         as_of.check_start(from_block)?;
         let asked = self.asked(as_of, subject).await?;
-        let page = asked.statement(asked.shard_of(&token), from_block, Wanted::only(token), identity);
+        let page = asked.statement(asked.shard_of(&asset.token), from_block, Wanted::only(asset), identity);
         let Page { rows: lines, warnings, .. } = asked.with_undecoded(page.boxed()).await?;
         Ok(Statement { from_block, lines, warnings })
     }

@@ -2,17 +2,54 @@
 
 use crate::emitters::Emitted;
 use crate::{AsOf, HoldingsError, Label, Marks};
-use corvid::{Address, Height, token::Form};
+use corvid::{Address, Asset, Height, token::Form};
 use foldhash::HashMap;
 use holdings_index::first_blocks::Fact;
-use holdings_index::posting::{Kind, Posting};
+use holdings_index::posting::{ItemPosting, Kind, Posting};
 use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::{DecoderVersion, State, TokenRule, TokensVersion};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The rules other than the standard one, in one version of the list and one of the decoder.
 #[derive(Clone)]
-pub struct Rules(Arc<HashMap<Address, TokenRule>>);
+pub struct Rules {
+    listed: Arc<HashMap<Address, TokenRule>>,
+    counts_items: bool,
+}
+
+/// How one contract's events enter balances.
+#[derive(Clone, Copy)]
+pub(crate) struct Rule {
+    pub listed: TokenRule,
+    counts_items: bool,
+}
+
+impl Rule {
+    /// Whether events of this form enter the token's own balance.
+    #[inline]
+    pub fn counts(self, form: Form) -> bool {
+        self.listed.counts(form)
+    }
+
+    #[inline]
+    pub fn counts_items(self, form: Form) -> bool {
+        self.counts_items && self.listed.counts_items(form)
+    }
+
+    #[inline]
+    pub fn explains(self, form: Form) -> bool {
+        self.counts(form) || self.counts_items(form)
+    }
+
+    /// The postings of each item that counts, in order of ID.
+    #[inline]
+    pub fn by_item(self, items: &mut Vec<ItemPosting>) -> impl Iterator<Item = &[ItemPosting]> {
+        items.retain(|(_, posting)| self.counts_items(posting.form));
+        // Sums have theirs in order, and a stable sort merges such runs.
+        items.sort_by_key(|it| it.0);
+        items.chunk_by(|a, b| a.0 == b.0)
+    }
+}
 
 impl Rules {
     pub fn new(view: &State, tokens: TokensVersion, decoder: DecoderVersion) -> Result<Self, HoldingsError> {
@@ -25,17 +62,17 @@ impl Rules {
             }
         }
         rules.extend(decoder.contested_tokens().map(|token| (token, TokenRule::Unread)));
-        Ok(Self(Arc::new(rules)))
+        Ok(Self { listed: Arc::new(rules), counts_items: view.tokens.counts_items(tokens) })
     }
 
     /// By address.
     pub fn list(&self) -> BTreeMap<Address, TokenRule> {
-        self.0.iter().map(|(&token, &rule)| (token, rule)).collect()
+        self.listed.iter().map(|(&token, &rule)| (token, rule)).collect()
     }
 
     #[inline]
-    pub fn of(&self, token: &Address) -> TokenRule {
-        self.0.get(token).copied().unwrap_or_default()
+    pub(crate) fn of(&self, token: &Address) -> Rule {
+        Rule { listed: self.listed.get(token).copied().unwrap_or_default(), counts_items: self.counts_items }
     }
 }
 
@@ -60,21 +97,24 @@ impl Tokens {
     }
 
     #[inline]
-    pub fn rule(&self, token: &Address) -> TokenRule {
+    pub(crate) fn rule(&self, token: &Address) -> Rule {
         self.rules.of(token)
     }
 
-    pub fn labels(&self, tokens: impl Iterator<Item = Address>) -> Vec<Label> {
-        let tokens: Vec<Address> = tokens.collect();
-        tokens.iter().zip(self.marks(&tokens)).map(|(token, marks)| self.label(token, marks)).collect()
+    pub fn labels(&self, assets: impl Iterator<Item = Asset>) -> Vec<Label> {
+        let assets: Vec<Asset> = assets.collect();
+        let by_token = || assets.chunk_by(|a, b| a.token == b.token);
+        let marked = by_token().zip(self.marks(&Vec::from_iter(by_token().map(|same| same[0].token))));
+        marked.flat_map(|(same, marks)| same.iter().map(move |&asset| self.label(asset, marks))).collect()
     }
 
-    pub fn label(&self, token: &Address, marks: Marks) -> Label {
-        let listed = self.list.get(token, self.version);
+    /// An item's amount is a count, whatever the decimals of its contract.
+    pub fn label(&self, Asset { token, token_id }: Asset, marks: Marks) -> Label {
+        let listed = self.list.get(&token, self.version);
         Label {
             symbol: listed.map(|it| it.symbol.clone()),
-            decimals: listed.map(|it| it.decimals),
-            rule: Some(self.rule(token)).filter(|&rule| rule != TokenRule::Standard),
+            decimals: token_id.map(|_| 0).or(listed.map(|it| it.decimals)),
+            rule: Some(self.rule(&token).listed).filter(|&rule| rule != TokenRule::Standard),
             marks,
         }
     }
@@ -108,7 +148,7 @@ impl Tokens {
     #[inline]
     fn is_unexplained(&self, token: &Address, fact: Fact) -> bool {
         let (kind, form) = fact.kind();
-        kind == Kind::Irregular && !self.rule(token).counts(form)
+        kind == Kind::Irregular && !self.rule(token).explains(form)
     }
 
     /// Which of some contracts, in rising order, are tokens.
@@ -118,31 +158,41 @@ impl Tokens {
         are_tokens
     }
 
-    /// Gives a contract's rule, and drops the postings that it makes idle: legs that enter no balance, and counts of
-    /// events that do or whose contract is no token.
-    pub fn apply_rule(&self, token: &Address, postings: &mut Vec<Posting>) -> TokenRule {
-        let (rule, mut is_token) = (self.rule(token), postings.iter().any(shows_token).then_some(true));
+    /// Gives each of a contract's assets in order, with the rule that measures it and its postings. It first drops those that
+    /// the rule makes idle: legs that enter no balance, and counts of events that do or whose contract is no token.
+    pub fn each_asset(
+        &self,
+        token: Address,
+        (postings, items): (&mut Vec<Posting>, &mut Vec<ItemPosting>),
+        mut each: impl FnMut(Asset, TokenRule, &[Posting]),
+    ) {
+        let (rule, mut is_token) = (self.rule(&token), postings.iter().any(shows_token).then_some(true));
         postings.retain(|posting| match posting.kind {
             Kind::Undecoded => true,
             Kind::Irregular => {
-                !rule.counts(posting.form) && *is_token.get_or_insert_with(|| self.are_tokens(&[*token])[0])
+                !rule.explains(posting.form) && *is_token.get_or_insert_with(|| self.are_tokens(&[token])[0])
             }
             _ => rule.counts(posting.form),
         });
-        rule
+        if !postings.is_empty() {
+            each(token.into(), rule.listed, postings);
+        }
+        let mut own = Vec::new();
+        for same in rule.by_item(items) {
+            own.clear();
+            own.extend(same.iter().map(|(_, posting)| posting.of_item()));
+            each(Asset::item(token, same[0].0), TokenRule::Standard, &own);
+        }
     }
 
-    /// Like [`section::merge`], with each token's rule applied.
+    /// [`Self::each_asset`] of every contract in the excerpts, in order.
     pub fn merge(
         &self,
         excerpts: &[Excerpt],
-        mut each: impl FnMut(Address, TokenRule, &mut Vec<Posting>),
+        mut each: impl FnMut(Asset, TokenRule, &[Posting]),
     ) -> Result<(), Malformed> {
-        section::merge(excerpts, |token, postings| {
-            let rule = self.apply_rule(&token, postings);
-            if !postings.is_empty() {
-                each(token, rule, postings);
-            }
+        section::merge_with_items(excerpts, |token, postings, items| {
+            self.each_asset(token, (postings, items), &mut each)
         })
     }
 }

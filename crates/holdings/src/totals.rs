@@ -2,34 +2,35 @@
 
 use crate::tokens::Tokens;
 use crate::{Amount, Holding, Label, StatementLine, Warnings};
-use corvid::{Address, Height};
+use corvid::{Address, Asset, Height};
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::TokenRule;
 
-/// Up to `limit` rows, of the tokens from `first` through `last`.
+/// Up to `limit` rows from the asset `first` on.
 #[derive(Clone, Copy)]
 pub struct Wanted {
-    pub first: Address,
-    pub last: Address,
+    pub first: Asset,
+    /// One token with all its items, or one item.
+    pub only: Option<Asset>,
     pub limit: usize,
 }
 
 impl Wanted {
-    pub const ALL: Self = Self { first: Address::ZERO, last: Address::repeat_byte(0xff), limit: usize::MAX };
+    pub const ALL: Self = Self { first: Asset { token: Address::ZERO, token_id: None }, only: None, limit: usize::MAX };
 
-    pub fn only(token: Address) -> Self {
-        Self { first: token, last: token, limit: 1 }
+    pub fn only(asset: Asset) -> Self {
+        Self { only: Some(asset), ..Self::ALL }
     }
 }
 
-/// The rows of a range of tokens, and the warnings of the contracts in that range. So pages' warnings add up, however
-/// the nodes that made them cut the tokens into shards.
+/// The rows of a range of assets, and the warnings of the contracts that start in that range. So pages' warnings add up,
+/// however the nodes that made them cut the tokens into shards.
 pub struct Page<T> {
     pub rows: Vec<T>,
     pub warnings: Warnings,
-    /// Where the range ends, if some row lies beyond it.
-    pub next: Option<Address>,
+    /// Where the range ends, if some row lies beyond it. It is an item only if its token has a row before it.
+    pub next: Option<Asset>,
 }
 
 /// `excerpts` must cover the blocks from 0 through `block`.
@@ -39,11 +40,11 @@ pub fn balances(
     block: Height,
     wanted: Wanted,
 ) -> Result<Page<Holding>, Malformed> {
-    let row = |token, rule, postings: &[Posting]| {
+    let row = |Asset { token, token_id }, rule, postings: &[Posting]| {
         let amount = postings.iter().fold(Amount::ZERO, |sum, posting| sum + posting.change_under(rule));
-        (!amount.is_zero()).then(|| Holding { token, token_id: None, amount, label: Label::default() })
+        (!amount.is_zero()).then(|| Holding { token, token_id, amount, label: Label::default() })
     };
-    page(tokens, excerpts, block, wanted, row, |row| (row.token, &mut row.label))
+    page(tokens, excerpts, block, wanted, row, |row| (row.asset(), &mut row.label))
 }
 
 /// The lines for the blocks from `first` through `last`, and the warnings through `last`.
@@ -55,39 +56,52 @@ pub fn roll_forward(
     (first, last): (Height, Height),
     wanted: Wanted,
 ) -> Result<Page<StatementLine>, Malformed> {
-    let row = |token, rule, postings: &[Posting]| {
-        let line = line(token, rule, postings, first);
+    let row = |asset, rule, postings: &[Posting]| {
+        let line = line(asset, rule, postings, first);
         let amounts = [line.opening, line.inflow, line.outflow, line.joined, line.left, line.internal];
         amounts.iter().any(|amount| !amount.is_zero()).then_some(line)
     };
-    page(tokens, excerpts, last, wanted, row, |row| (row.token, &mut row.label))
+    page(tokens, excerpts, last, wanted, row, |row| (row.asset(), &mut row.label))
 }
 
 fn page<T>(
     tokens: &Tokens,
     excerpts: &[Excerpt],
     block: Height,
-    Wanted { first, last, limit }: Wanted,
-    row: impl Fn(Address, TokenRule, &[Posting]) -> Option<T>,
-    key: fn(&mut T) -> (Address, &mut Label),
+    Wanted { first, only, limit }: Wanted,
+    row: impl Fn(Asset, TokenRule, &[Posting]) -> Option<T>,
+    key: fn(&mut T) -> (Asset, &mut Label),
 ) -> Result<Page<T>, Malformed> {
     let (mut rows, mut warnings, mut next) = (Vec::new(), Warnings::default(), None);
-    section::merge(excerpts, |token, postings| {
-        if next.is_some() || !(rank(&first)..=rank(&last)).contains(&rank(&token)) {
+    let continued = first.token_id.map(|_| first.token);
+    section::merge_with_items(excerpts, |token, postings, items| {
+        if next.is_some() || rank(&token) < rank(&first.token) || only.is_some_and(|only| only.token != token) {
             return;
         }
         postings.retain(|posting| posting.effective <= block);
-        let rule = tokens.apply_rule(&token, postings);
-        match row(token, rule, postings) {
-            Some(_) if rows.len() == limit => return next = Some(token),
-            row => rows.extend(row),
+        items.retain(|(_, posting)| posting.effective <= block);
+        let mut has_begun = continued == Some(token);
+        tokens.each_asset(token, (postings, items), |asset, rule, postings| {
+            let is_wanted = next.is_none() && first <= asset && only.is_none_or(|only| only.includes(&asset));
+            match is_wanted.then(|| row(asset, rule, postings)).flatten() {
+                Some(_) if rows.len() == limit => next = Some(if has_begun { asset } else { token.into() }),
+                Some(row) => {
+                    rows.push(row);
+                    has_begun = true;
+                }
+                None => {}
+            }
+        });
+        if continued != Some(token) && next != Some(token.into()) {
+            count_events(&mut warnings, postings);
         }
-        count_events(&mut warnings, postings);
     })?;
-    let labels = tokens.labels(rows.iter_mut().map(|row| key(row).0));
-    for (row, label) in rows.iter_mut().zip(labels) {
-        warnings.count_token(label.marks);
-        *key(row).1 = label;
+    let (labels, mut counted) = (tokens.labels(rows.iter_mut().map(|row| key(row).0)), continued);
+    for ((asset, place), label) in rows.iter_mut().map(key).zip(labels) {
+        if counted.replace(asset.token) != Some(asset.token) {
+            warnings.count_token(label.marks);
+        }
+        *place = label;
     }
     Ok(Page { rows, warnings, next })
 }
@@ -103,11 +117,10 @@ fn count_events(warnings: &mut Warnings, postings: &[Posting]) {
     }
 }
 
-fn line(token: Address, rule: TokenRule, postings: &[Posting], first: Height) -> StatementLine {
+fn line(Asset { token, token_id }: Asset, rule: TokenRule, postings: &[Posting], first: Height) -> StatementLine {
     let [opening, inflow, outflow, joined, left, closing, internal] = [Amount::ZERO; 7];
     let label = Label::default();
-    let mut line =
-        StatementLine { token, token_id: None, opening, inflow, outflow, joined, left, closing, internal, label };
+    let mut line = StatementLine { token, token_id, opening, inflow, outflow, joined, left, closing, internal, label };
     for posting in postings {
         let (size, change) = (posting.size_under(rule), posting.change_under(rule));
         line.closing += change;

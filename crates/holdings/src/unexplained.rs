@@ -5,7 +5,7 @@ use crate::legs::Legs;
 use crate::parts::Asked;
 use crate::tokens::Tokens;
 use crate::{AsOf, Cursor, Holdings, HoldingsError, UnexplainedEvent, UnexplainedEvents};
-use corvid::{Address, Height, Position, Span, body::Event, token::Form};
+use corvid::{Address, Asset, Height, Position, Span, body::Event, token::Form};
 use futures::{FutureExt, StreamExt, stream};
 use holdings_index::definition::{Definition, end_of};
 use holdings_index::posting::{Kind, Posting};
@@ -31,7 +31,7 @@ impl Holdings {
         let (ref cursor, wanted) = cursor.rows_wanted(List::Unexplained, as_of, limit)?;
         let tokens = self.tokens(as_of).await?;
         self.check_skip(as_of, cursor).await?;
-        let (definition, (places, end)) = match (&cursor.subject, cursor.token) {
+        let (definition, (places, end)) = match (&cursor.subject, cursor.only.map(|only| only.token)) {
             (Some(subject), _) => {
                 let asked = self.asked(as_of, subject).await?;
                 let places = self.places_naming(&asked, &tokens, cursor, wanted).await?;
@@ -48,7 +48,7 @@ impl Holdings {
             let pick = move |position: Position, event: &Event<'_>| {
                 let token = Address::from(event.contract);
                 let is_unexplained = sought.binary_search(&token).is_ok()
-                    && event.form().is_some_and(|form| form != Form::Transfer && !tokens.rule(&token).counts(form))
+                    && event.form().is_some_and(|form| form != Form::Transfer && !tokens.rule(&token).explains(form))
                     && definition.as_ref().is_none_or(|it| is_named(it, event, position.block, bound));
                 is_unexplained.then(|| row(position, event))
             };
@@ -89,9 +89,11 @@ impl Holdings {
         cursor: &Cursor,
         wanted: usize,
     ) -> Result<(Vec<Place>, Height), HoldingsError> {
-        let (as_of, only, bound) = (&asked.as_of, cursor.token, asked.as_of.block);
-        let is_wanted = move |token, posting: &Posting| {
-            posting.kind == Kind::Irregular && posting.effective <= bound && only.is_none_or(|only| only == token)
+        let (as_of, only, bound) = (&asked.as_of, cursor.only, asked.as_of.block);
+        let is_wanted = move |asset: Asset, posting: &Posting| {
+            posting.kind == Kind::Irregular
+                && posting.effective <= bound
+                && only.is_none_or(|only| only.token == asset.token)
         };
         let mut legs = Legs::new(asked, tokens, cursor.from_block, only);
         let (mut places, mut found) = (BTreeMap::<Height, (Span, BTreeSet<Address>)>::new(), 0);
@@ -101,8 +103,8 @@ impl Holdings {
         {
             let (tokens, mut events) = (tokens.clone(), Vec::new());
             let events = blocking(move || {
-                let merged = tokens.merge(&excerpts, |token, _, postings| {
-                    events.extend(postings.iter().filter(|it| is_wanted(token, it)).map(|it| (it.source, token)));
+                let merged = tokens.merge(&excerpts, |asset, _, postings| {
+                    events.extend(postings.iter().filter(|it| is_wanted(asset, it)).map(|it| (it.source, asset.token)));
                 });
                 merged.map(|()| events)
             });

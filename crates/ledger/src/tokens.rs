@@ -54,7 +54,7 @@ pub struct Token {
     pub rule: TokenRule,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tokens {
     /// Each description that a token has had, under the version that brought it, oldest first.
     by_address: OrdMap<Address, Vec<(TokensVersion, Token)>>,
@@ -65,6 +65,15 @@ pub struct Tokens {
     pub version: TokensVersion,
     #[serde(skip)]
     pub(crate) numbering: Numbering,
+    /// The first version that counts items. `None` in a list that 0.4.0 or an earlier release left.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_4")]
+    items_from: Option<TokensVersion>,
+}
+
+impl Default for Tokens {
+    fn default() -> Self {
+        Self::without_items()
+    }
 }
 
 fn at(descriptions: &[(TokensVersion, Token)], version: TokensVersion) -> Option<&Token> {
@@ -72,6 +81,26 @@ fn at(descriptions: &[(TokensVersion, Token)], version: TokensVersion) -> Option
 }
 
 impl Tokens {
+    /// The empty list of an earlier release.
+    pub fn without_items() -> Self {
+        let (by_address, ever_ruled, digests, version, numbering) = Default::default();
+        Self { by_address, ever_ruled, digests, version, numbering, items_from: None }
+    }
+
+    /// Whether ERC-721 and ERC-1155 items are in balances. An earlier release's versions keep their answers.
+    pub fn counts_items(&self, version: TokensVersion) -> bool {
+        self.items_from.is_some_and(|first| first <= version)
+    }
+
+    /// Gives an earlier release's list a new version, with the same tokens, that counts items.
+    pub(crate) fn start_counting_items(&mut self) {
+        if self.items_from.is_none() {
+            self.digests.push_back(self.digests.last().copied().unwrap_or_default());
+            self.version = TokensVersion(self.numbering.number(self.count()));
+            self.items_from = Some(self.version);
+        }
+    }
+
     pub fn get(&self, address: &Address, version: TokensVersion) -> Option<&Token> {
         at(self.by_address.get(address)?, version)
     }
@@ -93,10 +122,11 @@ impl Tokens {
         rules.filter(|(_, rule)| *rule != TokenRule::Standard)
     }
 
-    /// Equal lists have equal digests, however they came about. That of the empty list is zero.
+    /// Equal lists have equal digests, however they came about, unless only one of them counts items.
     pub fn digest(&self, version: TokensVersion) -> B256 {
         let place = self.numbering.place(version.0, self.count()).expect("the version is there");
-        place.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth])
+        let of_list = place.checked_sub(1).map_or(B256::ZERO, |nth| self.digests[nth]);
+        if self.counts_items(version) { digest(&("items", of_list)) } else { of_list }
     }
 
     /// False for one that is yet to come, or whose number was skipped.
@@ -116,9 +146,11 @@ impl Tokens {
                 imports.entry(*version).or_default().push((address, token.clone()));
             }
         }
-        let mut again = Self { numbering: self.numbering.clone(), ..Self::default() };
+        let mut again = Self { numbering: self.numbering.clone(), ..Self::without_items() };
+        again.items_from = self.items_from.filter(|first| first.0 == 0);
+        imports.extend(self.items_from.map(|first| (first, Vec::new())));
         for tokens in imports.into_values() {
-            again.import(tokens);
+            if tokens.is_empty() { again.start_counting_items() } else { _ = again.import(tokens) }
         }
         again == *self
     }

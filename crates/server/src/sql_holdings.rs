@@ -91,7 +91,8 @@ fn marked<T>(rows: &[T], key: fn(&T) -> (corvid::Address, &Label), own: impl Int
 
 fn of_balances(rows: Rows) -> Vec<Cells> {
     let rows: Vec<Holding> = rows.collect();
-    marked(&rows, |row| (row.token, &row.label), [amounts(&rows, |row| row.amount)])
+    let ids = Cells::texts(rows.iter().map(|row| row.token_id));
+    marked(&rows, |row| (row.token, &row.label), [amounts(&rows, |row| row.amount), ids])
 }
 
 fn of_lines(rows: Vec<StatementLine>) -> Vec<Cells> {
@@ -104,7 +105,8 @@ fn of_lines(rows: Vec<StatementLine>) -> Vec<Cells> {
         |it| it.closing,
         |it| it.internal,
     ];
-    marked(&rows, |row| (row.token, &row.label), columns.map(|amount| amounts(&rows, amount)))
+    let ids = Cells::texts(rows.iter().map(|row| row.token_id));
+    marked(&rows, |row| (row.token, &row.label), columns.map(|amount| amounts(&rows, amount)).into_iter().chain([ids]))
 }
 
 fn of_movements(rows: &[Movement]) -> Vec<Cells> {

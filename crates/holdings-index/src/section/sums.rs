@@ -1,6 +1,6 @@
 //! Makes one section from excerpts of several.
 
-use super::{Excerpt, Malformed, SectionWriter, merge, merge_with_items};
+use super::{Excerpt, Malformed, SectionWriter, merge_with_items};
 use crate::posting::{Kind, Posting};
 use crate::shard::Shard;
 use bytes::Bytes;
@@ -17,20 +17,11 @@ pub fn join(excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
 ///
 /// Each token and item keeps one posting of each kind and form, and one more for each later block at which some take effect.
 pub fn sum(excerpts: &[Excerpt], span: Span) -> Result<Bytes, Malformed> {
-    let (mut writer, mut adder, mut of_items) = (writer_for(excerpts, span), Adder::new(span, Height::MAX), Vec::new());
-    merge_with_items(excerpts, |token, postings, items| {
-        of_items.clear();
-        items.sort_unstable_by_key(|it| it.0);
-        for same in items.chunk_by(|a, b| a.0 == b.0) {
-            of_items.extend(adder.sums(same.iter().map(|it| it.1)).iter().map(|&sum| (same[0].0, sum)));
-        }
-        writer.push(&token, adder.sums(postings.iter().copied()), &of_items);
-    })?;
-    Ok(writer.finish())
+    sum_by(excerpts, span, Height::MAX, |posting| *posting, |_| true)
 }
 
 /// Like [`sum`], but all that has changed a balance within the span becomes one signed [`Kind::In`] of each form, or nothing if that
-/// is zero. Items are left out, and so is what takes effect only after `until`.
+/// is zero. What takes effect only after `until` is left out.
 pub fn net(excerpts: &[Excerpt], span: Span, until: Height) -> Result<Bytes, Malformed> {
     let counted_as = |posting: &Posting| {
         let (amount, count) = posting.change();
@@ -40,11 +31,28 @@ pub fn net(excerpts: &[Excerpt], span: Span, until: Height) -> Result<Bytes, Mal
             Posting { kind: Kind::In, amount, count, ..*posting }
         }
     };
-    let (mut writer, mut adder) = (writer_for(excerpts, span), Adder::new(span, until));
-    merge(excerpts, |token, postings| {
-        let sums = adder.sums(postings.iter().map(counted_as));
-        sums.retain(|sum| !sum.amount.is_zero() || sum.count != 0);
-        writer.push(&token, sums, &[]);
+    sum_by(excerpts, span, until, counted_as, |sum| !sum.amount.is_zero() || sum.count != 0)
+}
+
+#[inline(always)]
+fn sum_by(
+    excerpts: &[Excerpt],
+    span: Span,
+    until: Height,
+    counted_as: impl Fn(&Posting) -> Posting,
+    is_kept: impl Fn(&Posting) -> bool,
+) -> Result<Bytes, Malformed> {
+    let (mut writer, mut adder, mut of_items) = (writer_for(excerpts, span), Adder::new(span, until), Vec::new());
+    merge_with_items(excerpts, |token, postings, items| {
+        of_items.clear();
+        items.sort_by_key(|it| it.0);
+        for same in items.chunk_by(|a, b| a.0 == b.0) {
+            let sums = adder.sums(same.iter().map(|it| counted_as(&it.1)));
+            of_items.extend(sums.iter().filter(|sum| is_kept(sum)).map(|&sum| (same[0].0, sum)));
+        }
+        let sums = adder.sums(postings.iter().map(&counted_as));
+        sums.retain(&is_kept);
+        writer.push(&token, sums, &of_items);
     })?;
     Ok(writer.finish())
 }

@@ -105,8 +105,9 @@ async fn small_questions_are_answered_at_the_first_try() {
 #[tokio::test]
 async fn balances_may_be_negative_or_wider_than_256_bits() {
     let world = oak().await;
-    let balance =
-        async |subject, token| holdings_of(&world.nodes[0], &at(&world, 600), &subject).await[&token].to_string();
+    let balance = async |subject, token: Address| {
+        holdings_of(&world.nodes[0], &at(&world, 600), &subject).await[&token.into()].to_string()
+    };
     assert_eq!(balance(fund("oak"), OTHER_TOKEN).await, TWICE_THE_LARGEST);
     assert_eq!(balance(Subject::Wallet(STRANGER), OTHER_TOKEN).await, format!("-{TWICE_THE_LARGEST}"));
     assert_eq!(balance(Subject::Wallet(Address::ZERO), TOKEN).await, "-98");
@@ -191,7 +192,7 @@ async fn movements_are_told_from_other_events_with_the_same_amount() {
     let mut world = World::new(1, &events, false).await;
     world.backfill(2).await;
     let as_of = world.as_of(100, FundsVersion(0));
-    let cursor = Cursor::first(&as_of, Some(Subject::Wallet(ONE)), 0, Some(TOKEN));
+    let cursor = Cursor::first(&as_of, Some(Subject::Wallet(ONE)), 0, Some(TOKEN.into()));
     let page = ready(async || world.nodes[0].movements(&as_of, &cursor, 100).await).await;
     let expected = amounts.iter().flat_map(|&amount| [(TOKEN, Some(ONE), amount.into()); 2]);
     assert!(page.movements.iter().map(|row| (row.token, row.recipient, row.amount)).eq(expected), "{page:?}");
@@ -388,7 +389,7 @@ async fn what_no_file_covers_is_read_only_where_the_locator_finds_it() {
     holdings_of(node, &as_of, &fund("oak")).await;
     let reads = || world.store.reads.swap(0, std::sync::atomic::Ordering::Relaxed);
     reads();
-    assert_eq!(holdings_of(node, &as_of, &Subject::Wallet(TWO)).await[&TOKEN], U256::from(9).into());
+    assert_eq!(holdings_of(node, &as_of, &Subject::Wallet(TWO)).await[&TOKEN.into()], U256::from(9).into());
     let of_holdings = reads();
     let page = node.movements(&as_of, &Cursor::first(&as_of, Some(Subject::Wallet(ONE)), 0, None), 10).await.unwrap();
     assert_eq!((page.movements.iter().map(|row| row.block).collect(), page.next), (vec![70, 9000], None));
@@ -434,8 +435,8 @@ async fn the_warnings_of_pages_of_movements_and_of_wallets_add_up() {
     let (node, as_of) = (&world.nodes[0], at(&world, 600));
     for (token, limit, start) in itertools::iproduct!([None, Some(TOKEN), Some(OTHER_TOKEN)], [1, 2, 3, 100], [0, 15]) {
         let firsts = [
-            Cursor::first(&as_of, Some(fund("oak")), start, token),
-            Cursor::first_by_wallet(&as_of, "oak".into(), token),
+            Cursor::first(&as_of, Some(fund("oak")), start, token.map(Into::into)),
+            Cursor::first_by_wallet(&as_of, "oak".into(), token.map(Into::into)),
         ];
         for (is_by_wallet, first) in [false, true].into_iter().zip(firsts) {
             let (mut next, mut sum) = (Some(first), holdings::Warnings::default());

@@ -3,7 +3,7 @@
 use crate::naive::{self, Naive};
 use crate::world::{HISTORY, Layout, World};
 use crate::{FUNDS, Trial, check_undecoded, holdings_of, ready};
-use corvid::{Address, Span};
+use corvid::Span;
 use holdings::{Amount, AsOf, HoldingsError, Subject};
 use ledger::index::{Cohort, IndexTask, IndexWork, Part};
 use ledger::{Command, DecoderVersion, FundsVersion, Ownership, Refusal, Task, Work};
@@ -171,10 +171,10 @@ fn import_busy(trial: &Trial, name: &str) {
 }
 
 /// Checks the holdings, and the close of a statement that reads certified and provisional blocks as one span.
-async fn check_closing(trial: &Trial, as_of: &AsOf, fund: &str) -> Vec<(Address, Amount)> {
+async fn check_closing(trial: &Trial, as_of: &AsOf, fund: &str) -> Vec<(holdings::Asset, Amount)> {
     let subject = Subject::Fund(fund.into());
     let statement = ready(async || trial.world.nodes[0].statement(as_of, &subject, 0).await).await;
-    let closing = statement.lines.iter().map(|line| (line.token, line.closing)).filter(|(_, sum)| !sum.is_zero());
+    let closing = statement.lines.iter().map(|line| (line.asset(), line.closing)).filter(|(_, sum)| !sum.is_zero());
     let transfers = naive::transfers(trial.world.blocks_of(as_of));
     let expected = Naive::new(&as_of.view.funds.get(fund, as_of.funds).unwrap().1, &transfers).holdings(as_of.block);
     assert_eq!(holdings_of(&trial.world.nodes[0], as_of, &subject).await, expected);

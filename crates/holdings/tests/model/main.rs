@@ -13,7 +13,9 @@ mod world;
 
 use alloy_primitives::Address;
 use corvid::{Block, Height, Span};
-use holdings::{Amount, AsOf, Balances, Books, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded};
+use holdings::{
+    Amount, AsOf, Asset, Balances, Books, Cursor, Holdings, HoldingsError, MovementKind, Subject, Undecoded,
+};
 use ledger::{Abi, Command, DecoderVersion, FileId, FundsVersion, Ownership, View};
 use naive::{Naive, Row, Skipped, Transfer};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -34,10 +36,10 @@ async fn ready<T>(mut ask: impl AsyncFnMut() -> Result<T, HoldingsError>) -> T {
     }
 }
 
-async fn holdings_of(node: &Arc<Holdings>, as_of: &AsOf, subject: &Subject) -> BTreeMap<Address, Amount> {
+async fn holdings_of(node: &Arc<Holdings>, as_of: &AsOf, subject: &Subject) -> BTreeMap<Asset, Amount> {
     let answer = ready(async || node.holdings(as_of, subject).await).await;
-    assert!(answer.holdings.is_sorted_by(|a, b| a.token < b.token));
-    answer.holdings.into_iter().map(|holding| (holding.token, holding.amount)).collect()
+    assert!(answer.holdings.is_sorted_by(|a, b| a.asset() < b.asset()));
+    answer.holdings.into_iter().map(|holding| (holding.asset(), holding.amount)).collect()
 }
 
 /// Checks an answer's qualifier, and the mark on each of its rows.
@@ -162,9 +164,6 @@ impl Trial {
         let as_of = AsOf { decoder, ..world::as_of(view.clone(), blocks, block, version) };
         let naive = Naive::new(&stakes, &transfers);
         self.check_subject(&as_of, &subject, &naive).await;
-        let node = &self.world.nodes[block as usize % self.world.nodes.len()];
-        let items = ready(async || node.items(&as_of, &subject).await).await;
-        assert_eq!(items, naive.items(&blocks[..=block as usize]), "the items of {subject:?} at {block}");
         self.check_reconciliation(&as_of, &transfers).await;
         let is_replaced = view.funds.get(name, version) != view.funds.get(name, view.funds.version);
         // Some node has just scanned a replaced definition from block 0, and may recall that for a statement.
@@ -205,12 +204,11 @@ impl Trial {
         let statement = ready(async || node.statement(as_of, subject, first).await).await;
         let marks = statement.lines.iter().map(|line| (line.token, line.label.marks.undecoded));
         check_undecoded(&statement.warnings.undecoded, marks, &skipped, naive);
+        let mut totals = BTreeMap::<_, Amount>::new();
+        rows.iter().for_each(|row| *totals.entry((row.2, row.3)).or_default() += row.4);
         for line in &statement.lines {
-            let total = |kind| {
-                let rows = rows.iter().filter(|row| (row.2, row.3) == (kind, line.token));
-                rows.fold(Amount::ZERO, |sum, row| sum + row.4)
-            };
-            let balance = |all: &BTreeMap<Address, Amount>| all.get(&line.token).copied().unwrap_or_default();
+            let total = |kind| totals.get(&(kind, line.asset())).copied().unwrap_or_default();
+            let balance = |all: &BTreeMap<Asset, Amount>| all.get(&line.asset()).copied().unwrap_or_default();
             use MovementKind::*;
             let flows = [line.inflow, line.outflow, line.internal, line.joined, line.left];
             assert_eq!(flows, [In, Out, Internal, Joined, Left].map(total), "{question}");
@@ -218,15 +216,19 @@ impl Trial {
             assert_eq!(line.opening + line.inflow - line.outflow + line.joined - line.left, line.closing);
         }
         assert!(
-            opening.keys().chain(closing.keys()).all(|token| statement.lines.iter().any(|line| line.token == *token))
+            opening
+                .keys()
+                .chain(closing.keys())
+                .all(|asset| statement.lines.binary_search_by_key(asset, |line| line.asset()).is_ok())
         );
         self.check_pages_of(&statement, as_of, subject).await;
 
-        let token = rows.choose(&mut self.rng).map(|row| row.3).filter(|_| self.rng.random());
-        rows.retain(|row| token.is_none_or(|token| row.3 == token));
+        let only = rows.choose(&mut self.rng).map(|row| row.3).filter(|_| self.rng.random());
+        let only = only.map(|asset| if first.is_multiple_of(2) { asset } else { asset.token.into() });
+        rows.retain(|row| only.is_none_or(|only| only.includes(&row.3)));
         let limit = 1 + rows.len() / self.rng.random_range(1..6);
         assert_eq!(
-            self.pages(as_of, Cursor::first(as_of, Some(subject.clone()), first, token), limit, naive).await,
+            self.pages(as_of, Cursor::first(as_of, Some(subject.clone()), first, only), limit, naive).await,
             rows,
             "{question}"
         );
@@ -248,8 +250,8 @@ impl Trial {
         assert_eq!(&joined, whole);
         let row = whole.holdings.get(limit - 1);
         let token = row.map_or(Address::repeat_byte(0xf1), |row| row.token);
-        let one = ready(async || self.world.nodes[0].holding(as_of, subject, token).await).await;
-        assert_eq!(one.holdings.first(), row);
+        let one = ready(async || self.world.nodes[0].holding(as_of, subject, token.into()).await).await;
+        assert!(one.holdings.iter().eq(whole.holdings.iter().filter(|row| row.token == token)));
         assert_eq!(one.warnings.undecoded.wallet_events, whole.warnings.undecoded.wallet_events);
     }
 
@@ -268,9 +270,9 @@ impl Trial {
         }
         assert_eq!(&joined, whole);
         let line = whole.lines.get(limit - 1);
-        let token = line.map_or(Address::repeat_byte(0xf1), |line| line.token);
-        let one = ready(async || node.statement_of_token(as_of, subject, whole.from_block, token).await).await;
-        assert!(one.lines.iter().eq(line));
+        let asset = line.map_or(Address::repeat_byte(0xf1).into(), |line| line.asset());
+        let one = ready(async || node.statement_of_token(as_of, subject, whole.from_block, asset).await).await;
+        assert!(one.lines.iter().eq(whole.lines.iter().filter(|line| asset.includes(&line.asset()))));
     }
 
     /// Each page comes from another node.
@@ -287,7 +289,7 @@ impl Trial {
             rows.extend(page.movements.iter().map(|row| {
                 assert_eq!(row.time.as_millisecond() as u64, times[row.block as usize]);
                 let place = row.tx_hash.map(|hash| (row.tx_index.unwrap(), row.event_index.unwrap(), hash));
-                (row.block, place, row.kind, row.token, row.amount, row.balance)
+                (row.block, place, row.kind, row.asset(), row.amount, row.balance)
             }));
             next = page.next.map(|text| text.parse().unwrap());
         }
@@ -297,7 +299,14 @@ impl Trial {
 
     async fn check_reconciliation(&self, as_of: &AsOf, transfers: &[Transfer]) {
         let true_books = |(name, stakes): (&str, Arc<[Ownership]>)| {
-            (name.to_owned(), Naive::new(&stakes, transfers).holdings(as_of.block).into_iter().collect())
+            (
+                name.to_owned(),
+                Naive::new(&stakes, transfers)
+                    .holdings(as_of.block)
+                    .into_iter()
+                    .map(|(asset, amount)| (asset.token, amount))
+                    .collect(),
+            )
         };
         let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };
         let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone(), &memory()).await).await;

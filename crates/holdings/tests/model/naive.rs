@@ -1,43 +1,67 @@
 //! The answers worked out the slow way, from raw events, with no index. Balances use no decoder either.
 
 use alloy_primitives::{Address, B256, U256, keccak256};
-use corvid::{Block, Height, Position};
-use holdings::{Amount, ItemHolding, MovementKind};
+use corvid::{Block, Height, Position, body::Event};
+use holdings::{Amount, Asset, MovementKind};
 use ledger::Ownership;
 use segment::Decoder;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 #[derive(Clone, Debug)]
 pub struct Transfer {
     pub position: Position,
     pub tx_hash: B256,
-    pub token: Address,
+    pub asset: Asset,
     pub sender: Address,
     pub recipient: Address,
     pub amount: Amount,
 }
 
-/// A movement: its block, position, kind, token, amount and the balance after it.
-pub type Row = (Height, Option<(u32, u32, B256)>, MovementKind, Address, Amount, Amount);
+/// A movement: its block, position, kind, asset, amount and the balance after it.
+pub type Row = (Height, Option<(u32, u32, B256)>, MovementKind, Asset, Amount, Amount);
 
+/// Those of a chain on which no token has a rule.
 pub fn transfers<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Vec<Transfer> {
-    let signature = keccak256("Transfer(address,address,uint256)").0;
-    let address = |word: &[u8; 32]| word.starts_with(&[0; 12]).then(|| Address::from_slice(&word[12..]));
-    let mut transfers = Vec::new();
-    for block in blocks {
-        for event in block.events().map(Result::unwrap) {
-            if let ([topic, sender, recipient], 32) = (event.topics, event.data.len())
-                && *topic == signature
-                && let (Some(sender), Some(recipient)) = (address(sender), address(recipient))
+    let of_block =
+        |block: &'a Block| block.events().flat_map(|event| standard_transfers(block.header.height, &event.unwrap()));
+    blocks.into_iter().flat_map(of_block).filter(|it| it.asset.token_id.is_none()).collect()
+}
+
+/// What an ERC-20, ERC-721 or ERC-1155 event moves.
+pub fn standard_transfers(block: Height, event: &Event<'_>) -> Vec<Transfer> {
+    static SIGNATURES: LazyLock<[B256; 3]> = LazyLock::new(|| {
+        let multi =
+            ["Single(address,address,address,uint256,uint256)", "Batch(address,address,address,uint256[],uint256[])"];
+        ["(address,address,uint256)", multi[0], multi[1]].map(|rest| keccak256(format!("Transfer{rest}")))
+    });
+    let Some(kind) = SIGNATURES.iter().position(|it| Some(&it.0) == event.topics.first()) else { return Vec::new() };
+    let [topics, data] = [&event.topics[1..], event.data.as_chunks().0]
+        .map(|it| Vec::from_iter(it.iter().copied().map(U256::from_be_bytes)));
+    let (parties, moved) = match (kind, &topics[..], &data[..]) {
+        (0, [_, _], &[amount]) => (&topics[..], vec![(None, amount)]),
+        (0, &[_, _, id], []) => (&topics[..2], vec![(Some(id), U256::ONE)]),
+        (1, [_, _, _], &[id, amount]) => (&topics[..], vec![(Some(id), amount)]),
+        (2, [_, _, _], [first, second, arrays @ ..]) if arrays.len() >= 2 => {
+            let ((ids, amounts), count) = (arrays.split_at(arrays.len() / 2), arrays.len() / 2 - 1);
+            if ids.len() != amounts.len()
+                || [*first, *second, ids[0], amounts[0]] != [64, 96 + 32 * count, count, count].map(U256::from)
             {
-                let position =
-                    Position { block: block.header.height, tx_index: event.tx_index, event_index: event.event_index };
-                let (token, amount) = (Address::from(event.contract), U256::from_be_slice(event.data).into());
-                transfers.push(Transfer { position, tx_hash: event.tx_hash.into(), token, sender, recipient, amount });
+                return Vec::new();
             }
+            (&topics[..], (1..=count).map(|nth| (Some(ids[nth]), amounts[nth])).collect())
         }
-    }
-    transfers
+        _ => return Vec::new(),
+    };
+    let is_sound = event.data.len().is_multiple_of(32) && parties.iter().all(|party| party.bit_len() <= 160);
+    let [sender, recipient] = [2, 1].map(|back| Address::from_word(parties[parties.len() - back].into()));
+    let (position, tx_hash) =
+        (Position { block, tx_index: event.tx_index, event_index: event.event_index }, event.tx_hash.into());
+    let transfer = |(id, amount): (Option<U256>, U256)| {
+        let asset = Asset { token: event.contract.into(), token_id: id.map(corvid::TokenId) };
+        Transfer { position, tx_hash, asset, sender, recipient, amount: amount.into() }
+    };
+    moved.into_iter().filter(|_| is_sound).map(transfer).collect()
 }
 
 /// The events through some block that one decoder version does not explain.
@@ -90,12 +114,12 @@ impl<'a> Naive<'a> {
     }
 
     /// What `wallets` hold before block `end`.
-    fn balances(&self, wallets: &BTreeSet<Address>, end: Height) -> BTreeMap<Address, Amount> {
-        let mut balances = BTreeMap::<Address, Amount>::new();
+    fn balances(&self, wallets: &BTreeSet<Address>, end: Height) -> BTreeMap<Asset, Amount> {
+        let mut balances = BTreeMap::<Asset, Amount>::new();
         for transfer in self.transfers.iter().filter(|transfer| transfer.position.block < end) {
             for (wallet, change) in [(transfer.recipient, transfer.amount), (transfer.sender, -transfer.amount)] {
                 if wallets.contains(&wallet) {
-                    *balances.entry(transfer.token).or_default() += change;
+                    *balances.entry(transfer.asset).or_default() += change;
                 }
             }
         }
@@ -103,45 +127,24 @@ impl<'a> Naive<'a> {
         balances
     }
 
-    pub fn holdings(&self, block: Height) -> BTreeMap<Address, Amount> {
+    pub fn holdings(&self, block: Height) -> BTreeMap<Asset, Amount> {
         self.balances(&self.owned(block), block + 1)
     }
 
-    /// The ERC-721 and ERC-1155 items that are held after `blocks`.
-    pub fn items(&self, blocks: &[Block]) -> Vec<ItemHolding> {
-        let (owned, mut held) = (self.owned(blocks.len() as Height - 1), BTreeMap::<_, Amount>::new());
-        for event in blocks.iter().flat_map(|block| block.events().map(Result::unwrap)) {
-            let mut add = |[sender, recipient]: [&[u8; 20]; 2], id: &[u8; 32], amount: Amount| {
-                for (_, change) in [(sender, -amount), (recipient, amount)].iter().filter(|it| owned.contains(it.0)) {
-                    *held.entry((Address::from(event.contract), U256::from_be_bytes(*id))).or_default() += *change;
-                }
-            };
-            if let Some(moved) = event.movement().filter(|_| event.topics.len() == 4) {
-                add([moved.sender, moved.recipient], moved.value, Amount::ONE);
-            } else if let Some(moved) = event.multi_transfer() {
-                for (id, amount) in moved.ids.iter().zip(moved.amounts) {
-                    add([moved.sender, moved.recipient], id, U256::from_be_bytes(*amount).into());
-                }
-            }
-        }
-        held.retain(|_, amount| !amount.is_zero());
-        held.into_iter().map(|((token, token_id), amount)| ItemHolding { token, token_id, amount }).collect()
-    }
-
-    pub fn opening(&self, first: Height) -> BTreeMap<Address, Amount> {
+    pub fn opening(&self, first: Height) -> BTreeMap<Asset, Amount> {
         first.checked_sub(1).map(|before| self.holdings(before)).unwrap_or_default()
     }
 
     pub fn movements(&self, first: Height, last: Height) -> Vec<Row> {
         let (mut rows, mut balances) = (Vec::new(), self.opening(first));
-        let mut add = |block, place, kind, token, amount: Amount| {
-            let balance = balances.entry(token).or_default();
+        let mut add = |block, place, kind, asset, amount: Amount| {
+            let balance = balances.entry(asset).or_default();
             match kind {
                 MovementKind::In | MovementKind::Joined => *balance += amount,
                 MovementKind::Out | MovementKind::Left => *balance += -amount,
                 MovementKind::Internal => {}
             }
-            rows.push((block, place, kind, token, amount, *balance));
+            rows.push((block, place, kind, asset, amount, *balance));
         };
         let mut transfers = self.transfers.iter().filter(|transfer| transfer.position.block >= first).peekable();
         for block in first..=last {
@@ -150,7 +153,7 @@ impl<'a> Naive<'a> {
                 if !wallets.is_empty() {
                     self.balances(&wallets, block)
                         .into_iter()
-                        .for_each(|(token, amount)| add(block, None, kind, token, amount));
+                        .for_each(|(asset, amount)| add(block, None, kind, asset, amount));
                 }
             }
             while let Some(transfer) = transfers.next_if(|transfer| transfer.position.block == block) {
@@ -161,7 +164,7 @@ impl<'a> Naive<'a> {
                     (false, false) => continue,
                 };
                 let place = (transfer.position.tx_index, transfer.position.event_index, transfer.tx_hash);
-                add(block, Some(place), kind, transfer.token, transfer.amount);
+                add(block, Some(place), kind, transfer.asset, transfer.amount);
             }
         }
         rows

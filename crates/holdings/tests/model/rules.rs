@@ -1,6 +1,6 @@
 //! Tokens' rules and the mark `unexplained`, against a model that shares no code with the index.
 
-use crate::naive::{Naive, Transfer};
+use crate::naive::{Naive, Transfer, standard_transfers};
 use crate::world::{HISTORY, Layout, World};
 use crate::{Trial, ready};
 use alloy_primitives::{Address, B256, U256, hex, keccak256};
@@ -43,11 +43,12 @@ fn random_events(rng: &mut StdRng) -> String {
             (B256::from(U256::from(rng.random_range(0..4)) << rng.random_range(0..150)), rng.random_range(0..12));
         let (mut dirty, unknown) = (to, topic("Seized(address)"));
         dirty[3] = 1;
+        let id = B256::with_last_byte(rng.random_range(0..3));
         let kind = match nth {
             7 => rng.random_range(0..2),
             8 | 9 => rng.random_range(7..12),
             10 | 11 => rng.random_range(7..14),
-            _ => rng.random_range(0..14),
+            _ => rng.random_range(0..17),
         };
         let (topics, data) = match kind {
             0 => (vec![transfer(), from, to], vec![value]),
@@ -63,6 +64,11 @@ fn random_events(rng: &mut StdRng) -> String {
             10 => (vec![from], vec![value]),
             11 => (vec![topic("Rebase(uint256)")], vec![value]),
             12 => (vec![topic(MOVING[3..].choose(rng).unwrap()), from, B256::ZERO, to], vec![value, value]),
+            14 => (vec![topic(MOVING[7]), to, from, to], vec![id, value]),
+            15 | 16 => {
+                let [first, second, count] = [64, 192, 3].map(|number| U256::from(number).into());
+                (vec![topic(MOVING[8]), to, from, to], vec![first, second, count, id, value, id, count, value, id, id])
+            }
             _ => (vec![topic(MOVING[3..].choose(rng).unwrap())], vec![from, to, value]),
         };
         let (block, data) = (rng.random_range(0..HISTORY), hex::encode_prefixed(data.concat()));
@@ -88,8 +94,10 @@ impl Reading {
         let mut reading = Self::default();
         reading.tokens.extend(as_of.view.tokens.iter(as_of.tokens).map(|(token, _)| *token));
         for (block, event) in blocks.iter().flat_map(|it| it.events().map(|event| (it.header.height, event.unwrap()))) {
-            let (position, token) =
-                (Position { block, tx_index: event.tx_index, event_index: event.event_index }, event.contract.into());
+            let (position, token) = (
+                Position { block, tx_index: event.tx_index, event_index: event.event_index },
+                Address::from(event.contract),
+            );
             let rule = as_of.view.tokens.get(&token, as_of.tokens).map_or(TokenRule::Standard, |it| it.rule);
             let (signature, indexed) = (event.topics.first().map(B256::from), event.topics.len().saturating_sub(1));
             let words: Vec<U256> = event
@@ -113,7 +121,13 @@ impl Reading {
             if let Some((from, to, true)) = moved {
                 let amount = if rule == TokenRule::NonFungible { Amount::ONE } else { words[words.len() - 1].into() };
                 let (tx_hash, sender, recipient) = (event.tx_hash.into(), address(from), address(to));
-                reading.transfers.push(Transfer { position, tx_hash, token, sender, recipient, amount });
+                reading.transfers.push(Transfer { position, tx_hash, asset: token.into(), sender, recipient, amount });
+            } else if let items = standard_transfers(block, &event)
+                && !items.is_empty()
+                && as_of.view.tokens.counts_items(as_of.tokens)
+                && rule != TokenRule::NonFungible
+            {
+                reading.transfers.extend(items);
             } else if signature.is_none_or(|it| !harmless.contains(&it)) {
                 let is_name = |&(nth, word): &(usize, U256)| {
                     (nth < 2 && signature == Some(transfer))
@@ -159,7 +173,7 @@ impl Trial {
         token: Option<Address>,
         limit: usize,
     ) -> Vec<Position> {
-        let (mut next, mut positions) = (Some(Cursor::first(as_of, subject, 0, token)), Vec::new());
+        let (mut next, mut positions) = (Some(Cursor::first(as_of, subject, 0, token.map(Into::into))), Vec::new());
         let mut forged = serde_json::json!(next);
         forged["skip"] = u64::MAX.into();
         let page = self.world.nodes[0].unexplained(as_of, &serde_json::from_value(forged).unwrap(), limit).await;
@@ -199,7 +213,7 @@ impl Trial {
         let emitters: BTreeSet<Address> = reading.unexplained.iter().map(|(_, token, _)| *token).collect();
         assert!(answer.holdings.iter().all(|row| row.label.marks.unexplained == emitters.contains(&row.token)));
         assert!(!emitters.contains(&contracts()[7]));
-        let marked = answer.holdings.iter().filter(|row| emitters.contains(&row.token)).count();
+        let marked = (&BTreeSet::from_iter(answer.holdings.iter().map(|row| row.token)) & &emitters).len();
         assert_eq!((counts.wallet_events, counts.tokens), (naming.len() as u64, marked as u64));
 
         let (token, limit) =

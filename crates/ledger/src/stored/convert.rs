@@ -160,7 +160,7 @@ fn funds(old: old::Funds) -> Funds {
 /// The list had no versions, so what it last held is the first.
 fn tokens(old: OrdMap<Address, old::Token>) -> Tokens {
     let token = |old::Token { symbol, decimals }| Token { symbol, decimals, rule: TokenRule::Standard };
-    let mut tokens = Tokens::default();
+    let mut tokens = Tokens::without_items();
     tokens.import(values(old, token));
     tokens
 }

@@ -119,9 +119,9 @@ impl List {
     pub fn fields(self) -> Vec<(&'static str, DataType)> {
         let amounts = |names: &[&'static str]| names.iter().map(|&name| (name, NUMERIC)).collect();
         let own: Vec<_> = match self {
-            List::Balances => amounts(&["amount"]),
+            List::Balances => amounts(&["amount", "token_id"]),
             List::Statement { .. } => {
-                amounts(&["opening", "inflow", "outflow", "joined", "departed", "closing", "internal"])
+                amounts(&["opening", "inflow", "outflow", "joined", "departed", "closing", "internal", "token_id"])
             }
             List::Movements { .. } => {
                 let place = [("block", Int64), ("tx_index", Int64), ("event_index", Int64), ("tx_hash", HASH)];

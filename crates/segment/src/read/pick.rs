@@ -18,12 +18,14 @@ pub struct WholeTransfer {
     pub sender: Address,
     pub recipient: Address,
     pub amount: U256,
+    /// Of an ERC-1155 event, which gives one transfer for each item that it moves.
+    pub item: Option<U256>,
 }
 
 type Amounts = BTreeSet<(Height, U256)>;
 
 impl Reader<'_> {
-    /// Every transfer whose block and amount are among `wanted`, in chain order.
+    /// Every transfer whose block and amount are among `wanted`, in chain order. An item goes by its ID instead.
     pub async fn transfers_of(self, wanted: BTreeSet<(Height, U256)>) -> Result<Vec<WholeTransfer>, ReadError> {
         if let Some(&(block, _)) = wanted.iter().find(|(block, _)| !self.segment.span().contains(*block)) {
             return Err(self.no_block(block));
@@ -48,17 +50,26 @@ fn pick(wanted: &Amounts, Picked { page, .. }: Picked<'_>, found: &mut Vec<Whole
     for block in within(wanted, page.cut.span).collect::<BTreeSet<_>>() {
         let numbers = Vec::from_iter(page.events_in(Span::single(block)));
         for event in page.events(&numbers, &mut room)? {
-            let Some(moved) = event.movement() else { continue };
-            let amount = U256::from_be_bytes(*moved.value);
-            found.extend(wanted.contains(&(block, amount)).then(|| WholeTransfer {
-                position: Position { block, tx_index: event.tx_index, event_index: event.event_index },
-                tx_hash: event.tx_hash.into(),
-                token: event.contract.into(),
-                form: moved.form,
-                sender: moved.sender.into(),
-                recipient: moved.recipient.into(),
-                amount,
-            }));
+            let mut add = |form, [sender, recipient]: [&[u8; 20]; 2], amount: &[u8; 32], item: Option<&[u8; 32]>| {
+                let (amount, item) = (U256::from_be_bytes(*amount), item.map(|id| U256::from_be_bytes(*id)));
+                found.extend(wanted.contains(&(block, item.unwrap_or(amount))).then(|| WholeTransfer {
+                    position: Position { block, tx_index: event.tx_index, event_index: event.event_index },
+                    tx_hash: event.tx_hash.into(),
+                    token: event.contract.into(),
+                    form,
+                    sender: sender.into(),
+                    recipient: recipient.into(),
+                    amount,
+                    item,
+                }));
+            };
+            if let Some(moved) = event.movement() {
+                add(moved.form, [moved.sender, moved.recipient], moved.value, None);
+            } else if let Some(moved) = event.multi_transfer() {
+                for (id, amount) in moved.ids.iter().zip(moved.amounts) {
+                    add(Form::MultiToken, [moved.sender, moved.recipient], amount, Some(id));
+                }
+            }
         }
     }
     Ok(())

@@ -200,7 +200,7 @@ fn stamped_page(bound: &Bound, cursor: &Cursor, page: impl Serialize) -> Result<
         #[serde(flatten)]
         page: T,
     }
-    stamped(bound, Page { narrowed: Narrowed::to(cursor.token, cursor.period_start), page })
+    stamped(bound, Page { narrowed: Narrowed::to(cursor.only, cursor.period_start), page })
 }
 
 fn books_table(books: Books) -> Result<Extra> {
@@ -212,7 +212,7 @@ fn books_table(books: Books) -> Result<Extra> {
 
 /// The balances of a fund or a wallet: all of them, one `token`'s, or a page if there is a `limit` or a `cursor`.
 #[utoipa::path(get, path = "/v1/holdings", params(Question), responses(
-    (status = OK, body = Object, description = "The bound, `holdings` (`token` and `amount` of each), `undecoded`, \
+    (status = OK, body = Object, description = "The bound, `holdings` (`token`, `token_id` and `amount` of each), `undecoded`, \
         `unexplained`, and in a page `next`. A long answer is streamed, and broken off if it fails."),
     ApiError,
 ))]
@@ -229,8 +229,8 @@ async fn get_holdings(
         None => {
             let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
             let as_of = as_of(&bound);
-            if let Some(token) = question.token(&caller, bound.tokens_version)? {
-                return stamped(&bound, node.holdings.holding(&as_of, &subject, token).await?);
+            if let Some(asset) = question.asset(&caller, bound.tokens_version)? {
+                return stamped(&bound, node.holdings.holding(&as_of, &subject, asset).await?);
             }
             if !is_paged {
                 let (stamp, rows) = (bound.stamp(), ahead.rows(&node, &as_of, &subject));
@@ -293,8 +293,8 @@ async fn statement(
     }
     let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
     let (stamp, from_block) = (bound.stamp(), question.first_block(&node, &caller).await?);
-    if let Some(token) = question.token(&caller, bound.tokens_version)? {
-        let line = node.holdings.statement_of_token(&as_of(&bound), &subject, from_block, token).await?;
+    if let Some(asset) = question.asset(&caller, bound.tokens_version)? {
+        let line = node.holdings.statement_of_token(&as_of(&bound), &subject, from_block, asset).await?;
         return stamped(&bound, line);
     }
     let lines = node.holdings.statement_in_parts(&as_of(&bound), &subject, from_block, parts::render).await?;

@@ -50,10 +50,12 @@ async fn native_balances(State(node): App, caller: Caller, Params(question): Par
 async fn token_balances(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     let Asked { subject, bound, header, wallets } = &Asked::new(&node, &caller, &question).await?;
     // A statement also has the tokens whose events add up to nothing, and which may still have a balance.
-    let lines = match question.token(&caller, bound.tokens_version)? {
-        Some(token) => node.holdings.statement_of_token(&as_of(bound), subject, 0, token).await?.lines,
+    let mut lines = match question.asset(&caller, bound.tokens_version)? {
+        Some(asset) => node.holdings.statement_of_token(&as_of(bound), subject, 0, asset).await?.lines,
         None => node.holdings.statement(&as_of(bound), subject, 0).await?.lines,
     };
+    // `balanceOf(address)` says nothing of single items.
+    lines.retain(|line| line.token_id.is_none());
     check_size(lines.len().saturating_mul(wallets.len()), "name one token or one wallet")?;
     let pairs = &Vec::from_iter(lines.iter().flat_map(|line| wallets.iter().map(|&wallet| (line.token, wallet))));
     let ask = |endpoint| async move {

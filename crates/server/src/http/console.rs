@@ -91,8 +91,8 @@ async fn tables(State(node): App, caller: Caller, _: Params<NoParams>) -> Result
 ))]
 async fn balances(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
     let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-    let token = question.token(&caller, bound.tokens_version)?.ok_or_else(|| ApiError::invalid("name a token"))?;
+    let asset = question.asset(&caller, bound.tokens_version)?.ok_or_else(|| ApiError::invalid("name a token"))?;
     let first = question.first_block(&node, &caller).await?.saturating_sub(1);
-    let series = chart::Series::read(&node, &bound, &subject, token, first).await?;
+    let series = chart::Series::read(&node, &bound, &subject, asset, first).await?;
     Ok(bounded(bound.stamp(), Json(series)))
 }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdings::{Holding, Label, MOST_PARTS_AHEAD, Parts, Rows, Warnings};
 use serde::Serialize;
+use std::io::Write;
 use std::sync::LazyLock;
 
 pub const JSON: &str = "application/json";
@@ -46,15 +47,20 @@ pub fn balances(rows: Rows) -> Vec<u8> {
 /// What serde writes, in a quarter of the time if the token is not listed.
 #[inline]
 fn write_balance(row: &Holding, text: &mut Vec<u8>) {
-    let Holding { token, token_id: None, amount, label: Label { symbol: None, decimals: None, rule: None, marks } } =
-        row
-    else {
+    let Holding { token, token_id, amount, label: Label { symbol, decimals, rule, marks } } = row;
+    if symbol.is_some() || rule.is_some() || *decimals != token_id.map(|_| 0) {
         return serde_json::to_writer(text, row).expect("rows are plain data");
-    };
+    }
     text.extend_from_slice(br#"{"token":""#);
     text.extend_from_slice(const_hex::Buffer::<20, true>::new().format(&token.0.0).as_bytes());
+    if let Some(id) = token_id {
+        write!(text, r#"","token_id":"{id}"#).expect("a vector takes all");
+    }
     text.extend_from_slice(br#"","amount":"#);
     serde_json::to_writer(&mut *text, amount).expect("an amount is plain data");
+    if token_id.is_some() {
+        text.extend_from_slice(br#","decimals":0"#);
+    }
     if marks.undecoded {
         text.extend_from_slice(br#","undecoded":true"#);
     }
@@ -155,11 +161,11 @@ mod tests {
 
     #[test]
     fn a_balance_is_written_as_serde_writes_it() {
-        for (nth, amount) in (0..8).zip(["-7".to_owned(), "9".repeat(80)].iter().cycle()) {
+        for (nth, amount) in (0..16).zip(["-7".to_owned(), "9".repeat(80)].iter().cycle()) {
             let marks = holdings::Marks { undecoded: nth & 1 != 0, unexplained: nth & 2 != 0 };
-            let label = Label { symbol: (nth & 4 != 0).then(|| "A\"".into()), marks, ..Label::default() };
-            let row =
-                Holding { token: [0xa0 + nth; 20].into(), token_id: None, amount: amount.parse().unwrap(), label };
+            let (token_id, decimals) = (nth & 8 != 0).then_some((corvid::TokenId(corvid::U256::MAX), 0)).unzip();
+            let label = Label { symbol: (nth & 4 != 0).then(|| "A\"".into()), decimals, marks, ..Label::default() };
+            let row = Holding { token: [0xa0 + nth; 20].into(), token_id, amount: amount.parse().unwrap(), label };
             let mut text = Vec::new();
             write_balance(&row, &mut text);
             assert_eq!(text, serde_json::to_vec(&row).unwrap());

@@ -5,7 +5,7 @@ use super::files::{FileParams, HasBooks, compare, dated};
 use super::request::Caller;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
-use corvid::{Address, Height};
+use corvid::{Address, Asset, Height, TokenId};
 use holdings::{Cursor, Reconciliation, Subject};
 use import::BooksFile;
 use ledger::{Pin, TokensVersion};
@@ -42,6 +42,9 @@ pub struct Question {
     pub after: Option<String>,
     /// For lists: only this token's rows. It is an address, or a symbol that just one listed token has.
     pub token: Option<String>,
+    /// With `token`: only this ERC-721 or ERC-1155 item of it.
+    #[param(value_type = Option<String>)]
+    pub token_id: Option<TokenId>,
     /// For lists: the `next` of the page before, which stands for all other parameters but `limit`.
     pub cursor: Option<String>,
     /// For lists: the rows in a page. 1,000 by default, and 10,000 at most.
@@ -51,7 +54,11 @@ pub struct Question {
 impl Question {
     /// Whether it asks for a whole answer at one bound, and not for a period, a token or a page.
     pub fn is_whole(&self) -> bool {
-        self.after.is_none() && self.token.is_none() && self.cursor.is_none() && self.limit.is_none()
+        self.after.is_none()
+            && self.token.is_none()
+            && self.token_id.is_none()
+            && self.cursor.is_none()
+            && self.limit.is_none()
     }
 
     pub fn subject(&self, caller: &Caller) -> Result<Subject> {
@@ -66,9 +73,15 @@ impl Question {
         self.resolve(self.at.as_deref().map(str::parse).transpose()?, node, caller).await
     }
 
-    /// The one token that is asked about, by a version of the token list.
-    pub fn token(&self, caller: &Caller, version: TokensVersion) -> Result<Option<Address>> {
-        Ok(self.token.as_ref().map(|text| import::token_named(text, &caller.view.tokens, version)).transpose()?)
+    /// The one token or item that is asked about, by a version of the token list.
+    pub fn asset(&self, caller: &Caller, version: TokensVersion) -> Result<Option<Asset>> {
+        match (&self.token, self.token_id) {
+            (Some(text), token_id) => {
+                Ok(Some(Asset { token: import::token_named(text, &caller.view.tokens, version)?, token_id }))
+            }
+            (None, Some(_)) => Err(ApiError::invalid("a `token_id` needs its `token`")),
+            (None, None) => Ok(None),
+        }
     }
 
     /// The first block of the period.
@@ -111,8 +124,8 @@ impl Question {
             return self.resume(node, caller, cursor.parse()?).await;
         }
         let (subject, bound) = (self.any_subject(caller)?, self.bound(node, caller).await?);
-        let token = self.token(caller, bound.tokens_version)?;
-        let cursor = Cursor::first(&as_of(&bound), subject, self.first_block(node, caller).await?, token);
+        let only = self.asset(caller, bound.tokens_version)?;
+        let cursor = Cursor::first(&as_of(&bound), subject, self.first_block(node, caller).await?, only);
         Ok((bound, cursor))
     }
 
@@ -121,7 +134,7 @@ impl Question {
         let (bound, cursor) = self.page(node, caller).await?;
         let cursor = match (&self.cursor, &self.fund) {
             (Some(_), _) => cursor,
-            (None, Some(fund)) => Cursor::first_by_wallet(&as_of(&bound), fund.clone(), cursor.token),
+            (None, Some(fund)) => Cursor::first_by_wallet(&as_of(&bound), fund.clone(), cursor.only),
             (None, None) => return Err(ApiError::invalid("name a fund")),
         };
         Ok((bound, cursor))
@@ -130,7 +143,7 @@ impl Question {
     /// Whether a page of balances or of a statement is asked for, and not the whole or one token's.
     pub fn is_paged(&self) -> Result<bool> {
         match (self.cursor.is_some() || self.limit.is_some(), &self.token) {
-            (true, Some(_)) => Err(ApiError::invalid("one token's row has no pages: leave out `limit` and `cursor`")),
+            (true, Some(_)) => Err(ApiError::invalid("one token's rows have no pages: leave out `limit` and `cursor`")),
             (is_paged, _) => Ok(is_paged),
         }
     }
@@ -140,7 +153,7 @@ impl Question {
         let contradicts = self.any_subject(caller)?.is_some_and(|subject| Some(subject) != cursor.subject)
             || (self.at.is_some() && self.bound(node, caller).await?.block != cursor.block)
             || (self.after.is_some() && self.first_block(node, caller).await? != cursor.period_start)
-            || self.token(caller, cursor.tokens)?.is_some_and(|token| Some(token) != cursor.token)
+            || self.asset(caller, cursor.tokens)?.is_some_and(|asset| Some(asset) != cursor.only)
             || self.funds_version.is_some_and(|pin| pin.version != cursor.funds.0)
             || self.tokens_version.is_some_and(|pin| pin.version != cursor.tokens.0)
             || self.decoder_version.is_some_and(|pin| pin.version != cursor.decoder.0);

@@ -9,9 +9,10 @@ pub fn left_out(method: &Method, path: &str) -> &'static [&'static str] {
     match path {
         "/v1/holdings" => &["after"],
         "/v1/holdings/wallets" => &["wallet", "after"],
-        "/v1/balances/native" => &["after", "token", "cursor", "limit"],
-        "/v1/balances/tokens" => &["after", "cursor", "limit"],
-        "/v1/reconcile" => &["wallet", "after", "token", "cursor", "limit"],
+        "/v1/balances/native" => &["after", "token", "token_id", "cursor", "limit"],
+        "/v1/balances/tokens" => &["after", "token_id", "cursor", "limit"],
+        "/v1/unexplained" => &["token_id"],
+        "/v1/reconcile" => &["wallet", "after", "token", "token_id", "cursor", "limit"],
         "/v1/certificate" if method == Method::POST => &["wallet", "kind", "after"],
         "/v1/funds" | "/v1/tokens" => &["unit", "exact_digits"],
         "/v1/console/balances" | "/v1/console/movements.csv" => &["cursor", "limit"],

@@ -1,9 +1,9 @@
-//! One token's balance over time.
+//! One token's or item's balance over time.
 
 use crate::http::error::{ApiError, Result};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
-use corvid::{Address, Height, Millis};
+use corvid::{Asset, Height, Millis};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdings::{Amount, Subject};
 use query::{Ask, At, Bound, Stamp};
@@ -36,7 +36,7 @@ struct Point {
 
 impl Series {
     /// The balances at evenly spaced blocks from `first` to the bound, all from the bound's view and versions.
-    pub async fn read(node: &Node, bound: &Bound, subject: &Subject, token: Address, first: Height) -> Result<Self> {
+    pub async fn read(node: &Node, bound: &Bound, subject: &Subject, asset: Asset, first: Height) -> Result<Self> {
         let width = bound.block.checked_sub(first).ok_or_else(|| ApiError::invalid("`after` is past `at`"))?;
         let mut blocks: Vec<Height> = (0..=STEPS).map(|step| first + width * step / STEPS).collect();
         blocks.dedup();
@@ -50,13 +50,14 @@ impl Series {
                 ..Ask::default()
             };
             let at = Bound::resolve(bound.view.clone(), &*node.store, ask).await?;
-            let amount = node.holdings.holding(&as_of(&at), subject, token).await?.holdings.pop().map(|it| it.amount);
+            let held = node.holdings.holding(&as_of(&at), subject, asset).await?.holdings;
+            let amount = held.iter().find(|row| row.asset() == asset).map(|row| row.amount);
             Ok::<_, ApiError>(Point { block, time: at.time, amount: amount.unwrap_or_default() })
         };
         let look_ups: Vec<_> = blocks.into_iter().map(point).collect();
         let points = stream::iter(look_ups).buffered(CONCURRENT_LOOK_UPS).try_collect().await?;
-        let listed = bound.view.tokens.get(&token, bound.tokens_version);
+        let listed = bound.view.tokens.get(&asset.token, bound.tokens_version);
         let (symbol, decimals) = listed.map(|it| (it.symbol.clone(), it.decimals)).unzip();
-        Ok(Self { stamp: bound.stamp(), symbol, decimals, points })
+        Ok(Self { stamp: bound.stamp(), symbol, decimals: asset.token_id.map(|_| 0).or(decimals), points })
     }
 }

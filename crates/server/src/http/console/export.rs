@@ -85,7 +85,7 @@ async fn file<F: Future<Output = Result<(Value, Option<String>)>> + Send + 'stat
     page: impl Fn(Cursor) -> F + Send + 'static,
 ) -> Result<Response> {
     pass.memory().try_take(MAX_PAGE_ROWS * ROW_BYTES)?;
-    let part = Narrowed::to(first.token, first.period_start).unwrap_or_default().in_heading();
+    let part = Narrowed::to(first.only, first.period_start).unwrap_or_default().in_heading();
     let csv = Csv::narrowed(columns.split(' '), Some(bound.stamp()), &part);
     let parts = stream::try_unfold((csv, Some(first)), move |(mut csv, cursor)| {
         let page = cursor.map(&page);
