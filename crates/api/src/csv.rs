@@ -25,6 +25,11 @@ impl Csv {
         csv
     }
 
+    /// For more rows of a file that names its bound.
+    pub fn continued() -> Self {
+        Self { out: String::new(), has_bound: true }
+    }
+
     /// There must be one cell for each column.
     pub fn row(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>) {
         self.write(cells, self.has_bound.then_some(""));

@@ -12,6 +12,8 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+const INTERVALS: [&str; 4] = ["day", "month", "quarter", "year"];
+
 #[derive(clap::Subcommand)]
 pub enum Ask {
     /// Shows W, the lag, progress and nodes, and why W is stalled if it is
@@ -42,6 +44,12 @@ pub enum Ask {
         /// Lists the balances of each wallet that the fund owns
         #[arg(long, conflicts_with = "wallet")]
         by_wallet: bool,
+        /// Shows the balances at the end of each such interval, in the zone of --at
+        #[arg(long, value_parser = INTERVALS, conflicts_with = "by_wallet")]
+        every: Option<String>,
+        /// Where the intervals start, in the form of --at [default: before block 0]
+        #[arg(long, requires = "every")]
+        after: Option<String>,
         #[command(flatten)]
         only: AssetOptions,
         #[command(flatten)]
@@ -70,6 +78,9 @@ pub enum Ask {
         /// Lists each movement, with its time and a running balance. For a long list use --format csv, which streams
         #[arg(long)]
         movements: bool,
+        /// Shows a roll-forward for each such interval, in the zone of --at
+        #[arg(long, value_parser = INTERVALS, conflicts_with = "movements")]
+        every: Option<String>,
         #[command(flatten)]
         only: AssetOptions,
         #[command(flatten)]
@@ -77,7 +88,7 @@ pub enum Ask {
     },
     /// Lists the tokens' events that are in no balance: those that name a fund or wallet, those of a token, or both
     Unexplained {
-        #[arg(required_unless_present_any = ["wallet", "of_token"], conflicts_with = "wallet")]
+        #[arg(required_unless_present_any = ["wallet", "of_token", "summary"], conflicts_with = "wallet")]
         fund: Option<String>,
         /// Any address, in place of a fund
         #[arg(long, value_name = "ADDRESS")]
@@ -85,6 +96,9 @@ pub enum Ask {
         /// Lists only this token's events
         #[arg(long, value_name = "ADDRESS|SYMBOL")]
         of_token: Option<String>,
+        /// Counts them by contract and event, with the rule that would explain each. With no FUND, it covers all funds
+        #[arg(long)]
+        summary: bool,
         /// Lists only the events after this block, date or time
         #[arg(long)]
         after: Option<String>,
@@ -135,6 +149,9 @@ pub struct BoundOptions {
     /// A block, or a date or time with its zone, such as 2026-12-31Z or 2026-12-31[Europe/London] [default: W]
     #[arg(long)]
     at: Option<String>,
+    /// A closed period. It gives the versions, and is the default of --at and --after
+    #[arg(long, value_name = "NAME")]
+    period: Option<String>,
     /// Allows blocks past W. Such an answer is marked as not certified
     #[arg(long)]
     provisional: bool,
@@ -165,11 +182,15 @@ impl SubjectOptions {
 impl BoundOptions {
     pub fn add_to(&self, call: Call) -> Call {
         let call = call.with("at", self.at.as_ref()).with("provisional", self.provisional.then_some(true));
-        self.versions.add_to(call)
+        self.versions.add_to(call).with("period", self.period.as_ref())
     }
 }
 
 impl VersionOptions {
+    pub fn are_given(&self) -> bool {
+        self.funds_version.is_some() || self.tokens_version.is_some() || self.decoder_version.is_some()
+    }
+
     pub fn add_to(&self, call: Call) -> Call {
         let call = call.with("funds_version", self.funds_version.as_ref());
         call.with("tokens_version", self.tokens_version.as_ref()).with("decoder_version", self.decoder_version.as_ref())
@@ -186,11 +207,12 @@ impl Ask {
             Ask::Sql { query, books, books_options, bound } => {
                 sql(client, format, query, books.map(|books| (books, books_options)), bound).await?
             }
-            Ask::Holdings { subject, by_wallet: true, only, bound } => {
+            Ask::Holdings { subject, by_wallet: true, only, bound, .. } => {
                 pages::by_wallet(client, format, |call| only.add_to(bound.add_to(subject.add_to(call)))).await?;
             }
-            Ask::Holdings { subject, by_wallet: false, only, bound } => {
-                let reply = client.json(&only.add_to(bound.add_to(subject.add_to(Call::get("holdings"))))).await?;
+            Ask::Holdings { subject, by_wallet: false, every, after, only, bound } => {
+                let call = only.add_to(bound.add_to(subject.add_to(Call::get("holdings"))));
+                let reply = client.json(&call.with("every", every).with("after", after)).await?;
                 print_answer(
                     format,
                     &reply,
@@ -198,13 +220,13 @@ impl Ask {
                     "token amount symbol decimals undecoded unexplained token_id",
                 )?;
             }
-            Ask::Statement { subject, after, movements: false, only, bound } => {
+            Ask::Statement { subject, after, movements: false, every, only, bound } => {
                 let call = only.add_to(bound.add_to(subject.add_to(Call::get("statement")))).with("after", after);
                 let columns =
                     "token opening in out joined left closing internal symbol decimals undecoded unexplained token_id";
-                print_answer(format, &client.json(&call).await?, "lines", columns)?;
+                print_answer(format, &client.json(&call.with("every", every)).await?, "lines", columns)?;
             }
-            Ask::Statement { subject, after, movements: true, only, bound } => {
+            Ask::Statement { subject, after, movements: true, only, bound, .. } => {
                 let question = |call| only.add_to(bound.add_to(subject.add_to(call))).with("after", after);
                 pages::movements(client, format, question).await?;
             }
@@ -215,10 +237,13 @@ impl Ask {
                     &client.json(&bound.add_to(subject.add_to(call)).with("token", of_token)).await?,
                 );
             }
-            Ask::Unexplained { fund, wallet, of_token, after, bound } => {
+            Ask::Unexplained { fund, wallet, of_token, summary, after, bound } => {
                 let subject = SubjectOptions { fund, wallet };
                 let question = |call| bound.add_to(subject.add_to(call)).with("after", after).with("token", of_token);
-                pages::unexplained(client, format, question).await?;
+                match summary {
+                    true => pages::summary(client, format, question).await?,
+                    false => pages::unexplained(client, format, question).await?,
+                }
             }
             Ask::Reconcile { books, books_options, fund, bound } => {
                 let call = bound.add_to(books_options.upload("reconcile", &books)?).with("fund", fund);
@@ -276,7 +301,8 @@ fn print_table(answer: &[u8], uncertified: &str) -> Result<()> {
 }
 
 fn print_answer(format: Format, reply: &Value, list: &str, columns: &str) -> Result<()> {
-    format.print(reply, &Rows::pick(&reply[list], columns))?;
+    let dates = if reply["intervals"].is_array() { "as_of block " } else { "" };
+    format.print(reply, &Rows::pick(&reply[list], &format!("{dates}{columns}")))?;
     format.remark_on(&serde::Deserialize::deserialize(reply)?)
 }
 

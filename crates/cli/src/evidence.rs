@@ -1,37 +1,34 @@
-//! Makes certificates and proofs, and checks them with no cluster.
+//! Makes certificates, proofs and packages.
 
 use super::Options;
 use super::client::Call;
 use super::files::BooksOptions;
+use super::package::{self, PackageOptions};
 use super::print::Format;
+use super::verify::{Verify, read_limited};
 use anyhow::{Context, Result, bail, ensure};
-use corvid::{B256, Height};
-use evidence::{
-    Claim, Conflict, Document, Head, Keys, MAX_FILE_BYTES, Preparation, Rejection, ReplayError, Replayed, Signed,
-    Verdict,
-};
-use reqwest::{Method, Url};
+use corvid::Height;
+use evidence::{Document, Head, Keys, Preparation, Signed, Verdict};
+use reqwest::Method;
 use serde_json::json;
-use setup::read_start;
-use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Evidence {
-    /// Makes a signed certificate of holdings, a statement or a reconciliation
+    /// Makes a signed certificate of holdings, a statement or a reconciliation, or a period's package
     Certify(Box<Certify>),
     /// Makes a signed proof about the log
     #[command(subcommand)]
     Prove(Prove),
-    /// Checks certificates and proofs with no cluster, and exits 1 if one is rejected or two conflict
+    /// Checks certificates, proofs and packages with no cluster, and exits 1 if one is rejected or two conflict
     Verify(Verify),
 }
 
 #[derive(clap::Args)]
 pub struct Certify {
-    #[arg(required_unless_present_any = ["wallet", "books"])]
+    #[arg(required_unless_present_any = ["period", "wallet", "books"])]
     fund: Option<String>,
     /// Any address, in place of a fund
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["fund", "books"])]
@@ -39,6 +36,9 @@ pub struct Certify {
     /// A certified block, or a date or time with its zone [default: W]
     #[arg(long)]
     at: Option<String>,
+    /// Certifies at a closed period's block, versions and log. With no FUND, or if --out ends in /, makes a package there
+    #[arg(long, value_name = "NAME")]
+    period: Option<String>,
     /// Certifies a roll-forward of each token, not the holdings
     #[arg(long)]
     statement: bool,
@@ -60,6 +60,8 @@ pub struct Certify {
     versions: super::ask::VersionOptions,
     #[command(flatten)]
     output: Output,
+    #[command(flatten)]
+    package: PackageOptions,
 }
 
 #[derive(clap::Subcommand)]
@@ -96,30 +98,9 @@ pub struct Output {
     /// Also writes a page fit to print
     #[arg(long, value_name = "PAGE")]
     html: Option<PathBuf>,
-    /// Whom the page names as its preparer [default: a line to write on]
+    /// Whom the page, or a package, names as its preparer [default: a line to write on]
     #[arg(long, value_name = "NAME")]
     preparer: Option<String>,
-}
-
-#[derive(clap::Args)]
-pub struct Verify {
-    #[arg(required = true, value_name = "FILE")]
-    files: Vec<PathBuf>,
-    /// The public key that signs the chain's checkpoints
-    #[arg(long, value_name = "KEY")]
-    chain_key: B256,
-    /// The cluster's public key. If it has had several, repeat this or put commas between
-    #[arg(long = "cluster-key", value_name = "KEY", required = true, value_delimiter = ',')]
-    cluster_keys: Vec<B256>,
-    /// Also recomputes each report from an endpoint of its chain, which need not be trusted. The chain is read once
-    #[arg(long, value_name = "URL")]
-    replay: Option<Url>,
-    /// Also checks that all the files belong to one append-only log
-    #[arg(long)]
-    one_log: bool,
-    /// Writes the file's page, if it is accepted
-    #[arg(long, value_name = "PAGE")]
-    html: Option<PathBuf>,
 }
 
 impl Evidence {
@@ -135,6 +116,23 @@ impl Evidence {
 
 impl Certify {
     async fn run(self, options: &Options) -> Result<()> {
+        let (out, has_subject) =
+            (&self.output.out, self.fund.is_some() || self.wallet.is_some() || self.books.is_some());
+        let is_folder = out.is_dir() || out.to_string_lossy().ends_with(std::path::is_separator);
+        if let Some(period) = self.period.as_ref().filter(|_| !has_subject || is_folder || self.package.are_given()) {
+            ensure!(
+                self.books.is_none(),
+                "certify the reconciliation to a file, and add that to a package with --include"
+            );
+            let has_own_terms = self.at.or(self.after).is_some() || self.since.is_some() || self.log_size.is_some();
+            ensure!(
+                !has_own_terms && !self.versions.are_given() && self.output.html.is_none(),
+                "a package has its period's blocks, versions and log, and an index for its page: leave those options out"
+            );
+            let call = self.package.order(period, [self.fund, self.wallet], self.statement, self.output.preparer)?;
+            let (verdict, manifest, keys) = package::fetch(options, &call, out).await?;
+            return announce(options.format, out, &verdict, &manifest, keys);
+        }
         let since = self.since.as_deref().map(head_of).transpose()?;
         let call = match &self.books {
             Some(books) => self.books_options.upload("certificate", books)?,
@@ -142,7 +140,7 @@ impl Certify {
         };
         let call =
             call.with("fund", self.fund).with("wallet", self.wallet).with("at", self.at).with("after", self.after);
-        let call = self.versions.add_to(call).with("log_size", self.log_size);
+        let call = self.versions.add_to(call).with("period", self.period).with("log_size", self.log_size);
         self.output.fetch(options, call, since, None).await
     }
 }
@@ -185,145 +183,40 @@ impl Output {
         self.html
             .map(|path| write(&path, signed.page(&verdict, &Preparation::now(self.preparer)).as_bytes()))
             .transpose()?;
-        let (path, Document { chain_key, cluster_key, .. }) = (self.out.display(), document);
-        if options.format == Format::Json {
-            let summary = json!({"file": path.to_string(), "title": verdict.title, "warnings": verdict.warnings, "digest": signed.digest()});
-            return Ok(writeln!(std::io::stdout(), "{summary}")?);
-        }
-        let command = format!("ledgerproof verify {path} --chain-key {chain_key} --cluster-key {cluster_key}");
-        Ok(writeln!(
-            std::io::stdout(),
-            "{}\n{}Wrote {path}. Anyone who has the two keys can check it:\n  {command}",
-            verdict.title,
-            warning_lines(&verdict)
-        )?)
+        announce(options.format, &self.out, &verdict, &signed, document.own_keys())
     }
 }
 
-fn warning_lines(verdict: &Verdict) -> String {
+fn announce(
+    format: Format,
+    path: &Path,
+    verdict: &Verdict,
+    signed: &Signed,
+    Keys { chain, cluster }: Keys,
+) -> Result<()> {
+    let (path, title) = (path.display(), &verdict.title);
+    if format == Format::Json {
+        let summary =
+            json!({"file": path.to_string(), "title": title, "warnings": verdict.warnings, "digest": signed.digest()});
+        return Ok(writeln!(std::io::stdout(), "{summary}")?);
+    }
+    let (cluster, warnings) =
+        (Vec::from_iter(cluster.iter().map(ToString::to_string)).join(","), warning_lines(verdict));
+    let command = format!("ledgerproof verify {path} --chain-key {chain} --cluster-key {cluster}");
+    Ok(writeln!(
+        std::io::stdout(),
+        "{title}\n{warnings}Wrote {path}. Anyone who has the two keys can check it:\n  {command}"
+    )?)
+}
+
+pub fn warning_lines(verdict: &Verdict) -> String {
     verdict.warnings.iter().map(|line| format!("WARNING: {line}\n")).collect()
-}
-
-/// What `verify` says of several files that it accepts, unless it has shown them to be of one history.
-const UNLINKED: &str = "No file contradicts another, but nothing here shows that all are of one history. \
-    To have that proved, add the files that `prove link` makes, and --one-log.";
-
-/// Why `verify` does not accept its files.
-enum Failure {
-    Rejected(String),
-    /// The check could not be made.
-    Error(anyhow::Error),
-}
-
-impl Failure {
-    fn of(file: &Path, reason: Rejection) -> Self {
-        Self::Rejected(format!("{}: {reason}", file.display()))
-    }
-}
-
-impl From<anyhow::Error> for Failure {
-    fn from(error: anyhow::Error) -> Self {
-        Self::Error(error)
-    }
-}
-
-impl Verify {
-    async fn run(self, format: Format) -> Result<ExitCode> {
-        ensure!(self.html.is_none() || self.files.len() == 1, "--html draws one file at a time");
-        match (self.check().await, format) {
-            (Ok((verdicts, log)), Format::Json) => {
-                writeln!(std::io::stdout(), "{}", json!({"accepted": true, "files": verdicts, "one_log": log}))?;
-            }
-            (Ok((verdicts, log)), _) => self.print(&verdicts, log)?,
-            (Err(Failure::Error(error)), _) => return Err(error),
-            (Err(Failure::Rejected(reason)), _) => {
-                eprintln!("REJECTED: {reason}");
-                if format == Format::Json {
-                    // A closed pipe must not turn a rejection into a success.
-                    writeln!(std::io::stdout(), "{}", json!({"accepted": false, "reason": reason})).ok();
-                }
-                return Ok(ExitCode::FAILURE);
-            }
-        }
-        Ok(ExitCode::SUCCESS)
-    }
-
-    async fn check(&self) -> Result<(Vec<Verdict>, Option<Head>), Failure> {
-        let keys = Keys { chain: self.chain_key, cluster: self.cluster_keys.clone() };
-        let mut files = Vec::new();
-        for path in &self.files {
-            files.push(evidence::verify(&read_limited(path)?, &keys).map_err(|reason| Failure::of(path, reason))?);
-        }
-        evidence::check_no_conflict(&files).map_err(|Conflict { files, reason }| {
-            let [one, other] = files.map(|nth| self.files[nth].display());
-            Failure::Rejected(format!("{one} conflicts with {other}: {reason}"))
-        })?;
-        let replayed = self.replay(&files).await?;
-        let verdicts: Vec<_> = files.iter().enumerate().map(|(nth, file)| file.verdict(replayed.get(&nth))).collect();
-        let log = match evidence::check_one_log(&files) {
-            Err(Rejection(reason)) if self.one_log => return Err(Failure::Rejected(reason)),
-            log => log.ok().filter(|_| self.one_log || files.len() > 1),
-        };
-        if let Some(path) = &self.html {
-            write(path, files[0].page(&verdicts[0], &Preparation::now(None)).as_bytes())?;
-        }
-        Ok((verdicts, log))
-    }
-
-    /// What was read for each certificate, by its place among the files.
-    async fn replay(&self, files: &[Signed]) -> Result<BTreeMap<usize, Replayed>, Failure> {
-        let Some(url) = &self.replay else { return Ok(BTreeMap::new()) };
-        let certificates = files.iter().enumerate().filter_map(|(nth, file)| match file.claim() {
-            Claim::Certificate(bound, report) => Some((nth, (bound, report))),
-            Claim::Event(..) | Claim::Link(_) | Claim::Dispute(_) | Claim::Package(..) => None,
-        });
-        let (places, certificates): (Vec<_>, Vec<_>) = certificates.unzip();
-        let blocks = certificates.iter().map(|(bound, _)| bound.block + 1).max().unwrap_or(0);
-        let kind = files[places.first().copied().unwrap_or(0)].document().finality;
-        let bar = indicatif::ProgressBar::new(blocks).with_finish(indicatif::ProgressFinish::AndClear);
-        match evidence::replay(&certificates, (kind, url.as_str()), runtime::cores(), |done| {
-            bar.set_position(done.blocks)
-        })
-        .await
-        {
-            Ok(replayed) => Ok(places.into_iter().zip(replayed).collect()),
-            Err(ReplayError::Rejected(nth, reason)) => Err(Failure::of(&self.files[places[nth]], reason)),
-            Err(error @ ReplayError::Source(..)) => Err(Failure::Error(error.into())),
-        }
-    }
-
-    fn print(&self, verdicts: &[Verdict], log: Option<Head>) -> std::io::Result<()> {
-        let mut out = std::io::stdout().lock();
-        for (path, verdict @ Verdict { title, proved, attested, trusted, .. }) in self.files.iter().zip(verdicts) {
-            write!(out, "ACCEPTED: {}: {title}\n{}", path.display(), warning_lines(verdict))?;
-            let sections = [
-                ("It proves", proved),
-                ("It only attests, on the cluster's word", attested),
-                ("For finality it trusts", trusted),
-            ];
-            for (heading, lines) in sections.into_iter().filter(|(_, lines)| !lines.is_empty()) {
-                writeln!(out, "{heading}:\n  - {}", lines.join("\n  - "))?;
-            }
-        }
-        match log {
-            Some(Head { size, root }) => {
-                writeln!(out, "All belong to one append-only log, of {size} blocks with the root {root}.")
-            }
-            None if self.files.len() > 1 => writeln!(out, "{UNLINKED}"),
-            None => Ok(()),
-        }
-    }
-}
-
-/// Reads just enough of an oversized file to have it refused.
-fn read_limited(path: &Path) -> Result<Vec<u8>> {
-    read_start(path, MAX_FILE_BYTES + 1)
 }
 
 fn head_of(path: &Path) -> Result<Head> {
     Ok(Document::parse(&read_limited(path)?).with_context(|| format!("{} is no certificate", path.display()))?.log)
 }
 
-fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -7,14 +7,18 @@ mod download;
 mod evidence;
 mod files;
 mod log;
+mod package;
 mod pages;
+mod period;
 mod print;
 mod status;
+mod verify;
 
 pub use administer::Administer;
 pub use ask::Ask;
 pub use client::{Call, Client};
 pub use evidence::Evidence;
+pub use period::Period;
 pub use status::follow;
 
 use anyhow::{Context, Result};

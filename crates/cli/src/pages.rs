@@ -1,8 +1,8 @@
-//! Lists that come in pages: gaps, movements, balances by wallet and unexplained events.
+//! Lists that come in pages: gaps, movements, balances by wallet and unexplained events, with their summary.
 
 use super::client::{Call, Client};
 use super::download::mark_cut;
-use super::print::Format;
+use super::print::{Format, table};
 use anyhow::{Context, Result};
 use api::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -17,6 +17,10 @@ const GAP_COLUMNS: &str = "block tx_index event_index kind last_block note";
 const SHOWN_MOVEMENT_COLUMNS: &str = "time block tx_index event_index kind symbol whole_amount whole_balance \
     token amount balance sender recipient tx_hash token_id";
 const EVENT_COLUMNS: &str = "block tx_index event_index token topics data tx_hash";
+const GROUP_COLUMNS: &str = "token symbol event cause rule events funds first_block last_block topic0";
+
+/// The most groups of a summary on a screen.
+const SHOWN_GROUPS: usize = 40;
 
 pub async fn gaps(client: &Client, format: Format) -> Result<()> {
     let pages = pages(client, Call::get("gaps"), |next| Call::get("gaps").with("after", Some(next)));
@@ -56,6 +60,28 @@ async fn print_marked(
 pub async fn unexplained(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
     let reply = read(format, cursor_pages(client, &["unexplained"], question), "events", EVENT_COLUMNS).await?;
     print_unless_csv(format, &reply, "events", EVENT_COLUMNS)
+}
+
+pub async fn summary(client: &Client, format: Format, question: impl FnOnce(Call) -> Call) -> Result<()> {
+    let reply: Value = client.json(&question(Call::new(Method::GET, &["unexplained", "summary"]))).await?;
+    let mut groups = Rows::pick(&reply["by_contract"], GROUP_COLUMNS);
+    if format != Format::Table {
+        return format.print(&reply, &groups);
+    }
+    let mut kinds = Rows::pick(&reply["by_event"], "event cause rule events contracts topic0");
+    let [of_kinds, of_groups] = [&mut kinds, &mut groups].map(|Rows { rows, .. }| {
+        let all = rows.len();
+        rows.truncate(SHOWN_GROUPS);
+        if all > SHOWN_GROUPS {
+            format!(" (the first {SHOWN_GROUPS} of {all}: --format csv has all)")
+        } else {
+            String::new()
+        }
+    });
+    let (events, kinds) = (&reply["events"], table(&kinds));
+    format
+        .remark(&format!("Unexplained events: {events}.\n\nBy event{of_kinds}:\n{kinds}\n\nBy contract{of_groups}:"))?;
+    format.print(&reply, &groups)
 }
 
 /// CSV is written page by page, so it has no limit on size. The other formats get all rows in one reply.

@@ -83,7 +83,7 @@ impl Format {
         if wallet_events + tokens > 0 {
             self.remark(&format!(
                 "Tokens' events that are in no balance: {wallet_events} name these wallets, and {tokens} of these tokens \
-                 have some. `ledgerproof unexplained` lists them."
+                 have some. `ledgerproof unexplained` lists them, and with --summary says what would explain them."
             ))?;
         }
         Ok(())

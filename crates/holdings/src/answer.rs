@@ -32,7 +32,7 @@ pub struct Marks {
 }
 
 impl Marks {
-    pub(crate) fn any(self) -> bool {
+    pub fn any(self) -> bool {
         self.undecoded || self.unexplained
     }
 }
@@ -53,13 +53,13 @@ impl Warnings {
     }
 
     /// The same without the counts of tokens.
-    pub(crate) fn add_wallets(&mut self, other: &Warnings) {
+    pub fn add_wallets(&mut self, other: &Warnings) {
         self.undecoded.wallet_events += other.undecoded.wallet_events;
         self.unexplained.wallet_events += other.unexplained.wallet_events;
     }
 
     /// Each of an answer's tokens is counted once.
-    pub(crate) fn count_token(&mut self, marks: Marks) {
+    pub fn count_token(&mut self, marks: Marks) {
         self.undecoded.tokens += u64::from(marks.undecoded);
         self.unexplained.tokens += u64::from(marks.unexplained);
     }

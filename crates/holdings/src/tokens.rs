@@ -11,7 +11,7 @@ use ledger::{DecoderVersion, State, TokenRule, TokensVersion};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The rules other than the standard one, in one version of the list and one of the decoder.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Rules {
     listed: Arc<HashMap<Address, TokenRule>>,
     counts_items: bool,
@@ -63,6 +63,10 @@ impl Rules {
         }
         rules.extend(decoder.contested_tokens().map(|token| (token, TokenRule::Unread)));
         Ok(Self { listed: Arc::new(rules), counts_items: view.tokens.counts_items(tokens) })
+    }
+
+    pub fn counts_items(&self) -> bool {
+        self.counts_items
     }
 
     /// By address.

@@ -2,10 +2,56 @@
 
 use crate::command::require;
 use crate::{DecoderVersion, FundsVersion, Refusal, TokensVersion};
-use corvid::{B256, Height, Millis};
+use corvid::{B256, Height};
 use imbl::OrdMap;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+const MAX_NAME_CHARS: usize = 40;
+
+/// ASCII text that is safe wherever it is written, padded with zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct PeriodName([u8; MAX_NAME_CHARS]);
+
+impl FromStr for PeriodName {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_plain = |c: char| c.is_ascii_alphanumeric();
+        let is_sound = text.starts_with(is_plain)
+            && text.ends_with(is_plain)
+            && text.chars().all(|c| is_plain(c) || " .-_".contains(c));
+        if !is_sound || text.len() > MAX_NAME_CHARS {
+            return Err(format!(
+                "a period's name has up to {MAX_NAME_CHARS} ASCII letters and digits, with spaces, dots, dashes or \
+                 underscores between them"
+            ));
+        }
+        Ok(Self(std::array::from_fn(|nth| text.as_bytes().get(nth).copied().unwrap_or(0))))
+    }
+}
+
+impl fmt::Display for PeriodName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(String::from_utf8_lossy(&self.0).trim_end_matches('\0'))
+    }
+}
+
+impl TryFrom<String> for PeriodName {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<PeriodName> for String {
+    fn from(name: PeriodName) -> Self {
+        name.to_string()
+    }
+}
 
 /// What a period pins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +63,7 @@ pub struct PeriodTerms {
     pub from_block: Height,
     pub block: Height,
     pub block_hash: B256,
-    pub time: Millis,
+    pub time: Timestamp,
     pub funds_version: FundsVersion,
     pub tokens_version: TokensVersion,
     pub decoder_version: DecoderVersion,
@@ -25,7 +71,7 @@ pub struct PeriodTerms {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Period {
-    pub name: String,
+    pub name: PeriodName,
     pub terms: PeriodTerms,
     /// Its certificates all sign the log of this size, so they need no links.
     pub log_size: u64,
@@ -38,8 +84,10 @@ pub struct Periods(OrdMap<String, Period>);
 
 impl Periods {
     /// Letter case does not matter.
-    pub fn get(&self, name: &str) -> Option<&Period> {
-        self.0.get(&name.to_ascii_lowercase())
+    pub fn get(&self, name: PeriodName) -> Result<&Period, String> {
+        self.0
+            .get(&name.to_string().to_ascii_lowercase())
+            .ok_or_else(|| format!("no period named {name} has been closed"))
     }
 
     /// By name.
@@ -49,7 +97,7 @@ impl Periods {
 
     /// Closing a period again on the same terms changes nothing.
     pub(crate) fn close(&mut self, period: Period) -> Result<(), Refusal> {
-        let closed = self.0.entry(period.name.to_ascii_lowercase()).or_insert(period.clone());
+        let closed = self.0.entry(period.name.to_string().to_ascii_lowercase()).or_insert(period.clone());
         let PeriodTerms { block, funds_version, tokens_version, decoder_version, .. } = closed.terms;
         require!(
             closed.terms == period.terms,

@@ -34,6 +34,9 @@ enum Command {
     Ask(cli::Ask),
     #[command(flatten)]
     Evidence(cli::Evidence),
+    /// Closes a period, lists the closed ones, or shows what has been restated in one
+    #[command(subcommand)]
+    Period(cli::Period),
     #[command(flatten)]
     Administer(cli::Administer),
     /// Runs one node
@@ -57,6 +60,7 @@ fn main() {
         Command::Demo(demo) => block_on(1, demo.run()).map(done),
         Command::Ask(ask) => block_on(1, ask.run(client)),
         Command::Evidence(evidence) => block_on(cores(), evidence.run(client)),
+        Command::Period(period) => block_on(1, period.run(client)),
         Command::Administer(administer) => block_on(1, administer.run(client)),
         Command::Node(node) => node.run().map(done),
         Command::Setup(setup) => setup.run().map(done),

@@ -13,6 +13,7 @@ pub const SERVER_VERSION: &str = "14.0";
 const MAX_VALUE_BYTES: usize = 256;
 
 const AT: &str = "ledgerproof.at";
+const PERIOD: &str = "ledgerproof.period";
 const PROVISIONAL: &str = "ledgerproof.provisional";
 const FUNDS_VERSION: &str = "ledgerproof.funds_version";
 const TOKENS_VERSION: &str = "ledgerproof.tokens_version";
@@ -37,6 +38,7 @@ use Change::{Any, Ignored, Only};
 /// Each setting's name, its default, and how it may be changed.
 const SETTINGS: &[(&str, &str, Change)] = &[
     (AT, "", Any),
+    (PERIOD, "", Any),
     (PROVISIONAL, "off", Any),
     (FUNDS_VERSION, "", Any),
     (TOKENS_VERSION, "", Any),
@@ -104,6 +106,7 @@ fn find(name: &str) -> Result<(&'static str, &'static str, Change)> {
     let lower = name.to_lowercase();
     let wanted = match lower.strip_prefix("ledgerproof.").unwrap_or(&lower) {
         "at" | "block" => AT,
+        "period" => PERIOD,
         "provisional" => PROVISIONAL,
         "funds_version" => FUNDS_VERSION,
         "tokens_version" => TOKENS_VERSION,
@@ -178,6 +181,7 @@ impl Settings {
         let mut shown = value;
         match name {
             AT => self.ask.at = given.map(str::parse).transpose().map_err(|error| wrong(&format!("{error}")))?,
+            PERIOD => self.ask.period = given.map(str::parse).transpose().map_err(|error: String| wrong(&error))?,
             PROVISIONAL => {
                 self.ask.provisional = boolean(value).ok_or_else(|| wrong("it is on or off"))?;
                 shown = if self.ask.provisional { "on" } else { "off" };

@@ -2,7 +2,10 @@
 
 use crate::{At, QueryError};
 use corvid::{B256, Height, Millis};
-use ledger::{DecoderVersion, DigestPrefix, FundsVersion, Pin, Segment, Stamp, State, TokensVersion, View};
+use ledger::{
+    DecoderVersion, DigestPrefix, FundsVersion, PeriodName, PeriodTerms, Pin, Segment, Stamp, State, TokensVersion,
+    View,
+};
 use segment::Reader;
 use serde::Deserialize;
 use sql::error::invalid;
@@ -15,6 +18,8 @@ use store::Store;
 pub struct Ask {
     pub at: Option<At>,
     pub provisional: bool,
+    /// A closed period, which gives the versions, and the bound unless `at` is an earlier one.
+    pub period: Option<PeriodName>,
     pub funds_version: Option<FundsVersion>,
     pub tokens_version: Option<TokensVersion>,
     pub decoder_version: Option<DecoderVersion>,
@@ -54,7 +59,8 @@ impl Bound {
             return Err(QueryError::Unavailable("the cluster is being restored, and is not back at W yet".into()));
         }
         let end = if ask.provisional { view.log.linked_end() } else { view.log.certified_end() };
-        let block = match (ask.at, end.checked_sub(1)) {
+        let period = ask.terms(&view)?.map(|terms| (terms.block, terms.block_hash));
+        let block = match (ask.at.or(period.map(|(last, _)| At::Block(last))), end.checked_sub(1)) {
             (None, None) => return Err(QueryError::Unavailable("no block is certified yet".into())),
             (None, Some(last)) => last,
             (Some(At::Block(block)), _) if block < end => block,
@@ -70,6 +76,15 @@ impl Bound {
             (Some(at), last) => return Err(past_the_end(at, last, ask.provisional)),
         };
         let (block_hash, time) = hash_and_time(&view, store, block).await?;
+        match period {
+            Some((last, _)) if block > last => {
+                return invalid!("block {block} is past the period's last, block {last}");
+            }
+            Some((last, hash)) if block == last && hash != block_hash => {
+                return invalid!("the period was closed on another history, in which block {last} has the hash {hash}");
+            }
+            _ => {}
+        }
         Ok(Self {
             view,
             block,
@@ -111,12 +126,21 @@ impl Ask {
         }
     }
 
+    fn terms<'a>(&self, view: &'a State) -> Result<Option<&'a PeriodTerms>, QueryError> {
+        let period = self.period.map(|name| view.periods.get(name).map_err(QueryError::Invalid)).transpose()?;
+        Ok(period.map(|period| &period.terms))
+    }
+
     pub(crate) fn versions(&self, view: &State) -> Result<Versions, QueryError> {
-        let funds = self.funds_version.unwrap_or(view.funds.version);
-        let tokens = self.tokens_version.unwrap_or(view.tokens.version);
-        let decoder = self.decoder_version.unwrap_or(view.decoders.active);
+        let closed = self.terms(view)?.map(|it| (it.funds_version, it.tokens_version, it.decoder_version));
+        let usual = closed.unwrap_or((view.funds.version, view.tokens.version, view.decoders.active));
+        let funds = self.funds_version.unwrap_or(usual.0);
+        let tokens = self.tokens_version.unwrap_or(usual.1);
+        let decoder = self.decoder_version.unwrap_or(usual.2);
         if view.chain.is_none() {
             Err(QueryError::Unavailable("the cluster is not founded yet".into()))
+        } else if closed.is_some_and(|closed| closed != (funds, tokens, decoder) || self.provisional) {
+            invalid!("a closed period has its own versions, and no provisional blocks: leave those out")
         } else if !view.funds.has(funds) {
             no_version("funds", funds.0, view.funds.version.0)
         } else if !view.tokens.has(tokens) {

@@ -39,7 +39,7 @@ impl Snapshot {
         let bound = Bound::resolve(view.clone(), &*store, ask).await;
         let stamp = match &bound {
             Ok(bound) => bound.stamp(),
-            Err(error) if ask.at.is_some() => return Err(error.clone()),
+            Err(error) if ask.at.is_some() || ask.period.is_some() => return Err(error.clone()),
             // Gaps matter most when nothing is certified.
             Err(_) => Stamp::unbounded(&view, versions),
         };

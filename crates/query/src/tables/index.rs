@@ -2,7 +2,7 @@
 
 use super::registries::{batch, bytes, integers, lazy, schema, texts};
 use crate::threads::{each_on, forward, produce_on, run_on};
-use crate::{Ask, At, Bound, QueryError, Snapshot};
+use crate::{Ask, At, Bound, Every, QueryError, Snapshot};
 use admission::{Account, Held};
 use corvid::{Address, Height};
 use datafusion::arrow::array::{ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder};
@@ -217,6 +217,8 @@ struct Call {
     owners: Vec<Owner>,
     /// Of balances, or else the start and the end of a period. `None` is the bound, or the start of history.
     moments: Vec<Option<Moment>>,
+    /// Cuts the period into intervals, each of which has a list.
+    every: Option<Every>,
 }
 
 impl TableFunctionImpl for IndexFunction {
@@ -253,6 +255,8 @@ impl IndexFunction {
             function: *function,
             owners: Vec::new(),
             moments: Vec::new(),
+            // It decides a statement's columns, which must be known before its value is.
+            every: (*function == Function::Statement && args.len() == 4).then_some(Every::Month),
         };
         if args.iter().any(|arg| matches!(arg, Expr::Placeholder(_))) {
             return Ok(call);
@@ -280,6 +284,13 @@ impl IndexFunction {
                 funds.filter(|fund| user.may_see(fund)).map(|fund| Owner::Fund(fund.to_owned())).collect()
             }
         };
+        let last = args.as_slice().last().cloned().flatten().unwrap_or_default();
+        if let Some(every) = last.strip_prefix("every ").filter(|_| args.len() == 3) {
+            call.every = Some(every.parse()?);
+            args.next_back();
+        } else if call.every.is_some() || last.starts_with("every") {
+            return invalid!("{name} takes a start, an end, and then 'every day', month, quarter or year");
+        }
         call.moments =
             args.map(|at| at.map(|text| text.parse().map(|at| (at, text))).transpose()).collect::<Result<_, _>>()?;
         if call.moments.len() > MAX_MOMENTS {
@@ -315,7 +326,7 @@ impl Call {
     }
 
     fn is_one_list(&self) -> bool {
-        let has_one_moment = self.moments.len() <= 1 || self.list(0) != List::Balances;
+        let has_one_moment = self.every.is_none() && (self.moments.len() <= 1 || self.list(0) != List::Balances);
         match self.owners[..] {
             [Owner::Fund(_)] => has_one_moment && self.function != Function::WalletBalances,
             [Owner::Wallet(_)] => has_one_moment,
@@ -323,8 +334,12 @@ impl Call {
         }
     }
 
+    fn has_period(&self) -> bool {
+        self.every.is_some() || self.list(0) != List::Balances
+    }
+
     fn has_own_end(&self) -> bool {
-        let starts = usize::from(self.list(0) != List::Balances);
+        let starts = usize::from(self.has_period());
         self.moments.len() > starts && self.moments[starts..].iter().all(Option::is_some)
     }
 
@@ -332,25 +347,39 @@ impl Call {
         let keys = match self.function {
             Function::Holdings => vec![],
             Function::FundBalances => vec![("fund", Utf8), ("as_of", Utf8), ("block", Int64)],
-            Function::WalletBalances => vec![("fund", Utf8), ("wallet", ADDRESS), ("as_of", Utf8), ("block", Int64)],
-            Function::Statement | Function::Movements => vec![("fund", Utf8), ("wallet", ADDRESS)],
+            Function::Statement | Function::Movements if self.every.is_none() => {
+                vec![("fund", Utf8), ("wallet", ADDRESS)]
+            }
+            _ => vec![("fund", Utf8), ("wallet", ADDRESS), ("as_of", Utf8), ("block", Int64)],
         };
         [keys, self.list(0).fields(), WALLET_EVENTS.to_vec()].concat()
     }
 
-    async fn jobs(&self) -> Result<Vec<Job>, QueryError> {
-        let (list, moments) = match (self.list(0), &self.moments[..]) {
-            (List::Balances, []) => (List::Balances, vec![None]),
-            (List::Balances, moments) => (List::Balances, moments.to_vec()),
-            (_, [Some((after, _)), end @ ..]) => {
-                (self.list(self.index.block_after(*after).await?), vec![end.first().cloned().flatten()])
-            }
-            (list, moments) => (list, vec![moments.get(1).cloned().flatten()]),
+    /// Each list that an owner gets: its bound, how that was written, and its first block.
+    async fn lists(&self) -> Result<Vec<(Bound, Option<String>, Height)>, QueryError> {
+        let list = async |at: &Option<Moment>, from_block| {
+            let bound = self.index.bound_at(at.as_ref().map(|it| it.0)).await?;
+            Ok::<_, QueryError>((bound, at.clone().map(|it| it.1), from_block))
         };
-        let bounds =
-            future::try_join_all(moments.iter().map(|at| self.index.bound_at(at.as_ref().map(|it| it.0)))).await?;
-        let mut jobs = Vec::new();
-        for (bound, at) in bounds.into_iter().zip(moments) {
+        if !self.has_period() && !self.moments.is_empty() {
+            return future::try_join_all(self.moments.iter().map(|at| list(at, 0))).await;
+        }
+        let [after, at] = [0, 1].map(|nth| self.moments.get(nth).cloned().flatten());
+        let first = if let Some((after, _)) = after { self.index.block_after(after).await? } else { 0 };
+        let whole = list(&at, first).await?;
+        let Some(every) = self.every else { return Ok(vec![whole]) };
+        let ends = [&after, &at].map(|end| end.as_ref().map(|it| it.1.as_str()));
+        let intervals = every.intervals(&*self.index.snapshot.store, (first, &whole.0), ends).await?;
+        Ok(intervals.into_iter().map(|it| (it.bound, Some(it.as_of), it.from_block)).collect())
+    }
+
+    async fn jobs(&self) -> Result<Vec<Job>, QueryError> {
+        let (mut jobs, lists) = (Vec::new(), self.lists().await?);
+        if self.owners.len() > 1 && lists.len() > MAX_MOMENTS {
+            return Err(QueryError::Limit(format!("a call about all funds may have {MAX_MOMENTS} intervals")));
+        }
+        for (bound, as_of, from_block) in lists {
+            let list = self.list(from_block);
             for owner in &self.owners {
                 let fund = if let Owner::Fund(fund) = owner { Some(fund) } else { None };
                 let owners = match fund.filter(|_| self.function == Function::WalletBalances) {
@@ -359,7 +388,7 @@ impl Call {
                 };
                 jobs.extend(owners.into_iter().map(|owner| Job {
                     bound: bound.clone(),
-                    as_of: at.clone().map(|it| it.1),
+                    as_of: as_of.clone(),
                     fund: fund.cloned(),
                     owner,
                     list,

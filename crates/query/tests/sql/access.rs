@@ -48,7 +48,8 @@ impl HoldingsSource for OneTokenEach {
     ) -> BoxStream<'static, Result<Listed, QueryError>> {
         let token = Cells::bytes([EDGE.parse::<Address>().ok()].into_iter());
         let amount = Cells::texts([Some(format!("-{}", bound.block))].into_iter());
-        let columns = vec![token, amount, Cells::flags([false].into_iter()), Cells::flags([true].into_iter())];
+        let no_item = Cells::texts([None::<String>].into_iter());
+        let columns = vec![token, amount, no_item, Cells::flags([false].into_iter()), Cells::flags([true].into_iter())];
         Box::pin(futures::stream::iter([Ok(Listed { columns, wallet_events: [2, 3] })]))
     }
 }

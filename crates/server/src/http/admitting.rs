@@ -91,6 +91,7 @@ impl Admission {
             "/v1/reconcile" | "/v1/certificate" | "/v1/proof/event" | "/v1/proof/link" | "/v1/proof/dispute" => {
                 Kind::Question(&self.reports)
             }
+            "/v1/package" | "/v1/restatements" | "/v1/unexplained/summary" => Kind::Question(&self.reports),
             "/v1/balances/native" | "/v1/balances/tokens" => Kind::Question(&self.state),
             _ => Kind::Other,
         }

@@ -105,7 +105,7 @@ fn expected(request: &request::Parts, node: &Node) -> Option<(AsOf, Subject)> {
     let Query::<Question>(question) = Query::try_from_uri(&request.uri).ok()?;
     let caller = Caller::identify(node.ledger.view(), &request.headers).ok()?;
     let is_pinned = question.funds_version.or(question.tokens_version).or(question.decoder_version).is_some();
-    if is_pinned || question.provisional || !question.is_whole() {
+    if is_pinned || question.period.is_some() || question.provisional || !question.is_whole() {
         return None;
     }
     let (subject, view) = (question.subject(&caller).ok()?, caller.view);

@@ -11,6 +11,7 @@ use super::logging::{Entry, bounded};
 use super::parts::{self, JSON};
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Received, parse_json};
+use super::series;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use api::rows::Narrowed;
@@ -44,6 +45,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(statement))
         .routes(routes!(movements))
         .routes(routes!(unexplained))
+        .routes(routes!(unexplained_summary))
         .routes(routes!(reconcile))
 }
 
@@ -80,6 +82,9 @@ struct SqlRequest {
     #[schema(value_type = Option<Value>)]
     at: Option<serde_json::Value>,
     provisional: Option<bool>,
+    /// A closed period. It gives the three versions, and is the default of `at`.
+    #[schema(value_type = Option<String>)]
+    period: Option<ledger::PeriodName>,
     #[schema(value_type = Option<Value>)]
     funds_version: Option<Pin>,
     #[schema(value_type = Option<Value>)]
@@ -141,6 +146,7 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
         sql,
         at,
         provisional,
+        period,
         funds_version,
         tokens_version,
         decoder_version,
@@ -161,9 +167,10 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
         entry.rename(with_file(books_options.noted_on(&sql), books));
     }
     let mut unread = Unread::default();
+    let at = at.or_else(|| Some(caller.view.periods.get(period?).ok()?.terms.at.clone().into()));
     let written = at.as_ref().and_then(serde_json::Value::as_str);
     let at = at.clone().map(At::try_from).transpose()?;
-    let ask = Ask { at, provisional: provisional.unwrap_or(false), ..caller.ask() };
+    let ask = Ask { at, provisional: provisional.unwrap_or(false), period, ..caller.ask() };
     let ask = ask.pinned([funds_version, tokens_version, decoder_version]);
     let (ask, books) =
         match books.map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file))).transpose()? {
@@ -223,6 +230,15 @@ async fn get_holdings(
     version: Version,
     Params(question): Params<Question>,
 ) -> Result<Response> {
+    match question.every {
+        Some(every) => {
+            return Box::pin(series::reply::<holdings::Holding>(&node, &caller, version, &question, every)).await;
+        }
+        None if question.after.is_some() => {
+            return Err(ApiError::invalid("holdings have an `after` only with `every`"));
+        }
+        None => {}
+    }
     let is_paged = question.is_paged()?;
     let (bound, cursor) = match &question.cursor {
         Some(_) => question.page(&node, &caller).await?,
@@ -282,8 +298,10 @@ async fn statement(
         stamp: Stamp,
         from_block: corvid::Height,
     }
-    let is_paged = question.is_paged()?;
-    if is_paged {
+    if let Some(every) = question.every {
+        return Box::pin(series::reply::<holdings::StatementLine>(&node, &caller, version, &question, every)).await;
+    }
+    if question.is_paged()? {
         let (bound, mut cursor) = question.page(&node, &caller).await?;
         if question.cursor.is_none() {
             cursor = Cursor::first_of_statement(&as_of(&bound), question.subject(&caller)?, cursor.from_block);
@@ -328,6 +346,28 @@ async fn movements(
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
     pass.memory().try_take(limit.min(MAX_PAGE_ROWS) * MOVEMENT_BYTES)?;
     stamped_page(&bound, &cursor, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
+}
+
+/// The unexplained events by contract and by event: of a fund, a wallet or a token, or else of all the user's funds.
+#[utoipa::path(get, path = "/v1/unexplained/summary", params(Question), responses(
+    (status = OK, body = Object, description = "The bound, `events`, `by_event` and `by_contract`. Each group has its \
+        `event`, `topic0`, `cause`, number of `events`, and the `rule` that would explain it, or null."),
+    ApiError,
+))]
+async fn unexplained_summary(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    caller: Caller,
+    Params(question): Params<Question>,
+) -> Result<Response> {
+    let (bound, first) = question.page(&node, &caller).await?;
+    let as_of = as_of(&bound);
+    let of_fund = |fund| Cursor::first(&as_of, Some(holdings::Subject::Fund(fund)), first.from_block, None);
+    let lists = match (&first.subject, first.only) {
+        (None, None) => caller.visible_funds(bound.funds_version).map(of_fund).collect(),
+        _ => vec![first.clone()],
+    };
+    stamped_page(&bound, &first, node.holdings.summarise(&as_of, lists, &pass.memory()).await?)
 }
 
 /// A page of the events behind the mark `unexplained`: those that name a fund or wallet, those of a token, or both.

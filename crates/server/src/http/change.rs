@@ -37,6 +37,10 @@ impl FromRequestParts<Arc<Node>> for Change {
 }
 
 impl Change {
+    pub fn caller(&self) -> Caller {
+        Caller { user: self.admin.clone(), view: self.view.clone() }
+    }
+
     /// Notes `request` in the query log, and then applies `command`. A failure, or a client that leaves, gets a second entry.
     ///
     /// `subjects` are what the command changes, and whatever else of an admin's making its checks have read.

@@ -1,6 +1,8 @@
 //! Certificates and proofs. They are given for certified blocks only, and noted in the query log like any answer.
 
 mod issuer;
+mod package;
+mod packing;
 mod report;
 
 use super::App;
@@ -35,6 +37,7 @@ const ROW_BYTES: usize = 1 << 10;
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
         .routes(routes!(certify, certify_books))
+        .routes(routes!(package::package))
         .routes(routes!(prove_event))
         .routes(routes!(prove_link))
         .routes(routes!(prove_dispute))
@@ -56,6 +59,9 @@ struct Order {
     kind: Option<Kind>,
     /// The bound: a block, or a date or time with its zone. By default, W.
     at: Option<String>,
+    /// A closed period. It gives the three versions, and is the default of `at`, `after` and `log_size`.
+    #[param(value_type = Option<String>)]
+    period: Option<ledger::PeriodName>,
     /// For a statement: where the opening balances stand, in the form of `at`. By default, before block 0.
     after: Option<String>,
     #[param(value_type = Option<String>)]
@@ -83,12 +89,13 @@ enum Kind {
 }
 
 impl Order {
-    fn split(self) -> Result<(Question, Option<Kind>, Form)> {
+    fn split(self, caller: &Caller) -> Result<(Question, Option<Kind>, Form)> {
         let Self {
             fund,
             wallet,
             kind,
             at,
+            period,
             after,
             funds_version,
             tokens_version,
@@ -101,8 +108,18 @@ impl Order {
         if after.is_some() && kind != Some(Kind::Statement) {
             return Err(ApiError::invalid("only a statement has an `after`"));
         }
-        let question =
-            Question { fund, wallet, at, after, funds_version, tokens_version, decoder_version, ..Question::default() };
+        let question = Question {
+            fund,
+            wallet,
+            at,
+            period,
+            after,
+            funds_version,
+            tokens_version,
+            decoder_version,
+            ..Question::default()
+        };
+        let log_size = log_size.or(question.period(caller).map(|period| period.log_size.max(since.unwrap_or(0))));
         Ok((question, kind, Form { log_size, since, format, preparer }))
     }
 }
@@ -120,23 +137,17 @@ async fn certify(
     caller: Caller,
     Params(order): Params<Order>,
 ) -> Result<Response> {
-    let (question, kind, form) = order.split()?;
+    let (question, kind, form) = order.split(&caller)?;
     let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
-    let mut cut_offs = CutOffs { opening: None, bound: cut_off(&question.at) };
-    let report = if kind == Some(Kind::Statement) {
-        let first = question.first_block(&node, &caller).await?;
-        if first > bound.block {
-            return Err(ApiError::invalid("a certified statement needs a block: `after` must be below `at`"));
-        }
-        cut_offs.opening = first.checked_sub(1).zip(cut_off(&question.after));
-        let statement = node.holdings.statement(&as_of(&bound), &subject, first).await?;
-        charge_rows(&pass, statement.lines.len())?;
-        block_in_place(|| report::of_statement(&bound, subject, statement))
-    } else {
-        let balances = node.holdings.holdings(&as_of(&bound), &subject).await?;
-        charge_rows(&pass, balances.holdings.len())?;
-        block_in_place(|| report::of_holdings(&bound, subject, balances))
-    };
+    let from_block =
+        if kind == Some(Kind::Statement) { Some(question.first_block(&node, &caller).await?) } else { None };
+    if from_block > Some(bound.block) {
+        return Err(ApiError::invalid("a certified statement needs a block: `after` must be below `at`"));
+    }
+    let figures = report::Figures::read(&node.holdings, &as_of(&bound), &subject, from_block).await?;
+    charge_rows(&pass, figures.len())?;
+    let (report, cut_offs) =
+        (block_in_place(|| figures.report(&bound, subject, true)), CutOffs::of(&question, &caller, from_block));
     issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await
 }
 
@@ -160,10 +171,10 @@ async fn certify_books(
 ) -> Result<Response> {
     let caller = &upload.caller;
     entry.rename(with_sha256(uri, upload.sha256));
-    let (question, _, form) = order.split()?;
+    let (question, _, form) = order.split(caller)?;
     let read = question.books(caller, &params, &upload)?;
     let (books, unread) = (read.books.clone(), Unread::of(&read));
-    let cut_offs = CutOffs { opening: None, bound: cut_off(&question.at).or(cut_off(&read.as_of)) };
+    let cut_offs = CutOffs { opening: None, bound: cut_off(question.at(caller)).or(cut_off(read.as_of.as_deref())) };
     let (bound, result) = question.reconcile(&node, caller, read, &pass.memory()).await?;
     charge_rows(&pass, result.breaks.len())?;
     let is_all = question.fund.is_none();
@@ -247,8 +258,8 @@ async fn prove_dispute(State(node): App, Caller { view, .. }: Caller, _: Params<
 }
 
 /// The moment, if a bound is given as one.
-fn cut_off(at: &Option<String>) -> Option<Millis> {
-    let At::Time(time) = at.as_ref()?.parse().ok()? else { return None };
+fn cut_off(at: Option<&str>) -> Option<Millis> {
+    let At::Time(time) = at?.parse().ok()? else { return None };
     time.as_millisecond().try_into().ok()
 }
 

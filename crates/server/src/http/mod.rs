@@ -19,9 +19,11 @@ mod logging;
 mod metrics;
 mod openapi;
 mod parts;
+mod periods;
 mod question;
 mod registries;
 mod request;
+mod series;
 mod stall;
 mod status;
 mod taken;
@@ -93,7 +95,14 @@ fn router(node: Arc<Node>, requests: Arc<metrics::Requests>, answers_queries: bo
     let mut routes = OpenApiRouter::with_openapi(openapi::outline());
     routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
     if answers_queries {
-        let analysts = [status::routes(), answers::routes(), balances::routes(), evidence::routes(), console::routes()];
+        let analysts = [
+            status::routes(),
+            answers::routes(),
+            balances::routes(),
+            evidence::routes(),
+            periods::routes(),
+            console::routes(),
+        ];
         let admins = [registries::routes(), admin::routes(), log::routes()];
         routes = analysts.into_iter().chain(admins).fold(routes, OpenApiRouter::merge);
     }

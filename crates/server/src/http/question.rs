@@ -8,8 +8,8 @@ use crate::sql_holdings::as_of;
 use corvid::{Address, Asset, Height, TokenId};
 use holdings::{Cursor, Reconciliation, Subject};
 use import::BooksFile;
-use ledger::{Pin, TokensVersion};
-use query::{Ask, At, Bound};
+use ledger::{Period, PeriodName, Pin, TokensVersion};
+use query::{Ask, At, Bound, Every};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -26,6 +26,9 @@ pub struct Question {
     pub wallet: Option<Address>,
     /// The bound: a block, or a date or time with its zone. By default, W.
     pub at: Option<String>,
+    /// A closed period. It gives the three versions, and is the default of `at` and `after`.
+    #[param(value_type = Option<String>)]
+    pub period: Option<PeriodName>,
     /// Allows a bound past W, and marks such an answer as not certified.
     #[serde(default)]
     pub provisional: bool,
@@ -40,6 +43,9 @@ pub struct Question {
     pub decoder_version: Option<Pin>,
     /// For statements and lists: where the opening balances stand, in the form of `at`. By default, before block 0.
     pub after: Option<String>,
+    /// Gives rows for each `day`, `month`, `quarter` or `year` from `after` through `at`.
+    #[param(value_type = Option<String>)]
+    pub every: Option<Every>,
     /// For lists: only this token's rows. It is an address, or a symbol that just one listed token has.
     pub token: Option<String>,
     /// With `token`: only this ERC-721 or ERC-1155 item of it.
@@ -55,6 +61,7 @@ impl Question {
     /// Whether it asks for a whole answer at one bound, and not for a period, a token or a page.
     pub fn is_whole(&self) -> bool {
         self.after.is_none()
+            && self.every.is_none()
             && self.token.is_none()
             && self.token_id.is_none()
             && self.cursor.is_none()
@@ -69,8 +76,23 @@ impl Question {
         }
     }
 
+    /// `None` too for an unknown name, which is refused where the bound is resolved.
+    pub fn period<'a>(&self, caller: &'a Caller) -> Option<&'a Period> {
+        caller.view.periods.get(self.period?).ok()
+    }
+
+    /// The bound as it was written, here or when the period was closed.
+    pub fn at<'a>(&'a self, caller: &'a Caller) -> Option<&'a str> {
+        self.at.as_deref().or_else(|| Some(&self.period(caller)?.terms.at))
+    }
+
+    /// The same for where the opening balances stand.
+    pub fn after<'a>(&'a self, caller: &'a Caller) -> Option<&'a str> {
+        self.after.as_deref().or_else(|| self.period(caller)?.terms.after.as_deref())
+    }
+
     pub async fn bound(&self, node: &Node, caller: &Caller) -> Result<Bound> {
-        self.resolve(self.at.as_deref().map(str::parse).transpose()?, node, caller).await
+        self.resolve(self.at(caller).map(str::parse).transpose()?, node, caller).await
     }
 
     /// The one token or item that is asked about, by a version of the token list.
@@ -86,7 +108,7 @@ impl Question {
 
     /// The first block of the period.
     pub async fn first_block(&self, node: &Node, caller: &Caller) -> Result<Height> {
-        match self.after.as_deref().map(str::parse::<At>).transpose()? {
+        match self.after(caller).map(str::parse::<At>).transpose()? {
             None => Ok(0),
             Some(after) if after.is_before_chain(&caller.view) => Ok(0),
             after => Ok(self.resolve(after, node, caller).await?.block + 1),
@@ -106,7 +128,7 @@ impl Question {
         file: BooksFile,
         memory: &admission::Account,
     ) -> Result<(Bound, Reconciliation)> {
-        let at = self.at.as_deref();
+        let at = self.at(caller);
         let ask = dated(node, caller, self.ask(caller, at.map(str::parse).transpose()?), at, &file).await?;
         let (bound, mut result) = compare(node, caller, ask, &file, memory).await?;
         result.not_in_books.retain(|fund| self.fund.is_none() && caller.user.may_see(fund));
@@ -114,7 +136,7 @@ impl Question {
     }
 
     /// The subject, if one is named.
-    fn any_subject(&self, caller: &Caller) -> Result<Option<Subject>> {
+    pub fn any_subject(&self, caller: &Caller) -> Result<Option<Subject>> {
         (self.fund.is_some() || self.wallet.is_some()).then(|| self.subject(caller)).transpose()
     }
 
@@ -178,7 +200,7 @@ impl Question {
     }
 
     fn ask(&self, caller: &Caller, at: Option<At>) -> Ask {
-        let ask = Ask { at, provisional: self.provisional, ..caller.ask() };
+        let ask = Ask { at, provisional: self.provisional, period: self.period, ..caller.ask() };
         ask.pinned([self.funds_version, self.tokens_version, self.decoder_version])
     }
 }

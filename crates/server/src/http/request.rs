@@ -39,6 +39,11 @@ impl Caller {
         query::Ask { reader: Some(self.user.token_hash), ..Default::default() }
     }
 
+    /// The funds of a version that the user may see, in order.
+    pub fn visible_funds(&self, version: ledger::FundsVersion) -> impl Iterator<Item = String> {
+        self.view.funds.names(version).filter(|(name, _)| self.user.may_see(name)).map(|(name, _)| name.into())
+    }
+
     pub fn check_fund(&self, fund: &str) -> Result<()> {
         if self.user.may_see(fund) {
             return Ok(());

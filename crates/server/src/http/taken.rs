@@ -5,20 +5,22 @@ use axum::extract::{MatchedPath, Query};
 use axum::http::{Method, request::Parts};
 
 /// The parameters that a call parses and has no use for. To ignore one would mislead.
-pub fn left_out(method: &Method, path: &str) -> &'static [&'static str] {
-    match path {
-        "/v1/holdings" => &["after"],
+pub fn left_out(method: &Method, path: &str) -> Vec<&'static str> {
+    let own: &[&str] = match path {
+        "/v1/holdings" | "/v1/statement" => return Vec::new(),
         "/v1/holdings/wallets" => &["wallet", "after"],
         "/v1/balances/native" => &["after", "token", "token_id", "cursor", "limit"],
         "/v1/balances/tokens" => &["after", "token_id", "cursor", "limit"],
         "/v1/unexplained" => &["token_id"],
+        "/v1/unexplained/summary" => &["token_id", "cursor", "limit"],
         "/v1/reconcile" => &["wallet", "after", "token", "token_id", "cursor", "limit"],
         "/v1/certificate" if method == Method::POST => &["wallet", "kind", "after"],
         "/v1/funds" | "/v1/tokens" => &["unit", "exact_digits"],
         "/v1/console/balances" | "/v1/console/movements.csv" => &["cursor", "limit"],
         "/v1/console/wallets.csv" => &["wallet", "after", "cursor", "limit"],
         _ => &[],
-    }
+    };
+    [own, &["every"]].concat()
 }
 
 /// Refuses a request that has one of those.

@@ -36,6 +36,7 @@ const ORIGIN: Argument = Constant("origin", &[Date, Timestamp, Timestamptz]);
 const DEFAULT: Argument = Constant("default", ITEMS);
 const FORMAT: Argument = Constant("format", &[Text]);
 const CUT_OFF: Argument = Constant("cut-off", &[Integer, Text]);
+const EVERY: Argument = Constant("every", &[Text]);
 const ZONE: Argument = Constant("zone", &[Text]);
 
 const UNIT: Argument = Word("unit", &["year", "quarter", "month", "week", "day", "hour", "minute", "second"]);
@@ -255,7 +256,12 @@ pub static TABLE: &[Row] = &[
     plain(Form::Rows, &["unnest"], &[&[ARRAY]]),
     plain(Form::Rows, &["holdings"], &[&[TEXT]]),
     plain(Form::Rows, &["fund_balances", "wallet_balances"], &[&[TEXT], &[TEXT, CUT_OFF, More]]),
-    plain(Form::Rows, &["statement", "movements"], &[&[TEXT], &[TEXT, CUT_OFF], &[TEXT, CUT_OFF, CUT_OFF]]),
+    plain(
+        Form::Rows,
+        &["statement"],
+        &[&[TEXT], &[TEXT, CUT_OFF], &[TEXT, CUT_OFF, CUT_OFF], &[TEXT, CUT_OFF, CUT_OFF, EVERY]],
+    ),
+    plain(Form::Rows, &["movements"], &[&[TEXT], &[TEXT, CUT_OFF], &[TEXT, CUT_OFF, CUT_OFF]]),
 ];
 
 /// What to write for some of the names that are refused.

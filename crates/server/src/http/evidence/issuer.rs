@@ -1,7 +1,9 @@
 //! Reads the records that a file's proofs need, and signs it.
 
+use super::cut_off;
 use crate::http::error::{ApiError, Result};
 use crate::http::logging::bounded;
+use crate::http::{question::Question, request::Caller};
 use crate::node::Node;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
@@ -46,6 +48,14 @@ pub struct CutOffs {
     pub bound: Option<Millis>,
 }
 
+impl CutOffs {
+    /// Those of holdings, or of a statement that starts at `from_block`.
+    pub fn of(question: &Question, caller: &Caller, from_block: Option<Height>) -> Self {
+        let opening = from_block.and_then(|first| first.checked_sub(1)).zip(cut_off(question.after(caller)));
+        Self { opening, bound: cut_off(question.at(caller)) }
+    }
+}
+
 pub enum Content {
     Report(Box<Report>, CutOffs),
     Event(Event),
@@ -64,37 +74,18 @@ impl Default for Issuer {
 }
 
 impl Issuer {
-    /// Ties `content` to the chain and the log at `bound`, which must be certified.
     pub async fn issue(&self, node: &Node, bound: &Bound, content: Content, form: Form) -> Result<Response> {
-        assert!(bound.certified, "nothing provisional is ever signed");
-        let (view, block, end) = (&*bound.view, bound.block, bound.view.log.certified_end());
-        let size = form.log_size.unwrap_or(end);
-        if size.max(form.since.unwrap_or(0)) > end {
-            return Err(QueryError::PastWatermark(format!("the certified log has only {end} blocks")).into());
-        }
-        let (store, secret) = (&*node.store, secret(node, view)?);
         let _turn = self.turns.acquire().await;
         let cut_offs = if let Content::Report(_, cut_offs) = content { cut_offs } else { CutOffs::default() };
-        let edges = [block + 1, size].into_iter().chain(form.since).filter_map(|end| end.checked_sub(1));
-        let edges = edges.chain(cut_offs.opening.map(|(block, _)| block));
-        let opening = OptionFuture::from(cut_offs.opening.map(|(block, time)| path(store, view, block, Some(time))));
-        let (opening, closing) = (async { opening.await.transpose() }, path(store, view, block, cut_offs.bound));
-        let (pages, mut opening, mut closing) = futures::try_join!(pages(store, view, edges), opening, closing)?;
+        let (blank, secret) =
+            (self.draft(node, bound, cut_offs, form.log_size, form.since).await?, secret(node, &bound.view)?);
+        let draft = match content {
+            Content::Report(report, _) => Draft { report: Some(*report), ..blank },
+            Content::Event(event) => Draft { event: Some(event), ..blank },
+            Content::Link => Draft { bound: None, ..blank },
+        };
         let response = block_in_place(|| {
-            let tree = self.prover.tree(&view.log, size, &pages)?;
-            for bound in opening.iter_mut().chain([&mut closing]) {
-                bound.inclusion = tree.inclusion(bound.block)?;
-            }
-            let (bound, report, event) = match content {
-                Content::Report(report, _) => (Some(closing), Some(*report), None),
-                Content::Event(event) => (Some(closing), None, Some(event)),
-                Content::Link => (None, None, None),
-            };
-            let (chain, log) = (view.chain.expect("a bound has a chain"), tree.head()?);
-            let since = form.since.map(|size| tree.since(size)).transpose()?;
-            let (file, signed) =
-                Draft { kind: view.chain_kind, since, bound, opening, report, event, ..Draft::new(chain, log) }
-                    .issue(&secret)?;
+            let (file, signed) = draft.issue(&secret)?;
             Ok::<_, ApiError>(match form.format {
                 Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
                 Format::Html => {
@@ -103,6 +94,38 @@ impl Issuer {
             })
         })?;
         Ok(bounded(bound.stamp(), response))
+    }
+
+    /// A file that only ties `bound`, which must be certified, to the chain and the log.
+    pub async fn draft(
+        &self,
+        node: &Node,
+        bound: &Bound,
+        cut_offs: CutOffs,
+        log_size: Option<u64>,
+        since: Option<u64>,
+    ) -> Result<Draft> {
+        assert!(bound.certified, "nothing provisional is ever signed");
+        let (view, block, end) = (&*bound.view, bound.block, bound.view.log.certified_end());
+        let size = log_size.unwrap_or(end);
+        if size.max(since.unwrap_or(0)) > end {
+            return Err(QueryError::PastWatermark(format!("the certified log has only {end} blocks")).into());
+        }
+        let store = &*node.store;
+        let edges = [block + 1, size].into_iter().chain(since).filter_map(|end| end.checked_sub(1));
+        let edges = edges.chain(cut_offs.opening.map(|(block, _)| block));
+        let opening = OptionFuture::from(cut_offs.opening.map(|(block, time)| path(store, view, block, Some(time))));
+        let (opening, closing) = (async { opening.await.transpose() }, path(store, view, block, cut_offs.bound));
+        let (pages, mut opening, mut closing) = futures::try_join!(pages(store, view, edges), opening, closing)?;
+        block_in_place(|| {
+            let tree = self.prover.tree(&view.log, size, &pages)?;
+            for bound in opening.iter_mut().chain([&mut closing]) {
+                bound.inclusion = tree.inclusion(bound.block)?;
+            }
+            let (chain, since) =
+                (view.chain.expect("a bound has a chain"), since.map(|size| tree.since(size)).transpose()?);
+            Ok(Draft { kind: view.chain_kind, since, bound: Some(closing), opening, ..Draft::new(chain, tree.head()?) })
+        })
     }
 
     /// The bound's block, rebuilt from the stored events.

@@ -11,7 +11,48 @@ use holdings::{Balances, Books, Reconciliation, Rules, Statement, Subject};
 use query::Bound;
 use std::collections::BTreeSet;
 
-pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Report {
+/// What a certificate of one fund or wallet reports.
+pub enum Figures {
+    Holdings(Balances),
+    Statement(Statement),
+}
+
+impl Figures {
+    /// A statement, if there is a `from_block`.
+    pub async fn read(
+        service: &std::sync::Arc<holdings::Holdings>,
+        as_of: &holdings::AsOf,
+        subject: &Subject,
+        from_block: Option<corvid::Height>,
+    ) -> Result<Self, holdings::HoldingsError> {
+        match from_block {
+            Some(first) => service.statement(as_of, subject, first).await.map(Self::Statement),
+            None => service.holdings(as_of, subject).await.map(Self::Holdings),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Holdings(balances) => balances.holdings.len(),
+            Self::Statement(statement) => statement.lines.len(),
+        }
+    }
+
+    /// Unless it `may_share`, the subject is known to share no wallet.
+    pub fn report(self, bound: &Bound, subject: Subject, may_share: bool) -> Report {
+        let (answer, warnings) = match self {
+            Self::Holdings(balances) => of_holdings(balances),
+            Self::Statement(statement) => of_statement(statement),
+        };
+        if may_share {
+            report(bound, [subject], answer, warnings)
+        } else {
+            unshared(bound, [subject], answer, warnings)
+        }
+    }
+}
+
+fn of_holdings(balances: Balances) -> (Answer, holdings::Warnings) {
     let row = |row: holdings::Holding| Holding {
         token: row.token,
         token_id: row.token_id,
@@ -22,10 +63,10 @@ pub fn of_holdings(bound: &Bound, subject: Subject, balances: Balances) -> Repor
         unexplained: row.label.marks.unexplained,
     };
     let rows = balances.holdings.into_iter().map(row).collect();
-    report(bound, [subject], Answer::Holdings { rows }, balances.warnings)
+    (Answer::Holdings { rows }, balances.warnings)
 }
 
-pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Report {
+fn of_statement(statement: Statement) -> (Answer, holdings::Warnings) {
     let row = |row: holdings::StatementLine| Line {
         token: row.token,
         token_id: row.token_id,
@@ -42,7 +83,7 @@ pub fn of_statement(bound: &Bound, subject: Subject, statement: Statement) -> Re
         unexplained: row.label.marks.unexplained,
     };
     let (from_block, rows) = (statement.from_block, statement.lines.into_iter().map(row).collect());
-    report(bound, [subject], Answer::Statement { from_block, rows }, statement.warnings)
+    (Answer::Statement { from_block, rows }, statement.warnings)
 }
 
 /// The balances that were compared, and the digest of them all if they are too many to list.
@@ -112,6 +153,16 @@ fn report(
     bound: &Bound,
     subjects: impl IntoIterator<Item = Subject>,
     answer: Answer,
+    warnings: holdings::Warnings,
+) -> Report {
+    let report = unshared(bound, subjects, answer, warnings);
+    Report { shared_wallets: shared_wallets(bound, &report.funds, &report.answer), ..report }
+}
+
+fn unshared(
+    bound: &Bound,
+    subjects: impl IntoIterator<Item = Subject>,
+    answer: Answer,
     holdings::Warnings { undecoded, unexplained }: holdings::Warnings,
 ) -> Report {
     let funds = Vec::from_iter(subjects.into_iter().map(|subject| fund(bound, subject)));
@@ -126,7 +177,8 @@ fn report(
         decoder_digest: Some(stamp.decoder_digest),
         token_rules: Some(rules.map(|(token, rule)| RuledToken { token, rule }).collect()),
         unexplained: Some(Unexplained { wallet_events, tokens, harmless_version }),
-        shared_wallets: shared_wallets(bound, &funds, &answer),
+        counts_items: bound.view.tokens.counts_items(bound.tokens_version),
+        shared_wallets: funds.iter().all(|fund| fund.name.is_some()).then(Vec::new),
         ..Report::new(answer, funds, undecoded, stamp.funds_version.0, stamp.decoder_version.0)
     }
 }

@@ -1,0 +1,207 @@
+//! What later versions of the lists change in the figures at a closed period's block, and by which corrections.
+
+use crate::{Amount, AsOf, Holdings, HoldingsError, Rules, StatementLine, Subject};
+use admission::Account;
+use corvid::{Address, Height, Span, TokenId};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use holdings_index::definition::{end_of, united};
+use itertools::{EitherOrBoth, Itertools};
+use ledger::TokenRule;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use store::blocking;
+
+const SUBJECTS_AT_ONCE: usize = 8;
+
+/// What a row takes, as it is and as JSON.
+const ROW_BYTES: usize = 640;
+
+type Figure = (&'static str, fn(&StatementLine) -> Amount);
+
+const FIGURES: [Figure; 7] = [
+    ("opening", |line| line.opening),
+    ("in", |line| line.inflow),
+    ("out", |line| line.outflow),
+    ("joined", |line| line.joined),
+    ("left", |line| line.left),
+    ("internal", |line| line.internal),
+    ("closing", |line| line.closing),
+];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Restatements {
+    /// By fund, and then by asset.
+    pub restatements: Vec<Restatement>,
+    pub corrections: Vec<Correction>,
+    /// Registered since the close. The period has no figures of them to restate.
+    pub new_funds: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Restatement {
+    #[serde(flatten)]
+    pub subject: Subject,
+    pub token: Address,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<TokenId>,
+    /// A column of a statement.
+    pub figure: &'static str,
+    pub closed: Amount,
+    pub restated: Amount,
+    /// `restated - closed`.
+    pub difference: Amount,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub symbol: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decimals: Option<u8>,
+}
+
+/// A change to a fund's hold on a wallet within the period's blocks, or to how a token is counted or shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Correction {
+    pub fund: Option<String>,
+    pub wallet: Option<Address>,
+    pub token: Option<Address>,
+    pub was: String,
+    pub now: String,
+}
+
+impl Holdings {
+    /// Compares the subjects' closing balances under two sets of versions at one block, or with `from_block` their whole
+    /// statements. Only a subject that some correction concerns is read. The rows stay charged to `memory`.
+    pub async fn restatements(
+        self: &Arc<Self>,
+        [mut closed, now]: [AsOf; 2],
+        subjects: Vec<Subject>,
+        from_block: Option<Height>,
+        memory: &Account,
+    ) -> Result<Restatements, HoldingsError> {
+        let rules = |it: &AsOf, decoder| Rules::new(&it.view, it.tokens, decoder);
+        let both = [rules(&closed, closed.decoder)?, rules(&now, now.decoder)?];
+        // A decoder changes amounts only by its rules, and an earlier one would have history read again.
+        if rules(&closed, now.decoder)? == both[0] {
+            closed.decoder = now.decoder;
+        }
+        let sides = [closed.clone(), now.clone()];
+        let (mut result, concerned) = blocking(move || corrections(&sides, &both, subjects)).await?;
+        let figures = &FIGURES[if from_block.is_some() { 0 } else { FIGURES.len() - 1 }..];
+        let lines = async |as_of: &AsOf, subject: &Subject| {
+            match self.statement(as_of, subject, from_block.unwrap_or(as_of.block + 1)).await {
+                // It has been removed since, and so holds nothing.
+                Err(HoldingsError::UnknownFund { .. }) => Ok(Vec::new()),
+                statement => statement.map(|it| it.lines),
+            }
+        };
+        let compare = async |subject: Subject| {
+            let (before, after) = futures::try_join!(lines(&closed, &subject), lines(&now, &subject))?;
+            let pairs = before.into_iter().merge_join_by(after, |a, b| a.asset().cmp(&b.asset()));
+            let rows = blocking(move || pairs.flat_map(|pair| restated(&subject, pair, figures)).collect_vec()).await;
+            memory.try_take(rows.len() * ROW_BYTES).map_err(|busy| HoldingsError::Busy(busy.to_string()))?;
+            Ok::<_, HoldingsError>(rows)
+        };
+        let comparisons = concerned.into_iter().map(|subject| compare(subject).boxed()).collect_vec();
+        result.restatements = stream::iter(comparisons).buffered(SUBJECTS_AT_ONCE).try_concat().await?;
+        Ok(result)
+    }
+}
+
+fn restated(subject: &Subject, lines: EitherOrBoth<StatementLine>, figures: &[Figure]) -> Vec<Restatement> {
+    let (before, after) = lines.as_ref().left_and_right();
+    let &StatementLine { token, token_id, ref label, .. } = lines.as_ref().reduce(|_, after| after);
+    let row = |&(figure, of): &Figure| {
+        let [closed, restated] = [before, after].map(|line| line.map_or(Amount::ZERO, of));
+        (closed != restated).then(|| {
+            let (subject, symbol, decimals) = (subject.clone(), label.symbol.clone(), label.decimals);
+            Restatement {
+                subject,
+                token,
+                token_id,
+                figure,
+                closed,
+                restated,
+                difference: restated - closed,
+                symbol,
+                decimals,
+            }
+        })
+    };
+    figures.iter().filter_map(row).collect()
+}
+
+/// All but the restatements themselves, and the subjects that may have any. Pure CPU.
+fn corrections(
+    sides @ [closed, now]: &[AsOf; 2],
+    rules: &[Rules; 2],
+    subjects: Vec<Subject>,
+) -> Result<(Restatements, Vec<Subject>), HoldingsError> {
+    let (mut corrections, mut new_funds, mut concerned) = (of_tokens(sides, rules), Vec::new(), Vec::new());
+    let has_new_rules = rules[0] != rules[1];
+    for subject in subjects {
+        let known = corrections.len();
+        if let Subject::Fund(name) = &subject {
+            match [closed, now].map(|it| it.view.funds.since(name, it.funds)) {
+                [None, None] => return Err(HoldingsError::UnknownFund { name: name.clone(), version: now.funds }),
+                [None, Some(_)] => {
+                    new_funds.push(name.clone());
+                    continue;
+                }
+                [then, since] if then == since => {}
+                _ => corrections.extend(of_fund(sides, name)),
+            }
+        }
+        concerned.extend((has_new_rules || corrections.len() > known).then_some(subject));
+    }
+    Ok((Restatements { restatements: Vec::new(), corrections, new_funds }, concerned))
+}
+
+/// The keys whose words differ, with those on each side. `absent` stands for a key that a side lacks.
+fn differences([was, now]: [BTreeMap<Address, String>; 2], absent: &str) -> Vec<(Address, Correction)> {
+    let pairs = was.keys().merge(now.keys()).dedup().map(|key| {
+        let [was, now] = [&was, &now].map(|side| side.get(key).map_or(absent, String::as_str).to_owned());
+        (*key, Correction { was, now, ..Correction::default() })
+    });
+    pairs.filter(|(_, correction)| correction.was != correction.now).collect()
+}
+
+fn of_fund(sides: &[AsOf; 2], fund: &str) -> impl Iterator<Item = Correction> {
+    let owned = |as_of: &AsOf| {
+        let holds = united(&as_of.view.funds.get(fund, as_of.funds).map(|(_, holds)| holds).unwrap_or_default());
+        let holds = holds.into_iter().filter(|hold| hold.from_block <= as_of.block);
+        let spans = holds.map(|hold| (hold.wallet, Span::new(hold.from_block, end_of(&hold).min(as_of.block + 1))));
+        let words = |spans: Vec<Span>| spans.iter().map(|it| format!("{} to {}", it.start, it.last())).join(", ");
+        spans
+            .into_group_map()
+            .into_iter()
+            .map(|(wallet, all)| (wallet, format!("owned in blocks {}", words(all))))
+            .collect()
+    };
+    let all = differences(sides.each_ref().map(owned), "not owned").into_iter();
+    all.map(|(wallet, correction)| Correction { fund: Some(fund.into()), wallet: Some(wallet), ..correction })
+}
+
+fn of_tokens(sides: &[AsOf; 2], rules: &[Rules; 2]) -> Vec<Correction> {
+    if sides[0].tokens == sides[1].tokens && rules[0] == rules[1] {
+        return Vec::new();
+    }
+    let described = |side: usize| {
+        let listed = sides[side].view.tokens.iter(sides[side].tokens);
+        let mut words =
+            BTreeMap::from_iter(listed.map(|(token, it)| (*token, format!("{}, {} decimals", it.symbol, it.decimals))));
+        for (token, rule) in rules[side].list() {
+            *words.entry(token).or_insert_with(|| "not listed".into()) += match rule {
+                TokenRule::Standard => "",
+                TokenRule::Wrapped => ", wrapped",
+                TokenRule::NonFungible => ", non_fungible",
+                TokenRule::IndexedAmount => ", indexed_amount",
+                TokenRule::Unread => ", unread",
+            };
+        }
+        words
+    };
+    let [was, now] =
+        rules.each_ref().map(|it| if it.counts_items() { "items are counted" } else { "items are not counted" });
+    let of_items = (was != now).then(|| Correction { was: was.into(), now: now.into(), ..Correction::default() });
+    let all = differences([0, 1].map(described), "not listed").into_iter();
+    of_items.into_iter().chain(all.map(|(token, correction)| Correction { token: Some(token), ..correction })).collect()
+}

@@ -1,0 +1,239 @@
+//! A closed period's package, as one ZIP file: a certificate for each fund, two indexes and the signed manifest.
+
+use super::issuer::{CutOffs, Issuer, secret};
+use super::packing::{Packed, Packer};
+use super::{Kind, ROW_BYTES, report};
+use crate::http::App;
+use crate::http::admitting::Pass;
+use crate::http::error::{ApiError, Result};
+use crate::http::export::Export;
+use crate::http::logging::{Entry as LogEntry, bounded};
+use crate::http::question::Question;
+use crate::http::request::{Caller, NoParams, Params, Upload, parse_json};
+use crate::node::Node;
+use crate::sql_holdings::as_of;
+use admission::Account;
+use axum::Extension;
+use axum::extract::State;
+use axum::http::Version;
+use axum::response::Response;
+use corvid::{B256, Height, Span};
+use evidence::package::{FileNames, Manifest};
+use evidence::{Draft, IssueError, Keys, Preparation, Report};
+use futures::{FutureExt, StreamExt, stream};
+use holdings::{HoldingsError, Subject};
+use ledger::{Period, PeriodName};
+use query::Bound;
+use serde::Deserialize;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use utoipa::ToSchema;
+
+/// Certificates that are made at once, and that may wait for an earlier one to be packed.
+const CERTIFICATES_AT_ONCE: usize = 16;
+
+/// How often a fund whose history is being read is asked for again. Each attempt waits for some seconds.
+const ATTEMPTS: usize = 100;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PackageOrder {
+    #[schema(value_type = String)]
+    period: PeriodName,
+    /// With neither this nor `wallets`, all of the period's funds that the user may see.
+    funds: Option<BTreeSet<String>>,
+    /// Addresses, each of which gets a certificate as a fund does.
+    wallets: Option<BTreeSet<String>>,
+    /// By default, holdings.
+    #[schema(inline)]
+    kind: Option<Kind>,
+    /// The texts of more certificates of this period and these funds, such as reconciliations.
+    #[serde(default)]
+    include: Vec<String>,
+    /// A name for the manifest and the index.
+    preparer: Option<String>,
+}
+
+/// A closed period's package.
+#[utoipa::path(post, path = "/v1/package", request_body = PackageOrder, responses(
+    (status = OK, content_type = "application/zip", description = "A certificate for each fund, `index.html`, \
+        `index.csv` and the signed `manifest.json`."),
+    ApiError,
+))]
+pub async fn package(
+    State(node): App,
+    Extension(issuer): Extension<Arc<Issuer>>,
+    Extension(entry): Extension<LogEntry>,
+    Extension(pass): Extension<Pass>,
+    _: Params<NoParams>,
+    Upload(caller, body): Upload<Caller>,
+) -> Result<Response> {
+    let order: PackageOrder = block_in_place(|| parse_json(&body))?;
+    entry.rename(order.in_words());
+    let question = Question { period: Some(order.period), ..Question::default() };
+    let bound = question.bound(&node, &caller).await?;
+    let (period, subjects) =
+        (caller.view.periods.get(order.period).map_err(ApiError::invalid)?, order.subjects(&caller, &bound)?);
+    let from_block = (order.kind == Some(Kind::Statement)).then_some(period.terms.from_block);
+    let cut_offs = CutOffs::of(&question, &caller, from_block);
+    let blank = issuer.draft(&node, &bound, cut_offs, Some(period.log_size), None).await?;
+    let (secret, memory, manifest) =
+        (secret(&node, &bound.view)?, pass.memory(), manifest(period, order.preparer.clone()));
+
+    let mut names = FileNames::default();
+    let files = Vec::from_iter(subjects.into_iter().map(|subject| (names.take(&title(&subject)), subject)));
+    let (included, sharing) = block_in_place(|| {
+        let including = Including { bound: &bound, blank: &blank, manifest: &manifest, files: &files };
+        let included = order.include.iter().enumerate().map(|(nth, text)| including.admit(nth, text, &mut names));
+        Ok::<_, ApiError>((included.collect::<Result<Vec<_>>>()?, sharing(&bound)))
+    })?;
+    let (stamp, packer) = (
+        bound.stamp(),
+        Packer::new(blank.clone(), manifest, secret, bound.stamp(), from_block.is_some(), memory.clone()),
+    );
+    let maker = Arc::new(Maker { node: node.clone(), bound, blank, secret, from_block, sharing, memory });
+    let certificates = stream::iter(files).map(move |(name, subject)| {
+        let (task, certificate) = maker.clone().certify(name, subject).remote_handle();
+        tokio::spawn(task);
+        certificate
+    });
+    let certificates = certificates.buffer_unordered(CERTIFICATES_AT_ONCE).chain(stream::iter(included).map(Ok));
+    // It is made whole before any of it is sent, so that a failure is an ordinary error.
+    let export =
+        Export::prepare(packer.pack(certificates.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
+    Ok(bounded(stamp, export.send("application/zip")))
+}
+
+impl PackageOrder {
+    /// For the query log.
+    fn in_words(&self) -> String {
+        let kind = if self.kind == Some(Kind::Statement) { "statements" } else { "holdings" };
+        let named = Vec::from_iter(self.funds.iter().chain(&self.wallets).flatten());
+        let whose = if named.is_empty() { "all the user's funds".into() } else { format!("{named:?}") };
+        format!(
+            "package of the period {}: {kind} of {whose}, and {} more certificates",
+            self.period,
+            self.include.len()
+        )
+    }
+
+    fn subjects(&self, caller: &Caller, bound: &Bound) -> Result<Vec<Subject>> {
+        let version = bound.funds_version;
+        let fund = |name: String| {
+            caller.check_fund(&name)?;
+            match bound.view.funds.since(&name, version) {
+                Some(_) => Ok(Subject::Fund(name)),
+                None => Err(HoldingsError::UnknownFund { name, version }.into()),
+            }
+        };
+        let address = |text: &String| {
+            corvid::address::parse(text).map_err(|why| ApiError::invalid(format!("the wallet {text:?} {why}")))
+        };
+        let wallets: BTreeSet<_> = self.wallets.iter().flatten().map(address).collect::<Result<_>>()?;
+        let all = || caller.visible_funds(version).filter(|_| self.wallets.is_none()).collect();
+        let funds = self.funds.clone().unwrap_or_else(all).into_iter().map(fund);
+        let subjects: Vec<_> =
+            funds.chain(wallets.into_iter().map(|it| Ok(Subject::Wallet(it)))).collect::<Result<_>>()?;
+        if subjects.is_empty() { Err(ApiError::invalid("a package needs a fund or a wallet")) } else { Ok(subjects) }
+    }
+}
+
+fn title(subject: &Subject) -> String {
+    match subject {
+        Subject::Fund(name) => name.clone(),
+        Subject::Wallet(wallet) => format!("{wallet:#x}"),
+    }
+}
+
+/// One that lists no file yet.
+fn manifest(Period { name, terms, closed_at, .. }: &Period, prepared_by: Option<String>) -> Manifest {
+    Manifest {
+        period: name.to_string(),
+        closed_ms: closed_at.as_millisecond().unsigned_abs(),
+        issued_ms: Preparation::now(None).time_ms,
+        prepared_by,
+        funds_version: terms.funds_version.0,
+        tokens_version: terms.tokens_version.0,
+        decoder_version: terms.decoder_version.0,
+        files: Vec::new(),
+    }
+}
+
+/// The funds that share a wallet at any block through the bound. It spares each of the others a pass over the whole list.
+fn sharing(bound: &Bound) -> BTreeSet<String> {
+    let (registry, blocks) = ((&bound.view.funds, bound.funds_version), Span::new(0, bound.block + 1));
+    holdings::shared_wallets(registry, blocks, |_| true, |_| true).into_iter().flat_map(|it| it.funds).collect()
+}
+
+struct Including<'a> {
+    bound: &'a Bound,
+    blank: &'a Draft,
+    manifest: &'a Manifest,
+    files: &'a [(String, Subject)],
+}
+
+impl Including<'_> {
+    /// Takes a certificate that this cluster made of the period, unless it names a fund that the package is not of.
+    fn admit(&self, nth: usize, text: &str, names: &mut FileNames) -> Result<Packed> {
+        let refusal = |why: String| ApiError::invalid(format!("included file {}: {why}", nth + 1));
+        let keys = Keys { chain: self.blank.chain.key, cluster: self.bound.view.access.cluster_keys.to_vec() };
+        let signed = evidence::verify(text.as_bytes(), &keys).map_err(|why| refusal(why.to_string()))?;
+        if !self.manifest.admits((self.bound.block_hash, self.blank.log), &signed) {
+            let period = &self.manifest.period;
+            return Err(refusal(format!(
+                "it is not a certificate of the period {period}: make it again, with that period"
+            )));
+        }
+        let funds = signed.document().report.iter().flat_map(|report| &report.funds);
+        let subject = |fund: &evidence::Fund| {
+            fund.name.clone().map_or_else(|| Subject::Wallet(fund.wallets[0].wallet), Subject::Fund)
+        };
+        let subjects = Vec::from_iter(funds.map(subject));
+        if let Some(other) = subjects.iter().find(|&subject| self.files.iter().all(|(_, own)| own != subject)) {
+            return Err(refusal(format!("it is of {:?}, which is not in this package", title(other))));
+        }
+        let whose = if let [only] = &subjects[..] { title(only) } else { format!("{} funds", subjects.len()) };
+        Packed::new(names.take(&format!("included {} - {whose}", nth + 1)), None, text.as_bytes(), &signed)
+    }
+}
+
+struct Maker {
+    node: Arc<Node>,
+    bound: Bound,
+    /// The proofs that every certificate shares.
+    blank: Draft,
+    secret: B256,
+    /// Of statements.
+    from_block: Option<Height>,
+    sharing: BTreeSet<String>,
+    memory: Account,
+}
+
+impl Maker {
+    async fn certify(self: Arc<Self>, name: String, subject: Subject) -> Result<Packed> {
+        let (as_of, mut attempts) = (as_of(&self.bound), 1..ATTEMPTS);
+        let figures = loop {
+            match report::Figures::read(&self.node.holdings, &as_of, &subject, self.from_block).await {
+                Err(HoldingsError::NotReady(_)) if attempts.next().is_some() => {}
+                figures => break figures?,
+            }
+        };
+        let held = self.memory.try_hold(self.memory.capped(figures.len() * ROW_BYTES) / 2)?;
+        store::blocking(move || {
+            let may_share = matches!(&subject, Subject::Fund(fund) if self.sharing.contains(fund));
+            let report: Report = figures.report(&self.bound, subject.clone(), may_share);
+            let (file, signed) = Draft { report: Some(report), ..self.blank.clone() }.issue(&self.secret).map_err(
+                |error| match error {
+                    IssueError::TooLarge => ApiError::limit(format!(
+                        "the certificate of {:?} would be too large: leave it out",
+                        title(&subject)
+                    )),
+                    unsound => unsound.into(),
+                },
+            )?;
+            (Packed::new(name, Some(&subject), &file, &signed), held).0
+        })
+        .await
+    }
+}

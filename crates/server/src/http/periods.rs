@@ -1,0 +1,189 @@
+//! Closed periods, and what later corrections have restated in them.
+
+use super::App;
+use super::admitting::Pass;
+use super::answers::with_stamp;
+use super::change::Change;
+use super::error::{ApiError, Result};
+use super::question::Question;
+use super::request::{Caller, NoParams, Params, Upload, parse_json};
+use crate::node::Node;
+use crate::sql_holdings::as_of;
+use axum::extract::State;
+use axum::response::Response;
+use axum::{Extension, Json};
+use holdings::{Restatements, Subject};
+use jiff::Timestamp;
+use ledger::{Command, Ledger, Period, PeriodName, PeriodTerms, Pin};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new().routes(routes!(list_periods, close_period)).routes(routes!(restatements))
+}
+
+#[derive(Serialize)]
+struct PeriodEntry {
+    name: PeriodName,
+    #[serde(flatten)]
+    terms: PeriodTerms,
+    log_size: u64,
+    closed_by: String,
+    closed_at: Timestamp,
+}
+
+impl PeriodEntry {
+    fn of(period: &Period) -> Self {
+        let Period { name, terms, log_size, closed_by, closed_at } = period.clone();
+        Self { name, terms, log_size, closed_by, closed_at }
+    }
+}
+
+#[derive(Serialize)]
+struct PeriodList {
+    periods: Vec<PeriodEntry>,
+}
+
+/// The closed periods, in the order of their last blocks.
+#[utoipa::path(get, path = "/v1/periods", responses(
+    (status = OK, body = Object, description = "`periods`: `name`, `after`, `at`, `from_block`, `block`, `block_hash`, \
+        `time`, the three versions, `log_size`, `closed_by` and `closed_at` of each."),
+    ApiError,
+))]
+async fn list_periods(Caller { view, .. }: Caller, _: Params<NoParams>) -> Json<PeriodList> {
+    let mut periods = Vec::from_iter(view.periods.iter().map(PeriodEntry::of));
+    periods.sort_by_key(|period| (period.terms.block, period.closed_at));
+    Json(PeriodList { periods })
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Closing {
+    #[schema(value_type = String)]
+    name: PeriodName,
+    /// Its end: a certified block, or a date or time with its zone.
+    at: Value,
+    /// Where its opening balances stand, in the form of `at`. By default, before block 0.
+    after: Option<Value>,
+    /// By default, the newest. So are the next two.
+    #[schema(value_type = Option<Value>)]
+    funds_version: Option<Pin>,
+    #[schema(value_type = Option<Value>)]
+    tokens_version: Option<Pin>,
+    #[schema(value_type = Option<Value>)]
+    decoder_version: Option<Pin>,
+}
+
+/// Gives a bound and its versions a name, for good. To close it again on the same terms changes nothing.
+#[utoipa::path(post, path = "/v1/periods", request_body = Closing, responses(
+    (status = OK, body = Object, description = "The period, as it is listed."),
+    ApiError,
+))]
+async fn close_period(
+    State(node): App,
+    _: Params<NoParams>,
+    Upload(change, body): Upload<Change>,
+) -> Result<Json<PeriodEntry>> {
+    let Closing { name, at, after, funds_version, tokens_version, decoder_version } = parse_json(&body)?;
+    let text = |value: Value| api::rows::text(&value).trim().to_owned();
+    let (at, after, caller) = (text(at), after.map(text), change.caller());
+    let question = Question {
+        at: Some(at.clone()),
+        after: after.clone(),
+        funds_version,
+        tokens_version,
+        decoder_version,
+        ..Question::default()
+    };
+    let (bound, from_block) = (question.bound(&node, &caller).await?, question.first_block(&node, &caller).await?);
+    if from_block > bound.block {
+        return Err(ApiError::invalid("a period needs a block: `after` must be below `at`"));
+    }
+    let query::Bound { block, block_hash, funds_version, tokens_version, decoder_version, .. } = bound;
+    let time = bound.stamp().time.ok_or_else(|| ApiError::invalid(format!("block {block} has no valid time")))?;
+    let period = Period {
+        name,
+        terms: PeriodTerms {
+            after,
+            at,
+            from_block,
+            block,
+            block_hash,
+            time,
+            funds_version,
+            tokens_version,
+            decoder_version,
+        },
+        log_size: bound.view.log.certified_end(),
+        closed_by: caller.user.name.clone(),
+        closed_at: Timestamp::from_second(Timestamp::now().as_second()).expect("it is the present"),
+    };
+    let request = format!("close the period {name} at block {block}, with {}", bound.stamp().pins());
+    drop((bound, caller));
+    change.make(&node, request, Vec::new(), Command::ClosePeriod(period.into())).await?;
+    let view = node.ledger.confirmed_view().await?;
+    Ok(Json(PeriodEntry::of(view.periods.get(name).map_err(ApiError::unavailable)?)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Comparison {
+    #[param(value_type = String)]
+    period: PeriodName,
+    /// By default, every fund that the user may see.
+    fund: Option<String>,
+    /// Any address, in place of a fund.
+    #[param(value_type = Option<String>)]
+    #[serde(default, deserialize_with = "corvid::address::optional")]
+    wallet: Option<corvid::Address>,
+    /// Compares every figure of the period's statement, and not only the closing balances.
+    #[serde(default)]
+    statement: bool,
+    /// The version to compare the period with. By default, the newest. So are the next two.
+    #[param(value_type = Option<String>)]
+    funds_version: Option<Pin>,
+    #[param(value_type = Option<String>)]
+    tokens_version: Option<Pin>,
+    #[param(value_type = Option<String>)]
+    decoder_version: Option<Pin>,
+}
+
+/// The figures of a closed period that later versions of the lists would change.
+#[utoipa::path(get, path = "/v1/restatements", params(Comparison), responses(
+    (status = OK, body = Object, description = "The period's block with the later versions; the `period`; `restatements`: \
+        `fund` or `wallet`, `token`, `token_id`, `figure`, `closed`, `restated` and `difference` of each; `corrections`: \
+        `fund` and `wallet`, or `token`, with `was` and `now`; and `new_funds`."),
+    ApiError,
+))]
+async fn restatements(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    caller: Caller,
+    Params(asked): Params<Comparison>,
+) -> Result<Response> {
+    #[derive(Serialize)]
+    struct Reply {
+        period: PeriodEntry,
+        #[serde(flatten)]
+        result: Restatements,
+    }
+    let Comparison { period: name, fund, wallet, statement, funds_version, tokens_version, decoder_version } = asked;
+    let closed = Question { period: Some(name), ..Question::default() }.bound(&node, &caller).await?;
+    let (period, at) =
+        (PeriodEntry::of(caller.view.periods.get(name).map_err(ApiError::invalid)?), Some(closed.block.to_string()));
+    let question = Question { fund, wallet, at, funds_version, tokens_version, decoder_version, ..Question::default() };
+    let now = question.bound(&node, &caller).await?;
+    let subjects = question.any_subject(&caller)?.map(|subject| vec![subject]).unwrap_or_else(|| {
+        let names = [&closed, &now].into_iter().flat_map(|it| caller.visible_funds(it.funds_version));
+        BTreeSet::from_iter(names).into_iter().map(Subject::Fund).collect()
+    });
+    let (sides, from_block) = ([&closed, &now].map(as_of), statement.then_some(period.terms.from_block));
+    let result = node.holdings.restatements(sides, subjects, from_block, &pass.memory()).await?;
+    Ok(block_in_place(|| with_stamp(now.stamp(), Reply { period, result })))
+}

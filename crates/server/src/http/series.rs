@@ -1,0 +1,135 @@
+//! Balances or statements for each day, month, quarter or year of a period, as one list.
+
+use super::error::{ApiError, Result};
+use super::logging::bounded;
+use super::parts;
+use super::question::Question;
+use super::request::Caller;
+use crate::node::Node;
+use crate::sql_holdings::as_of;
+use axum::http::Version;
+use axum::response::Response;
+use corvid::{Address, Asset, Height};
+use futures::{StreamExt, TryStreamExt, stream};
+use holdings::{Holding, Holdings, HoldingsError, Marks, Parts, StatementLine, Subject, Warnings};
+use query::{Every, Interval, Stamp};
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// Intervals that are read ahead of the one that is being sent.
+const INTERVALS_AT_ONCE: usize = 8;
+
+type Listing<T> = std::result::Result<Parts<Vec<T>>, HoldingsError>;
+
+/// A row that each interval has a list of.
+pub trait Row: Serialize + Send + Sized + 'static {
+    const LIST: &str;
+
+    fn list(
+        service: Arc<Holdings>,
+        subject: Subject,
+        only: Option<Asset>,
+        of: Interval,
+    ) -> impl Future<Output = Listing<Self>> + Send;
+    fn marks(&self) -> (Address, Marks);
+}
+
+impl Row for Holding {
+    const LIST: &str = "holdings";
+
+    async fn list(service: Arc<Holdings>, subject: Subject, only: Option<Asset>, of: Interval) -> Listing<Self> {
+        let as_of = as_of(&of.bound);
+        let Some(asset) = only else { return service.holdings_in_parts(&as_of, &subject, |rows| rows.collect()).await };
+        let found = service.holding(&as_of, &subject, asset).await?;
+        Ok(stream::iter([Ok((found.holdings, found.warnings))]).boxed())
+    }
+
+    fn marks(&self) -> (Address, Marks) {
+        (self.token, self.label.marks)
+    }
+}
+
+impl Row for StatementLine {
+    const LIST: &str = "lines";
+
+    async fn list(service: Arc<Holdings>, subject: Subject, only: Option<Asset>, of: Interval) -> Listing<Self> {
+        let (as_of, first) = (as_of(&of.bound), of.from_block);
+        let Some(asset) = only else { return service.statement_in_parts(&as_of, &subject, first, |rows| rows).await };
+        let found = service.statement_of_token(&as_of, &subject, first, asset).await?;
+        Ok(stream::iter([Ok((found.lines, found.warnings))]).boxed())
+    }
+
+    fn marks(&self) -> (Address, Marks) {
+        (self.token, self.label.marks)
+    }
+}
+
+#[derive(Serialize)]
+struct Head<'a> {
+    #[serde(flatten)]
+    stamp: Stamp,
+    from_block: Height,
+    /// All of them, since one in which nothing is held has no row.
+    intervals: Vec<Dated<'a, ()>>,
+}
+
+#[derive(Serialize)]
+struct Dated<'a, T> {
+    as_of: &'a str,
+    from_block: Height,
+    block: Height,
+    #[serde(flatten)]
+    row: T,
+}
+
+fn dated<T>(Interval { as_of, from_block, bound }: &Interval, row: T) -> Dated<'_, T> {
+    Dated { as_of, from_block: *from_block, block: bound.block, row }
+}
+
+/// The warnings are those through the bound, with each token that any interval has counted once.
+pub async fn reply<T: Row>(
+    node: &Node,
+    caller: &Caller,
+    version: Version,
+    question: &Question,
+    every: Every,
+) -> Result<Response> {
+    if question.cursor.is_some() || question.limit.is_some() {
+        return Err(ApiError::invalid("an answer for every interval has no pages: leave out `limit` and `cursor`"));
+    }
+    let (subject, bound) = (question.subject(caller)?, question.bound(node, caller).await?);
+    let (only, from_block) = (question.asset(caller, bound.tokens_version)?, question.first_block(node, caller).await?);
+    let ends = [question.after(caller), question.at(caller)];
+    let intervals = every.intervals(&*node.store, (from_block, &bound), ends).await?;
+    let head = Head { stamp: bound.stamp(), from_block, intervals: intervals.iter().map(|it| dated(it, ())).collect() };
+
+    let (service, count) = (node.holdings.clone(), intervals.len());
+    let lists = stream::iter(intervals.clone().into_iter().enumerate()).map(move |(nth, interval)| {
+        let list = T::list(service.clone(), subject.clone(), only, interval.clone());
+        async move {
+            let mut parts = list.await?;
+            // A list of several parts is read only in its turn.
+            let whole = if parts.size_hint().1 == Some(1) { parts.next().await } else { None };
+            let parts = stream::iter(whole).chain(parts);
+            Ok::<_, HoldingsError>(parts.map_ok(move |part| (interval.clone(), nth + 1 == count, part)))
+        }
+    });
+    let mut counted = BTreeSet::new();
+    let rows = lists.buffered(INTERVALS_AT_ONCE).try_flatten().map_ok(move |(interval, is_last, (rows, theirs))| {
+        let mut warnings = Warnings::default();
+        if is_last {
+            warnings.add_wallets(&theirs);
+        }
+        let marked = rows.iter().map(T::marks).filter(|&(token, marks)| marks.any() && counted.insert(token));
+        marked.for_each(|(_, marks)| warnings.count_token(marks));
+        (interval, rows, warnings)
+    });
+    let rows = rows.and_then(|(interval, rows, warnings)| {
+        store::blocking(move || {
+            Ok((parts::render(rows.into_iter().map(|row| dated(&interval, row)).collect()), warnings))
+        })
+    });
+    let user = (caller.user.name.as_str(), node.engine.memory(&caller.user.name));
+    Ok(bounded(bound.stamp(), parts::reply(head, T::LIST, rows.boxed(), version, &node.export_spool, user).await?))
+}
