@@ -3,6 +3,7 @@
 pub mod ageing;
 pub mod backfill;
 mod breakdown;
+mod caches;
 mod faults;
 mod features;
 pub mod gap;

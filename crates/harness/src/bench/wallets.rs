@@ -1,6 +1,6 @@
 //! Look-ups that no registry prepares for: any wallet's holdings and transfers, a transaction, and a page of movements.
 
-use super::{Setup, breakdown, measure};
+use super::{Setup, breakdown, caches::Cached, measure};
 use crate::chain::Site;
 use crate::check::{Latency, check};
 use crate::client::Client;
@@ -10,9 +10,18 @@ use crate::oracle::Oracle;
 use crate::question::{Question, Subject};
 use crate::record::{Recorder, exchanges};
 use anyhow::{Context, Result, ensure};
-use rand::seq::SliceRandom;
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use std::collections::BTreeMap;
 use std::time::Instant;
+
+/// How long the nodes are watched to learn what they spend unasked: several blocks of the tip.
+const IDLE_SECONDS: u64 = 6;
+
+/// Questions from disk that are asked before the cache is emptied again.
+const BETWEEN_EVICTIONS: usize = 4;
+
+/// Transactions are cheap, and CPU time is counted in hundredths of a second, so there are this many times more of them.
+const TRANSACTIONS_PER_WALLET: usize = 5;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -21,7 +30,7 @@ pub struct Options {
     /// Wallets a second, in one phase after another. No wallet is asked for twice while the oracle has others.
     #[arg(long, value_delimiter = ',', default_values_t = [100.0, 300.0])]
     rates: Vec<f64>,
-    /// Questions of each kind that are asked one at a time.
+    /// Questions of each kind about wallets that are asked one at a time, for each state of the page cache.
     #[arg(long, default_value_t = 40)]
     singles: usize,
     /// The length of each phase.
@@ -37,37 +46,28 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
 /// Given the `cluster`, it also reports what each look-up costs.
 pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Cluster>, oracle: &Oracle) -> Result<()> {
     let (mut wallets, mut transactions) = (oracle.sampled_wallets(), oracle.sampled_transactions());
-    wallets.shuffle(&mut rand::rng());
-    transactions.shuffle(&mut rand::rng());
+    // The chain's seed alone chooses the subjects, so that two programs are asked the same.
+    wallets.shuffle(&mut StdRng::seed_from_u64(0));
+    transactions.shuffle(&mut StdRng::seed_from_u64(0));
     ensure!(
         wallets.len() > 2 * options.singles,
         "the oracle has only {} wallets with 20 to 300 transfers",
         wallets.len()
     );
     clients[0].certified(oracle.grid().through).await?;
-    let holdings = wallets.drain(..options.singles).map(|wallet| Subject::Wallet { wallet }).collect();
-    let transfers = wallets.drain(..options.singles).map(|wallet| Subject::LastTransfers { wallet }).collect();
-    let transactions =
-        transactions.into_iter().take(options.singles).map(|hash| Subject::Transaction { hash }).collect();
-    let singles: [(_, Vec<_>); 3] =
-        [("a wallet's holdings", holdings), ("its last transfers", transfers), ("a transaction", transactions)];
-    for (name, subjects) in singles {
-        let (recorder, before, count) = (Recorder::default(), cost(cluster)?, subjects.len() as f64);
-        for (subject, client) in subjects.into_iter().zip(clients.iter().cycle()) {
-            recorder.ask(client, Question::at(subject, oracle.grid().through)).await;
-        }
-        let (entries, after) = (recorder.take(), cost(cluster)?);
-        check(&entries, oracle).verdict()?;
-        println!("{name}, one at a time: {}", Latency::of(exchanges(&entries)));
-        breakdown::unanswered(exchanges(&entries));
-        if let Some(((cpu, bytes), (cpu_before, bytes_before))) = after.zip(before) {
-            println!(
-                "  each: {:.2} CPU-ms, {:.2} MB read",
-                (cpu - cpu_before) * 1e3 / count,
-                (bytes - bytes_before) / 1e6 / count
-            );
-        }
+    let (mut unasked, mut hashes) = (wallets.iter().cloned().cycle(), transactions.into_iter().cycle());
+    let states = &[Cached::AsLeft, Cached::Nothing, Cached::Everything][..if cluster.is_some() { 3 } else { 1 }];
+    for &cached in states {
+        let singles = Singles { clients, cluster, oracle, cached, idle_cores: idle_cores(cluster, cached).await? };
+        let holdings = unasked.by_ref().take(options.singles).map(|wallet| Subject::Wallet { wallet });
+        singles.ask("a wallet's holdings", holdings.collect()).await?;
+        let transfers = unasked.by_ref().take(options.singles).map(|wallet| Subject::LastTransfers { wallet });
+        singles.ask("its last transfers", transfers.collect()).await?;
+        let hashes = hashes.by_ref().take(options.singles * TRANSACTIONS_PER_WALLET);
+        singles.ask("a transaction", hashes.map(|hash| Subject::Transaction { hash }).collect()).await?;
     }
+    let asked = 2 * states.len() * options.singles % wallets.len();
+    wallets.rotate_left(asked);
     movements(&clients[0], oracle).await?;
     for &rate in &options.rates {
         let plan = Plan { rate, mix: [(Kind::Wallet, 1.0)].into(), seed: rand::random(), ..Plan::default() };
@@ -80,6 +80,47 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
         wallets.rotate_left(asked);
     }
     Ok(())
+}
+
+/// Questions that are asked one at a time.
+struct Singles<'a> {
+    clients: &'a [Client],
+    cluster: Option<&'a Cluster>,
+    oracle: &'a Oracle,
+    cached: Cached,
+    idle_cores: Option<f64>,
+}
+
+impl Singles<'_> {
+    async fn ask(&self, name: &str, subjects: Vec<Subject>) -> Result<()> {
+        let (recorder, count) = (Recorder::default(), subjects.len() as f64);
+        let (before, started) = (cost(self.cluster)?, Instant::now());
+        for (nth, (subject, client)) in subjects.into_iter().zip(self.clients.iter().cycle()).enumerate() {
+            if let (Some(cluster), Cached::Nothing, 0) = (self.cluster, self.cached, nth % BETWEEN_EVICTIONS) {
+                self.cached.arrange(cluster)?;
+            }
+            recorder.ask(client, Question::at(subject, self.oracle.grid().through)).await;
+        }
+        let (entries, after, seconds) = (recorder.take(), cost(self.cluster)?, started.elapsed().as_secs_f64());
+        check(&entries, self.oracle).verdict()?;
+        println!("{name}, {}: {}", self.cached.name(), Latency::of(exchanges(&entries)));
+        breakdown::unanswered(exchanges(&entries));
+        if let Some(((cpu, bytes), (cpu_before, bytes_before))) = after.zip(before) {
+            let each = |idle_cores: f64| (cpu - cpu_before - idle_cores * seconds) * 1e3 / count;
+            let own = self.idle_cores.map(|it| format!(" ({:.2} without the idle work)", each(it))).unwrap_or_default();
+            println!("  each: {:.2} CPU-ms{own}, {:.2} MB read", each(0.0), (bytes - bytes_before) / 1e6 / count);
+        }
+        Ok(())
+    }
+}
+
+/// Arranges the cache, and measures the cores that the nodes use unasked. The first questions do not wait for that.
+async fn idle_cores(cluster: Option<&Cluster>, cached: Cached) -> Result<Option<f64>> {
+    let Some(nodes) = cluster.filter(|_| cached != Cached::AsLeft) else { return Ok(None) };
+    cached.arrange(nodes)?;
+    let before = cost(cluster)?;
+    super::sleep(IDLE_SECONDS).await?;
+    Ok(cost(cluster)?.zip(before).map(|((after, _), (before, _))| (after - before) / IDLE_SECONDS as f64))
 }
 
 /// The CPU-seconds of all nodes, and the bytes that they have read from files, cached or not.
