@@ -16,7 +16,6 @@ use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream, str
 use ledger::{DecoderVersion, File, FileId, Revision, Segment, State, View};
 use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
-use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{convert::Infallible, num::NonZero, sync::Arc, time::Duration};
 use store::{Cache, Patience, Remote, RemoteTask, Store, blocking, cache, in_background};
@@ -39,7 +38,8 @@ const BYTES_PER_WALLET: usize = 80;
 /// A roster of fewer wallets is made anew for each call, which costs less than to keep it.
 const SMALL_ROSTER: usize = 256;
 
-/// Single pages that a node reads at once in one class. They wait mostly for the disk.
+/// Single pages that a node reads at once for look-ups, and in any other class. They wait mostly for a disk or the archive.
+const LOOK_UP_PAGES_AT_ONCE: usize = 64;
 const PAGES_AT_ONCE: usize = 16;
 
 /// Each kind of scan has slots of its own on every node, so none waits behind another kind. All but look-ups run
@@ -95,11 +95,6 @@ pub fn pages_in(segment: &Segment, span: Span) -> u64 {
 pub fn listed(view: &State, block: Height, events: FileId) -> Result<&Segment, HoldingsError> {
     let segment = view.log.segment_at(block).filter(|segment| segment.events == events);
     segment.map(Arc::as_ref).ok_or_else(|| HoldingsError::Unavailable(format!("block {block} is not listed here")))
-}
-
-/// A file of events, and the holder that every node asks for it first.
-pub fn usual_holder(view: &State, events: FileId) -> Option<(&File, usize)> {
-    Some((view.files.get(events)?, foldhash::quality::FixedState::default().hash_one(events) as u16 as usize))
 }
 
 /// A target, and the numbers of the definitions that need it.
@@ -198,7 +193,7 @@ pub struct Scanning<'a> {
 impl Scanner {
     pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let segments = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
-        let slots = [PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE]
+        let slots = [LOOK_UP_PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE]
             .map(|width| (width, Arc::new(Semaphore::new(width))));
         // The cache would refuse a heavier one, and every call would make it again.
         let weight = |_: &_, it: &Arc<Wanted>| {
@@ -303,7 +298,7 @@ impl RemoteTask for Scanning<'_> {
     type Call = Scan;
 
     fn file<'a>(&'a self, (target, _): &'a Job) -> Option<(&'a File, usize)> {
-        usual_holder(self.view, target.events)
+        store::usual_holder(self.view, target.events)
     }
 
     fn pages(&self, (target, _): &Job) -> u64 {

@@ -5,7 +5,7 @@ use crate::times::{self, Times};
 use corvid::{Address, B256, Height, Position, U256, token::Form};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::BoxFuture, stream};
 use holdings_index::holders::Found;
-use holdings_index::scan::{CATCH_UP, listed, usual_holder};
+use holdings_index::scan::{CATCH_UP, listed};
 use itertools::Itertools;
 use jiff::Timestamp;
 use ledger::{File, FileId, Revision, State};
@@ -101,7 +101,7 @@ impl RemoteTask for Picking<'_> {
     type Call = Pick;
 
     fn file<'a>(&'a self, (events, _): &'a Item) -> Option<(&'a File, usize)> {
-        usual_holder(self.view, *events)
+        store::usual_holder(self.view, *events)
     }
 
     fn pages(&self, _: &Item) -> u64 {

@@ -109,7 +109,7 @@ pub(crate) async fn forward<T>(
     Ok(())
 }
 
-/// A store that is read on the node's own runtime, whichever thread asks.
+/// A store that calls other nodes on the node's own runtime, whichever thread asks.
 pub(crate) struct HomeStore {
     pub store: Arc<dyn Store>,
     pub home: Handle,
@@ -122,6 +122,9 @@ impl Store for HomeStore {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        if let Some(bytes) = self.read_local(file, range.clone()).await {
+            return Ok(bytes);
+        }
         let (store, wanted) = (self.store.clone(), file.clone());
         let read = run_on(&self.home, async move { Ok(store.read(&wanted, range).await) });
         read.await.map_err(|error| StoreError::Unreadable { file: file.id, cause: error.to_string() })?
@@ -129,5 +132,9 @@ impl Store for HomeStore {
 
     fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
         self.store.read_cached(file, range)
+    }
+
+    async fn read_local(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
+        self.store.read_local(file, range).await
     }
 }

@@ -47,6 +47,11 @@ pub trait Store: Send + Sync {
         None
     }
 
+    /// A short [`Store::read`] from this node's own disk, if that has the file and is quick. It may be called on any runtime.
+    async fn read_local(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
+        self.read_cached(file, range)
+    }
+
     /// False from this node's start until the copies that its disk then lacked have been made again.
     fn is_refilled(&self) -> bool {
         true

@@ -50,7 +50,7 @@ pub use placement::holders;
 pub use publish::{NewFiles, Unpublished};
 pub use ranges::coalesce;
 pub use remote::{Behind, Patience, Remote, RemoteError};
-pub use remote_task::{RemoteTask, on_holders};
+pub use remote_task::{RemoteTask, on_holders, usual_holder};
 pub use scrub::{CheckReport, NodeCheck, check};
 pub use strays::Strays;
 pub use threads::{blocking, in_background, lower_priority};

@@ -134,10 +134,14 @@ impl Store for ClusterStore {
     }
 
     async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
-        match self.read_cached(file, range.clone()) {
+        match self.node.read_local(file, range.clone()).await {
             Some(bytes) => Ok(bytes),
-            None => self.node.read(file, range).await.inspect(|_| self.node.note_read(file)),
+            None => Box::pin(self.node.read(file, range)).await.inspect(|_| self.node.note_read(file)),
         }
+    }
+
+    async fn read_local(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
+        self.node.read_local(file, range).await
     }
 
     fn is_refilled(&self) -> bool {

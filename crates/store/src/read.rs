@@ -2,7 +2,7 @@
 
 use crate::archived::Archived;
 use crate::calls::{READ_BYTES, Read};
-use crate::disk::Stored;
+use crate::disk::{Stored, is_short};
 use crate::node::Local;
 use crate::{StoreError, chunks, interface::check_range};
 use bytes::Bytes;
@@ -15,6 +15,9 @@ use tokio::time::timeout;
 /// [`HEDGE_BYTES_PER_MICROSECOND`].
 pub(crate) const HEDGE_AFTER: Duration = Duration::from_millis(100);
 const HEDGE_BYTES_PER_MICROSECOND: u64 = 40;
+
+/// How long a short read waits for this node's own disk, before it is begun again with other copies at hand.
+const LOCAL_PATIENCE: Duration = Duration::from_millis(25);
 
 /// How long a copy is waited for, beyond a few times that.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
@@ -40,6 +43,17 @@ impl Source<'_> {
 }
 
 impl Local {
+    /// See [`crate::Store::read_local`].
+    pub async fn read_local(&self, file: &File, range: Range<u64>) -> Option<Bytes> {
+        check_range(file, &range).ok().filter(|()| is_short(&range) && !range.is_empty())?;
+        let (copy, disk) = (Stored::on(self.name(), file)?, self.disk.get()?);
+        let bytes = match disk.health.is_slow() {
+            true => disk.read_cached(&copy, range),
+            false => timeout(LOCAL_PATIENCE, disk.read(copy, range)).await.ok()?.ok(),
+        };
+        bytes.inspect(|_| self.note_read(file))
+    }
+
     pub async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
         check_range(file, &range)?;
         if range.is_empty() {

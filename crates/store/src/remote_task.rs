@@ -5,7 +5,7 @@ use crate::{Patience, Remote, RemoteError, holders};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture};
 use itertools::Itertools;
-use ledger::{File, Node, NodeName, State};
+use ledger::{File, FileId, Node, NodeName, State};
 use std::cmp::Reverse;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -43,6 +43,11 @@ pub trait RemoteTask: Sync {
     fn call(&self, items: Vec<Self::Item>) -> Self::Call;
     /// Does on this node what the call does, from any copy.
     fn here(&self, items: Vec<Self::Item>) -> BoxFuture<'_, Results<Self>>;
+}
+
+/// A file of events, and the holder that every node asks for it first.
+pub fn usual_holder(view: &State, events: FileId) -> Option<(&File, usize)> {
+    Some((view.files.get(events)?, xxh3_64_with_seed(&events.seq.to_le_bytes(), events.epoch.0) as u16 as usize))
 }
 
 /// The results, a call's worth at a time and in no order. Only the holders of the items' files are called.

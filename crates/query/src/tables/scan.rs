@@ -7,7 +7,7 @@ use corvid::{B256, Height, Millis, Span};
 use datafusion::arrow::array::{
     ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray, UInt32Array,
 };
-use datafusion::arrow::compute::{SortOptions, take_record_batch};
+use datafusion::arrow::compute::{SortOptions, concat_batches, take_record_batch};
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::stats::Precision;
 use datafusion::common::{Result, Statistics, tree_node::TreeNodeRecursion};
@@ -18,7 +18,7 @@ use datafusion::physical_plan::limit::LimitStream;
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, stream::BoxStream};
 use ledger::{DecoderVersion, Segment, View};
 use segment::{AnyOf, Decoder, Kind, Reader, Table};
 use serde::{Deserialize, Serialize};
@@ -39,8 +39,9 @@ const ROWS_PER_MATCH: u64 = 1000;
 const SHORT_EVENTS: u64 = 16_384;
 /// The short morsels of a search that are read at once.
 const SHORT_AT_ONCE: usize = 16;
-/// The same if their holders search them, and send only rows.
-const HELD_AT_ONCE: usize = 128;
+/// If their holders search them and send only rows, they go in groups of up to so many, and so many groups at once.
+const GROUP_MORSELS: usize = 128;
+const GROUPS_AT_ONCE: usize = 4;
 /// The most addresses or hashes that are sent with each such morsel.
 const MAX_VALUES_SENT: usize = 256;
 /// What such a morsel costs, in rows read.
@@ -114,6 +115,12 @@ impl Morsel {
     pub(super) fn estimated_events(&self) -> u64 {
         self.segment.summary.stored_events * self.span.len() / self.segment.span().len()
     }
+}
+
+/// A part of a scan.
+enum Part {
+    Unread(Morsel),
+    Found(RecordBatch),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -262,18 +269,38 @@ impl ScanExec {
 
     fn read_all(&self, morsels: Vec<Morsel>) -> Batches {
         let scan = Arc::new(self.clone());
-        let start = move |morsel: Morsel| {
-            let whole = match scan.holders.clone() {
-                _ if !scan.is_read_ahead(&morsel) => return std::future::ready(Ok(scan.clone().read(morsel))).boxed(),
-                Some(holders) => holders.search(scan.clone(), morsel).boxed(),
-                None => scan.clone().read(morsel).try_collect().boxed(),
-            };
-            let whole = run_on(&Handle::current(), whole);
-            whole.map(|whole| Ok::<_, QueryError>(stream::iter(whole?).map(Ok).boxed())).boxed()
+        let size = self.reading.wanted.unwrap_or(GROUP_MORSELS).clamp(SHORT_AT_ONCE, GROUP_MORSELS);
+        let at_once = self.reading.wanted.map_or(GROUPS_AT_ONCE, |wanted| (wanted / size).clamp(1, GROUPS_AT_ONCE));
+        let groups = morsels.chunk_by(|a, b| self.is_read_ahead(a) == self.is_read_ahead(b));
+        let groups = Vec::from_iter(groups.flat_map(|it| it.chunks(size)).map(|it| (scan.clone(), it.to_vec())));
+        let read = move |parts: Vec<Part>| {
+            let scan = scan.clone();
+            stream::iter(parts).map(move |part| scan.clone().begin(part)).buffered(SHORT_AT_ONCE).try_flatten()
         };
-        let most = if self.holders.is_some() { HELD_AT_ONCE } else { SHORT_AT_ONCE };
-        let at_once = self.reading.wanted.unwrap_or(most).clamp(SHORT_AT_ONCE, most);
-        stream::iter(morsels).map(start).buffered(at_once).try_flatten().boxed()
+        stream::iter(groups).map(|(scan, group)| scan.parts(group)).buffered(at_once).map_ok(read).try_flatten().boxed()
+    }
+
+    /// Has the holders search a group of short morsels.
+    async fn parts(self: Arc<Self>, morsels: Vec<Morsel>) -> Result<Vec<Part>, QueryError> {
+        let Some(holders) = self.holders.clone().filter(|_| self.is_read_ahead(&morsels[0])) else {
+            return Ok(morsels.into_iter().map(Part::Unread).collect());
+        };
+        let found = Vec::from_iter(holders.search(self.clone(), &morsels).await?.into_iter().zip(morsels));
+        let join = |found: &[(Option<RecordBatch>, Morsel)]| match found {
+            [(None, morsel)] => Ok(Part::Unread(morsel.clone())),
+            _ => Ok(Part::Found(concat_batches(&self.read_schema, found.iter().flat_map(|(rows, _)| rows))?)),
+        };
+        found.chunk_by(|a, b| a.0.is_some() && b.0.is_some()).map(join).collect()
+    }
+
+    /// Reads a short morsel whole, in a task of its own.
+    async fn begin(self: Arc<Self>, part: Part) -> Result<Batches, QueryError> {
+        let whole = match part {
+            Part::Found(rows) => Vec::from_iter((rows.num_rows() > 0).then_some(rows)),
+            Part::Unread(morsel) if !self.is_read_ahead(&morsel) => return Ok(self.read(morsel)),
+            Part::Unread(morsel) => run_on(&Handle::current(), self.read(morsel).try_collect()).await?,
+        };
+        Ok(stream::iter(whole).map(Ok).boxed())
     }
 
     /// What to ask of a morsel's segment.

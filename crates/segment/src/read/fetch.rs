@@ -4,7 +4,7 @@ use crate::error::bad;
 use crate::pages::{Content, Directory, File, Scope, Tail};
 use crate::{ReadError, Reader};
 use corvid::B256;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use ledger::FileId;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -14,9 +14,9 @@ use store::{Store, blocking};
 
 /// The bytes first read of a file's end: all of a small file, and the directory of almost any.
 const TAIL_BYTES: u64 = 20 << 10;
-/// Ranges closer than this are read as one: from a disk or another node, and from this node's memory.
+/// Ranges closer than this are read as one: from any copy, and from this node's own.
 const NEAR_BYTES: u64 = 32 << 10;
-const NEAR_CACHED_BYTES: u64 = 8 << 10;
+const NEAR_LOCAL_BYTES: u64 = 8 << 10;
 /// The memory for directories. One of a full segment's events takes about 22 KiB.
 const DIRECTORY_CACHE_BYTES: u64 = 64 << 20;
 /// The memory for files of an earlier release, which are converted whole. It is not used once upkeep has replaced them.
@@ -130,10 +130,17 @@ impl<'a> Remote<'a> {
 
     /// The same as far as this node has them in memory. It says whether it has them all.
     pub fn fetch_cached(&mut self, ranges: &[Range<u64>]) -> bool {
-        self.lacking(ranges, NEAR_CACHED_BYTES).into_iter().all(|range| {
+        self.lacking(ranges, NEAR_LOCAL_BYTES).into_iter().all(|range| {
             let start = range.start;
             self.store.read_cached(self.listed, range).map(|part| self.head.add(start, part)).is_some()
         })
+    }
+
+    /// The same as far as this node's own disk has them.
+    pub async fn fetch_local(&mut self, ranges: &[Range<u64>]) -> bool {
+        let reads = self.lacking(ranges, NEAR_LOCAL_BYTES);
+        let parts = join_all(reads.iter().map(|range| self.store.read_local(self.listed, range.clone()))).await;
+        reads.into_iter().zip(parts).all(|(range, part)| part.map(|part| self.head.add(range.start, part)).is_some())
     }
 
     fn lacking(&self, ranges: &[Range<u64>], gap: u64) -> Vec<Range<u64>> {

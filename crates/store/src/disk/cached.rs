@@ -11,13 +11,23 @@ pub(super) fn open(path: &Path) -> Option<File> {
     openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok().map(File::from).inspect(stop_reading_ahead)
 }
 
-/// Never waits for a disk: `None` unless all of these bytes are cached.
+pub(super) enum Miss {
+    /// The kernel has begun to read these bytes from the device.
+    Loading(Range<u64>),
+    Unable,
+}
+
+/// Never waits for a disk.
 #[cfg(target_os = "linux")]
-pub(super) fn read(file: &File, range: Range<u64>) -> Option<Vec<u8>> {
-    use rustix::io::{IoSliceMut, ReadWriteFlags, preadv2};
+pub(super) fn read(file: &File, range: Range<u64>) -> Result<Vec<u8>, Miss> {
+    use rustix::io::{Errno, IoSliceMut, ReadWriteFlags, preadv2};
     let mut bytes = vec![0; (range.end - range.start) as usize];
-    let read = preadv2(file, &mut [IoSliceMut::new(&mut bytes)], range.start, ReadWriteFlags::NOWAIT).ok()?;
-    (read == bytes.len()).then_some(bytes)
+    match preadv2(file, &mut [IoSliceMut::new(&mut bytes)], range.start, ReadWriteFlags::NOWAIT) {
+        Ok(read) if read == bytes.len() => Ok(bytes),
+        Ok(read) => Err(Miss::Loading(range.start + read as u64..range.end)),
+        Err(Errno::AGAIN) => Err(Miss::Loading(range)),
+        Err(_) => Err(Miss::Unable),
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -26,8 +36,8 @@ pub(super) fn open(_: &Path) -> Option<File> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn read(_: &File, _: Range<u64>) -> Option<Vec<u8>> {
-    None
+pub(super) fn read(_: &File, _: Range<u64>) -> Result<Vec<u8>, Miss> {
+    Err(Miss::Unable)
 }
 
 /// What follows a part of a file is mostly another column or fund. It is only advice, so a refusal is ignored.

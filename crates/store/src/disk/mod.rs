@@ -6,13 +6,14 @@
 mod cached;
 mod direct;
 mod health;
+mod loading;
 mod open;
 mod reading;
 mod space;
 mod writing;
 
 pub use direct::block_buffer;
-pub(crate) use reading::{ReadError, blames_the_disk};
+pub(crate) use reading::{ReadError, blames_the_disk, is_short};
 pub use space::Space;
 pub(crate) use writing::Batch;
 
@@ -77,6 +78,7 @@ pub(crate) struct Disk {
     pub strays: Strays,
     cached_sums: quick_cache::sync::Cache<B256, Sums, BySize>,
     open_copies: open::OpenCopies,
+    loads: loading::Loads,
     readers: Arc<Semaphore>,
     bulk_writers: Arc<Semaphore>,
     created: Mutex<Vec<CopyName>>,
@@ -107,6 +109,7 @@ impl Disk {
             strays: Strays::default(),
             cached_sums: quick_cache::sync::Cache::with_weighter(4096, SUMS_CACHE_BYTES, BySize),
             open_copies: open::open_copies(),
+            loads: loading::Loads::start()?,
             readers: Arc::new(Semaphore::new(READERS)),
             bulk_writers: Arc::new(Semaphore::new(BULK_WRITERS)),
             created: Mutex::default(),

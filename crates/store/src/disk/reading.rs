@@ -1,5 +1,7 @@
 //! Reading local copies. No byte leaves unchecked, and a copy that fails twice running is noted for the ledger.
 
+use super::cached::Miss;
+use super::loading::Load;
 use super::{Disk, Stored, admitted, cached, direct};
 use crate::chunks::{self, Summer, Sums};
 use bytes::Bytes;
@@ -39,7 +41,12 @@ pub(crate) fn blames_the_disk(error: &io::Error) -> bool {
 impl Disk {
     /// `range` must be within the copy.
     pub async fn read(self: &Arc<Self>, copy: Stored, range: Range<u64>) -> Result<Bytes, ReadError> {
-        if let Some(bytes) = self.read_cached(&copy, range.clone()) {
+        let cached = match self.read_or_load(&copy, range.clone()) {
+            Some(Ok(bytes)) => Some(bytes),
+            Some(Err(load)) => self.loads.wait(load).await.then(|| self.read_cached(&copy, range.clone())).flatten(),
+            None => None,
+        };
+        if let Some(bytes) = cached {
             return Ok(bytes);
         }
         self.with_file(copy, move |disk, file| disk.read_from_disk(&copy, file, range.clone())).await
@@ -47,16 +54,29 @@ impl Disk {
 
     /// A short read that cannot wait for the disk needs no other thread. Whatever goes wrong is left to the long way.
     pub fn read_cached(&self, copy: &Stored, range: Range<u64>) -> Option<Bytes> {
+        self.read_or_load(copy, range)?.ok()
+    }
+
+    /// [`Disk::read_cached`], which tells if it only has to wait for the device.
+    fn read_or_load(&self, copy: &Stored, range: Range<u64>) -> Option<Result<Bytes, Load>> {
         let least = Some(chunks::covering_leaves(&range, copy.bytes)).filter(|it| is_short(it) && !range.is_empty())?;
         if least == (0..copy.bytes) {
             // Most such files are the tip's, which would push the others out of those that are kept open.
-            let bytes = cached::read(&cached::open(&self.path(copy.name))?, least)?;
-            return check_whole(copy, Sums::of(&bytes)).is_ok().then(|| part(bytes, 0, range));
+            let bytes = cached::read(&cached::open(&self.path(copy.name))?, least).ok()?;
+            return check_whole(copy, Sums::of(&bytes)).is_ok().then(|| Ok(part(bytes, 0, range)));
         }
         let sums = self.cached_sums.get(&copy.hash)?;
         let open = self.open_cached(copy.name, copy.bytes > SMALL_BYTES)?;
-        let read = |range| cached::read(&open.file, range).ok_or(());
-        read_checked(copy, &sums, range, read, |range| cached::read(open.sums.as_ref()?, range)).ok()?
+        let read_saved = |range: Range<u64>| match cached::read(open.sums.as_ref()?, range.clone()) {
+            // These vouch for nothing. They have the device load just the leaves meanwhile, and not whole chunks.
+            Err(Miss::Loading(_)) => Some(vec![0; range.count()]),
+            saved => saved.ok(),
+        };
+        match read_checked(copy, &sums, range, |range| cached::read(&open.file, range), read_saved) {
+            Ok(bytes) => bytes.map(Ok),
+            Err(Miss::Loading(range)) => Some(Err(Load { copy: open, range })),
+            Err(Miss::Unable) => None,
+        }
     }
 
     fn read_from_disk(&self, copy: &Stored, file: &fs::File, range: Range<u64>) -> Result<Bytes, ReadError> {
@@ -141,7 +161,7 @@ impl Disk {
     }
 }
 
-fn is_short(range: &Range<u64>) -> bool {
+pub(crate) fn is_short(range: &Range<u64>) -> bool {
     range.end - range.start <= SHORT_READ_BYTES
 }
 
