@@ -258,9 +258,14 @@ impl Decoder {
 
     /// Whether all events of a shape have one outcome: no rule comes into question, or the first that does takes them all.
     pub(crate) fn goes_by(&self, shape: &Shape) -> bool {
+        self.decodes_all(shape).unwrap_or(true)
+    }
+
+    /// Whether the first rule that comes into question takes all events of a shape, if there is one.
+    pub(crate) fn decodes_all(&self, shape: &Shape) -> Option<bool> {
         let mut rules = self.candidates(&shape.topic0).map(|(_, rule)| rule);
         let first = rules.find(|rule| rule.topic_count() == usize::from(shape.topics) || !rule.scope.is_for_all());
-        first.is_none_or(|rule| rule.scope.is_for_all() && rule.fits_all(shape))
+        first.map(|rule| rule.scope.is_for_all() && rule.fits_all(shape))
     }
 
     /// Each event table's rule, in the order of their numbers.

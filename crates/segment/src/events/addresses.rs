@@ -4,6 +4,7 @@
 //! the page, where a search can go through all of them cheaply. The rest is a *cell*: the 18 bytes at some multiple of 18
 //! in the file, in this page or in one of those just before it.
 
+use super::References;
 use super::references::{self, Source};
 use super::{ADDRESS_CELLS, ADDRESS_TAGS, ADDRESSES, CONTRACT_CELLS, CONTRACT_TAGS, CONTRACTS, PARTIES, TOKENS};
 use crate::Damage;
@@ -32,7 +33,7 @@ pub fn tag<const N: usize>(value: &[u8; N]) -> u16 {
 #[derive(Clone, Copy)]
 pub(super) struct Columns {
     /// The references of transfers, and of the other events.
-    references: [usize; 2],
+    pub references: [usize; 2],
     tags: usize,
     pub cells: usize,
 }
@@ -61,8 +62,37 @@ pub struct Addresses {
 impl Addresses {
     /// The contracts of a page's transfers, and perhaps then of its other events, without their entries.
     pub fn of_contracts(chunks: &Chunks<'_>, only_transfers: bool) -> Result<Self, Damage> {
-        let uses = [chunks.cut.transfers, chunks.cut.events - chunks.cut.transfers].map(|count| count as usize);
-        Self::outline(chunks, OF_CONTRACTS, &uses[..2 - usize::from(only_transfers)], chunks.directory.contracts.len)
+        Self::outline(chunks, OF_CONTRACTS, &uses_of_contracts(chunks, only_transfers), chunks.directory.contracts.len)
+    }
+
+    /// Just the contracts of the events with these ranks.
+    pub(super) fn seek_contracts(chunks: &Chunks<'_>, ranks: &[u32]) -> Result<Self, Damage> {
+        let uses = uses_of_contracts(chunks, ranks.iter().all(|&rank| rank < chunks.cut.transfers));
+        let (all, ranks) = (References::read(chunks, OF_CONTRACTS.references, &uses)?, ranks.iter());
+        Self::seek(chunks, OF_CONTRACTS, &all, ranks.map(|&rank| rank as usize), chunks.directory.contracts.len)
+    }
+
+    /// What [`Addresses::select`] would give of an outline.
+    pub(super) fn seek(
+        chunks: &Chunks<'_>,
+        columns: Columns,
+        all: &References,
+        uses: impl Iterator<Item = usize>,
+        listed: u32,
+    ) -> Result<Self, Damage> {
+        let (mut some, tags) = (Self::none(), chunks.fixed(columns.tags)?);
+        for nth in uses {
+            let found = all.entry(nth).and_then(|entry| all.source(entry)).and_then(|(source, [cells, tagged])| {
+                let stored = || tags.get(tagged as usize).copied().map(u16::from_le_bytes);
+                Some((source, cells, if source.is_listed() { source.value() as u16 } else { stored()? }))
+            });
+            let (source, cells, tag) = found.ok_or_else(|| chunks.damage(columns.tags))?;
+            some.push(source.0, tag, cells);
+        }
+        let [first, base] = first_cells(chunks, columns);
+        let is_sound = locate(&mut some.shared, &mut some.cells, first, base, listed);
+        some.shared.iter().zip(&mut some.cells).filter(|it| *it.0 != INLINE).for_each(|it| *it.1 = some.own.start);
+        is_sound.then_some(some).ok_or_else(|| chunks.damage(columns.cells))
     }
 
     /// Reads so many `uses` from the first or both columns of references, whose IDs must be under `listed`.
@@ -74,9 +104,8 @@ impl Addresses {
         for (&column, &count) in columns.references.iter().zip(uses) {
             chunks.read(column, |bytes| references::take(Level::new(), bytes, count, &mut ids, &mut sources))?;
         }
-        let (room, base) = (chunks.range(columns.cells), (chunks.range(0).start / CELL_BYTES as u64) as u32);
+        let (room, [first, base]) = (chunks.range(columns.cells), first_cells(chunks, columns));
         let mut cells = lanes::sums_before(sources.iter().map(|&source| (Source(source) == Source::NEW).into()));
-        let first = room.start.div_ceil(CELL_BYTES as u64) as u32;
         let own = first..first.saturating_add(cells.pop().unwrap_or(0));
         let mut shared = sources;
         let is_sound = dispatch!(Level::new(), _ => locate(&mut shared, &mut cells, first, base, listed));
@@ -105,14 +134,24 @@ impl Addresses {
 
     /// Just some uses, each with an entry of its own.
     pub(super) fn select(&self, uses: impl Iterator<Item = usize>) -> Self {
-        let mut some = Self { own: u32::MAX..u32::MAX, ..Self::default() };
+        let mut some = Self::none();
         for entry in uses.map(|nth| self.ids[nth] as usize) {
-            some.ids.push(some.shared.len() as u32);
-            some.shared.push(self.shared[entry]);
-            some.tags.push(self.tags[entry]);
-            some.cells.push(if self.shared[entry] == INLINE { self.cells[entry] } else { some.own.start });
+            let cell = if self.shared[entry] == INLINE { self.cells[entry] } else { some.own.start };
+            some.push(self.shared[entry], self.tags[entry], cell);
         }
         some
+    }
+
+    fn none() -> Self {
+        Self { own: u32::MAX..u32::MAX, ..Self::default() }
+    }
+
+    /// Adds a use with an entry of its own.
+    fn push(&mut self, shared: u32, tag: u16, cell: u32) {
+        self.ids.push(self.shared.len() as u32);
+        self.shared.push(shared);
+        self.tags.push(tag);
+        self.cells.push(cell);
     }
 
     /// Adds the bytes of the file that the entries need.
@@ -141,6 +180,17 @@ impl Addresses {
         self.entries = entries;
         Some(())
     }
+}
+
+fn uses_of_contracts(chunks: &Chunks<'_>, only_transfers: bool) -> Vec<usize> {
+    let uses = [chunks.cut.transfers, chunks.cut.events - chunks.cut.transfers].map(|count| count as usize);
+    uses[..2 - usize::from(only_transfers)].to_vec()
+}
+
+/// The number of a page's first cell of its own, and of the first that is not wholly before the page.
+fn first_cells(chunks: &Chunks<'_>, columns: Columns) -> [u32; 2] {
+    let cell = CELL_BYTES as u64;
+    [chunks.range(columns.cells).start.div_ceil(cell) as u32, (chunks.range(0).start / cell) as u32]
 }
 
 /// Starts `some` entries with bytes that have left the cache. A loop that only copies waits for many of them at once.

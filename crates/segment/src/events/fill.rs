@@ -1,7 +1,8 @@
 //! From an outline to a page: of all its events or of just some, and then with their values from the wide columns.
 
 use super::addresses::{OF_ADDRESSES, OF_CONTRACTS, TAG_BYTES, join};
-use super::{NUMBER_BYTES, Outline, Page, TX_CELLS};
+use super::numbers::Numbers;
+use super::{Addresses, NUMBER_BYTES, Outline, Page, TX_CELLS};
 use crate::Damage;
 use crate::decode::types::WORD;
 use crate::pages::{Chunks, Cut};
@@ -52,7 +53,7 @@ impl Outline {
     }
 
     /// A page whose only events are those with these `numbers`, which must rise. It costs little for each that is left out.
-    pub fn into_page_of(self, numbers: &[u32]) -> Page {
+    pub fn into_page_of(self, chunks: &Chunks<'_>, numbers: &[u32]) -> Result<Page, Damage> {
         let (needs, ranks) = (self.needs, Vec::from_iter(numbers.iter().map(|&number| self.rank_of(number))));
         let mut order = Vec::from_iter(0..numbers.len() as u32);
         order.sort_by_key(|&nth| ranks[nth as usize] >= self.cut.transfers);
@@ -69,7 +70,10 @@ impl Outline {
             self.place(numbers, &mut page);
         }
         if needs.contract {
-            page.contracts = self.contracts.select(ranks.iter().map(|&rank| rank as usize));
+            page.contracts = match self.sparse {
+                Some(_) => Addresses::seek_contracts(chunks, &ranks)?,
+                None => self.contracts.select(ranks.iter().map(|&rank| rank as usize)),
+            };
         }
         if needs.has_shapes() {
             let shape =
@@ -86,12 +90,21 @@ impl Outline {
                 addresses.extend(own.filter(|_| needs.addresses));
                 runs.push(run);
             }
-            page.addresses = self.addresses.select(addresses.into_iter());
+            page.addresses = match self.sparse.as_ref().filter(|_| needs.addresses) {
+                Some(all) => Addresses::seek(chunks, OF_ADDRESSES, all, addresses.into_iter(), 0)?,
+                None => self.addresses.select(addresses.into_iter()),
+            };
             if needs.numbers {
-                page.numbers = self.numbers.select(&runs);
+                page.numbers = self.numbers_in(chunks, &runs)?;
             }
         }
-        Page { order, layouts: self.layouts, ..page }
+        Ok(Page { order, layouts: self.layouts, ..page })
+    }
+
+    /// Just these runs of its numbers, which must rise.
+    pub fn numbers_in(&self, chunks: &Chunks<'_>, runs: &[Range<usize>]) -> Result<Numbers, Damage> {
+        let counts = [self.cut.transfers, self.other_starts[1][self.other_shapes.len()]].map(|count| count as usize);
+        if self.sparse.is_some() { Numbers::seek(chunks, counts, runs) } else { Ok(self.numbers.select(runs)) }
     }
 
     /// Gives `page` the transactions of these events.

@@ -18,6 +18,7 @@ mod places;
 mod positions;
 mod references;
 mod rows;
+mod seek;
 mod shape;
 mod shapes;
 mod split;
@@ -32,6 +33,7 @@ pub use needs::Needs;
 pub use outline::Outline;
 pub use page::Page;
 pub use rows::Unpacked;
+pub use seek::References;
 pub use shape::{Shape, is_address};
 pub use write::EventsWriter;
 

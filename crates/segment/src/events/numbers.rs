@@ -90,6 +90,30 @@ impl Numbers {
         )
     }
 
+    /// What [`Numbers::select`] would give of an outline with these `counts`. The runs must rise.
+    pub(super) fn seek(chunks: &Chunks<'_>, counts: [usize; 2], runs: &[Range<usize>]) -> Result<Self, Damage> {
+        let length = |forms: &[u8]| {
+            let add = |sum: u32, &form| sum.wrapping_add(word::length_of_valid(form).into());
+            u64::from(dispatch!(Level::new(), _ => forms.iter().fold(0, add)))
+        };
+        let (mut forms, mut ranges) = (Vec::new(), Vec::new());
+        for runs in runs.chunk_by(|a, b| (a.start < counts[0]) == (b.start < counts[0])) {
+            let (column, mut all) = (usize::from(runs[0].start >= counts[0]), Vec::new());
+            chunks.read(FORMS[column], |bytes| take_forms(bytes, counts[column], &mut all))?;
+            let (first, mut passed, mut rest) = (column * counts[0], 0, chunks.range(BYTES[column]));
+            for run in runs.iter().map(|run| run.start - first..run.end - first) {
+                let start = rest.start + length(&all[passed..run.start]);
+                (passed, rest.start) = (run.end, start + length(&all[run.clone()]));
+                ranges.push(start..rest.start);
+                forms.extend_from_slice(&all[run]);
+            }
+            if rest.start + length(&all[passed..]) != rest.end {
+                return Err(chunks.damage(BYTES[column]));
+            }
+        }
+        Ok(Self::new(forms, ranges))
+    }
+
     fn new(forms: Vec<u8>, ranges: Vec<Range<u64>>) -> Self {
         let offsets = lanes::sums_before(forms.iter().map(|&form| word::length_of_valid(form).into()));
         Self { forms, offsets, ranges, ..Self::default() }

@@ -5,7 +5,7 @@
 use super::addresses::OF_ADDRESSES;
 use super::numbers::Numbers;
 use super::positions::Positions;
-use super::{Addresses, IS_TRANSFER, Layout, Needs, SHAPES, Shape, TX_TAGS, places};
+use super::{Addresses, IS_TRANSFER, Layout, Needs, References, SHAPES, Shape, TX_TAGS, places};
 use crate::pages::{Chunks, Cut};
 use crate::{Damage, lanes};
 use corvid::Span;
@@ -35,11 +35,22 @@ pub struct Outline {
     pub(super) other_starts: [Vec<u32>; 2],
     pub addresses: Addresses,
     pub numbers: Numbers,
+    /// Set in a sparse outline, which has these references to addresses in place of its contracts, addresses and numbers.
+    pub sparse: Option<References>,
 }
 
 impl Outline {
     pub fn read(chunks: &Chunks<'_>, needs: Needs) -> Result<Self, Damage> {
-        let mut outline = Self { cut: chunks.cut, needs, ..Self::default() };
+        Self::read_into(Self { cut: chunks.cut, needs, ..Self::default() }, chunks)
+    }
+
+    /// Costs much less, but makes a page only of [some events](Outline::into_page_of).
+    pub fn read_sparse(chunks: &Chunks<'_>, needs: Needs) -> Result<Self, Damage> {
+        Self::read_into(Self { cut: chunks.cut, needs, sparse: Some(References::default()), ..Self::default() }, chunks)
+    }
+
+    fn read_into(mut outline: Self, chunks: &Chunks<'_>) -> Result<Self, Damage> {
+        let needs = outline.needs;
         if needs.only_transfers {
             outline.cut.events = chunks.cut.transfers;
         }
@@ -93,6 +104,15 @@ impl Outline {
             (*starts, *total) = (lanes::sums_before(counts.iter().copied()), lanes::sum(&counts) as usize);
         }
         let columns = 2 - usize::from(self.needs.only_transfers);
+        if let Some(references) = &mut self.sparse {
+            if totals.iter().any(|&total| total > u32::MAX as usize) {
+                return Err(chunks.damage(SHAPES));
+            } else if self.needs.addresses {
+                *references =
+                    References::read(chunks, OF_ADDRESSES.references, &[2 * transfers, totals[0]][..columns])?;
+            }
+            return Ok(());
+        }
         if self.needs.addresses {
             self.addresses = Addresses::outline(chunks, OF_ADDRESSES, &[2 * transfers, totals[0]][..columns], 0)?;
         }

@@ -8,18 +8,18 @@ use crate::pages::nibbles;
 use fearless_simd::{Level, dispatch, mask8x64, prelude::*, u8x16, u8x64, u32x16};
 
 /// First uses: of the page's next cell; of an earlier page's, by two or three bytes; of a listed contract, by one to three.
-const NEW: u32 = 0;
+pub(super) const NEW: u32 = 0;
 const EARLIER: u32 = 1;
-const LISTED: u32 = 3;
+pub(super) const LISTED: u32 = 3;
 /// Later uses: of one of the first 256 entries; of the entry that is one or two bytes' worth before the next.
-const FIRST: u32 = 6;
-const BACK: u32 = 7;
+pub(super) const FIRST: u32 = 6;
+pub(super) const BACK: u32 = 7;
 /// From this code on, the same as one of the last seven references.
-const RECENT: u32 = 9;
+pub(super) const RECENT: u32 = 9;
 
 /// The bytes that go with each code.
-const LENGTHS: [u8; 16] = [0, 2, 3, 1, 2, 3, 1, 1, 2, 0, 0, 0, 0, 0, 0, 0];
-const VALUE_BITS: u32 = 24;
+pub(super) const LENGTHS: [u8; 16] = [0, 2, 3, 1, 2, 3, 1, 1, 2, 0, 0, 0, 0, 0, 0, 0];
+pub(super) const VALUE_BITS: u32 = 24;
 
 /// Where an entry is stored: the code of its first use, above that code's value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -178,14 +178,25 @@ mod tests {
         ids.extend([7; 40]);
         for level in corvid::testing::simd_levels() {
             let (mut used, mut read, mut codes) = (0, (Vec::new(), Vec::new()), std::collections::BTreeSet::new());
+            let mut stored = super::super::References::default();
             for column in [&ids[..0], &ids[..3], &ids[3..995], &ids[995..]] {
                 let mut bytes = Vec::new();
                 put(level, column, &sources, &mut used, &mut bytes);
                 codes.extend(nibbles::take(&mut &bytes[..]).unwrap());
+                stored.take(level, &mut &bytes[..], column.len()).unwrap();
                 let mut rest = &bytes[..];
                 assert!(take(level, &mut rest, column.len(), &mut read.0, &mut read.1).is_some() && rest.is_empty());
             }
             assert!((codes.len(), &read.0, &read.1[..]) == (16, &ids, &sources[..entries as usize]), "{level:?}");
+            let stored = stored.indexed(level);
+            assert!((0..ids.len()).all(|place| stored.entry(place) == Some(ids[place])));
+            for entry in 0..entries {
+                assert_eq!(stored.source(entry).unwrap().0, Source(sources[entry as usize]));
+                let mut uses = stored.uses_of(&[entry, entry + 9]).unwrap();
+                uses.sort_unstable();
+                let is_use = |&place: &u32| [entry, entry + 9].contains(&ids[place as usize]);
+                assert_eq!(uses, Vec::from_iter((0..ids.len() as u32).filter(is_use)));
+            }
         }
     }
 }

@@ -132,7 +132,8 @@ impl<'a> Reader<'a> {
         let (decoder, wallets) = (decoder.clone(), wallets.map(|wallets| wallets.0.clone()));
         // No dictionary has the party in a contested transfer's data.
         let sieved = wallets.iter().filter(|_| decoder.contested_tokens().next().is_none());
-        let (needs, sieves) = (Needs { tx_hash: false, ..Needs::ALL }, sieved.flat_map(Sieve::of_names).collect());
+        let (needs, sieves) =
+            (Needs { tx_hash: false, ..Needs::ALL }, sieved.flat_map(|it| Sieve::of_names(it, &decoder)).collect());
         let search = Search::start(self, Query { span, keep: None, needs, sieves, is_limited: false }).await?;
         search
             .fold(

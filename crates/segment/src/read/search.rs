@@ -202,9 +202,9 @@ impl<'a> Search<'a> {
         if let Some(&last) = whole.last() {
             ranges.extend(self.events.ranges(self.window_start(first)..last, &query.needs.shared_columns()));
         }
-        // From a disk or another node, a located page's values cost less whole than in several more reads.
+        // From the archive or another node, a located page's values cost less whole than in several more reads.
         let is_located = offered == 1 && self.pages.is_empty() && !query.sieves.is_empty();
-        if is_located && !self.events.fetch_cached(&ranges) {
+        if is_located && !self.events.fetch_local(&ranges).await {
             ranges.extend(self.events.ranges(pages.iter().copied(), &query.needs.wide_columns()));
         }
         self.fetch_with_outcomes(ranges, offered).await?;
@@ -214,6 +214,7 @@ impl<'a> Search<'a> {
             events: self.events.head.clone(),
             apart: self.apart.as_ref().map(|file| file.head.clone()),
             contracts: self.contracts.clone(),
+            is_dense: self.is_dense,
             whole: whole.iter().copied().collect(),
             picked: VecDeque::new(),
         };
@@ -254,9 +255,9 @@ impl<'a> Search<'a> {
         pages
     }
 
-    /// Reads the bytes of one page where it is asked, if it can.
+    /// Of one page on this node's own disk, it reads little more than the bytes that are wanted.
     async fn fetch(&mut self, ranges: Vec<Range<u64>>, pages: usize) -> Result<(), ReadError> {
-        if pages == 1 && self.events.fetch_cached(&ranges) { Ok(()) } else { self.events.fetch(&ranges).await }
+        if pages == 1 && self.events.fetch_local(&ranges).await { Ok(()) } else { self.events.fetch(&ranges).await }
     }
 
     async fn fetch_with_outcomes(&mut self, ranges: Vec<Range<u64>>, pages: usize) -> Result<(), ReadError> {

@@ -6,10 +6,14 @@ use crate::events::{Addresses, Layout, Needs, Outline, Page, Shape, tag};
 use crate::keys::key_of;
 use crate::pages::Chunks;
 use crate::table::Source;
-use crate::{Damage, lanes};
+use crate::{Damage, Decoder, lanes};
+use corvid::token::is_harmless;
 use foldhash::HashSet;
 use ledger::Contracts;
 use std::sync::Arc;
+
+/// So few values are sought in a page's references, and for more all those are unpacked.
+const FEW_VALUES: usize = 64;
 
 /// A set of [tags](tag).
 #[derive(Clone)]
@@ -30,6 +34,10 @@ impl Tags {
             ([only, last], _) if only == last => lanes::places(tags.iter().map(move |&tag| tag == only)),
             (_, bits) => lanes::places(tags.iter().map(move |&tag| bits[usize::from(tag / 64)] >> (tag % 64) & 1 == 1)),
         }
+    }
+
+    fn places_in_stored(&self, tags: &[[u8; 2]]) -> Vec<u32> {
+        self.places_in(&Vec::from_iter(tags.iter().copied().map(u16::from_le_bytes)))
     }
 
     /// The uses of the entries that have one of these tags.
@@ -102,8 +110,9 @@ pub(crate) struct Sieve {
     places: Vec<Place>,
     /// If it looks at contracts: the values' tags, and those that stand for their IDs.
     contract_tags: Option<Tags>,
-    /// Whether it passes the events that may name one of the values without its being stored as an address.
-    is_by_name: bool,
+    /// If set, it passes the events that may name one of the values without its being stored as an address. It need not
+    /// pass the harmless ones that this decodes.
+    by_name: Option<Arc<Decoder>>,
 }
 
 /// What a sieve looks at.
@@ -135,12 +144,12 @@ impl Sieve {
         let mut places: Vec<_> = sources.iter().map(place).collect::<Option<_>>()?;
         places.sort_unstable();
         places.dedup();
-        Some(Self { values: values.clone(), places, contract_tags: None, is_by_name: false })
+        Some(Self { values: values.clone(), places, contract_tags: None, by_name: None })
     }
 
-    pub fn of_names(addresses: &Arc<Words>) -> Option<Self> {
+    pub fn of_names(addresses: &Arc<Words>, decoder: &Arc<Decoder>) -> Option<Self> {
         let places = vec![Place::Address, Place::Shape];
-        let sieve = Self { values: addresses.clone(), places, contract_tags: None, is_by_name: true };
+        let sieve = Self { values: addresses.clone(), places, contract_tags: None, by_name: Some(decoder.clone()) };
         (!addresses.has_small_address).then_some(sieve)
     }
 
@@ -150,7 +159,7 @@ impl Sieve {
             match place {
                 Place::TxHash => needs.tx_hash = true,
                 Place::Address => needs.addresses = true,
-                Place::Shape => (needs.shape, needs.numbers) = (true, needs.numbers || self.is_by_name),
+                Place::Shape => (needs.shape, needs.numbers) = (true, needs.numbers || self.by_name.is_some()),
                 Place::Contract => {
                     (needs.contract, needs.skips_shared) = (true, false);
                     let tags = self.contract_tags.insert(self.values.tags.clone());
@@ -161,12 +170,17 @@ impl Sieve {
         }
     }
 
+    /// Whether few events are likely to pass, and a [sparse outline](Outline::read_sparse) can tell which.
+    pub fn is_fine(&self) -> bool {
+        self.values.words.len() <= FEW_VALUES && !self.places.contains(&Place::Contract)
+    }
+
     fn contract_tags(&self) -> &Tags {
         self.contract_tags.as_ref().expect("a sieve is prepared before it is used")
     }
 
     fn wants(&self, shape: &Shape) -> bool {
-        if self.is_by_name { shape.may_hide_a_name() } else { self.values.contains(&shape.topic0) }
+        if self.by_name.is_some() { shape.may_hide_a_name() } else { self.values.contains(&shape.topic0) }
     }
 
     /// Those that [`Sieve::may_pass`] reads.
@@ -184,9 +198,7 @@ impl Sieve {
 
     /// Whether any event of a page may pass.
     pub fn may_pass(&self, page: &Chunks<'_>, only_transfers: bool) -> Result<bool, Damage> {
-        let has_tag = |tags: &[[u8; 2]]| {
-            !self.values.tags.places_in(&Vec::from_iter(tags.iter().copied().map(u16::from_le_bytes))).is_empty()
-        };
+        let has_tag = |tags| !self.values.tags.places_in_stored(tags).is_empty();
         for place in &self.places {
             if match place {
                 Place::TxHash => has_tag(page.fixed(TX_TAGS)?),
@@ -203,8 +215,8 @@ impl Sieve {
         Ok(false)
     }
 
-    /// The numbers of a page's events that may pass, in rising order.
-    pub fn candidates(&self, page: &Outline) -> Vec<u32> {
+    /// The numbers of a page's events that may pass, in rising order. `None` if it is damaged.
+    pub fn candidates(&self, chunks: &Chunks<'_>, page: &Outline) -> Option<Vec<u32>> {
         let mut numbers = Vec::new();
         for place in &self.places {
             let ranks = match place {
@@ -214,31 +226,50 @@ impl Sieve {
                     continue;
                 }
                 Place::Contract => self.contract_tags().uses_in(&page.contracts),
-                Place::Address => {
-                    self.values.tags.uses_in(&page.addresses).into_iter().map(|nth| page.rank_of_address(nth)).collect()
-                }
-                Place::Shape => self.ranks_by_shape(page),
+                Place::Address => self.ranks_by_address(chunks, page)?,
+                Place::Shape => self.ranks_by_shape(chunks, page)?,
             };
             numbers.extend(ranks.into_iter().map(|rank| page.number_of(rank)));
         }
         numbers.sort();
         numbers.dedup();
-        numbers
+        Some(numbers)
     }
 
-    fn ranks_by_shape(&self, page: &Outline) -> Vec<u32> {
+    fn ranks_by_address(&self, chunks: &Chunks<'_>, page: &Outline) -> Option<Vec<u32>> {
+        let uses = match &page.sparse {
+            Some(all) => all.uses_of(&self.values.tags.places_in_stored(chunks.fixed(ADDRESS_TAGS).ok()?))?,
+            None => self.values.tags.uses_in(&page.addresses),
+        };
+        let is_idle = |rank: u32| {
+            let (decoder, nth) = self.by_name.as_ref().zip(rank.checked_sub(page.cut.transfers))?;
+            let shape = &page.layouts[page.other_shapes[nth as usize] as usize].shape;
+            decoder.decodes_all(shape).filter(|_| shape.topics > 0 && is_harmless(&shape.topic0))
+        };
+        Some(
+            uses.into_iter().map(|nth| page.rank_of_address(nth)).filter(|&rank| is_idle(rank) != Some(true)).collect(),
+        )
+    }
+
+    fn ranks_by_shape(&self, chunks: &Chunks<'_>, page: &Outline) -> Option<Vec<u32>> {
         let wanted = Vec::from_iter(page.layouts.iter().map(|layout| u32::from(self.wants(&layout.shape))));
+        if !wanted.contains(&1) {
+            return Some(Vec::new());
+        }
         let mut others = lanes::places(lanes::look_up(&wanted, &page.other_shapes).iter().map(|&it| it == 1));
-        if self.is_by_name {
+        if self.by_name.is_some() {
+            let runs = Vec::from_iter(others.iter().map(|&nth| page.words_of(page.cut.transfers + nth)[1].clone()));
+            let numbers = page.numbers_in(chunks, &runs).ok()?;
+            let mut forms = &numbers.forms[..];
             others.retain(|&nth| {
-                let (shape, [_, numbers]) = (
-                    &page.layouts[page.other_shapes[nth as usize] as usize].shape,
-                    page.words_of(page.cut.transfers + nth),
-                );
-                self.values.contains(&shape.topic0) || shape.may_hide_a_name_in(&page.numbers.forms[numbers])
+                let shape = &page.layouts[page.other_shapes[nth as usize] as usize].shape;
+                let own =
+                    forms.split_off(..page.words_of(page.cut.transfers + nth)[1].len()).expect("each run is there");
+                self.values.contains(&shape.topic0) || shape.may_hide_a_name_in(own)
             });
         }
-        (0..page.cut.transfers * wanted[0]).chain(others.into_iter().map(|nth| page.cut.transfers + nth)).collect()
+        let others = others.into_iter().map(|nth| page.cut.transfers + nth);
+        Some((0..page.cut.transfers * wanted[0]).chain(others).collect())
     }
 
     /// Whether an event passes, once the page has its values.

@@ -1,8 +1,9 @@
 //! Picks the wanted events from pages that a [`Search`](super::search::Search) has fetched. Pure CPU.
 
 use super::search::{Outcomes, Query};
+use super::sieve::Sieve;
 use crate::decode::Code;
-use crate::events::{Outline, Page};
+use crate::events::{Outline, PARTIES, Page};
 use crate::pages::File;
 use crate::{Damage, lanes, outcomes};
 use ledger::Contracts;
@@ -20,6 +21,8 @@ pub struct Step {
     /// The outcomes file, if there is one.
     pub(super) apart: Option<File>,
     pub(super) contracts: Contracts,
+    /// Whether the page before these was needed whole.
+    pub(super) is_dense: bool,
     /// The first pages, which were fetched whole. Each is unpacked only in its turn, so that it is still in the cache.
     pub(super) whole: VecDeque<usize>,
     /// The others, whose outlines have told what to fetch.
@@ -47,9 +50,17 @@ pub struct Picked<'a> {
 impl Step {
     /// Gives a page with any events that may be wanted, and whether it has all its events.
     pub fn pick(&self, nth: usize) -> Result<Option<(Unfilled, bool)>, Damage> {
+        let sieves = &self.query.sieves;
+        self.pick_by(nth, !self.is_dense && !sieves.is_empty() && sieves.iter().all(Sieve::is_fine))
+    }
+
+    fn pick_by(&self, nth: usize, is_sparse: bool) -> Result<Option<(Unfilled, bool)>, Damage> {
         let Query { span, keep, needs, sieves, .. } = &*self.query;
-        let outline = Outline::read(&self.events.page(nth), *needs)?;
-        let (in_span, mut sieved) = (outline.events_in(*span), sieves.iter().map(|sieve| sieve.candidates(&outline)));
+        let (chunks, read) = (self.events.page(nth), if is_sparse { Outline::read_sparse } else { Outline::read });
+        let outline = read(&chunks, *needs)?;
+        let sieved: Option<Vec<_>> = sieves.iter().map(|sieve| sieve.candidates(&chunks, &outline)).collect();
+        let (in_span, mut sieved) =
+            (outline.events_in(*span), sieved.ok_or_else(|| chunks.damage(PARTIES))?.into_iter());
         let mut numbers = match sieved.next() {
             Some(first) => first.into_iter().filter(|number| in_span.contains(number)).collect(),
             None => Vec::from_iter(in_span),
@@ -78,11 +89,14 @@ impl Step {
             return Ok(None);
         }
         if numbers.len() * DENSE >= outline.cut.events as usize {
+            if is_sparse {
+                return self.pick_by(nth, false);
+            }
             return Ok(Some((Unfilled { nth, page: outline.into_page(), numbers, outcomes }, true)));
         }
         let outcomes =
             outcomes.map(|all| numbers.iter().filter_map(|&number| all.get(number as usize).copied()).collect());
-        let page = outline.into_page_of(&numbers);
+        let page = outline.into_page_of(&chunks, &numbers)?;
         Ok(Some((Unfilled { nth, numbers: Vec::from_iter(0..page.cut.events), page, outcomes }, false)))
     }
 
