@@ -86,7 +86,10 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     });
     let (readers, queue) = tokio::sync::mpsc::unbounded_channel();
     let consensus = Arc::new(Consensus { local, readers });
-    tokio::spawn(vital("confirming reads", consensus.clone().confirm_reads(queue)));
+    // Every question waits for this. On a shared runtime each of its steps would wake a second thread.
+    let thread = net::Threads::new("reads", 1, || {}).map_err(StartError::Thread)?;
+    let confirming = consensus.clone().confirm_reads(queue);
+    tokio::spawn(vital("confirming reads", async move { thread.run(confirming).await }));
     tokio::spawn(vital("finding the leader", consensus.clone().find_leader()));
     tokio::spawn(vital("heartbeats", consensus.clone().send_heartbeats()));
     // A node that the ledger refuses stays up, and takes no part.

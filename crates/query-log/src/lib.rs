@@ -40,7 +40,7 @@ use archive::Archive;
 use jiff::Timestamp;
 use ledger::Ledger;
 use links::Links;
-use net::{Peers, Routes};
+use net::{Peers, Routes, Threads};
 use spool::Spool;
 use std::path::PathBuf;
 use std::sync::{Arc, atomic::AtomicBool};
@@ -89,7 +89,8 @@ impl QueryLog {
     pub fn open(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut Routes) -> Result<Arc<Self>> {
         let Config { dir, archive, clock, gauge, held_bytes, timeouts } = config;
         let (spool, clock) = (Spool::open(dir, gauge, timeouts.write)?, clock::Clock::new(clock, routes));
-        let links = Arc::new(Links { ledger, archive, peers, home: Handle::current(), spool, clock, timeouts });
+        let (home, thread) = (Handle::current(), Threads::new("query-log", 1, || {})?);
+        let links = Arc::new(Links { ledger, archive, peers, home, thread, spool, clock, timeouts });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
         let ((is_full, was_collected), turns) = (Default::default(), collect::Turns::new(timeouts.turn));
         let log = Arc::new(Self { links, writers, held_bytes, is_full, was_collected, turns });

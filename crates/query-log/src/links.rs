@@ -5,7 +5,7 @@ use crate::clock::Clock;
 use crate::spool::Spool;
 use archive::Archive;
 use ledger::{Ledger, Node, NodeName, State};
-use net::{Call, Peers};
+use net::{Call, Peers, Threads};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -14,8 +14,10 @@ pub(crate) struct Links {
     pub ledger: Arc<dyn Ledger>,
     pub archive: Archive,
     pub peers: Peers,
-    /// The node's runtime. Connections to other nodes are shared, so they must belong to it.
+    /// The node's runtime.
     pub home: Handle,
+    /// It sends lines and takes those of other nodes. On the node's runtime each step would wake a second thread.
+    pub thread: Threads,
     pub spool: Arc<Spool>,
     pub clock: Clock,
     pub timeouts: Timeouts,

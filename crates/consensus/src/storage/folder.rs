@@ -43,6 +43,8 @@ pub enum StartError {
     NothingToKeep,
     #[error("no ledger node is configured")]
     NoFounders,
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
 }
 
 /// Marks `dir` as that of one of a new cluster's first members. An unmarked, empty folder never founds a cluster.

@@ -47,7 +47,7 @@ impl Writer {
         let writer = Self { queue, marks: marks.clone(), links: links.clone() };
         writer.links.home.spawn(net::supervisor::vital("writing the query log", async move {
             tokio::select! {
-                () = task.run(queued) => {}
+                () = links.thread.run(task.run(queued)) => {}
                 () = marks.send(&links) => {}
                 () = marks.tell_witnesses(&links) => {}
             }

@@ -23,6 +23,10 @@ pub(super) struct Outgoing {
     uncounted: VecDeque<(u64, u64)>,
     /// Holders are to sync so many bytes.
     sync_to: u64,
+    /// The holder without which the last lines came to count. It is called only to [catch up](Self::catch_up).
+    spare: Option<usize>,
+    /// That one is to sync so many bytes.
+    spare_to: u64,
 }
 
 /// The way to one holder, on which one call at a time is under way. Lines that come meanwhile share the next sync.
@@ -54,6 +58,8 @@ impl Outgoing {
             unsent: [(0, first)].into(),
             uncounted: [].into(),
             sync_to: length,
+            spare: None,
+            spare_to: 0,
         }
     }
 
@@ -73,8 +79,21 @@ impl Outgoing {
         self.sync_to = self.length;
     }
 
+    /// Has the spare holder sync them too.
+    pub fn catch_up(&mut self) {
+        (self.sync_to, self.spare_to) = (self.length, self.length);
+    }
+
+    /// Whether the spare holder has not been asked for lines that the others are to sync.
+    pub fn spare_could_help(&self) -> bool {
+        self.spare.is_some() && self.spare_to.max(self.mark.counted()) < self.sync_to
+    }
+
     /// The call that a holder is due. Its outcome must be given to [`Self::note_reply`].
     pub fn next_call(&mut self, nth: usize, has_long_lines: bool) -> Option<Append> {
+        if self.spare == Some(nth) && self.mark.synced[nth] >= self.spare_to {
+            return None;
+        }
         let (link, syncs) = (&mut self.links[nth], self.mark.synced[nth] < self.sync_to);
         if link.call.is_some() || link.failure.is_some() || (link.written == self.length && !syncs) {
             return None;
@@ -103,7 +122,17 @@ impl Outgoing {
         self.unsent.drain(..self.unsent.partition_point(|(start, _)| sent.is_none_or(|sent| *start < sent)));
         let counted = self.mark.counted();
         let lines = self.uncounted.partition_point(|(_, end)| *end <= counted);
+        if self.links.iter().any(|link| link.failure.is_some()) {
+            self.spare = None;
+        } else if lines > 0 {
+            self.spare = self.mark.synced.iter().position(|&synced| synced < counted);
+        }
         self.uncounted.drain(..lines).next_back().map(|(serial, _)| serial)
+    }
+
+    /// Whether each holder has failed, or synced every line.
+    pub fn is_settled(&self) -> bool {
+        self.links.iter().zip(&self.mark.synced).all(|(link, &synced)| link.failure.is_some() || synced == self.length)
     }
 
     /// Whether enough holders are left for a line to count.

@@ -9,17 +9,20 @@ use crate::spool::{Append, Refusal};
 use crate::stream::{Header, Holder, StreamId};
 use anyhow::anyhow;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, MissedTickBehavior, timeout};
+use tokio::time::{Instant, MissedTickBehavior, sleep_until, timeout};
 
-/// How soon a line that nobody waits for is synced, and how often the times below are looked at.
+/// How soon all holders sync a line, even if nobody waits for it, and how often the longer times below are looked at.
 const TICK: Duration = Duration::from_millis(50);
+
+/// How long a line waits for two holders, before the spare one is given it too.
+const SPARE_AFTER: Duration = Duration::from_millis(4);
 
 /// How soon holders that have failed are tried again, if no others will do.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -85,11 +88,13 @@ impl Task {
     pub async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Message>) {
         let (mut ticks, mut messages) = (tokio::time::interval(TICK), Vec::new());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut spare_at = None;
         loop {
             tokio::select! {
                 biased;
                 Some(reply) = self.calls.next() => self.note_reply(reply),
                 _ = ticks.tick(), if self.current.is_some() => self.tick(),
+                Some(()) = OptionFuture::from(spare_at.map(sleep_until)) => self.current.iter_mut().for_each(Outgoing::catch_up),
                 received = queue.recv_many(&mut messages, 1024) => match received {
                     0 => return,
                     _ => {
@@ -101,7 +106,11 @@ impl Task {
             }
             self.finish_sealings();
             self.end_spent_streams();
-            self.send();
+            let streams = self.earlier.iter_mut().chain(&mut self.current);
+            self.calls.extend(streams.flat_map(|stream| due_calls(&self.links, stream, self.has_long_lines)));
+            let could_help = self.current.as_ref().is_some_and(Outgoing::spare_could_help);
+            let waiting = self.pending.iter().filter(|_| could_help).find(|line| line.waiter.is_some());
+            spare_at = waiting.map(|line| line.since + SPARE_AFTER);
         }
     }
 
@@ -140,24 +149,15 @@ impl Task {
         self.earlier.extend(self.current.replace(stream));
     }
 
-    fn end(&self, mut stream: Outgoing, tells_archive: bool) {
+    fn end(&mut self, mut stream: Outgoing, tells_archive: bool) {
+        stream.catch_up();
+        self.calls.extend(due_calls(&self.links, &mut stream, self.has_long_lines));
         stream.mark.is_final = true;
         self.marks.update(stream.id, &stream.mark, tells_archive);
     }
 
     fn first_pending(&self) -> u64 {
         self.pending.front().map_or(self.next_serial, |line| line.serial)
-    }
-
-    fn send(&mut self) {
-        for stream in self.earlier.iter_mut().chain(&mut self.current) {
-            for nth in 0..stream.links.len() {
-                if let Some(append) = stream.next_call(nth, self.has_long_lines) {
-                    let (links, node, id) = (self.links.clone(), stream.holder(nth).clone(), stream.id);
-                    self.calls.push(async move { (id, nth, append_to(&links, &node, append).await) }.boxed());
-                }
-            }
-        }
     }
 
     fn note_reply(&mut self, (id, nth, reply): Reply) {
@@ -192,12 +192,12 @@ impl Task {
         while let Some(line) = self.pending.pop_front_if(|line| line.since.elapsed() >= self.links.timeouts.write) {
             line.waiter.map(|waiter| waiter.send(Err(anyhow!("fewer than two nodes wrote the query log in time"))));
         }
-        self.current.iter_mut().for_each(Outgoing::sync);
+        self.current.iter_mut().for_each(Outgoing::catch_up);
         self.review_holders();
         // Without the archive nothing is gained by an end, and each stream is a file on every node.
         let is_idle = self.is_quiet() && self.pending.is_empty() && !self.marks.is_late();
         // A slow third holder still gets its whole copy.
-        if let Some(stream) = self.current.take_if(|it| is_idle && it.links.iter().all(|link| link.call.is_none())) {
+        if let Some(stream) = self.current.take_if(|it| is_idle && it.is_settled()) {
             self.end(stream, true);
         } else if self.current.as_ref().is_some_and(|stream| stream.length >= STREAM_BYTES && stream.mark.counted() > 0)
         {
@@ -260,6 +260,15 @@ impl Task {
         let spent = Vec::from_iter(self.earlier.extract_if(.., |stream| !stream.may_count(first)));
         spent.into_iter().for_each(|stream| self.end(stream, true));
     }
+}
+
+fn due_calls(links: &Arc<Links>, stream: &mut Outgoing, has_long_lines: bool) -> Vec<BoxFuture<'static, Reply>> {
+    let (id, holders) = (stream.id, 0..stream.links.len());
+    let call = |nth| {
+        let (append, links, node) = (stream.next_call(nth, has_long_lines)?, links.clone(), stream.holder(nth).clone());
+        Some(async move { (id, nth, append_to(&links, &node, append).await) }.boxed())
+    };
+    holders.filter_map(call).collect()
 }
 
 async fn append_to(links: &Links, node: &ledger::NodeName, append: Append) -> Result<Result<(), Refusal>, String> {

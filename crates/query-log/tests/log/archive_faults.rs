@@ -32,7 +32,7 @@ async fn while_it_is_gone_questions_are_logged_and_read_and_the_rest_is_named() 
     {
         let (cluster, before) = (Cluster::with(timeouts, "     ").await?, Timestamp::now());
         cluster.ask(0, "before").await?;
-        cluster.reader().collect().await?;
+        cluster.archive_all().await;
         cluster.archive.set(fault);
         cluster.ask(0, "meanwhile").await?;
         let (entries, losses) = cluster.read(Filter::default(), None).await?;
@@ -113,7 +113,7 @@ async fn an_archive_that_goes_back_is_noticed_for_good() -> Result<()> {
     cluster.archive_all().await;
     let (image, asked) = (cluster.archive.image(), Timestamp::now());
     cluster.ask(0, "gone").await?;
-    cluster.reader().collect().await?;
+    cluster.archive_all().await;
     cluster.restart(0..5, KEEP).await?;
     cluster.archive.roll_back(&image);
     cluster.ask(0, "later").await?;

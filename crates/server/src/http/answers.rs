@@ -15,7 +15,7 @@ use super::series;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use api::rows::Narrowed;
-use axum::extract::State;
+use axum::extract::{FromRequest, Request, State};
 use axum::http::{Uri, Version, header::CONTENT_TYPE};
 use axum::response::Response;
 use axum::{Extension, Json};
@@ -36,6 +36,9 @@ const DEFAULT_PAGE_ROWS: usize = 1000;
 
 /// A longer statement is not begun before its caller is confirmed.
 const SHORT_BODY_BYTES: usize = 4 << 10;
+
+/// A statement whose body comes so soon is first logged with its text, which saves the log's holders a call.
+const PROMPT_BODY: std::time::Duration = std::time::Duration::from_millis(2);
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
@@ -133,11 +136,16 @@ async fn sql(
     version: Version,
     Extension(entry): Extension<Entry>,
     _: Params<NoParams>,
-    Received(mut request, body): Received,
+    request: Request,
 ) -> Result<Response> {
-    let may_begin = body.len() <= SHORT_BODY_BYTES
-        && entry.is_open()
-        && parse_json(&body).is_ok_and(|it: SqlRequest| it.is_plain());
+    let mut receiving = std::pin::pin!(Received::from_request(request, &node));
+    let Received(mut request, body) = match tokio::time::timeout(PROMPT_BODY, &mut receiving).await {
+        Ok(received) => received,
+        Err(_) => (entry.stop_awaiting_body(), receiving.await).1,
+    }?;
+    let short = (body.len() <= SHORT_BODY_BYTES && entry.is_open()).then(|| parse_json(&body).ok()).flatten();
+    let may_begin = short.as_ref().is_some_and(SqlRequest::is_plain);
+    short.map_or_else(|| entry.stop_awaiting_body(), |short| entry.rename(short.sql));
     ahead::confirmed(&node, &mut request, may_begin, |caller| answer_sql(&node, version, &entry, caller, &body)).await
 }
 

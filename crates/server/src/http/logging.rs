@@ -42,6 +42,8 @@ struct State {
     name: String,
     is_question: bool,
     is_read: bool,
+    /// Whether its first line waits for the body, which has the question's text.
+    awaits_body: bool,
     /// Whether the ledger has confirmed the token.
     is_confirmed: bool,
     /// Until there is a reply.
@@ -65,15 +67,24 @@ impl Drop for State {
 impl Entry {
     pub fn new(method: &Method, uri: &Uri, is_question: bool) -> Self {
         let (name, is_read) = (name(method, uri), method.is_safe());
-        Self(Arc::new(Mutex::new(State { name, is_question, is_read, is_confirmed: false, request: None, note: None })))
+        let (awaits_body, (is_confirmed, request, note)) = (uri.path() == "/v1/sql", Default::default());
+        Self(Arc::new(Mutex::new(State { name, is_question, is_read, awaits_body, is_confirmed, request, note })))
     }
 
     /// Does nothing the second time.
     pub fn open(&self, node: &Node, user: &str) {
-        let State { name, request, is_question, .. } = &mut *self.0.lock();
+        let State { name, request, is_question, awaits_body, .. } = &mut *self.0.lock();
         if request.is_none() {
             let request = request.insert(node.query_log.request(user, std::mem::take(name)));
-            is_question.then(|| request.open());
+            (*is_question && !*awaits_body).then(|| request.open());
+        }
+    }
+
+    /// Sends a first line that has waited for the body.
+    pub fn stop_awaiting_body(&self) {
+        let State { request, awaits_body, .. } = &mut *self.0.lock();
+        if std::mem::take(awaits_body) {
+            request.iter_mut().for_each(Request::open);
         }
     }
 
@@ -87,6 +98,7 @@ impl Entry {
 
     pub fn rename(&self, name: String) {
         self.0.lock().request.as_mut().expect("a handler's caller is known").rename(name);
+        self.stop_awaiting_body();
     }
 
     /// Must succeed before a change is tried. The note is unfinished until the log has the outcome, in case the node stops.
