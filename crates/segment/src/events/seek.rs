@@ -109,10 +109,10 @@ impl References {
     /// Where an entry is stored, and how many of those before it have a cell of this page, and how many a tag.
     pub(super) fn source(&self, entry: u32) -> Option<(Source, [u32; 2])> {
         let place = self.first_uses.nth(entry)?;
-        let add = |[cells, tags]: [u32; 2], &code: &u8| {
-            [cells.wrapping_add((code == NEW as u8).into()), tags.wrapping_add((code < LISTED as u8).into())]
-        };
-        let before = dispatch!(Level::new(), _ => self.codes[..place].iter().fold([0; 2], add));
+        let before = [NEW + 1, LISTED].map(|end| {
+            let add = |count: u32, &code: &u8| count.wrapping_add((code < end as u8).into());
+            dispatch!(Level::new(), _ => self.codes[..place].iter().fold(0, add))
+        });
         Some((Source(u32::from(self.codes[place]) << VALUE_BITS | self.value(place)?), before))
     }
 

@@ -41,7 +41,13 @@ pub(crate) fn blames_the_disk(error: &io::Error) -> bool {
 impl Disk {
     /// `range` must be within the copy.
     pub async fn read(self: &Arc<Self>, copy: Stored, range: Range<u64>) -> Result<Bytes, ReadError> {
-        let cached = match self.read_or_load(&copy, range.clone()) {
+        let mut cached = self.read_or_load(&copy, range.clone());
+        if let Some(Err(_)) = cached {
+            // The device is often done by the time that the task has begun its other reads.
+            tokio::task::yield_now().await;
+            cached = self.read_or_load(&copy, range.clone());
+        }
+        let cached = match cached {
             Some(Ok(bytes)) => Some(bytes),
             Some(Err(load)) => self.loads.wait(load).await.then(|| self.read_cached(&copy, range.clone())).flatten(),
             None => None,
