@@ -2,12 +2,15 @@
 //!
 //! Two rules keep every recorded state readable through its W from the archive alone. W passes a segment only once its
 //! files are there, and a settled segment whose files are there is replaced only by one whose files are there too.
+//!
+//! After an upgrade or damage the archive lacks files below W. W then stays until it has all that the stores can give it.
 
 use crate::command::require;
 use crate::{
     COUNTS_PER_GENERATION, CopyName, Epoch, File, FileId, Generation, Lease, NodeName, Refusal, Revision, Segment,
     State, Task,
 };
+use corvid::{Height, Span};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -101,6 +104,32 @@ impl State {
         segment.history_files().all(|id| self.files.get(id).is_some_and(|file| file.archive_copy().is_some()))
     }
 
+    /// The first block below W with a file that a store has yet to upload. One that no store has is a gap instead.
+    pub fn first_owed_block(&self) -> Option<Height> {
+        let is_owed = |id| self.files.get(id).is_some_and(|it| it.archive_copy().is_none() && !it.copies.is_empty());
+        let end = if self.record.has_begun() { self.log.watermark_end() } else { 0 };
+        let mut segments = self.log.segments_in(Span::new(self.record.uploaded_to, end));
+        segments.find(|segment| segment.history_files().any(is_owed)).map(|segment| segment.span().start)
+    }
+
+    /// Whether W must stay, since the archive lacks earlier files or may have lost some.
+    pub(crate) fn owes_archive(&self) -> bool {
+        self.record.mended_at.is_some() || self.first_owed_block().is_some()
+    }
+
+    pub(crate) fn note_uploads(&mut self) {
+        if self.record.has_begun() {
+            self.record.uploaded_to = self.first_owed_block().unwrap_or(self.log.watermark_end());
+        }
+    }
+
+    /// Notes that a store has a new copy of `file`, which may be of any block from `from` on.
+    pub(crate) fn may_owe(&mut self, file: FileId, from: Height) {
+        if self.files.get(file).is_some_and(|file| file.archive_copy().is_none()) {
+            self.record.uploaded_to = self.record.uploaded_to.min(from);
+        }
+    }
+
     /// How many blocks through W a restore would lack. It looks at no segment while only the tip's files wait.
     ///
     /// All of them count while the archive may have gone back, and has not been listed.
@@ -146,7 +175,10 @@ impl State {
 
     pub(crate) fn take_report(&mut self, report: ArchiveReport) {
         match report {
-            ArchiveReport::Damaged(read) => self.change_copies(self.still_there(read), |it| it.is_damaged = true),
+            ArchiveReport::Damaged(read) => {
+                self.change_copies(self.still_there(read), |it| it.is_damaged = true);
+                self.record.uploaded_to = 0;
+            }
             ArchiveReport::Whole(read) => self.change_copies(self.still_there(read), |it| it.is_damaged = false),
             ArchiveReport::Evicted(node, read) => {
                 for id in self.still_there(read) {

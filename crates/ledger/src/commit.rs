@@ -95,6 +95,9 @@ impl State {
             }
             self.files.list(file)?;
         }
+        if let Task::Rewrite(span) | Task::Decode(_, span) = lease.task {
+            given.iter().for_each(|&id| self.may_owe(id, span.start));
+        }
         lease.next_seq = given.last().map_or(lease.next_seq, |id| id.seq + 1);
         Ok(())
     }

@@ -220,6 +220,23 @@ impl Index {
         }
         dropped
     }
+
+    /// Drops each part that has a file which `is_gone`, and the rollups above such a rollup. Returns their files.
+    pub(crate) fn drop_files(&mut self, is_gone: impl Fn(FileId) -> bool, log: &mut IngestLog) -> Vec<FileId> {
+        let mut dropped = Self::default().discard(Span::new(0, Height::MAX), &is_gone, log);
+        dropped.extend(self.patches.remove(|patch| patch.file_ids().any(&is_gone)));
+        let mut holes = Vec::<Span>::new();
+        for rollups in &mut self.levels {
+            for rollup in rollups.clone().values() {
+                if rollup.part.file_ids().any(&is_gone) || holes.iter().any(|hole| hole.overlaps(rollup.span)) {
+                    rollups.remove(&rollup.span.start);
+                    dropped.extend(rollup.part.file_ids());
+                    holes.push(rollup.span);
+                }
+            }
+        }
+        dropped
+    }
 }
 
 /// Whether settled segments hold every block of `span`.

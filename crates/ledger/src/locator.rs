@@ -254,6 +254,19 @@ impl Runs {
         inputs.iter().flat_map(|input| input.shards.iter().copied()).collect()
     }
 
+    /// Drops each run and merge that has a file which `is_gone`. Returns their files.
+    pub(crate) fn drop_files(&mut self, is_gone: impl Fn(FileId) -> bool) -> Vec<FileId> {
+        let broken = self.by_id.iter().filter(|(_, run)| run.shards.iter().copied().any(&is_gone));
+        let mut dropped = self.discard(&broken.map(|(&id, _)| id).collect());
+        for (id, merge) in self.merges.clone() {
+            if merge.shards.values().copied().any(&is_gone) {
+                self.merges.remove(&id);
+                dropped.extend(merge.shards.values());
+            }
+        }
+        dropped
+    }
+
     pub(crate) fn discard_all(&mut self) -> Vec<FileId> {
         self.discard(&self.by_id.keys().copied().collect())
     }

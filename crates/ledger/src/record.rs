@@ -75,6 +75,8 @@ pub struct Recording {
     pub(crate) uploads: Vector<(Revision, crate::FileId)>,
     /// The last [`RecordStep::Mend`], until a listing of the archive has shown which files it still has.
     pub mended_at: Option<Revision>,
+    /// [`State::first_owed_block`] is not below this.
+    pub(crate) uploaded_to: Height,
 }
 
 /// What comes into force once the requests through `revision` are recorded.
@@ -223,7 +225,7 @@ impl State {
                 let Cut { voters, decoder, watermark, .. } = self.record.cuts.remove(nth.unwrap_or(0));
                 self.record.cuts.clear();
                 (self.record.head, self.record.voters) = (mark, voters);
-                self.show(decoder, watermark);
+                self.show(decoder, watermark.filter(|_| !self.owes_archive()));
                 self.release_through(mark.revision);
             }
             RecordStep::Mend => self.record.mended_at = Some(self.revision),
@@ -243,7 +245,10 @@ impl State {
         self.revoke_where(|_| true);
         self.files.last_unlisted = self.revision;
         self.record.generation = generation;
-        self.record.cuts.clear();
+        // A tail that was lost may have shown it, whatever the archive has lost since.
+        if let Some(cut) = std::mem::take(&mut self.record.cuts).into_iter().rfind(|cut| cut.watermark.is_some()) {
+            self.show(cut.decoder, cut.watermark);
+        }
         self.show_all();
         self.release_through(self.revision);
     }

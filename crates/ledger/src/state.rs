@@ -220,6 +220,7 @@ impl State {
                 for (id, name) in copies {
                     require!(!self.leases.can_publish(name), "{name} may yet be published as another file");
                     self.files.add_copy(id, FileCopy { node: node.clone(), incarnation, name });
+                    self.may_owe(id, 0);
                 }
             }
             Command::RaiseReaderFloor(floor) => {
@@ -279,13 +280,15 @@ impl State {
             self.decoders.newest_decoded_to = self.log.watermark_end();
         }
         self.collect_outcomes();
+        self.note_uploads();
         self.staging.drop_stale(self.revision);
         self.advance_restore();
     }
 
     /// The W above this one that the stored blocks allow under `decoder`, if there is one.
     pub(crate) fn next_watermark(&self, decoder: DecoderVersion) -> Option<Watermark> {
-        self.log.next_watermark(decoder, self.watermark_limit(), |segment| self.is_certifiable(segment))
+        let limit = if self.owes_archive() { 0 } else { self.watermark_limit() };
+        self.log.next_watermark(decoder, limit, |segment| self.is_certifiable(segment))
     }
 
     /// Moves the decoder and W to where a cut found that they may go, unless a dispute has come between.

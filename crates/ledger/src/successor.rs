@@ -1,15 +1,21 @@
 //! The first state of a cluster that is restored from another's record.
 
+use crate::locator::LocatorChange;
 use crate::segment::files_of;
-use crate::{Generation, Genesis, Leases, Mark, Nodes, Recording, Refusal, State};
+use crate::{FileId, Generation, Genesis, Leases, Mark, Nodes, Recording, Refusal, State};
+use corvid::{Height, Span, ends_on_checkpoint};
 
 impl State {
     /// It has this state's catalogue, W and counters, and no node. Each file has only the copy that the archive holds.
     ///
-    /// After a dispute it has no catalogue, since the stored blocks may be of the branch that does not stand.
+    /// If `genesis` resolves a dispute, it has only the blocks that were certified below that. The others may be of the
+    /// branch that does not stand.
     pub fn successor(&self, id: u128, entry: u64, genesis: Genesis) -> Result<Self, Refusal> {
-        let is_disputed = self.log.conflict.or(genesis.conflict).is_some();
-        let mut next = if is_disputed { Self::default() } else { self.without_nodes() };
+        let mut next = self.without_nodes();
+        if self.log.conflict.is_some() && genesis.conflict.is_none() {
+            next.go_back_to(genesis.issued.map_or(0, |issued| issued.end()))?;
+        }
+        next.drop_unarchived()?;
         (next.revision, next.lineage) = (self.revision.next(), self.lineage);
         next.last_changes = self.last_changes.clone();
         (next.leases.last_epoch, next.nodes.last_incarnation) = (self.leases.last_epoch, self.nodes.last_incarnation);
@@ -34,12 +40,54 @@ impl State {
         let mut next = self.clone();
         next.revoke_where(|_| true);
         let mut unsettled = next.log.roll_back(next.log.frontier);
-        unsettled.extend(std::mem::take(&mut next.salvage).segments_in(corvid::Span::new(0, u64::MAX)).cloned());
+        unsettled.extend(std::mem::take(&mut next.salvage).segments_in(Span::new(0, Height::MAX)).cloned());
         next.files.unlist(files_of(&unsettled), self.revision);
         next.files.unlist(std::mem::take(&mut next.query_log).pieces.keys().copied(), self.revision);
         self.files.all().keys().for_each(|&id| next.files.drop_copies(id, |_| true, self.revision));
         (next.nodes, next.leases, next.record) = (Nodes::default(), Leases::default(), Recording::default());
         (next.chain, next.former_holders, next.accepted_losses, next.awaited) = Default::default();
         next
+    }
+
+    /// Makes the last checkpoint that W can stand on, and that is not past `limit`, the end of the log.
+    fn go_back_to(&mut self, limit: Height) -> Result<(), Refusal> {
+        let limit = limit.min(self.log.watermark_end());
+        self.log.watermark = None;
+        self.log.watermark = self.log.next_watermark(self.decoders.active, limit, |_| true);
+        let end = self.log.watermark_end();
+        self.drop_blocks(Span::new(end, Height::MAX))?;
+        let log = &mut self.log;
+        log.clear_gaps(Span::new(end, Height::MAX));
+        log.pending.clear();
+        (log.checkpoints, log.frontier) = (log.checkpoints.split(&end).0, end);
+        for reached in [&mut log.history_end, &mut self.decoders.newest_decoded_to, &mut self.outcomes_collected_to] {
+            *reached = end.min(*reached);
+        }
+        Ok(())
+    }
+
+    /// What the archive did not have yet is work to do, and no loss. Blocks below W stay, as a gap.
+    fn drop_unarchived(&mut self) -> Result<(), Refusal> {
+        let above = Vec::from_iter(self.log.segments.range(self.log.watermark_end()..).map(|(_, it)| it.clone()));
+        for run in above.split_inclusive(|segment| ends_on_checkpoint(segment.span().end)) {
+            if !run.iter().all(|segment| self.is_archived(segment)) {
+                let span = Span::new(run[0].span().start, run[run.len() - 1].span().end);
+                self.drop_blocks(span)?;
+                self.log.make_pending(span, false);
+            }
+        }
+        let absent = self.inventory().unarchived;
+        let is_absent = |id: FileId| absent.contains(&id);
+        let dropped = [self.index.drop_files(is_absent, &mut self.log), self.locator.drop_files(is_absent)];
+        self.files.unlist(dropped.concat(), self.revision);
+        Ok(())
+    }
+
+    /// Takes whole segments off the log, with every index that has them.
+    fn drop_blocks(&mut self, span: Span) -> Result<(), Refusal> {
+        self.discard_index(span, |_| true);
+        let runs = self.locator.change(LocatorChange::Discard(span), self.revision)?;
+        self.files.unlist([runs, files_of(&self.log.remove_segments(span))].concat(), self.revision);
+        Ok(())
     }
 }

@@ -47,6 +47,13 @@ impl State {
             return Some(Awaited { block: log.watermark_end(), cause: "the conflict keeps W where it is".into() });
         }
         let mut block = log.watermark_end();
+        if self.owes_archive() {
+            let cause = match self.first_owed_block() {
+                Some(owed) => format!("the archive lacks block {owed}, which is being uploaded"),
+                None => "the archive may have lost files, and a store has yet to list it".into(),
+            };
+            return Some(Awaited { block, cause });
+        }
         if self.next_watermark(self.decoders.active).is_some() {
             return Some(Awaited { block, cause: "it is stored, and waits to be recorded in the archive".into() });
         }

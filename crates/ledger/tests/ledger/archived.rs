@@ -1,7 +1,10 @@
 //! The archive's copies of files: what waits for them, what they count for, and what a restored cluster inherits.
 
-use crate::fixture::{Fixture, assert_invalid, span};
-use ledger::{ArchiveCopy, ArchiveReport, Command, CopyName, File, FileId, Loss, Outcome, Refusal, Task, Work};
+use crate::fixture::{Fixture, NODES, assert_invalid, node, span};
+use ledger::index::{IndexTask, IndexWork, SegmentIndex};
+use ledger::{
+    ArchiveCopy, ArchiveReport, Command, CopyName, File, FileCopy, FileId, Genesis, Loss, Outcome, Refusal, Task, Work,
+};
 
 impl Fixture {
     /// Stores the lowest pending range, with its files as `edit` leaves them.
@@ -22,6 +25,15 @@ impl Fixture {
 
     fn report(&mut self, report: ArchiveReport) {
         self.run(Command::ReportArchive(report)).unwrap();
+    }
+
+    fn successor(&self, edit: impl FnOnce(&mut Genesis)) -> Self {
+        let mut genesis = self.state.genesis().unwrap();
+        edit(&mut genesis);
+        let mut new = Fixture { state: self.state.successor(7, 9, genesis).unwrap(), ..self.clone() };
+        new.begin();
+        NODES.iter().for_each(|name| _ = new.run(Command::Register(node(name))).unwrap());
+        new
     }
 
     fn first_file(&self) -> &File {
@@ -105,9 +117,7 @@ fn a_successor_has_the_old_w_and_only_the_archives_copies() {
     old.store_next();
     old.record();
     let under_way = old.next_range();
-    let state = old.state.successor(7, 9, old.state.genesis().unwrap()).unwrap();
-    let mut new = Fixture { state, ..old.clone() };
-    new.begin();
+    let mut new = old.successor(|_| {});
     assert_eq!((&new.state.log.watermark, new.state.is_restoring()), (&old.state.log.watermark, false));
     assert_eq!(new.pending(), [(span(64, 128), false), (span(128, 192), false)]);
     assert!(new.first_file().copies.is_empty() && new.state.inventory().lost.is_empty());
@@ -133,4 +143,84 @@ fn blocks_count_as_missing_until_their_upload_is_recorded() {
     assert_eq!((ledger.state.unarchived_blocks(), ledger.state.urgency()), (64, ledger::Urgency::Medium));
     ledger.record();
     assert_eq!(ledger.state.unarchived_blocks(), 0);
+}
+
+#[test]
+fn w_stays_while_the_archive_lacks_an_earlier_file_that_a_store_could_give_it() {
+    let mut ledger = Fixture::recording();
+    ledger.store_next();
+    ledger.record();
+    ledger.store_next();
+    let stays = |ledger: &Fixture| {
+        let mut ledger = ledger.clone();
+        ledger.record();
+        ledger.watermark_end() == 64 && ledger.state.awaited().unwrap().cause.starts_with("the archive")
+    };
+    ledger.run(Command::Record(ledger::RecordStep::Mend)).unwrap();
+    assert!(stays(&ledger));
+    ledger.report(ArchiveReport::Damaged(ledger.first_copy()));
+    ledger.report(ArchiveReport::Listed(ledger.state.revision));
+    assert!(stays(&ledger));
+
+    let File { id, copies, .. } = ledger.first_file().clone();
+    for FileCopy { node, incarnation, name } in copies.clone() {
+        ledger.run(Command::Lose { node, incarnation, copies: vec![(id, name)] }).unwrap();
+    }
+    assert!(!stays(&ledger), "it is a gap now");
+    let FileCopy { node, incarnation, name } = copies[0].clone();
+    ledger.run(Command::Regain { node, incarnation, copies: vec![(id, name)] }).unwrap();
+    assert!(stays(&ledger));
+    ledger.upload(id);
+    assert!(!stays(&ledger));
+}
+
+#[test]
+fn a_successor_takes_what_the_archive_lacked_for_work_and_not_for_a_loss() {
+    let mut old = Fixture::recording();
+    old.store_next();
+    old.store_next_as(|file| file.archived = None).unwrap();
+    old.store_next();
+    let holder = old.acquire(Task::Index(IndexTask::Segment(span(0, 64))));
+    let index = SegmentIndex { file: holder.name(), funds: Default::default(), decoder: Default::default() };
+    let work = Work::Index(IndexWork::Segment(index));
+    let files = old.files_of(&work).into_iter().map(|file| File { archived: None, ..file }).collect();
+    old.run(Command::Commit { epoch: holder.epoch, files, work }).unwrap();
+    old.record();
+
+    let new = old.successor(|_| {});
+    assert!(new.state.inventory().lost.is_empty());
+    assert_eq!((new.watermark_end(), new.pending()), (64, vec![(span(64, 128), false)]));
+    assert_eq!(new.state.log.segments.len(), 2);
+}
+
+#[test]
+fn a_successor_keeps_the_blocks_below_a_dispute_and_goes_on_from_there_once_that_is_resolved() {
+    let mut old = Fixture::recording();
+    (0..3).for_each(|_| old.store_next());
+    old.record();
+    let rival = old.branch.fork_at(170);
+    old.settle(rival.checkpoint(192)).unwrap();
+
+    let disputed = old.successor(|_| {}).state;
+    assert_eq!((disputed.log.certified_end(), disputed.is_frozen(), disputed.is_restoring()), (128, true, false));
+
+    let mut resolved = Fixture { branch: rival, ..old.successor(|genesis| genesis.conflict = None) };
+    assert_eq!((resolved.watermark_end(), resolved.state.is_restoring()), (128, false));
+    resolved.settle_with_cuts(&[320]);
+    resolved.store_next();
+    resolved.record();
+    assert_eq!(resolved.state.log.watermark.unwrap().tree, resolved.branch.tree(320));
+}
+
+/// W can stand only between two segments, so the one that the dispute begins in is fetched again.
+#[test]
+#[should_panic(expected = "needs a source")]
+fn known_issue_a_resolved_dispute_takes_the_whole_segment_that_it_begins_in() {
+    let mut old = Fixture::with_ranges(&[64, 192]);
+    old.begin();
+    (0..2).for_each(|_| old.store_next());
+    old.record();
+    old.settle(old.branch.fork_at(170).checkpoint(192)).unwrap();
+    let new = old.successor(|it| (it.conflict, it.issued) = (None, Some(old.branch.checkpoint(128))));
+    assert!(!new.state.is_restoring(), "it needs a source");
 }

@@ -113,8 +113,9 @@ fn due(view: &State) -> Vec<(bool, &File)> {
     }
     let stored_end = log.segments.get_max().map_or(0, |(_, last)| last.span().end);
     let end = log.frontier.max(stored_end - stored_end % CHECKPOINT_INTERVAL);
-    let above = log.segments.range(log.watermark_end()..end).take(SEGMENTS_AHEAD).flat_map(|(_, it)| it.files());
-    let urgent = Vec::from_iter(above.filter(|id| inventory.unarchived.contains(id)));
+    let start = view.first_owed_block().unwrap_or(log.watermark_end());
+    let awaited = log.segments.range(start..end).take(SEGMENTS_AHEAD).flat_map(|(_, it)| it.files());
+    let urgent = Vec::from_iter(awaited.filter(|id| inventory.unarchived.contains(id)));
     let (is_urgent, tip) = (BTreeSet::from_iter(&urgent), view.leases.tip().map(|lease| lease.epoch));
     let is_due = |id: &&FileId| Some(id.epoch) != tip && !is_urgent.contains(id) && !inventory.lost.contains_key(*id);
     let others = inventory.unarchived.iter().filter(is_due).take(FILES_AHEAD).map(|id| (false, id));
