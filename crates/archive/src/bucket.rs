@@ -1,10 +1,11 @@
 //! Objects in an S3-compatible bucket.
 
-use crate::storage::{Download, Storage};
+use crate::storage::{Download, Page, Storage};
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, S3ConditionalPut};
 use object_store::client::SpawnedReqwestConnector;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
     BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
@@ -120,10 +121,12 @@ impl Storage for Bucket {
         }
     }
 
-    async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let listing = self.store.list_with_delimiter(Some(&self.path(folder))).await.map_err(explain)?;
-        let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
-        Ok(paths.filter_map(|path| path.filename().map(String::from)).collect())
+    async fn list(&self, folder: &str, from: Option<String>) -> Result<Page> {
+        let prefix = Some(format!("{}/", self.path(folder))).filter(|prefix| prefix != "/");
+        let options = PaginatedListOptions { delimiter: Some("/".into()), page_token: from, ..Default::default() };
+        let page = self.store.list_paginated(prefix.as_deref(), options).await.map_err(explain)?;
+        let paths = page.result.objects.iter().map(|object| &object.location).chain(&page.result.common_prefixes);
+        Ok(Page { names: paths.filter_map(|path| path.filename().map(String::from)).collect(), next: page.page_token })
     }
 
     fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>> {

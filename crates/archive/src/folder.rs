@@ -5,7 +5,7 @@
 //! had cached as absent.
 
 use crate::marker;
-use crate::storage::{Blocks, Download, Storage};
+use crate::storage::{Blocks, Download, Page, Storage};
 use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::fs::{self, AtFlags, Mode, OFlags};
@@ -215,13 +215,13 @@ impl Storage for Folder {
         self.at(name, false, delete).await.map(drop)
     }
 
-    async fn list(&self, folder: &str) -> Result<Vec<String>> {
+    async fn list(&self, folder: &str, _: Option<String>) -> Result<Page> {
         let name = format!("{folder}/");
         let names = self.at(&name, false, |dir, _| {
             let names = fs::Dir::read_from(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
             names.filter(|name: &Result<String>| !name.as_ref().is_ok_and(|name| name.starts_with('.'))).collect()
         });
-        Ok(names.await?.unwrap_or_default())
+        Ok(Page { names: names.await?.unwrap_or_default(), next: None })
     }
 
     fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>> {

@@ -3,13 +3,13 @@
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::marker::{self, Marker};
-use crate::storage::{Blocks, Storage};
+use crate::storage::{Blocks, Page, Storage};
 use crate::{Error, Key, Location, Log, Result};
 use bytes::Bytes;
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,6 +23,9 @@ const SLOWEST_BYTES_A_SECOND: u64 = 2 << 20;
 
 /// Larger objects are encrypted off the runtime's threads, which may carry heartbeats.
 const MOST_INLINE_BYTES: usize = 256 << 10;
+
+/// See [`Archive::rest`].
+const REST_DIVISOR: u32 = 4;
 
 const PROBE: &str = "probe";
 
@@ -87,6 +90,17 @@ impl Archive {
 
     pub fn is_bucket(&self) -> bool {
         self.0.storage.is_bucket()
+    }
+
+    /// The rest between two checks of something that has been found sound for so long.
+    ///
+    /// A bucket charges for each request and seldom loses an object, so there the rest grows from the least to the most.
+    pub fn rest(&self, sound_for: Duration, limits: RangeInclusive<Duration>) -> Duration {
+        if self.is_bucket() {
+            (sound_for / REST_DIVISOR).clamp(*limits.start(), *limits.end())
+        } else {
+            *limits.start()
+        }
     }
 
     pub fn log(&self, name: &str) -> Log {
@@ -159,7 +173,13 @@ impl Archive {
 
     /// The last parts of the objects and folders that are directly in `folder`, sorted.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let mut names = self.request(Aspect::Reads, 0, self.0.storage.list(checked(folder))).await?;
+        let page = |from| self.request(Aspect::Reads, 0, self.0.storage.list(checked(folder), from));
+        let Page { mut names, mut next } = page(None).await?;
+        while next.is_some() {
+            let more = page(next).await?;
+            names.extend(more.names);
+            next = more.next;
+        }
         self.identify().await?;
         names.sort();
         Ok(names)

@@ -1,6 +1,6 @@
 //! An archive in memory, with faults, for tests.
 
-use crate::storage::{Download, Storage};
+use crate::storage::{Download, Page, Storage};
 use crate::{Archive, Key, marker};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -25,6 +25,9 @@ pub enum Fault {
     IgnoresConditions,
 }
 
+/// As in S3.
+const NAMES_PER_PAGE: usize = 1000;
+
 type Objects = BTreeMap<String, Bytes>;
 
 /// The objects at one moment.
@@ -38,6 +41,7 @@ pub struct Memory {
     /// Those of what this is a view of, and last its own.
     faults: Vec<Arc<Mutex<Fault>>>,
     bytes_read: Arc<Mutex<usize>>,
+    requests: Arc<Mutex<usize>>,
     is_bucket: bool,
 }
 
@@ -60,6 +64,7 @@ impl Memory {
             objects: Arc::new(objects.into()),
             faults: vec![Arc::default()],
             bytes_read: Arc::default(),
+            requests: Arc::default(),
             is_bucket: true,
         }
     }
@@ -80,7 +85,7 @@ impl Memory {
 
     /// The same objects, under this one's fault and another of the view's own.
     pub fn view(&self) -> Self {
-        let mut view = self.clone();
+        let mut view = Self { requests: Arc::default(), ..self.clone() };
         view.faults.push(Arc::default());
         view
     }
@@ -92,6 +97,11 @@ impl Memory {
     /// Through any view.
     pub fn bytes_read(&self) -> usize {
         *self.bytes_read.lock()
+    }
+
+    /// Through this view alone.
+    pub fn requests(&self) -> usize {
+        *self.requests.lock()
     }
 
     pub fn image(&self) -> Image {
@@ -131,6 +141,7 @@ impl Memory {
     }
 
     async fn read<T>(&self, act: impl FnOnce(&mut Objects) -> T) -> Result<T> {
+        *self.requests.lock() += 1;
         for fault in &self.faults {
             let fault = *fault.lock();
             if let Fault::Slow(delay) = fault {
@@ -171,12 +182,13 @@ impl Storage for Memory {
         self.write(|objects| drop(objects.remove(name))).await
     }
 
-    async fn list(&self, folder: &str) -> Result<Vec<String>> {
+    async fn list(&self, folder: &str, from: Option<String>) -> Result<Page> {
         let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
         self.read(|objects| {
             let inside = objects.range(prefix.clone()..).map_while(|(name, _)| name.strip_prefix(&prefix));
             let children: BTreeSet<&str> = inside.filter_map(|rest| rest.split('/').next()).collect();
-            children.into_iter().map(String::from).collect()
+            let mut rest = children.into_iter().filter(|name| Some(*name) >= from.as_deref()).map(String::from);
+            Page { names: rest.by_ref().take(NAMES_PER_PAGE).collect(), next: rest.next() }
         })
         .await
     }

@@ -33,13 +33,20 @@ pub trait Storage: Send + Sync {
     async fn delete(&self, name: &str) -> Result<()>;
 
     /// The last parts of the objects and folders that are directly in `folder`, in any order. The top folder is "".
-    async fn list(&self, folder: &str) -> Result<Vec<String>>;
+    async fn list(&self, folder: &str, from: Option<String>) -> Result<Page>;
 
     /// The place so many folders above this one, with connections and threads of its own.
     fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>>;
 
     /// Whether it keeps each object on several devices by itself.
     fn is_bucket(&self) -> bool;
+}
+
+/// One request's part of a listing.
+pub struct Page {
+    pub names: Vec<String>,
+    /// What to ask for the next, if there is one.
+    pub next: Option<String>,
 }
 
 /// An object's bytes, which are made as they are written.

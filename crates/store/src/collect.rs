@@ -27,6 +27,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(300);
 /// How soon it is listed after a failed read, since a disk seldom loses one copy alone.
 const SWEEP_AFTER_DAMAGE: Duration = Duration::from_secs(5);
 
+/// A cold disk gives about 13,000 a second.
+const MOST_SIZES_AT_START: usize = 2048;
+
 /// Copies in one ledger entry, which keeps it under 100 KB.
 const COPIES_PER_COMMAND: usize = 4096;
 
@@ -134,8 +137,9 @@ impl Collector {
         }
         // The state that shows a registration lists every copy that earlier incarnations will ever have listed.
         if self.swept.is_none_or(|(incarnation, due)| incarnation != node.incarnation || due <= Instant::now()) {
+            let rest = if self.is_in_a_hurry() { Duration::ZERO } else { SWEEP_INTERVAL };
             self.sweep(state)?;
-            self.swept = Some((node.incarnation, Instant::now() + SWEEP_INTERVAL));
+            self.swept = Some((node.incarnation, Instant::now() + rest));
         }
         if self.lost.is_empty() {
             self.refill.end_if_repaired(&self.node, state, Instant::now().into());
@@ -164,11 +168,19 @@ impl Collector {
         }
     }
 
+    /// The node is not ready until its first sweep has ended. So on a large disk that one reads only the listed copies'
+    /// names, and the next one their sizes.
+    fn is_in_a_hurry(&self) -> bool {
+        self.refill.is_waiting().is_none() && self.listed.len() > MOST_SIZES_AT_START
+    }
+
     /// Whatever is listed was synced before the folder is read here, so its absence is a loss.
     ///
     /// A folder that cannot be listed has the grace of a node that is down, and then each copy is looked for by name.
     fn sweep(&mut self, state: &State) -> io::Result<()> {
-        let inventory = self.disk.inventory().inspect_err(|_| {
+        let is_in_a_hurry = self.is_in_a_hurry();
+        let assumed = |name| self.listed.get(&name).filter(|_| is_in_a_hurry).map(|copy| copy.bytes);
+        let inventory = self.disk.inventory(assumed).inspect_err(|_| {
             if self.unreadable_since.get_or_insert_with(Instant::now).elapsed() > GRACE {
                 let absent = self.listed.values().filter(|copy| self.disk.size(copy.name) != Some(copy.bytes));
                 self.lost.extend(absent.map(|copy| (copy.file, copy.name)));
@@ -226,5 +238,23 @@ mod tests {
         sleep(GRACE + TICK).await;
         assert!(collector.sweep(&state).is_err());
         assert_eq!(collector.lost, Losses::from([(name, name)]));
+    }
+
+    #[tokio::test]
+    async fn a_large_disk_shows_absent_copies_at_its_first_sweep_and_cut_ones_at_the_second() {
+        let (dir, node, state) = (tempfile::tempdir().unwrap(), NodeName::from("n1"), State::default());
+        let disk = Arc::new(Disk::open(dir.path(), &node, &state).unwrap());
+        let mut collector = Collector::new(node, disk.clone());
+        for seq in 0..=MOST_SIZES_AT_START as u64 {
+            let name = CopyName { epoch: Epoch(1), seq };
+            collector.listed.insert(name, Stored { file: name, name, hash: Default::default(), bytes: 2 });
+            if seq > 0 {
+                fs::write(disk.path(name), if seq == 1 { "x" } else { "xx" }).unwrap();
+            }
+        }
+        for lost in [1, 2] {
+            collector.sweep(&state).unwrap();
+            assert_eq!(collector.lost.len(), lost);
+        }
     }
 }

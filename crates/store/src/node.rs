@@ -35,6 +35,8 @@ const SUSPICION: Duration = Duration::from_secs(3);
 const CORES_PER_BULK_THREAD: usize = 3;
 const BULK_NICENESS: i32 = 5;
 
+const DISK_PROBLEM: &str = "disk";
+
 const PACK_RETENTION: Duration = Duration::from_secs(600);
 
 pub struct Config {
@@ -193,6 +195,17 @@ impl Local {
             .map_err(|_| "its data folder is not open".into())
     }
 
+    /// Waits for a node that is starting, however slow its disk, but not for one whose folder is refused.
+    pub async fn disk_once_open(&self, patience: Duration) -> Result<&Arc<Disk>, String> {
+        let deadline = Instant::now() + patience;
+        loop {
+            match (self.disk().await, self.ledger.vitals().problem(DISK_PROBLEM)) {
+                (Err(_), None) if Instant::now() < deadline => {}
+                (disk, problem) => return disk.map_err(|error| problem.unwrap_or(error)),
+            }
+        }
+    }
+
     pub fn note_read(&self, file: &File) {
         self.archived.iter().for_each(|archived| archived.heat.note_read(file.id));
     }
@@ -260,5 +273,5 @@ impl Local {
 /// A disk with a problem takes no writes.
 pub(crate) fn report_disk(vitals: &Vitals, problem: Option<String>) {
     vitals.set_writable(problem.is_none());
-    vitals.set_problem("disk", problem);
+    vitals.set_problem(DISK_PROBLEM, problem);
 }

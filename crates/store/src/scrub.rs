@@ -163,6 +163,11 @@ pub(crate) fn check_here(node: Arc<Local>, what: Check) -> impl Stream<Item = <C
         if let Err(error) = node.ledger.confirmed_view().await {
             return stream::iter([Err(error.to_string())]).left_stream();
         }
+        if what == Check::Disk
+            && let Err(error) = node.disk_once_open(CHECK_PATIENCE - REPORT_PATIENCE).await
+        {
+            return stream::iter([Err(error)]).left_stream();
+        }
         let copies = match what {
             Check::Disk => share(node.clone(), |node, _, file| Stored::on(node, file)),
             Check::Archive => share(node.clone(), crate::archived::scrub::checked_by),

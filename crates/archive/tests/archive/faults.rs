@@ -88,3 +88,11 @@ async fn a_bucket_says_what_is_wrong_with_its_name_or_keys() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_has_time_for_each_of_its_pages() {
+    let memory = Memory::new();
+    (0..12_000).for_each(|nth| memory.replace(&format!("many/{nth}"), "x".into()));
+    memory.set(Fault::Slow(Duration::from_secs(1)));
+    assert_eq!(memory.archive().list("many").await.map(|names| names.len()), Ok(12_000));
+}

@@ -7,7 +7,7 @@
 //! - The reader floor has passed every unlisting up to that state. The floor never passes the record, so no restore lists it.
 //! - It has then been so for [`crate::Config::pack_retention`]. Time only ever delays a deletion.
 //!
-//! One store does this at a time, to save requests. Two would do no harm.
+//! One store does this at a time, to save requests. Two do no harm, so others join in while W waits for a listing.
 
 use super::{Archived, Setback, path};
 use crate::changes::Seen;
@@ -16,13 +16,16 @@ use crate::node::Local;
 use crate::placement::homes;
 use ledger::{ArchiveReport, Command, CopyName, Epoch, Revision, State};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const TICK: Duration = Duration::from_secs(2);
 
+/// The rest after the newest pack was found.
+const LOOK_REST: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(60);
+
 /// The rest after the archive was listed, for each request that this took, and at most.
-const REST_PER_LISTING: Duration = Duration::from_secs(60);
+const REST_PER_LISTING: RangeInclusive<Duration> = Duration::from_secs(60)..=Duration::from_secs(600);
 const LONGEST_REST: Duration = Duration::from_secs(6 * 3600);
 const NAMES_PER_LISTING: usize = 1000;
 
@@ -40,7 +43,10 @@ struct Collector {
     /// The packs that were listed last, oldest first. An archive that goes back to an older copy loses these.
     newest: Vec<CopyName>,
     is_in_bucket: BTreeSet<bool>,
+    look_due: Option<Instant>,
     sweep_due: Option<Instant>,
+    /// When it began, or last found a pack absent.
+    sound_since: Option<Instant>,
 }
 
 pub(crate) async fn run(node: &Local, archived: &Archived) {
@@ -49,7 +55,8 @@ pub(crate) async fn run(node: &Local, archived: &Archived) {
         sleep(TICK).await;
         // A clone, since a view would keep files from being collected while the archive is slow.
         let state = State::clone(&node.ledger.view());
-        if homes(&state.nodes, Epoch(0)).first().is_none_or(|first| first.info.name != *node.name()) {
+        let place = homes(&state.nodes, Epoch(0)).iter().position(|store| store.info.name == *node.name());
+        if place.is_none_or(|place| place > 0 && state.record.mended_at.is_none()) {
             collector = Collector::default();
             continue;
         }
@@ -89,12 +96,11 @@ impl Collector {
             archived.ledger.submit(Command::ReportArchive(ArchiveReport::Moved { in_bucket })).await?;
             self.is_in_bucket.clear();
         }
+        self.newest.retain(|pack| self.listed.contains_key(pack));
         let is_due = state.record.mended_at.is_some() || self.sweep_due.is_none_or(|due| due <= Instant::now());
         if is_due || self.has_gone_back(archived, state).await? {
             self.sweep(archived, state).await?;
         }
-        self.newest.retain(|pack| self.listed.contains_key(pack));
-        self.newest = Vec::from_iter(self.newest.pop());
         for (pack, path) in self.spent(state, retention, Instant::now()) {
             archived.reader.delete(&path).await?;
             self.unlisted.remove(&pack);
@@ -102,14 +108,23 @@ impl Collector {
         Ok(())
     }
 
-    /// Looks for the newest pack of the last round, and for the first that came after it.
-    async fn has_gone_back(&self, archived: &Archived, state: &State) -> archive::Result<bool> {
+    /// Looks for the newest pack of the last look, and for the first that came after it.
+    async fn has_gone_back(&mut self, archived: &Archived, state: &State) -> archive::Result<bool> {
+        if self.look_due > Some(Instant::now()) {
+            return Ok(false);
+        }
         for path in Vec::from_iter(self.newest.iter().take(LOOKS_PER_ROUND).filter_map(|it| own_path(state, *it))) {
             if !archived.reader.exists(&path).await? {
                 return Ok(true);
             }
         }
+        self.newest = Vec::from_iter(self.newest.pop());
+        self.look_due = Some(Instant::now() + self.rest(archived, LOOK_REST));
         Ok(false)
+    }
+
+    fn rest(&mut self, archived: &Archived, limits: RangeInclusive<Duration>) -> Duration {
+        archived.archive.rest(self.sound_since.get_or_insert_with(Instant::now).elapsed(), limits)
     }
 
     /// Whatever `state` lists was written before the archive is listed here, so its absence is a loss.
@@ -125,18 +140,20 @@ impl Collector {
         for &pack in found.iter().filter(|pack| !self.listed.contains_key(pack)) {
             self.unlisted.entry(pack).or_default();
         }
-        self.newest.retain(|pack| found.contains(pack));
+        self.newest = Vec::from_iter(self.newest.iter().copied().rfind(|pack| found.contains(pack)));
         let is_absent = |pack: &CopyName| !found.contains(pack) && own_path(state, *pack).is_some();
         if self.listed.keys().any(is_absent) {
             let copies = state.files.all().values().filter_map(|file| Some((file.id, file.archive_copy()?.pack)));
             let absent = Vec::from_iter(copies.filter(|(_, pack)| is_absent(pack)));
+            self.sound_since = None;
             tracing::warn!(files = absent.len(), "the archive has lost files");
             archived.report(&absent, ArchiveReport::Damaged).await?;
         }
         if state.record.mended_at.is_some() {
             archived.ledger.submit(Command::ReportArchive(ArchiveReport::Listed(state.revision))).await?;
         }
-        self.sweep_due = Some(Instant::now() + LONGEST_REST.min(REST_PER_LISTING * requests as u32));
+        self.sweep_due =
+            Some(Instant::now() + LONGEST_REST.min(self.rest(archived, REST_PER_LISTING) * requests as u32));
         Ok(())
     }
 

@@ -10,11 +10,15 @@ use crate::scrub::{SCRUB_BYTES_PER_MICROSECOND, SCRUB_REST, share};
 use futures::StreamExt;
 use ledger::{ArchiveReport, File, FileId, NodeName, Nodes};
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// What even the smallest file counts as, since a bucket charges for each request.
 const LEAST_BYTES: u64 = 16 << 20;
 const LEAST_BYTES_IN_FOLDER: u64 = 1 << 20;
+
+/// With a bucket, each rest is several times as long as all that came before it, up to a week.
+const RESTS_PER_ROUND: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_secs(7 * 24 * 3600);
 
 const DOUBT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -32,8 +36,9 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Archived) {
     let least_bytes = if archived.is_bucket() { LEAST_BYTES } else { LEAST_BYTES_IN_FOLDER };
     // Each run of the process starts at another file, so that frequent restarts leave none out for ever.
     let mut draw = jobs::rendezvous_hash(node.ledger.vitals().incarnation().0, node.name()) as usize;
+    let started = Instant::now();
     loop {
-        sleep(SCRUB_REST).await;
+        sleep(archived.archive.rest(started.elapsed() * RESTS_PER_ROUND, SCRUB_REST..=LONGEST_REST)).await;
         let copies: Vec<_> = share(node.clone(), checked_by).map(|copy| (copy.file, copy.bytes)).collect().await;
         for &(file, bytes) in &copies[std::mem::take(&mut draw) % copies.len().max(1)..] {
             if node.ledger.view().files.get(file).is_some() {

@@ -115,7 +115,9 @@ impl Disk {
             created: Mutex::default(),
             damaged: Mutex::default(),
         };
-        disk.inventory()?;
+        fs::read_dir(&disk.files)?;
+        // Until collection has listed the folder.
+        disk.health.hold(|_| state.inventory().usage.get(node).map_or(0, |usage| usage.bytes));
         disk.health.room()?;
         Ok(disk)
     }
@@ -123,11 +125,12 @@ impl Disk {
     /// Every name on disk, with the size of its copy, if there is more to it than a list of chunk hashes.
     ///
     /// A copy whose size cannot be read is left out, so that it neither stops the others nor is taken for rubbish.
-    pub fn inventory(&self) -> io::Result<BTreeMap<CopyName, Option<u64>>> {
+    /// No size is read that `assumed` gives.
+    pub fn inventory(&self, assumed: impl Fn(CopyName) -> Option<u64>) -> io::Result<BTreeMap<CopyName, Option<u64>>> {
         let sums = names_in(&self.sums).unwrap_or_default();
         let mut inventory: BTreeMap<_, _> = sums.into_iter().map(|name| (name, None)).collect();
         for name in names_in(&self.files)? {
-            match self.size(name) {
+            match assumed(name).or_else(|| self.size(name)) {
                 Some(bytes) => inventory.insert(name, Some(bytes)),
                 None => inventory.remove(&name),
             };

@@ -202,3 +202,26 @@ async fn a_pack_goes_only_once_no_commit_reader_or_record_can_list_it_and_never_
     until("the replaced pack is deleted", || !bucket.contains(&replaced)).await;
     assert!(bucket.contains(&uncommitted) && bucket.contains(&strangers));
 }
+
+/// Nothing tells it from a pack that the record listed before its end was cut off, which may be the only copy of some blocks.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "never deleted")]
+async fn known_issue_a_pack_of_a_lease_that_was_never_recorded_stays() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), None).await;
+    let recorded = CopyName { epoch: cluster.grant("n1").await.lease().epoch, seq: 0 };
+    let [recorded, unrecorded] = [recorded.epoch, ledger::Epoch(recorded.epoch.0 + 1000)]
+        .map(|epoch| cluster.pack_named(CopyName { epoch, ..recorded }));
+    bucket.replace(&recorded, "uncommitted".into());
+    bucket.replace(&unrecorded, "of a tail that was lost".into());
+    let (voters, above) = Default::default();
+    for step in [RecordStep::Begin { entry: 2, generation: 2, voters, above }, RecordStep::Mend] {
+        cluster.ledger.apply(Command::Record(step)).unwrap();
+    }
+    until("the first is deleted", || {
+        cluster.release_readers();
+        !bucket.contains(&recorded)
+    })
+    .await;
+    assert!(!bucket.contains(&unrecorded), "it is never deleted");
+}
