@@ -1,6 +1,7 @@
 //! The calls between the nodes' query logs, and how a node answers each.
 
 use crate::QueryLog;
+use crate::batch::Gatherer;
 use crate::collect::Place;
 use crate::spool::{Append, LastRound, Listing, Refusal, Spool};
 use crate::stream::{Mark, StreamId};
@@ -22,7 +23,7 @@ impl Call for Append {
     type Reply = Result<(), Refusal>;
 }
 
-/// Asks a node to keep a mark that the archive does not take.
+/// Asks a node to keep a mark, in case the archive does not take it or loses it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Witness(pub StreamId, pub Mark);
 
@@ -129,6 +130,8 @@ impl QueryLog {
             log.was_collected.store(true, Relaxed);
             log.on_disk(move |spool| round.map_or(Ok(()), |round| spool.release(&copies, &marks, round)))
         });
+        let (gatherer, links) = (Gatherer::default(), self.links.clone());
+        routes.handle(move |marks| gatherer.clone().gather(links.clone(), marks));
         let log = self.clone();
         routes.handle(move |AskPlace| ready(log.turns.place()));
         let log = self.clone();

@@ -5,6 +5,7 @@
 //! `piece`s. Each stream has a mark there meanwhile, so a round can tell what is missing (`account`).
 
 mod account;
+mod batch;
 mod calls;
 mod clock;
 mod collect;

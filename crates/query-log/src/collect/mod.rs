@@ -269,9 +269,9 @@ impl<'a> Pass<'a> {
         });
         join_all(Vec::from_iter(releases)).await;
         let archive = links.archive.clone();
-        let deletions = stream::iter(self.survey.marked).for_each_concurrent(survey::CONCURRENT_CALLS, move |stream| {
+        let deletions = stream::iter(self.survey.marked).for_each_concurrent(survey::CONCURRENT_CALLS, move |name| {
             let archive = archive.clone();
-            async move { drop(archive.delete(&stream.mark_name()).await) }
+            async move { drop(archive.delete(&name).await) }
         });
         links.home.spawn(deletions);
     }

@@ -3,6 +3,7 @@
 //! They are asked in that order. So whatever is known to have counted was on its holders before they were listed.
 
 use crate::account::{Accounts, Finding};
+use crate::batch::{self, Batch};
 use crate::calls::{List, NextStreams, Seal, Witnessed};
 use crate::links::{Links, has_spool};
 use crate::roster::{self, Disks, Roster};
@@ -32,8 +33,8 @@ pub(super) struct Survey {
     pub answering: Vec<NodeName>,
     pub listings: BTreeMap<NodeName, Listing>,
     marks: BTreeMap<StreamId, Mark>,
-    /// The streams that have a mark in the archive.
-    pub marked: Vec<StreamId>,
+    /// The objects in the archive all of whose marks it has taken over.
+    pub marked: Vec<String>,
     /// Whether one of those is damaged, and its writer cannot say instead how far the stream got.
     pub has_damaged_mark: bool,
 }
@@ -66,22 +67,32 @@ impl Survey {
         }
 
         let names = if reads_marks { links.archive.list(MARKS).await? } else { Vec::new() };
-        let marked = Vec::from_iter(names.iter().filter_map(|name| StreamId::parse(name)).filter(|it| next.follow(it)));
-        let unreported = Vec::from_iter(marked.iter().copied().filter(|stream| !marks.contains_key(stream)));
-        let read = |stream: StreamId| async move { (stream, links.archive.get(&stream.mark_name()).await) };
-        let mut has_damaged_mark = false;
-        for (stream, text) in
-            stream::iter(unreported).map(read).buffer_unordered(CONCURRENT_CALLS).collect::<Vec<_>>().await
+        let streams = names.iter().filter_map(|name| StreamId::parse(name)).filter(|it| next.follow(it));
+        let (reported, unreported): (Vec<_>, Vec<_>) = streams.partition(|stream| marks.contains_key(stream));
+        let mut marked = Vec::from_iter(reported.into_iter().map(StreamId::mark_name));
+        let batches = names.iter().filter(|it| it.starts_with(batch::PREFIX)).map(|it| (format!("{MARKS}/{it}"), None));
+        let objects = Vec::from_iter(unreported.iter().map(|&it| (it.mark_name(), Some(it))).chain(batches));
+        let read = |(name, stream): (String, _)| async move { (links.archive.get(&name).await, name, stream) };
+        let (mut saved, mut has_damaged_mark) = (Batch::new(), false);
+        for (text, name, stream) in
+            stream::iter(objects).map(read).buffer_unordered(CONCURRENT_CALLS).collect::<Vec<_>>().await
         {
-            match text {
-                Ok(Some(text)) => _ = marks.insert(stream, serde_json::from_slice(&text)?),
-                Ok(None) => {}
-                Err(archive::Error::Damaged { .. }) => has_damaged_mark = true,
-                Err(error) => return Err(error.into()),
-            }
+            let found: Batch = match (text, stream) {
+                (Ok(Some(text)), Some(stream)) => vec![(stream, serde_json::from_slice(&text)?)],
+                (Ok(Some(text)), None) => serde_json::from_slice(&text)?,
+                (Ok(None), _) => continue,
+                (Err(archive::Error::Damaged { .. }), _) => {
+                    // A batch has only streams that have an object of their own too.
+                    has_damaged_mark |= !unreported.is_empty();
+                    Batch::new()
+                }
+                (Err(error), _) => return Err(error.into()),
+            };
+            marked.extend(found.iter().all(|(stream, _)| next.follow(stream)).then_some(name));
+            saved.extend(found);
         }
 
-        for (stream, mark) in witnessed.values().flatten().filter(|(stream, _)| next.follow(stream)) {
+        for (stream, mark) in witnessed.values().flatten().chain(&saved).filter(|(stream, _)| next.follow(stream)) {
             marks.entry(*stream).and_modify(|known| known.merge(mark)).or_insert_with(|| mark.clone());
         }
 

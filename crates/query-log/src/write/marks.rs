@@ -1,7 +1,9 @@
 //! Tells the archive how far a writer's streams have come, so that their loss is noticed whatever becomes of the disks.
 //!
-//! No answer rests on a stream until it is *announced*: the archive or a quorum of the voters knows of it.
+//! No answer rests on a stream until it is *announced*: the archive or a quorum of the voters knows of it. Its writer
+//! saves its first mark, and tells the voters too. Later marks go in a `batch` with those of other nodes, if that works.
 
+use crate::batch::{Gather, Gathered, interval};
 use crate::calls::Witness;
 use crate::links::{Links, running};
 use crate::roster::{is_quorum, voters};
@@ -16,8 +18,8 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// A stream is marked again after this time for each node, so a busy cluster of any size writes four marks a second.
-const INTERVAL_PER_NODE: Duration = Duration::from_millis(250);
+/// After a batch has failed or was slow, a writer saves its own marks for so long.
+const UNBATCHED: Duration = Duration::from_secs(10);
 
 /// The marks of one writer's streams that no round has taken over.
 #[derive(Default)]
@@ -35,6 +37,8 @@ struct Kept {
     mark: Mark,
     is_due: bool,
     was_sent: bool,
+    /// Whether the archive has an object of its own for the stream.
+    is_archived: bool,
     is_announced: watch::Sender<bool>,
     /// The mark that each witness has synced.
     witnesses: BTreeMap<NodeName, Mark>,
@@ -51,8 +55,8 @@ impl Marks {
     pub(super) fn update(&self, stream: StreamId, mark: &Mark, is_due: bool) {
         let (mut kept, is_due) = (self.kept.lock(), is_due && mark.counted() > 0);
         let kept = kept.entry(stream).or_insert_with(|| {
-            let (was_sent, is_announced, witnesses) = Default::default();
-            Kept { mark: mark.clone(), is_due, was_sent, is_announced, witnesses }
+            let (was_sent, is_archived, is_announced, witnesses) = Default::default();
+            Kept { mark: mark.clone(), is_due, was_sent, is_archived, is_announced, witnesses }
         });
         kept.mark.synced.clone_from(&mark.synced);
         (kept.mark.is_final, kept.is_due) = (mark.is_final, kept.is_due || is_due);
@@ -62,7 +66,7 @@ impl Marks {
         if kept.is_new() {
             self.opened.notify_waiters();
         }
-        if self.is_late() && !*kept.is_announced.borrow() {
+        if kept.is_new() || (self.is_late() && !*kept.is_announced.borrow()) {
             self.needs_witnesses.notify_one();
         }
     }
@@ -92,9 +96,21 @@ impl Marks {
 
     /// It never returns.
     pub(super) async fn send(&self, links: &Links) {
+        let mut unbatched_until = Instant::now();
         loop {
             self.changed.notified().await;
-            let opened = self.opened.notified();
+            let mut opened = std::pin::pin!(self.opened.notified());
+            let are_known = self.kept.lock().values().all(|kept| kept.is_archived || !kept.is_due);
+            if are_known && !self.is_late() && Instant::now() >= unbatched_until {
+                tokio::select! {
+                    is_saved = self.send_in_batch(links) => if !is_saved {
+                        unbatched_until = Instant::now() + UNBATCHED;
+                        self.changed.notify_one();
+                    },
+                    () = &mut opened => {}
+                }
+                continue;
+            }
             let due = Vec::from_iter(self.kept.lock().iter().filter(|(_, it)| it.is_due).map(|(&stream, _)| stream));
             for stream in due.into_iter().rev() {
                 // Answers wait for a new stream's mark, so it does not queue behind a backlog.
@@ -103,11 +119,41 @@ impl Marks {
                     break;
                 }
             }
-            timeout(interval(links), opened).await.ok();
+            if self.is_late() || Instant::now() < unbatched_until {
+                timeout(interval(links), opened).await.ok();
+            }
         }
     }
 
-    /// While the archive is late, the nodes that have none of a stream keep its marks. It never returns.
+    /// Returns whether the archive took the marks that are due. It may be dropped at any point.
+    async fn send_in_batch(&self, links: &Links) -> bool {
+        let first = running(&links.ledger.view()).next().map(|node| node.info.name.clone());
+        let gatherer = first.as_ref().unwrap_or(links.name());
+        for has_waited in [false, true] {
+            let due = |(&stream, kept): (&StreamId, &Kept)| kept.is_due.then(|| (stream, kept.mark.clone()));
+            let gather = Gather {
+                marks: self.kept.lock().iter().filter(|it| it.1.is_archived).filter_map(due).collect(),
+                has_waited,
+            };
+            if gather.marks.is_empty() {
+                return true;
+            }
+            match links.call(gatherer, &gather, links.timeouts.mark).await {
+                Ok(Gathered::ComeBackIn(time)) => sleep(time).await,
+                Ok(Gathered::Saved) => {
+                    for (stream, mark) in gather.marks {
+                        self.kept.lock().entry(stream).and_modify(|kept| kept.is_due &= kept.mark != mark);
+                    }
+                    return true;
+                }
+                Ok(Gathered::Failed) | Err(_) => break,
+            }
+        }
+        false
+    }
+
+    /// The voters that have none of a stream keep its first mark. While the archive is late, all such nodes keep its
+    /// newest. It never returns.
     ///
     /// It runs beside [`Self::send`], which an archive that hangs holds up.
     pub(super) async fn tell_witnesses(&self, links: &Links) {
@@ -124,7 +170,9 @@ impl Marks {
                     }
                     Vec::new()
                 }
-                () = self.needs_witnesses.notified() => self.news(links, |kept| !*kept.is_announced.borrow()),
+                () = self.needs_witnesses.notified() => {
+                    self.news(links, |kept| !*kept.is_announced.borrow() || kept.witnesses.is_empty())
+                }
                 () = sleep_until(next) => {
                     next = Instant::now() + interval(links);
                     self.news(links, |_| true)
@@ -138,9 +186,16 @@ impl Marks {
 
     /// What the witnesses lack of the streams that `is_wanted` picks.
     fn news(&self, links: &Links, is_wanted: impl Fn(&Kept) -> bool) -> Vec<(NodeName, Witness)> {
-        let (view, mut news) = (links.ledger.view(), Vec::new());
-        for (&stream, kept) in self.kept.lock().iter().filter(|(_, kept)| self.is_witnessed(kept) && is_wanted(kept)) {
-            let lacks = |node: &&NodeName| !kept.mark.is_on(node) && kept.witnesses.get(*node) != Some(&kept.mark);
+        let view = links.ledger.view();
+        let (voters, mut news) = (voters(&view), Vec::new());
+        for (&stream, kept) in self.kept.lock().iter().filter(|(_, kept)| kept.mark.counted() > 0 && is_wanted(kept)) {
+            let lacks = |node: &&NodeName| match kept.witnesses.get(*node) {
+                known if self.is_late() => !kept.mark.is_on(node) && known != Some(&kept.mark),
+                known => {
+                    let is_holder = kept.mark.header.holders.iter().any(|holder| holder.node == **node);
+                    known.is_none() && !is_holder && voters.iter().any(|set| set.contains(*node))
+                }
+            };
             let nodes = running(&view).map(|node| &node.info.name).filter(lacks);
             news.extend(nodes.map(|node| (node.clone(), Witness(stream, kept.mark.clone()))));
         }
@@ -180,14 +235,13 @@ impl Marks {
             None => put.await.is_ok(),
         };
         match self.kept.lock().get_mut(&stream) {
-            Some(kept) if is_taken => _ = kept.is_announced.send_replace(true),
+            Some(kept) if is_taken => {
+                kept.is_archived = true;
+                kept.is_announced.send_replace(true);
+            }
             Some(kept) => kept.is_due = true,
             None => {}
         }
         is_taken
     }
-}
-
-fn interval(links: &Links) -> Duration {
-    INTERVAL_PER_NODE * running(&links.ledger.view()).count().max(2) as u32
 }

@@ -239,7 +239,10 @@ impl Cluster {
         let (archive, mut marks) = (self.archive.archive(), Vec::new());
         for name in archive.list("query-log/marks").await.unwrap() {
             let text = archive.get(&format!("query-log/marks/{name}")).await.unwrap();
-            marks.extend(text.map(|text| serde_json::from_slice(&text).unwrap()));
+            match text.map(|text| serde_json::from_slice(&text).unwrap()) {
+                Some(serde_json::Value::Array(batch)) => marks.extend(batch.iter().map(|pair| pair[1].clone())),
+                own => marks.extend(own),
+            }
         }
         marks
     }

@@ -174,3 +174,28 @@ async fn known_issue_holders_go_back_to_images_from_after_the_last_mark() {
     };
     assert_kept_or_named(&stopped_before_the_next_mark.await.unwrap()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_voters_name_a_stream_whose_holders_and_marks_are_all_lost() -> Result<()> {
+    let mut cluster = Cluster::of(7).await?;
+    let image = cluster.archive.image();
+    cluster.ask(0, "gone").await?;
+    eventually("a witness", async || !witnessed(&cluster, 6).is_empty()).await;
+    cluster.restart(0..3, WIPE).await?;
+    cluster.archive.roll_back(&image);
+    assert_eq!(cluster.summary().await?, of(&[], &["n0"]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_mark_is_saved_by_the_first_node_and_shows_that_the_holders_went_back() -> Result<()> {
+    let mut cluster = Cluster::of(3).await?;
+    cluster.ask_and_mark(1, "marked").await?;
+    cluster.take_images(0..3)?;
+    let own_requests = cluster.nodes[&1].archive.requests();
+    cluster.ask_and_mark(1, "gone").await?;
+    assert_eq!(cluster.nodes[&1].archive.requests(), own_requests);
+    cluster.restart(0..3, BACK_TO_IMAGE).await?;
+    assert_eq!(cluster.summary().await?, of(&["marked"], &["n1"]));
+    Ok(())
+}
