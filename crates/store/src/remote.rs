@@ -6,7 +6,7 @@ use ledger::{Ledger, Node, NodeName, State, View};
 use net::{CallError, PULSE_INTERVAL, Peers, Pulse};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -80,16 +80,28 @@ pub struct Remote {
     hedges: Arc<[Hedges; 2]>,
     /// For each node, one call whose work was begun another way, until the node is heard again.
     overtaken: Arc<Mutex<HashMap<NodeName, Weak<Signs>>>>,
+    calls: Arc<AtomicU64>,
 }
 
 impl Remote {
     /// `silences` has one for each [`Patience`].
     pub fn new(ledger: Arc<dyn Ledger>, peers: Peers, silences: [Duration; 2]) -> Self {
-        Self { ledger, peers, hedges: Arc::new(silences.map(Hedges::after)), overtaken: Arc::default() }
+        Self {
+            ledger,
+            peers,
+            hedges: Arc::new(silences.map(Hedges::after)),
+            overtaken: Arc::default(),
+            calls: Arc::default(),
+        }
     }
 
     pub fn here(&self) -> &NodeName {
         self.ledger.vitals().node()
+    }
+
+    /// How many calls it has begun.
+    pub fn calls(&self) -> u64 {
+        self.calls.load(Relaxed)
     }
 
     /// Gives `node`'s reply, or the result of `otherwise` if that fails or is no other node. Both do the same work.
@@ -124,6 +136,7 @@ impl Remote {
         C: net::Call<Reply = Result<T, E>>,
     {
         let (node, signs) = attempts.0.last().expect("a node was chosen");
+        self.calls.fetch_add(1, Relaxed);
         let (address, limit) = (node.info.callee(), CALL_TIMEOUTS[patience as usize]);
         let mut there = Box::pin(ask(self.peers.clone(), address, call, signs.clone(), limit)).fuse();
         let judged = (&mut there).map(|reply| {
