@@ -88,7 +88,7 @@ impl Log {
 
     /// The entry that follows `after`. None means that at some moment of this call, nothing did.
     pub async fn next(&self, after: Position) -> Result<Option<Entry>> {
-        let (next, ()) = futures::try_join!(self.fetch(after.number + 1), self.confirm(after))?;
+        let (next, ()) = futures::try_join!(self.peek(after.number + 1), self.confirm(after))?;
         next.map(|entry| linked(after, entry)).transpose()
     }
 
@@ -113,7 +113,7 @@ impl Log {
 
     /// One entry, which is shown to be this archive's under that number, but not to follow the one before.
     pub async fn get(&self, number: u64) -> Result<Option<Entry>> {
-        match self.fetch(number).await? {
+        match self.peek(number).await? {
             None => self.archive.identify().await.map(|()| None),
             found => Ok(found),
         }
@@ -172,8 +172,8 @@ impl Log {
         if self.archive.or_damaged(&name, hash).await? == position.hash { Ok(()) } else { Err(Error::Lacks { number }) }
     }
 
-    /// None is worth nothing unless the caller also shows that the archive is there.
-    async fn fetch(&self, number: u64) -> Result<Option<Entry>> {
+    /// [`Self::get`] in one request. None is worth nothing unless the caller also shows that the archive is there.
+    pub async fn peek(&self, number: u64) -> Result<Option<Entry>> {
         let name = self.name(number);
         let Some(sealed) = self.archive.download(&name, None).await? else { return Ok(None) };
         let entry = self.archive.crypt(&name, sealed, move |key, name, sealed| open(key, name, number, &sealed)).await;

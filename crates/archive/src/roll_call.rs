@@ -25,7 +25,7 @@ impl Archive {
         let deadline = Instant::now() + Self::ROLL_CALL_INTERVAL * 3 + started.elapsed() * REQUESTS_TO_ANSWER;
         loop {
             let is_last_look = Instant::now() >= deadline;
-            if let Some(name) = self.sound(ANSWER).await?.strip_prefix(&number) {
+            if let Some(name) = self.answer().await?.strip_prefix(&number) {
                 return Ok(Some(String::from_utf8_lossy(name).into()));
             } else if is_last_look {
                 return Ok(None);
@@ -36,7 +36,9 @@ impl Archive {
 
     /// Answers the latest roll call, unless it is the one that was `answered` last.
     pub async fn answer_roll_call(&self, node: &str, answered: &mut Bytes) -> Result<()> {
-        let number = self.sound(CALL).await?;
+        // One request, since the marker would add nothing to an absent call.
+        let call = self.download(CALL, None).await?.and_then(|sealed| self.key().open(CALL, &sealed));
+        let number = Bytes::from(call.unwrap_or_default());
         if number != *answered && !number.is_empty() {
             self.put(ANSWER, [&number, node.as_bytes()].concat().into()).await?;
             *answered = number;
@@ -44,10 +46,10 @@ impl Archive {
         Ok(())
     }
 
-    /// Empty if the object is absent or damaged. The next roll call replaces it.
-    async fn sound(&self, name: &str) -> Result<Bytes> {
-        match self.get(name).await {
-            Err(Error::Damaged { name: damaged }) if damaged == name => Ok(Bytes::new()),
+    /// Empty if it is absent or damaged. The next one replaces it.
+    async fn answer(&self) -> Result<Bytes> {
+        match self.get(ANSWER).await {
+            Err(Error::Damaged { name }) if name == ANSWER => Ok(Bytes::new()),
             found => found.map(Option::unwrap_or_default),
         }
     }

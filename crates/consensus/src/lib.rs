@@ -79,6 +79,8 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     mirror::feed::serve(local.clone(), routes);
     client::hail::start(local.clone(), routes);
     rejoin::conflict::start(local.clone(), routes);
+    let looking = local.clone();
+    routes.handle(move |call| looking.clone().share_look(call));
     let asked = local.clone();
     routes.handle(move |question: messages::Ask| {
         let local = asked.clone();

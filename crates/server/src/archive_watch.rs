@@ -5,31 +5,52 @@ use archive::{Archive, Error};
 use bytes::Bytes;
 use consensus::{Consensus, Halt};
 use ledger::{Ledger, Vitals};
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
+use tokio::time::{Instant, sleep};
 
-/// A cluster may have hundreds of nodes without the ledger role, and a bucket charges for each request.
-const OTHERS_INTERVAL: Duration = Duration::from_secs(10);
+/// Between two checks of the marker, on a member of the ledger and on the others, of which there may be hundreds.
+const MEMBERS_REST: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(120);
+const OTHERS_REST: RangeInclusive<Duration> = Duration::from_secs(10)..=Duration::from_secs(120);
 
 /// Ends only if the archive that the node was started with turns out to be one that it must not use. A node that has
 /// used its archive goes on answering whatever becomes of it.
 pub async fn watch(archive: &Archive, ledger: &Consensus, is_member: bool) -> Result<()> {
-    let vitals = ledger.vitals();
-    let looks = async {
-        let (mut was_usable, mut answered) = (false, Bytes::new());
-        loop {
-            match archive.check().await {
-                Err(refusal @ Error::Refused(_)) if !was_usable => return Err(refusal.into()),
-                checked => was_usable |= checked.is_ok(),
-            }
-            if is_member && ledger.halt() != Some(&Halt::TakenOver) {
-                archive.answer_roll_call(&vitals.node().to_string(), &mut answered).await.ok();
-            }
-            tokio::time::sleep(if is_member { Archive::ROLL_CALL_INTERVAL } else { OTHERS_INTERVAL }).await;
-        }
-    };
     tokio::select! {
-        refused = looks => refused,
-        never = report(archive, vitals) => never,
+        refused = check(archive, if is_member { MEMBERS_REST } else { OTHERS_REST }) => Err(refused.into()),
+        never = answer_roll_calls(archive, ledger), if is_member => never,
+        never = report(archive, ledger.vitals()) => never,
+    }
+}
+
+async fn check(archive: &Archive, rest: RangeInclusive<Duration>) -> Error {
+    let (mut was_usable, mut sound_since) = (false, Instant::now());
+    loop {
+        match archive.check().await {
+            Err(refusal @ Error::Refused(_)) if !was_usable => return refusal,
+            checked => was_usable |= checked.is_ok(),
+        }
+        let due = Instant::now() + archive.rest(sound_since.elapsed(), rest.clone());
+        while Instant::now() < due {
+            sleep(*rest.start()).await;
+            // It is shown until a request succeeds.
+            if archive.problem().is_some() {
+                sound_since = Instant::now();
+                break;
+            }
+        }
+    }
+}
+
+/// With a bucket, the others leave this to the leader for as long as that can do it.
+async fn answer_roll_calls(archive: &Archive, ledger: &Consensus) -> ! {
+    let (node, mut answered) = (ledger.vitals().node(), Bytes::new());
+    let is_able = |leader| ledger.view().nodes.get(&leader).is_some_and(|it| complaint(&it.health.problems).is_none());
+    loop {
+        let is_relieved = archive.is_bucket() && ledger.leader().filter(|leader| leader != node).is_some_and(is_able);
+        if !is_relieved && ledger.halt() != Some(&Halt::TakenOver) {
+            archive.answer_roll_call(node.as_str(), &mut answered).await.ok();
+        }
+        sleep(Archive::ROLL_CALL_INTERVAL).await;
     }
 }
 
@@ -42,6 +63,6 @@ pub fn complaint(problems: &[String]) -> Option<&String> {
 async fn report(archive: &Archive, vitals: &Vitals) -> ! {
     loop {
         vitals.set_problem("archive", archive.problem());
-        tokio::time::sleep(Archive::ROLL_CALL_INTERVAL / 4).await;
+        sleep(Archive::ROLL_CALL_INTERVAL / 4).await;
     }
 }

@@ -3,16 +3,20 @@
 //! Each running member looks several times a second, and *vouches* for its generation to readers for a moment after each
 //! look. So a healthy read costs no call to the archive. A look that fails counts too, since questions are answered
 //! without the archive. But a process that was frozen vouches for nothing until it has looked again.
+//!
+//! A bucket charges for each look. So there the members take the leader's look for their own while that works, and they
+//! *rest* while nothing is read. A member that rests vouches for nothing, and the first reader waits for one look.
 
 use crate::halt::Halt;
 use crate::node::{LocalMember, LocalNode};
 use crate::record::Header;
 use ledger::{Generation, Mark, State};
+use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 use std::{convert::Infallible, sync::Arc};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{sync::Notify, task::JoinSet};
 
 /// How long a member vouches after it began a look. A new generation waits that out before it shows anything.
 pub const VOUCHES_FOR: Duration = Duration::from_secs(1);
@@ -24,13 +28,55 @@ const LOOK_PATIENCE: Duration = Duration::from_millis(400);
 
 const LOOKS_IN_FLIGHT: usize = 8;
 
+/// How long a member waits for the leader's look before it makes its own, and a reader for a member that rested.
+const SHARING_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Members rest once nothing was read for so long. The next question then waits for the bucket anyway, for its log.
+const REST_AFTER: Duration = Duration::from_secs(3);
+
+/// Between the looks of a member that rests.
+const REST: std::ops::RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(60);
+
+/// The monotonic clock may stand still while a machine is suspended, so both are noted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Moment(Instant, SystemTime);
+
+impl Moment {
+    fn now() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    fn since(self, earlier: Self) -> Duration {
+        (self.0 - earlier.0).max(self.1.duration_since(earlier.1).unwrap_or_default())
+    }
+}
+
 /// What a member's looks have shown.
 #[derive(Default)]
 pub struct Looks {
-    /// When the latest began. The monotonic clock may stand still while a machine is suspended, so both are noted.
-    began: Option<(Instant, SystemTime)>,
+    /// When the latest began.
+    began: Option<Moment>,
     /// The latest entry that its view lacked.
     unknown: Option<Mark>,
+    /// Whether its own last look failed or was slow.
+    is_troubled: bool,
+    /// When a reader last asked for its word.
+    asked: Option<Instant>,
+    /// Told when a reader finds it resting, and when it has looked.
+    woken: Arc<Notify>,
+    looked: Arc<Notify>,
+    /// When the last look began that it made for others, and the record's last entry then.
+    shared: Arc<tokio::sync::Mutex<Option<(Moment, Mark)>>>,
+}
+
+/// Asks the leader for a look that began at most [`LOOK_INTERVAL`] before the call.
+#[derive(Serialize, Deserialize)]
+pub struct ShareLook(Generation);
+
+impl net::Call for ShareLook {
+    const NAME: &'static str = "ledger.look";
+    /// How long before, and the record's last entry. Nothing, unless the look showed that this generation wrote that.
+    type Reply = Option<(Duration, Mark)>;
 }
 
 impl Looks {
@@ -88,10 +134,7 @@ impl LocalNode {
 
     pub fn vouches(&self, member: &LocalMember) -> bool {
         let (looks, view) = (member.looks.lock(), self.replica.view());
-        let is_recent = |(monotonic, wall): (Instant, SystemTime)| {
-            monotonic.elapsed().max(wall.elapsed().unwrap_or_default()) < VOUCHES_FOR
-        };
-        looks.began.is_some_and(is_recent)
+        looks.began.is_some_and(|began| Moment::now().since(began) < VOUCHES_FOR)
             && !looks.are_ahead_of(&view)
             && view.record.generation == member.generation
             && self.ended.load(Ordering::Relaxed) < member.generation.number
@@ -101,10 +144,18 @@ impl LocalNode {
         while self.replica.view().record.generation != member.generation {
             self.replica.reach(self.replica.revision().next()).await;
         }
-        let mut in_flight = JoinSet::new();
+        let (mut in_flight, is_charged) = (JoinSet::new(), self.record.0.archive().is_bucket());
+        member.looks.lock().asked = Some(Instant::now());
         loop {
             while in_flight.try_join_next().is_some() {}
-            let began = (Instant::now(), SystemTime::now());
+            if is_charged && in_flight.is_empty() && !member.looks.lock().is_troubled {
+                self.rest(member).await;
+                if let Some(began) = self.take_leaders_look(member).await {
+                    sleep_until(began + LOOK_INTERVAL).await;
+                    continue;
+                }
+            }
+            let began = Moment::now();
             if in_flight.len() < LOOKS_IN_FLIGHT {
                 in_flight.spawn(self.clone().look_for(member.clone(), began));
             } else {
@@ -116,24 +167,100 @@ impl LocalNode {
         }
     }
 
-    async fn look_for(self: Arc<Self>, member: Arc<LocalMember>, began: (Instant, SystemTime)) {
-        let mut look = Box::pin(async {
-            if let Ok(Look::Unknown(mark)) = self.look(member.generation).await {
-                let unknown = &mut member.looks.lock().unknown;
-                *unknown = Some(unknown.filter(|earlier| earlier.number > mark.number).unwrap_or(mark));
-            }
-        });
+    async fn look_for(self: Arc<Self>, member: Arc<LocalMember>, began: Moment) {
+        let mut look = Box::pin(self.look_and_note(&member));
         let is_late = timeout(LOOK_PATIENCE, &mut look).await.is_err();
         member.note_look(began);
         if is_late {
             look.await;
         }
     }
+
+    async fn look_and_note(&self, member: &LocalMember) {
+        let (began, look) = (Instant::now(), self.look(member.generation).await);
+        member.looks.lock().is_troubled = look.is_err() || began.elapsed() > SHARING_PATIENCE;
+        if let Ok(Look::Unknown(mark)) = look {
+            member.note_entry(mark);
+        }
+    }
+
+    /// Lasts while nothing is read, there is a leader and the archive answers.
+    async fn rest(&self, member: &LocalMember) {
+        let (began, woken) = (Instant::now(), member.looks.lock().woken.clone());
+        let until_needed = async {
+            while member.is_in_touch() && member.stops_vouching_if_unasked() {
+                timeout(LOOK_INTERVAL, woken.notified()).await.ok();
+            }
+        };
+        let looks = async {
+            loop {
+                sleep(self.record.0.archive().rest(began.elapsed(), REST)).await;
+                self.look_and_note(member).await;
+            }
+        };
+        tokio::select! {
+            () = until_needed => {}
+            () = looks => {}
+        }
+    }
+
+    /// Gives a time before that look began.
+    async fn take_leaders_look(&self, member: &LocalMember) -> Option<Instant> {
+        let (leader, asked) = (self.leader.newest()?.info.callee(), Moment::now());
+        let (age, last) = self.peers.call(&leader, &ShareLook(member.generation), SHARING_PATIENCE).await.ok()??;
+        let began = Moment(asked.0.checked_sub(age)?, asked.1.checked_sub(age)?);
+        if !has_written(&self.replica.view(), last) {
+            member.note_entry(last);
+        }
+        member.note_look(began);
+        Some(began.0)
+    }
+
+    pub async fn share_look(self: Arc<Self>, ShareLook(generation): ShareLook) -> Option<(Duration, Mark)> {
+        let (asked, member) = (Moment::now(), self.member().filter(|member| member.generation == generation)?);
+        let head = || Some(&self.replica.view().record).filter(|it| it.generation == generation).map(|it| it.head);
+        let shared = member.looks.lock().shared.clone();
+        let mut shared = shared.lock().await;
+        if shared.is_none_or(|(began, _)| asked.since(began) >= LOOK_INTERVAL) {
+            let began = Moment::now();
+            let has_grown = self.record.0.peek(head()?.number + 1).await.ok()?.is_some();
+            let is_current = !has_grown || matches!(self.look(generation).await, Ok(Look::Current));
+            *shared = Some((began, head()?)).filter(|_| is_current && self.record.problem().is_none());
+        }
+        shared.map(|(began, last)| (asked.since(began), last))
+    }
 }
 
 impl LocalMember {
-    fn note_look(&self, began: (Instant, SystemTime)) {
+    /// Tells it that a reader is about to ask for its word.
+    pub async fn wake(&self) {
+        let looked = {
+            let looks = &mut *self.looks.lock();
+            looks.asked = Some(Instant::now());
+            if looks.began.is_some() || self.raft.get().is_none() {
+                return;
+            }
+            looks.woken.notify_one();
+            looks.looked.clone().notified_owned()
+        };
+        timeout(SHARING_PATIENCE, looked).await.ok();
+    }
+
+    fn stops_vouching_if_unasked(&self) -> bool {
+        let looks = &mut *self.looks.lock();
+        let is_unasked = !looks.is_troubled && looks.asked.is_some_and(|asked| asked.elapsed() >= REST_AFTER);
+        looks.began.take_if(|_| is_unasked);
+        is_unasked
+    }
+
+    fn note_look(&self, began: Moment) {
         let looks = &mut *self.looks.lock();
         looks.began = looks.began.max(Some(began));
+        looks.looked.notify_waiters();
+    }
+
+    fn note_entry(&self, mark: Mark) {
+        let unknown = &mut self.looks.lock().unknown;
+        *unknown = Some(unknown.filter(|earlier| earlier.number > mark.number).unwrap_or(mark));
     }
 }

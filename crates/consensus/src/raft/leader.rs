@@ -34,7 +34,10 @@ impl LocalNode {
         let answer = match (ask, self.member()) {
             (Ask::Problem, _) => Some(Answer::Problem(self.vitals.problem(PROBLEM_KEY))),
             (Ask::Forward(ballot, ask), _) => return self.forward(ballot, *ask).await,
-            (Ask::Position, Some(member)) => self.position(&member).map(|position| Answer::Position(position.into())),
+            (Ask::Position, Some(member)) => {
+                member.wake().await;
+                self.position(&member).map(|position| Answer::Position(position.into()))
+            }
             (ask, Some(member)) => self.answer_as_leader(&member, ask).await,
             (_, None) => None,
         };

@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use ledger::{Command, RecordStep, State, Urgency, Voters};
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, ops::RangeInclusive, time::Duration};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -23,7 +23,10 @@ const PROBLEM_KEY: &str = "record";
 /// The least time between two entries, by how urgent the second is. Each is an object, which a bucket charges for.
 const URGENT_SPACING: Duration = Duration::from_millis(20);
 const COLLECTION_SPACING: Duration = Duration::from_secs(1);
-const IDLE_SPACING: Duration = Duration::from_secs(5);
+const IDLE_SPACING: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(60);
+
+/// So many requests are recorded after the least of that, as during backfill.
+const MANY_REQUESTS: u64 = 500;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -33,7 +36,7 @@ const REQUESTS_PER_SNAPSHOT: u64 = 50_000;
 const BYTES_PER_SNAPSHOT: usize = 128 << 20;
 
 /// What a replay needs is read again at this pace.
-const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+const SCRUB_REST: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(30);
 const ENTRIES_PER_SCRUB: usize = 8;
 const SCRUBBED_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
 
@@ -140,12 +143,12 @@ impl Writer<'_> {
 
     async fn write(&self) -> Result<Infallible, Setback> {
         let (record, mut saving) = (&self.local.record, JoinSet::new());
-        let (mut written_at, mut bytes) = (Instant::now() - IDLE_SPACING, 0);
+        let (began, mut written_at, mut bytes) = (Instant::now(), Instant::now() - *IDLE_SPACING.start(), 0);
         loop {
             let last = self.last.lock().clone();
             if last.is_some() {
                 self.local.vitals.set_problem(PROBLEM_KEY, None);
-                self.until_due(written_at).await;
+                self.until_due(written_at, record.0.archive().rest(began.elapsed(), IDLE_SPACING)).await;
             } else if self.local.replica.view().record.mended_at.is_none() {
                 self.commit(RecordStep::Mend).await?;
             }
@@ -201,7 +204,7 @@ impl Writer<'_> {
         }
     }
 
-    async fn until_due(&self, written_at: Instant) {
+    async fn until_due(&self, written_at: Instant, idle_spacing: Duration) {
         sleep_until(written_at + URGENT_SPACING).await;
         loop {
             let view = self.local.replica.view();
@@ -211,7 +214,8 @@ impl Writer<'_> {
                 _ if self.member.looks.lock().are_ahead_of(&view) => return,
                 Urgency::High => return,
                 Urgency::Medium => COLLECTION_SPACING,
-                Urgency::Low => IDLE_SPACING,
+                Urgency::Low if view.revision.0 - view.recorded_revision().0 >= MANY_REQUESTS => *IDLE_SPACING.start(),
+                Urgency::Low => idle_spacing,
                 Urgency::None => Duration::MAX,
             };
             if written_at.elapsed() >= spacing {
@@ -249,10 +253,10 @@ impl Writer<'_> {
 
     /// Reads the last entry, the others that a replay needs and their snapshot, over and over, until one is not whole.
     async fn scrub(&self) -> archive::Result<Infallible> {
-        let (record, mut next) = (&self.local.record, 0);
+        let (record, started, mut next) = (&self.local.record, Instant::now(), 0);
         let (mut entries_due, mut snapshot_due) = (Instant::now(), Instant::now());
         loop {
-            sleep(SCRUB_INTERVAL).await;
+            sleep(record.0.archive().rest(started.elapsed(), SCRUB_REST)).await;
             let Some((position, Header { snapshot, .. })) = self.last.lock().clone() else { continue };
             next = snapshot.at.number.max(if next < position.number { next } else { 0 });
             let count = if Instant::now() >= entries_due { ENTRIES_PER_SCRUB } else { 0 };

@@ -326,3 +326,23 @@ fn a_cluster_that_is_taken_over_stops_for_good_and_its_successor_has_every_chang
     await_stopped(&old);
     new.write(0);
 }
+
+#[test]
+fn members_rest_while_nothing_is_read_and_look_before_they_vouch_again() {
+    let cluster = settled(3);
+    let requests = || (0..3).map(|n| cluster.archive_of(n).requests()).sum::<usize>();
+    let await_rest = || {
+        eventually("a second without a request", || {
+            let before = requests();
+            std::thread::sleep(Duration::from_secs(1));
+            (requests() == before).then_some(())
+        })
+    };
+    await_rest();
+    cluster.read(1);
+    await_rest();
+    block_on(Record::stop(&cluster.archive.archive(), "heir")).unwrap();
+    // A successor shows nothing for so long.
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(cluster.try_read(1).is_none());
+}
