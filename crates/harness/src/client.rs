@@ -2,10 +2,12 @@
 
 use crate::wait::until;
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response, header::CONTENT_LENGTH};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -27,7 +29,8 @@ pub struct Client {
     url: String,
     token: String,
     timeout: Duration,
-    http: reqwest::Client,
+    /// Shared by the clients of one cluster.
+    http: Arc<Mutex<reqwest::Client>>,
 }
 
 /// A whole reply as it came. Reading a long one takes time that is not the node's.
@@ -115,22 +118,35 @@ pub struct Lease {
     pub to: Option<u64>,
 }
 
+fn trusting(ca: Option<&Path>) -> Result<reqwest::Client> {
+    let mut builder = reqwest::Client::builder().no_proxy().http1_only().pool_idle_timeout(None);
+    if let Some(ca) = ca {
+        let pem = std::fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
+        for certificate in reqwest::Certificate::from_pem_bundle(&pem)? {
+            builder = builder.add_root_certificate(certificate);
+        }
+    }
+    Ok(builder.build()?)
+}
+
 impl Client {
     /// Clients of several nodes of one cluster. `ca` is the PEM file that their certificates chain to.
     pub fn for_nodes(urls: &[String], token: &str, ca: Option<&Path>) -> Result<Vec<Self>> {
-        let mut builder = reqwest::Client::builder().no_proxy().http1_only().pool_idle_timeout(None);
-        if let Some(ca) = ca {
-            let pem = std::fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
-            for certificate in reqwest::Certificate::from_pem_bundle(&pem)? {
-                builder = builder.add_root_certificate(certificate);
-            }
-        }
-        let http = builder.build()?;
+        let http = Arc::new(Mutex::new(trusting(ca)?));
         let client = |url: &String| {
             let url = url.trim_end_matches('/').into();
             Self { url, token: token.into(), timeout: DEFAULT_TIMEOUT, http: http.clone() }
         };
         Ok(urls.iter().map(client).collect())
+    }
+
+    /// Gives every client of its cluster another authority, as after a restore.
+    pub fn trust(&self, ca: Option<&Path>) -> Result<()> {
+        trusting(ca).map(|http| *self.http.lock() = http)
+    }
+
+    fn http(&self) -> reqwest::Client {
+        self.http.lock().clone()
     }
 
     pub fn with_timeout(&self, timeout: Duration) -> Self {
@@ -150,7 +166,7 @@ impl Client {
     }
 
     pub async fn get_unread(&self, path: &str, query: &[(&str, String)]) -> Result<Unread> {
-        self.send(self.http.get(format!("{}{path}", self.url)).query(query)).await
+        self.send(self.http().get(format!("{}{path}", self.url)).query(query)).await
     }
 
     pub async fn post(&self, path: &str, body: &Value) -> Result<Reply> {
@@ -158,15 +174,15 @@ impl Client {
     }
 
     pub async fn post_unread(&self, path: &str, body: &Value) -> Result<Unread> {
-        self.send(self.http.post(format!("{}{path}", self.url)).json(body)).await
+        self.send(self.http().post(format!("{}{path}", self.url)).json(body)).await
     }
 
     pub async fn put(&self, path: &str, body: &Value) -> Result<Reply> {
-        self.send(self.http.put(format!("{}{path}", self.url)).json(body)).await.map(Unread::read)
+        self.send(self.http().put(format!("{}{path}", self.url)).json(body)).await.map(Unread::read)
     }
 
     pub async fn upload(&self, path: &str, query: &[(&str, String)], file: Vec<u8>) -> Result<Reply> {
-        self.send(self.http.post(format!("{}{path}", self.url)).query(query).body(file)).await.map(Unread::read)
+        self.send(self.http().post(format!("{}{path}", self.url)).query(query).body(file)).await.map(Unread::read)
     }
 
     /// Also gives the moment at which the file's last part was handed to the connection.
@@ -174,7 +190,7 @@ impl Client {
         let (sender, last_part) = tokio::sync::watch::channel(Instant::now());
         let parts: Vec<_> = file.chunks(UPLOAD_PART_BYTES).map(<[u8]>::to_vec).collect();
         let parts = parts.into_iter().map(move |part| sender.send(Instant::now()).map(|()| part));
-        let request = self.http.post(format!("{}{path}", self.url)).query(query).header(CONTENT_LENGTH, file.len());
+        let request = self.http().post(format!("{}{path}", self.url)).query(query).header(CONTENT_LENGTH, file.len());
         let reply = self.send(request.body(reqwest::Body::wrap_stream(futures::stream::iter(parts)))).await?;
         Ok((reply, *last_part.borrow()))
     }
@@ -214,7 +230,7 @@ impl Client {
         let signed = |request: RequestBuilder| request.bearer_auth(&self.token).timeout(self.timeout);
         let mut request = signed(request).build()?;
         if request.method() != Method::GET && REGISTRIES.iter().any(|path| request.url().path().starts_with(path)) {
-            let me = signed(self.http.get(format!("{}/v1/me", self.url))).send().await?;
+            let me = signed(self.http().get(format!("{}/v1/me", self.url))).send().await?;
             if !me.status().is_success() {
                 return Ok(me);
             }
@@ -223,7 +239,7 @@ impl Client {
             }
             me.bytes().await?;
         }
-        Ok(self.http.execute(request).await?)
+        Ok(self.http().execute(request).await?)
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Unread> {

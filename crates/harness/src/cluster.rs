@@ -93,6 +93,10 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     /// One for each node with the query role.
     pub clients: Vec<Client>,
+    binary: PathBuf,
+    dir: PathBuf,
+    /// The options that name its nodes.
+    layout: Vec<String>,
 }
 
 impl Cluster {
@@ -120,11 +124,10 @@ impl Cluster {
         init.arg("--dir").arg(&dir).arg("--funds").arg(&about.funds_csv);
         init.args(about.abis.iter().flat_map(|abi| ["--abi".as_ref(), abi.as_os_str()]));
         init.args(chain.endpoint_options());
-        for (index, (spec, port)) in specs.iter().zip(&ports).enumerate() {
-            let node = format!("n{}={}:{port},{}", index + 1, spec.host, spec.options);
-            init.args(["--node", node.trim_end_matches(',')]);
-        }
-        name_archive(&mut init);
+        let layout = Vec::from_iter(specs.iter().zip(&ports).enumerate().map(|(index, (spec, port))| {
+            format!("--node=n{}={}:{port},{}", index + 1, spec.host, spec.options).trim_end_matches(',').to_owned()
+        }));
+        name_archive(init.args(&layout));
         run(&mut init)?;
         let manifest = Manifest::read(&dir)?;
         let listed = manifest.nodes.iter().zip(manifest.clients()?).zip(ports);
@@ -138,7 +141,34 @@ impl Cluster {
             })
             .collect();
         let clients = nodes.iter().filter_map(|node| node.client.clone()).collect();
-        Ok(Self { manifest, nodes, clients })
+        Ok(Self { manifest, nodes, clients, binary: site.binary.clone(), dir, layout })
+    }
+
+    /// Adds these lines to each node's configuration.
+    pub fn configure(&self, settings: &str) -> Result<()> {
+        for config in self.nodes.iter().map(|node| node.dir.with_extension("toml")) {
+            std::fs::write(&config, format!("{settings}\n{}", std::fs::read_to_string(&config)?))?;
+        }
+        Ok(())
+    }
+
+    /// Kills every node as soon as W has moved, and has the sources prune the blocks through it. Of the cluster's
+    /// folder only the wrapping key is left.
+    pub async fn lose_everything(&self, chain: &Chain) -> Result<()> {
+        let shown = self.certified(self.certified(0).await? + 1).await?;
+        self.kill()?;
+        std::fs::rename(self.dir.join("wrapping.key"), self.dir.with_extension("key"))?;
+        tokio::fs::remove_dir_all(&self.dir).await?;
+        chain.control("pruned", &serde_json::json!({"block": shown + 1})).await
+    }
+
+    /// Then runs `restore` for the same names and addresses. Nothing runs until [`Cluster::start`].
+    pub async fn restore(&self, chain: &Chain, name_archive: impl FnOnce(&mut Command)) -> Result<()> {
+        let mut restore = Command::new(&self.binary);
+        restore.arg("restore").arg("--dir").arg(&self.dir).arg("--wrapping-key").arg(self.dir.with_extension("key"));
+        name_archive(restore.args(chain.endpoint_options()).args(&self.layout));
+        tokio::task::spawn_blocking(move || run(&mut restore)).await??;
+        self.clients[0].trust(self.manifest.ca.as_deref())
     }
 
     /// Starts the nodes that are not running.

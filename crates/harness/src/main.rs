@@ -4,7 +4,9 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use futures::{StreamExt, TryStreamExt, stream};
 use harness::Oracle;
-use harness::bench::{ageing, backfill, gap, history_oracle, mixed, new_fund, onboarding, overload, queries, wallets};
+use harness::bench::{
+    ageing, backfill, cold, gap, history_oracle, mixed, new_fund, onboarding, overload, queries, wallets,
+};
 use harness::chain::Site;
 use harness::check::{Report, Timing, check, check_against_chain};
 use harness::client::Client;
@@ -64,6 +66,13 @@ enum Command {
         /// The funds file, for the cluster at --url.
         #[arg(long, requires = "oracle")]
         funds: Option<PathBuf>,
+    },
+    /// Counts the requests to a distant bucket, and times a restore from it and questions about cold files.
+    Cold {
+        #[command(flatten)]
+        options: cold::Options,
+        #[command(flatten)]
+        local: Local,
     },
     /// Reports what grows while a cluster follows the tip, takes imports and questions, and is restarted.
     Ageing {
@@ -251,6 +260,9 @@ async fn execute(command: Command) -> Result<()> {
             }
             None => onboarding::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
+        Command::Cold { options, local } => {
+            cold::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
+        }
         Command::Ageing { options, local } => {
             ageing::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
         }

@@ -50,10 +50,7 @@ struct Run<'a> {
 
 pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let (chain, cluster) = options.setup.prepare(site)?;
-    for (node, blocks) in cluster.manifest.nodes.iter().filter_map(|node| Some((node, options.segment_blocks?))) {
-        let config = node.command.last().context("a node's command ends with its configuration")?;
-        std::fs::write(config, format!("segment_blocks = {blocks}\n{}", std::fs::read_to_string(config)?))?;
-    }
+    cluster.configure(&options.segment_blocks.map(|most| format!("segment_blocks = {most}")).unwrap_or_default())?;
     let oracle = history_oracle(&chain.profile, &chain.state_dir, chain.funds()?, 16)?;
     chain.start().await?;
     cluster.start()?;

@@ -4,6 +4,7 @@ pub mod ageing;
 pub mod backfill;
 mod breakdown;
 mod caches;
+pub mod cold;
 mod faults;
 mod features;
 pub mod gap;

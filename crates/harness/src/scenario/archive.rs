@@ -3,7 +3,7 @@
 use super::file::{Action, Scenario};
 use super::{machine, network};
 use crate::chain::Site;
-use crate::minio::{self, BUCKET, Link, Minio, Proxy};
+use crate::minio::{self, Link, Minio, Proxy};
 use anyhow::{Result, bail};
 use std::path::{Path, PathBuf};
 use std::{fs, process::Command, time::Duration};
@@ -16,21 +16,21 @@ pub enum Archive {
 
 impl Archive {
     pub async fn start(scenario: &Scenario, site: &Site) -> Result<Self> {
-        if scenario.cache_mib.is_none() && !scenario.uses(|action| matches!(action, Action::SlowArchive(_))) {
+        if scenario.cache_mib.is_none() && scenario.archive_distance.is_none() && !scenario.uses(Action::needs_a_bucket)
+        {
             return Ok(Self::Folder(site.dir.join("archive")));
         }
         let minio = Minio::start(&site.family, &site.dir).await?;
         let proxy = Proxy::start_on(network::ROUTER, minio.address).await?;
+        proxy.set_distance(Duration::try_from_secs_f64(scenario.archive_distance.unwrap_or(0.0))?);
         Ok(Self::Bucket(minio.into(), proxy))
     }
 
     pub fn name_in(&self, init: &mut Command) {
         match self {
-            Self::Folder(dir) => init.arg("--archive").arg(dir),
-            Self::Bucket(_, proxy) => {
-                init.arg(format!("--archive=s3://{BUCKET}/cluster")).envs(minio::environment(proxy.address))
-            }
-        };
+            Self::Folder(dir) => _ = init.arg("--archive").arg(dir),
+            Self::Bucket(_, proxy) => proxy.name_in(init),
+        }
     }
 
     /// What to put before a node's command.
@@ -50,6 +50,8 @@ impl Archive {
             (Self::Bucket(_, proxy), _) => {
                 proxy.set(match *action {
                     Action::SlowArchive(seconds) => Link::Delayed(Duration::try_from_secs_f64(seconds)?),
+                    Action::FailingArchive(share) => Link::Fails(share),
+                    Action::ThrottledArchive(most) => Link::Throttles(most),
                     _ => Link::Cut,
                 });
                 hold.await.map(|()| proxy.set(Link::SOUND))

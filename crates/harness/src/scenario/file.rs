@@ -26,6 +26,8 @@ pub struct Scenario {
     pub analysts: usize,
     /// Each node's `cache_mib`. With it, the archive is a bucket.
     pub cache_mib: Option<u64>,
+    /// Seconds that are added to each reply of the archive throughout. With it, the archive is a bucket.
+    pub archive_distance: Option<f64>,
     #[serde(default, rename = "lane")]
     pub lanes: Vec<Lane>,
 }
@@ -117,6 +119,12 @@ pub enum Action {
     ArchiveGone,
     /// Whatever is sent to the archive is held up for this many seconds.
     SlowArchive(f64),
+    /// This share of the archive's replies are errors.
+    FailingArchive(f64),
+    /// The archive refuses requests past so many a second.
+    ThrottledArchive(u32),
+    /// Just after W has moved, every node's folder is lost and the sources prune history. At the end `restore` is run.
+    TotalLoss,
     /// At the end the archive goes back to what it held when the fault began.
     OlderArchive,
     /// A doomed branch of this depth.
@@ -141,11 +149,15 @@ impl Action {
     }
 
     pub fn hits_the_archive(&self) -> bool {
-        matches!(self, Self::ArchiveGone | Self::SlowArchive(_) | Self::OlderArchive)
+        matches!(self, Self::ArchiveGone | Self::OlderArchive) || self.needs_a_bucket()
+    }
+
+    pub fn needs_a_bucket(&self) -> bool {
+        matches!(self, Self::SlowArchive(_) | Self::FailingArchive(_) | Self::ThrottledArchive(_))
     }
 
     pub fn loses_data(&self) -> bool {
-        matches!(self, Self::Wipe | Self::OlderDisk | Self::FlipBits(_) | Self::OlderArchive)
+        matches!(self, Self::Wipe | Self::OlderDisk | Self::FlipBits(_) | Self::OlderArchive | Self::TotalLoss)
     }
 }
 
@@ -175,6 +187,14 @@ impl Scenario {
             let aims = |aims: [Aim; 2]| aims.iter().any(|aim| lane.targets.contains(aim));
             let destroys = lane.faults.iter().any(|action| matches!(action, Action::Wipe | Action::FlipBits(_)));
             ensure!(!(destroys && aims([Aim::Most, Aim::All])), "losing most disks at once is outside the fault model");
+            let can_restore = lane.targets == [Aim::All] && scenario.analysts == 0;
+            ensure!(
+                !lane.faults.contains(&Action::TotalLoss)
+                    || (can_restore && !scenario.uses(|it| *it == Action::FullDisk)),
+                "`total_loss` must aim at \"all\", and goes with neither `analysts` nor `full_disk`"
+            );
+            let is_no_share = |it: &Action| matches!(it, Action::FailingArchive(share) if !(0.0..=1.0).contains(share));
+            ensure!(!lane.faults.iter().any(is_no_share), "`failing_archive` takes a share from 0 to 1");
             let has_zones = scenario.zones().iter().all(Option::is_some);
             ensure!(has_zones || !aims([Aim::Zone, Aim::LeadersZone]), "to aim at a zone, give every node one");
             let is_plain = lane.meanwhile.is_none() && lane.serves.is_none();
@@ -200,6 +220,11 @@ impl Scenario {
             lane.faults.contains(&Action::OlderDisk) && lane.targets.iter().any(|it| matches!(it, Aim::Most | Aim::All))
         };
         self.lanes.iter().flat_map(Lane::with_inner).any(takes_back_most) || self.uses(|it| *it == Action::OlderArchive)
+    }
+
+    /// What it adds to each node's configuration.
+    pub fn settings(&self) -> String {
+        self.cache_mib.map(|mib| format!("cache_mib = {mib}")).unwrap_or_default()
     }
 
     /// Each node's.

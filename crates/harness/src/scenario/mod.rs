@@ -112,12 +112,10 @@ fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain, archive: &Arch
     let members = cluster.manifest.nodes.iter().filter(|node| node.has_role("ledger")).count();
     let do_all_vote = members <= MAX_VOTERS;
     ensure!(do_all_vote || !scenario.uses(|it| *it == Action::Withhold), "`withhold` needs every ledger node to vote");
+    cluster.configure(&scenario.settings())?;
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
         if scenario.uses(|action| matches!(action, Action::Clock(_))) {
             node.process.wrap(machine::with_fake_clock(&clock_file(&node.dir))?);
-        }
-        if let (Some(mib), config) = (scenario.cache_mib, node.dir.with_extension("toml")) {
-            std::fs::write(&config, format!("cache_mib = {mib}\n{}", std::fs::read_to_string(&config)?))?;
         }
         node.process.wrap(archive.wrapper());
         node.process.wrap(network::enter(index));

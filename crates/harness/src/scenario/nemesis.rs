@@ -30,6 +30,7 @@ pub struct Nemesis<'a> {
     pub(super) cluster: &'a Cluster,
     pub(super) recorder: &'a Recorder,
     archive: &'a Archive,
+    settings: String,
     zones: Vec<Option<&'a str>>,
     /// Held while a node suffers a fault: each suffers one at a time.
     nodes: Vec<Mutex<()>>,
@@ -53,7 +54,19 @@ impl<'a> Nemesis<'a> {
         let nodes = cluster.nodes.iter().map(|_| Mutex::new(())).collect();
         let (voters, zones) = (Voters::new(&cluster.manifest.nodes), scenario.zones());
         let (disk, wide, sources) = Default::default();
-        Self { chain, cluster, recorder, archive, zones, nodes, disk, wide, sources, voters }
+        Self {
+            chain,
+            cluster,
+            recorder,
+            archive,
+            settings: scenario.settings(),
+            zones,
+            nodes,
+            disk,
+            wide,
+            sources,
+            voters,
+        }
     }
 
     /// A lane that runs during another's fault is given that fault's victims, and works under its locks.
@@ -118,6 +131,12 @@ impl<'a> Nemesis<'a> {
         };
         let what = if action.hits_the_archive() {
             self.archive.strike(action, hold).await.map(|()| action.name())?
+        } else if *action == Action::TotalLoss {
+            self.cluster.lose_everything(self.chain).await?;
+            hold.await?;
+            self.cluster.restore(self.chain, |restore| self.archive.name_in(restore)).await?;
+            self.cluster.configure(&self.settings)?;
+            self.cluster.start().map(|()| action.name())?
         } else {
             let notes = node_faults::strike(action, self.cluster, &victims, hold, StdRng::from_rng(rng)).await?;
             let names: Vec<&str> = victims.iter().map(|&victim| &*self.cluster.nodes[victim].name).collect();
