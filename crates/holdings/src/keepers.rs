@@ -59,17 +59,18 @@ impl net::Call for Greeting {
     type Reply = Result<(), HoldingsError>;
 }
 
-/// Keeps two connections open to every keeper, while this node has calls to make. An idle node lets them close.
+/// Keeps two connections open to every keeper, while this node makes at least a call for each. An idle node makes fewer,
+/// and lets its connections close.
 ///
 /// One look-up may call a hundred stores, and their handshakes would take longer than all the rest of it.
 pub async fn stay_connected(remote: Remote) {
     loop {
         let calls = remote.calls();
         tokio::time::sleep(GREETING_INTERVAL).await;
-        if remote.calls() == calls {
+        let stores = Vec::from_iter(of_index(&remote.ledger.view()).into_iter().cloned());
+        if remote.calls() - calls < stores.len() as u64 {
             continue;
         }
-        let stores = Vec::from_iter(of_index(&remote.ledger.view()).into_iter().cloned());
         let greet = |store| remote.call_or(Some(store), || Greeting, Patience::LookUp, future::ok(())).boxed();
         let greetings: Vec<_> = stores.iter().map(|store| future::join(greet(store), greet(store))).collect();
         stream::iter(greetings).buffer_unordered(STORES_GREETED_AT_ONCE).count().boxed().await;
