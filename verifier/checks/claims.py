@@ -20,7 +20,7 @@ def claims(document: Json, listed: list[Json] | None) -> str:
     if "event" in document and "finality" in document:
         attested.append("the hash of the event's transaction")
     if "report" in document:
-        attested.append("the whole report: its rows, wallets, tokens' rules, books, versions and counts")
+        attested.append("the whole report: its rows, wallets, tokens' rules, books, prices, versions and counts")
     if package := document.get("package"):
         attested.append(f"when the period {package['period']!a} was closed, who prepared its package, and its index")
     if listed is None:
@@ -41,7 +41,13 @@ def warnings(document: Json) -> dict[str, int]:
     report = document.get("report", {})
     other_funds = report.get("answer", {}).get("reconciliation", {}).get("not_in_books", [])
     has_unread = any(listed["rule"] == "unread" for listed in report.get("token_rules", []))
+    totals = [
+        it for answer in report.get("answer", {}).values() for it in answer.get("materiality", {}).get("totals", [])
+    ]
     counts = {
+        "differences that its policy sets aside": sum(
+            it["count"] for it in totals if it["class"] not in ("material", "unpriced")
+        ),
         "funds that it names and does not certify": len(other_funds),
         "wallets that several funds own at once": len(report.get("shared_wallets", [])),
         "tokens' events that are in no balance": report.get("unexplained", {}).get("wallet_events"),

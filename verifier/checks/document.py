@@ -8,6 +8,7 @@ from .bound import check_bound, check_dispute, check_finality_rule
 from .event import check_event, check_log
 from .form import MAX_FILE_BYTES, parse
 from .log import check_since
+from .reconciled import check_period
 from .report import check_report, rises
 
 SIGNED_PREFIX = b"ledgerproof-evidence-v1"
@@ -39,9 +40,13 @@ def verify(file: bytes, keys: Keys) -> Json:
         else:
             check_report(document["report"], header.height)
     if "opening" in document:
-        opening = check_bound(document["opening"], document)
-        statement = document.get("report", {}).get("answer", {}).get("statement", {})
-        require(statement.get("from_block") == opening.height + 1, "the opening is not just before a statement")
+        check_bound(document["opening"], document)
+    answer = document.get("report", {}).get("answer", {})
+    if "transactions" in answer:
+        check_period(answer["transactions"], document.get("opening"), document["bound"])
+    elif "opening" in document:
+        first = answer.get("statement", {}).get("from_block")
+        require(first == document["opening"]["block"] + 1, "the opening is not just before a statement")
         require("cut_off_ms" in document["opening"], "the opening has no cut-off")
     if "since" in document:
         check_since(document["since"], document["log"])

@@ -3,9 +3,11 @@
 import json
 import re
 from collections.abc import Callable
+from datetime import date
 from typing import Any
 
 from .basics import Json, Rejected, require
+from .reconciled import CLASSES, STEPS
 
 MAX_FILE_BYTES = 256 << 20
 
@@ -63,16 +65,67 @@ def rows(amounts: str, optional: dict[str, Form] | None = None, /, **others: For
     return array(record(LABEL | (optional or {}), token=ADDRESS, **others, **dict.fromkeys(amounts.split(), AMOUNT)))
 
 
+def money(value: object) -> bool:
+    return isinstance(value, str) and DECIMAL(value) and len(value) <= 600
+
+
+def entry(value: object) -> bool:
+    """A booked transaction. An impossible date raises a ValueError, which rejects the file too."""
+    if not (isinstance(value, str) and ENTRY(value)):
+        return False
+    line, day, first, last, _, _, token_id, amount = value.split(" ")
+    is_dated = bool(date.fromisoformat(day)) and 0 <= int(last) - int(first) < 172_800_000 and int(last) < 2**64
+    return is_dated and int(line) < 2**32 and (token_id == "-" or ITEM["token_id"](token_id)) and AMOUNT(amount)
+
+
+WHOLE = "(0|[1-9][0-9]{0,19})"
+ENTRY = text(rf"{WHOLE} [0-9]{{4}}(-[0-9][0-9]){{2}} {WHOLE} {WHOLE} (-|0x[0-9a-f]{{64}}) 0x[0-9a-f]{{40}} \S+ \S+")
+DECIMAL, SMALL = text(r"(?!-0$)-?(0|[1-9][0-9]*)(\.[0-9]*[1-9])?"), below(2**32)
+CLASS = text("|".join(CLASSES))
+ASSESSMENT: dict[str, Form] = {"class": CLASS, "price": money, "value": money, "summed_rows": SMALL}
+MATERIALITY = record(
+    policy=record(
+        {"places": below(256), "truncated": mark, "threshold": money, "prices_sha256": HASH, "exclude_sha256": HASH}
+    ),
+    totals=array(record(count=NUMBER, without_price=NUMBER, net_value=money, gross_value=money, **{"class": CLASS})),
+)
+NAMED = ITEM | {"symbol": STRING, "decimals": below(256)}
+SIDES = {"fund": STRING, "token": ADDRESS, "books": AMOUNT, "chain": AMOUNT, "difference": AMOUNT}
+PLACE = {"block": NUMBER, "time": STRING, "movement": text("in|out|internal|joined|left")}
+CANDIDATES = record(count=NUMBER, lines=array(SMALL), tx_hashes=array(HASH))
+DETAILS = NAMED | ASSESSMENT | {"date": STRING, "tx_hash": HASH, "duplicate_of": SMALL, "candidates": CANDIDATES}
+UNMATCHED = SIDES | {"kind": text("|".join(STEPS)), "lines": array(SMALL)}
+UNPLACED = record(DETAILS, **UNMATCHED)
+PLACED = record(DETAILS | {"tx_index": SMALL, "event_index": SMALL}, **UNMATCHED, **PLACE)
 KIND = text("differs|only_in_books|only_on_chain|wallet_not_owned")
 ANSWERS = {
     "holdings": record(rows=rows("amount")),
     "statement": record(rows=rows("opening in out joined left closing internal"), from_block=NUMBER),
     "reconciliation": record(
-        {"books_hash": HASH, "omitted_funds": NUMBER, "not_in_books": array(STRING)},
-        rows=rows("books chain difference", {"wallet": ADDRESS}, fund=STRING, kind=KIND),
+        {"books_hash": HASH, "omitted_funds": NUMBER, "not_in_books": array(STRING), "materiality": MATERIALITY},
+        rows=rows("books chain difference", ASSESSMENT | {"wallet": ADDRESS}, fund=STRING, kind=KIND),
         books=array(record(ITEM, fund=STRING, token=ADDRESS, amount=AMOUNT)),
         books_sha256=HASH,
         matched=NUMBER,
+    ),
+    "transactions": record(
+        {"omitted_funds": NUMBER, "materiality": MATERIALITY},
+        books_sha256=HASH,
+        zone=STRING,
+        terms=record({"after_ms": NUMBER}, from_block=NUMBER, to_block=NUMBER, at_ms=NUMBER, window_days=below(2**16)),
+        until_block=NUMBER,
+        until_hash=HASH,
+        counts=record(matched=NUMBER, outside_period=NUMBER, need_no_row=NUMBER),
+        decimals=array(record(token=ADDRESS, decimals=below(256))),
+        rows=array(lambda value: PLACED(value) or UNPLACED(value)),
+        bridges=array(
+            record(
+                NAMED | {"first_divergent_block": NUMBER},
+                **SIDES,
+                **dict.fromkeys([*STEPS, "opening", "rounding"], AMOUNT),
+            )
+        ),
+        entries=array(array(entry)),
     ),
 }
 HOLD = record(wallet=ADDRESS, from_block=NUMBER, to_block=nullable(NUMBER))
@@ -142,7 +195,8 @@ def needs_v2(document: Json) -> bool:
     report = document.get("report", {})
     lists = (answer.get(name, []) for answer in report.get("answer", {}).values() for name in ("rows", "books"))
     has_item = any("token_id" in row for listed in lists for row in listed)
-    return "package" in document or "counts_items" in report or has_item
+    is_matched = any(kind == "transactions" or "materiality" in it for kind, it in report.get("answer", {}).items())
+    return "package" in document or "counts_items" in report or has_item or is_matched
 
 
 def parse(file: bytes) -> Json:

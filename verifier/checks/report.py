@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from .basics import Json, digest, raw, require
+from .reconciled import check_materiality, check_transactions
 
 
 def rises(entries: list[Json], *names: str) -> bool:
@@ -27,15 +28,21 @@ def check_wallets(breaks: list[Json], funds: list[Json], block: int) -> None:
 def check_report(report: Json, block: int) -> None:
     ((kind, answer),) = report["answer"].items()
     lines, funds = answer["rows"], report["funds"]
-    require(rises(lines, "fund", "token", "token_id", "wallet"), "a row is repeated or out of order")
+    ordered = answer.get("bridges", lines)
+    require(rises(ordered, "fund", "token", "token_id", "wallet"), "a row is repeated or out of order")
     require(len(lines) == report["row_count"], "a row was removed or added")
     require(digest(lines) == raw(report["rows_hash"]), "a row was altered")
     require(rises(report.get("token_rules", []), "token"), "a token's rule is repeated or out of order")
     require(rises(report.get("shared_wallets", []), "wallet"), "a shared wallet is repeated or out of order")
-    if kind == "reconciliation":
-        check_wallets(lines, funds, block)
+    if kind in ("reconciliation", "transactions"):
         require(all(total(row, "books") == total(row, "chain difference") for row in lines), "a row does not add up")
         require(all(fund["name"] is not None for fund in funds) and rises(funds, "name"), "the funds are out of order")
+        check_materiality(answer, may_round=kind == "reconciliation")
+    if kind == "transactions":
+        require(rises(answer["decimals"], "token"), "a token's decimals are repeated or out of order")
+        check_transactions(answer, funds)
+    elif kind == "reconciliation":
+        check_wallets(lines, funds, block)
         require(rises(answer["books"], "fund", "token", "token_id"), "the books are out of order")
         only_zeros = all(entry["amount"] == "0" for entry in answer["books"])
         require("books_hash" not in answer or only_zeros, "books that are named by their digest list an amount")

@@ -105,18 +105,8 @@ pub enum Ask {
         #[command(flatten)]
         bound: BoundOptions,
     },
-    /// Compares a books file with the chain, and exits 1 if there is a break
-    Reconcile {
-        /// A CSV or .xlsx file with the columns fund, token and amount
-        books: PathBuf,
-        #[command(flatten)]
-        books_options: BooksOptions,
-        /// Compares only this fund
-        #[arg(long)]
-        fund: Option<String>,
-        #[command(flatten)]
-        bound: BoundOptions,
-    },
+    /// Compares booked balances or transactions with the chain, and exits 1 if there is a break
+    Reconcile(Box<super::reconcile::Reconcile>),
 }
 
 #[derive(clap::Args)]
@@ -245,10 +235,7 @@ impl Ask {
                     false => pages::unexplained(client, format, question).await?,
                 }
             }
-            Ask::Reconcile { books, books_options, fund, bound } => {
-                let call = bound.add_to(books_options.upload("reconcile", &books)?).with("fund", fund);
-                return reconcile(format, &client.json(&call).await?);
-            }
+            Ask::Reconcile(reconcile) => return reconcile.run(client, format).await,
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -320,43 +307,4 @@ fn balances(format: Format, reply: &Value) -> Result<ExitCode> {
     let printed = format.print(reply, &Rows::pick(&reply["balances"], columns)).and_then(|()| format.remark(&remark));
     let differs = reply["balances"].as_array().into_iter().flatten().any(|row| row["agrees"] == false);
     if differs { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
-}
-
-fn reconcile(format: Format, reply: &Value) -> Result<ExitCode> {
-    let [breaks, absent] = ["breaks", "not_in_books"].map(|list| reply[list].as_array().map_or(0, Vec::len));
-    let (funds, matched) = (&reply["funds"], &reply["matched"]);
-    let mut totals = format!("Funds: {funds}. Matched: {matched}. Breaks: {breaks}.");
-    // An empty list does not mean that the books are whole: one fund may have been asked about.
-    if absent > 0 {
-        totals += &format!(" Registered funds not in the books: {absent}.");
-    }
-    if let Some(commands) = behind_first_break(reply) {
-        totals += &commands;
-    }
-    let columns = "fund token kind books chain difference symbol undecoded unexplained wallet";
-    let printed = print_answer(format, reply, "breaks", columns)
-        .and_then(|()| format.remark_on_shared_wallets(reply))
-        .and_then(|()| format.remark(&totals));
-    // A closed pipe must not turn a break into a success.
-    if breaks > 0 { Ok(ExitCode::FAILURE) } else { printed.map(|()| ExitCode::SUCCESS) }
-}
-
-/// The commands that list the events and the wallets behind a break, at the same block and versions.
-fn behind_first_break(reply: &Value) -> Option<String> {
-    let [fund, token] = ["fund", "token"].map(|field| reply["breaks"][0][field].as_str());
-    // Users' text must not drive the terminal.
-    let fund = shlex::try_quote(fund.filter(|fund| !fund.contains(char::is_control))?).ok()?;
-    let [block, funds, tokens, decoder] =
-        ["block", "funds_version", "tokens_version", "decoder_version"].map(|field| &reply[field]);
-    let provisional = if reply["certified"] == true { "" } else { " --provisional" };
-    let end_of_options = if fund.trim_start_matches(['\'', '"']).starts_with('-') { "-- " } else { "" };
-    let question = format!(
-        "--of-token {} --at {block}{provisional} --funds-version {funds} --tokens-version {tokens} \
-         --decoder-version {decoder} {end_of_options}{fund}",
-        token?
-    );
-    Some(format!(
-        "\nThe events and the wallets behind the first break:\n  ledgerproof statement --movements {question}\n  \
-         ledgerproof holdings --by-wallet {question}"
-    ))
 }

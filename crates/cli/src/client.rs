@@ -41,6 +41,7 @@ pub struct Call {
     path: Vec<String>,
     query: Vec<(&'static str, String)>,
     body: Bytes,
+    content_type: Option<String>,
     is_change: bool,
 }
 
@@ -48,7 +49,7 @@ impl Call {
     /// `path` is below `/v1`.
     pub fn new(method: Method, path: &[&str]) -> Self {
         let path = ["v1"].iter().chain(path).map(ToString::to_string).collect();
-        Self { method, path, query: Vec::new(), body: Bytes::new(), is_change: false }
+        Self { method, path, query: Vec::new(), body: Bytes::new(), content_type: None, is_change: false }
     }
 
     pub fn get(path: &str) -> Self {
@@ -61,6 +62,26 @@ impl Call {
 
     pub fn body(self, body: impl Into<Bytes>) -> Self {
         Self { body: body.into(), ..self }
+    }
+
+    pub fn below(mut self, segment: &str) -> Self {
+        self.path.push(segment.into());
+        self
+    }
+
+    /// If there are `others`, it sends them in a form, with its own body as the file `name`.
+    pub fn with_files(self, name: &str, others: Vec<(&str, Vec<u8>)>) -> Self {
+        if others.is_empty() {
+            return self;
+        }
+        let (boundary, mut form) = (format!("{:032x}", rand::random::<u128>()), Vec::new());
+        for (name, file) in others.iter().map(|(name, file)| (*name, &file[..])).chain([(name, &self.body[..])]) {
+            let head = format!("--{boundary}\r\nContent-Disposition: form-data; name=\"{name}\"\r\n\r\n");
+            form.reserve_exact(file.len() + 2 * head.len());
+            [head.as_bytes(), file, b"\r\n"].into_iter().for_each(|part| form.extend_from_slice(part));
+        }
+        form.extend(format!("--{boundary}--\r\n").bytes());
+        Self { content_type: Some(format!("multipart/form-data; boundary={boundary}")), ..self.body(form) }
     }
 
     /// Marks an admin's change. An attempt that is given up then cannot undo a later change, whenever it arrives.
@@ -302,6 +323,9 @@ impl Client {
         let mut request = self.http.request(call.method.clone(), below(url, &call.path)).query(&call.query);
         if let Some(revision) = revision {
             request = request.header(LEDGER_REVISION, revision);
+        }
+        if let Some(content_type) = &call.content_type {
+            request = request.header(reqwest::header::CONTENT_TYPE, content_type);
         }
         let exchange = async {
             let mut response = request.bearer_auth(&self.token).body(call.body.clone()).send().await?;

@@ -2,9 +2,9 @@
 
 use super::Options;
 use super::client::Call;
-use super::files::BooksOptions;
 use super::package::{self, PackageOptions};
 use super::print::Format;
+use super::reconcile::Comparison;
 use super::verify::{Verify, read_limited};
 use anyhow::{Context, Result, bail, ensure};
 use corvid::Height;
@@ -27,6 +27,7 @@ pub enum Evidence {
 }
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("over_time").args(["statement", "transactions"]))]
 pub struct Certify {
     #[arg(required_unless_present_any = ["period", "wallet", "books"])]
     fund: Option<String>,
@@ -42,14 +43,14 @@ pub struct Certify {
     /// Certifies a roll-forward of each token, not the holdings
     #[arg(long)]
     statement: bool,
-    /// Where the statement's opening balances stand, in the form of --at [default: before block 0]
-    #[arg(long, requires = "statement")]
+    /// Where the period of a statement or of transactions starts, in the form of --at [default: before block 0]
+    #[arg(long, requires = "over_time")]
     after: Option<String>,
     /// Certifies the reconciliation of this books file: of FUND, or else of every fund in it
-    #[arg(long, value_name = "FILE", conflicts_with = "statement")]
-    books: Option<PathBuf>,
+    #[arg(long = "books", value_name = "FILE", group = "books", conflicts_with = "statement")]
+    balances: Option<PathBuf>,
     #[command(flatten)]
-    books_options: BooksOptions,
+    comparison: Comparison,
     /// Adds the proof that the log has only been appended to since this certificate
     #[arg(long, value_name = "EARLIER_CERTIFICATE")]
     since: Option<PathBuf>,
@@ -116,14 +117,11 @@ impl Evidence {
 
 impl Certify {
     async fn run(self, options: &Options) -> Result<()> {
-        let (out, has_subject) =
-            (&self.output.out, self.fund.is_some() || self.wallet.is_some() || self.books.is_some());
+        let has_books = self.balances.is_some() || self.comparison.transactions.is_some();
+        let (out, has_subject) = (&self.output.out, self.fund.is_some() || self.wallet.is_some() || has_books);
         let is_folder = out.is_dir() || out.to_string_lossy().ends_with(std::path::is_separator);
         if let Some(period) = self.period.as_ref().filter(|_| !has_subject || is_folder || self.package.are_given()) {
-            ensure!(
-                self.books.is_none(),
-                "certify the reconciliation to a file, and add that to a package with --include"
-            );
+            ensure!(!has_books, "certify the reconciliation to a file, and add that to a package with --include");
             let has_own_terms = self.at.or(self.after).is_some() || self.since.is_some() || self.log_size.is_some();
             ensure!(
                 !has_own_terms && !self.versions.are_given() && self.output.html.is_none(),
@@ -134,8 +132,8 @@ impl Certify {
             return announce(options.format, out, &verdict, &manifest, keys);
         }
         let since = self.since.as_deref().map(head_of).transpose()?;
-        let call = match &self.books {
-            Some(books) => self.books_options.upload("certificate", books)?,
+        let call = match self.comparison.upload("certificate", self.balances.as_deref())? {
+            Some(call) => call,
             None => Call::get("certificate").with("kind", self.statement.then_some("statement")),
         };
         let call =

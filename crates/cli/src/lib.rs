@@ -11,6 +11,7 @@ mod package;
 mod pages;
 mod period;
 mod print;
+mod reconcile;
 mod status;
 mod verify;
 

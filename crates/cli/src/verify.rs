@@ -125,7 +125,7 @@ impl Verify {
             Claim::Event(..) | Claim::Link(_) | Claim::Dispute(_) | Claim::Package(..) => None,
         });
         let (places, certificates): (Vec<_>, Vec<_>) = certificates.unzip();
-        let blocks = certificates.iter().map(|(bound, _)| bound.block + 1).max().unwrap_or(0);
+        let blocks = certificates.iter().map(|&it| evidence::last_block(it).0 + 1).max().unwrap_or(0);
         let kind = files[places.first().copied().unwrap_or(0)].document().finality;
         let bar = indicatif::ProgressBar::new(blocks).with_finish(indicatif::ProgressFinish::AndClear);
         match evidence::replay(&certificates, (kind, url.as_str()), runtime::cores(), |done| {

@@ -40,7 +40,7 @@ pub struct Document {
     pub event: Option<Event>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bound: Option<Bound>,
-    /// The block before a statement's first, if its start was given as a date.
+    /// The block before the period: always for transactions, and for a statement if its start was given as a date.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub opening: Option<Bound>,
     #[serde(skip_serializing_if = "Option::is_none")]

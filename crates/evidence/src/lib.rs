@@ -15,6 +15,7 @@ mod rejection;
 mod replay;
 mod report;
 mod tally;
+mod transactions;
 mod verdict;
 mod verify;
 
@@ -27,9 +28,10 @@ pub use page::{IndexPart, PAGE_STYLE, Preparation};
 pub use prover::{ProofError, Prover, Tree};
 pub use reconciliation::Amount;
 pub use rejection::Rejection;
-pub use replay::{ReplayError, Replayed, replay};
+pub use replay::{ReplayError, Replayed, last_block, replay};
 pub use report::{
     Answer, Break, BreakKind, Fund, Holding, Line, Report, RuledToken, SharedWallet, Undecoded, Unexplained, Wallet,
 };
+pub use transactions::{Decimals, Transactions};
 pub use verdict::Verdict;
 pub use verify::{Keys, Signed, verify};

@@ -3,16 +3,19 @@
 //! The template engine escapes all text.
 
 mod index;
+mod reconciled;
 
 pub use index::IndexPart;
 
 use crate::report::Label;
 use crate::verdict::{rule_in_words, time};
 use crate::{
-    Amount, Answer, Break, BreakKind, Claim, Document, Fund, Holding, Line, Report, SharedWallet, Signed, Verdict,
+    Amount, Answer, Break, BreakKind, Claim, Document, Fund, Holding, Line, Report, SharedWallet, Signed, Transactions,
+    Verdict,
 };
 use corvid::Millis;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
+use reconciliation::{Assessment, by_value};
 use serde_json::{Value, json};
 
 /// The page's inline style. Whatever shows the page under a security policy must allow it.
@@ -109,6 +112,12 @@ fn rows(answer: &Answer, most: usize) -> Markup {
         }
         rows.into_iter().take(most)
     }
+    /// The breaks come first, and the largest of those.
+    fn by_weight<'a, T>(rows: impl Iterator<Item = &'a T>, of: fn(&T) -> &Assessment) -> std::vec::IntoIter<&'a T> {
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_by_cached_key(|row| (!of(row).is_break(), by_value(of(row))));
+        rows.into_iter()
+    }
     match answer {
         Answer::Holdings { rows } => {
             let row = |row: &Holding| html! { td { (token(row.label())) } (amounts([&row.amount], row.decimals)) };
@@ -123,12 +132,18 @@ fn rows(answer: &Answer, most: usize) -> Markup {
                     td.caption colspan="3" {
                         bdi.name { (row.fund) } ": " (token(row.label())) ": " b { (words(row.kind)) }
                         @if let Some(wallet) = row.wallet { " " (format!("{wallet:#x}")) }
+                        (reconciled::assessment(&row.assessment))
                     }
                 };
                 [about, amounts([&row.books, &row.chain, &row.difference], row.decimals)]
             };
-            table(&[], &["Books", "Chain", "Difference"], chosen(rows, most, Break::label).flat_map(row))
+            table(
+                &[],
+                &["Books", "Chain", "Difference"],
+                by_weight(chosen(rows, most, Break::label), |row| &row.assessment).flat_map(row),
+            )
         }
+        Answer::Transactions(it) => reconciled::breaks(by_weight(it.rows.iter(), |row| &row.assessment).take(most)),
     }
 }
 
@@ -147,10 +162,10 @@ fn lists(report: &Report) -> Markup {
         @match &report.answer {
             Answer::Holdings { rows } => h2 { "Holdings: " (rows.len()) },
             Answer::Statement { rows, .. } => h2 { "Tokens: " (rows.len()) },
-            Answer::Reconciliation { rows, matched, .. } => {
-                h2 { "Breaks: " (rows.len()) ". Balances that agree: " (matched) }
-            }
+            Answer::Reconciliation { matched, .. } => h2 { "Breaks: " (report.breaks()) ". Balances that agree: " (matched) },
+            Answer::Transactions(it) => h2 { "Breaks: " (report.breaks()) ". Rows that match: " (it.counts.matched) },
         }
+        (reconciled::totals(report.answer.materiality()))
         (rows(&report.answer, usize::MAX))
         p { (LEGEND) }
         (shared_wallets(report.shared_wallets.as_deref().unwrap_or_default()))
@@ -164,6 +179,7 @@ fn lists(report: &Report) -> Markup {
                 td { (entry.fund) } td { (entry.asset()) } (amounts([&entry.amount], None))
             })))
         }
+        @if let Answer::Transactions(it) = &report.answer { (reconciled::lists(it, &report.funds)) }
         @if !report.rules().is_empty() {
             h2 { "Tokens with a rule: " (report.rules().len()) }
             (table(&["Token", "Rule"], &[], report.rules().iter().map(|listed| html! {
@@ -254,17 +270,39 @@ fn rest_of_report(report: &Report) -> Value {
             omitted_funds,
             not_in_books: _,
             books_hash,
+            materiality: _,
             books: _,
         } => {
             json!({"books_sha256": books_sha256, "matched": matched, "omitted_funds": omitted_funds, "books_hash": books_hash})
         }
+        Answer::Transactions(transactions) => {
+            let Transactions {
+                books_sha256,
+                zone,
+                terms,
+                until_block,
+                until_hash,
+                counts,
+                omitted_funds,
+                materiality: _,
+                decimals,
+                rows: _,
+                bridges: _,
+                entries: _,
+            } = &**transactions;
+            json!({
+                "books_sha256": books_sha256, "zone": zone, "terms": terms, "until_block": until_block,
+                "until_hash": until_hash, "counts": counts, "omitted_funds": omitted_funds, "decimals": decimals,
+            })
+        }
     };
+    let policy = report.answer.materiality().map(|it| &it.policy);
     let without_wallets = Vec::from_iter(funds.iter().filter(|fund| fund.wallets.is_empty()).map(|fund| &fund.name));
     json!({
         "funds_version": funds_version, "decoder_version": decoder_version, "tokens_version": tokens_version,
         "funds_digest": funds_digest, "tokens_digest": tokens_digest, "decoder_digest": decoder_digest,
         "unexplained": unexplained, "undecoded": undecoded, "row_count": row_count, "rows_hash": rows_hash,
-        "counts_items": counts_items, "answer": answer, "funds with no wallet": without_wallets,
+        "counts_items": counts_items, "answer": answer, "policy": policy, "funds with no wallet": without_wallets,
     })
 }
 

@@ -4,10 +4,10 @@
 //! endpoint can make a replay fail, but cannot change its result.
 
 use crate::tally::{Rules, Tally};
-use crate::{Bound, Rejection, Report};
+use crate::{Answer, Bound, Rejection, Report};
 use chain::Block;
 use corvid::wire::{Compression, Decoder, Frame, Request};
-use corvid::{B256, ChainKind, Span};
+use corvid::{B256, ChainKind, Height, Span};
 use futures::{StreamExt, stream};
 use std::collections::BTreeSet;
 use std::error::Error;
@@ -78,8 +78,9 @@ impl Run {
             return Err(format!("block {} came out of turn", block.header.height).into());
         }
         let block = block.verify().map_err(|(error, _)| format!("in block {height}, {error}"))?;
+        rules.note_block(height, block.header.time, &mut self.tally);
         for event in block.events() {
-            rules.count(height, &event?, &mut self.tally);
+            rules.count((height, block.header.time), &event?, &mut self.tally);
         }
         let read = Replayed { blocks: 1, events: block.event_count(), ..Replayed::default() };
         self.link(block.header.parent, block.hash(), read)
@@ -163,8 +164,16 @@ impl Source {
     }
 }
 
+/// The last block that a replay reads for a certificate, and its hash. Transactions are looked for past their bound.
+pub fn last_block((bound, report): (&Bound, &Report)) -> (Height, B256) {
+    match &report.answer {
+        Answer::Transactions(it) => (it.until_block, it.until_hash),
+        _ => (bound.block, bound.block_hash),
+    }
+}
+
 /// Replays verified certificates over `streams` connections, and calls `progress` as blocks are done. Gives what was
-/// read through each one's bound.
+/// read for each.
 ///
 /// Memory holds the reports' sums, and one chunk and one tally for each stream. Hashing runs on the runtime's threads,
 /// so give it its own.
@@ -174,7 +183,7 @@ pub async fn replay(
     streams: usize,
     mut progress: impl FnMut(Replayed),
 ) -> Result<Vec<Replayed>, ReplayError> {
-    let mut ends: BTreeSet<_> = certificates.iter().map(|(bound, _)| bound.block + 1).collect();
+    let mut ends: BTreeSet<_> = certificates.iter().flat_map(|&it| [it.0.block + 1, last_block(it).0 + 1]).collect();
     let (all, streams) = (Span::new(0, ends.last().copied().unwrap_or(0)), streams.max(1));
     let endpoint = Endpoint::new(kind, url).map_err(|trouble| ReplayError::Source(all, trouble))?;
     let (finalized, mut rules) = (endpoint.finalized().await, Rules::default());
@@ -197,14 +206,19 @@ pub async fn replay(
         });
         joined.map_err(|trouble| ReplayError::Source(span, trouble))?;
         progress(whole.read);
-        for (nth, (bound, report)) in certificates.iter().enumerate().filter(|(_, it)| it.0.block == span.last()) {
-            if whole.ends != Some((B256::ZERO, bound.block_hash)) {
+        for (nth, &(bound, report)) in certificates.iter().enumerate() {
+            let known = [(bound.block, bound.block_hash), last_block((bound, report))];
+            if known.iter().any(|&(block, hash)| block == span.last() && whole.ends != Some((B256::ZERO, hash))) {
                 return Err(ReplayError::Source(
                     Span::new(0, span.end),
                     "they do not lead to the certified block".into(),
                 ));
             }
-            let unexplained = whole.tally.check(nth, report).map_err(|reason| ReplayError::Rejected(nth, reason))?;
+            if known[1].0 != span.last() {
+                continue;
+            }
+            let unexplained =
+                whole.tally.check(&source.rules, nth, report).map_err(|reason| ReplayError::Rejected(nth, reason))?;
             replayed[nth] = Replayed { unexplained, is_finalized: Some(bound.block) <= finalized, ..whole.read };
         }
     }

@@ -2,9 +2,10 @@
 
 use crate::canonical::Canonical;
 use crate::rejection::{Rejection, require};
-use crate::{Amount, BookEntry, canonical};
+use crate::{Amount, BookEntry, Transactions, canonical};
 use corvid::{Address, Asset, B256, Height, TokenId};
 use ledger::TokenRule;
+use reconciliation::{Assessed, Assessment, Materiality};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Not;
@@ -128,8 +129,11 @@ pub enum Answer {
         /// The digest of all the books, if `books` has only their entries of zero.
         #[serde(skip_serializing_if = "Option::is_none")]
         books_hash: Option<B256>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        materiality: Option<Box<Materiality>>,
         books: Vec<BookEntry>,
     },
+    Transactions(Box<Transactions>),
 }
 
 /// What any kind of row says of its asset.
@@ -209,7 +213,20 @@ row!(Break {
     pub books: Amount,
     pub chain: Amount,
     pub difference: Amount,
+    #[serde(flatten)]
+    pub assessment: Assessment,
 });
+
+impl Break {
+    fn assessed(&self) -> (Assessed<'_>, &Assessment) {
+        let is_qualitative = self.kind == BreakKind::WalletNotOwned;
+        let rows = (!is_qualitative).then(|| self.assessment.summed_rows.unwrap_or(1));
+        (
+            Assessed { books: &self.books, chain: &self.chain, decimals: self.decimals, rows, is_qualitative },
+            &self.assessment,
+        )
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -230,12 +247,26 @@ impl Line {
 }
 
 impl Answer {
+    pub(crate) fn materiality(&self) -> Option<&Materiality> {
+        match self {
+            Self::Holdings { .. } | Self::Statement { .. } => None,
+            Self::Reconciliation { materiality, .. } => materiality.as_deref(),
+            Self::Transactions(it) => it.materiality.as_ref(),
+        }
+    }
+
+    fn row_count(&self) -> u64 {
+        (if let Self::Transactions(it) = self { it.rows.len() } else { self.keys().len() }) as u64
+    }
+
     /// What the rows are ordered by: the fund, where there can be several, the asset, and a break's wallet.
+    /// The breaks of transactions have no key, and follow their bridges.
     fn keys(&self) -> Vec<(&str, Asset, Option<Address>)> {
         match self {
             Self::Holdings { rows } => rows.iter().map(|row| ("", row.asset(), None)).collect(),
             Self::Statement { rows, .. } => rows.iter().map(|row| ("", row.asset(), None)).collect(),
             Self::Reconciliation { rows, .. } => rows.iter().map(|row| (&*row.fund, row.asset(), row.wallet)).collect(),
+            Self::Transactions(it) => it.bridges.iter().map(|row| (&*row.fund, row.asset(), None)).collect(),
         }
     }
 
@@ -244,6 +275,7 @@ impl Answer {
             Self::Holdings { rows } => canonical::of(rows),
             Self::Statement { rows, .. } => canonical::of(rows),
             Self::Reconciliation { rows, .. } => canonical::of(rows),
+            Self::Transactions(it) => canonical::of(&it.rows),
         };
         rows.expect("rows have no large numbers").hash()
     }
@@ -258,6 +290,7 @@ impl Answer {
             Self::Reconciliation { rows, .. } => {
                 rows.iter().position(|row| &row.books.0 - &row.chain.0 != row.difference.0)
             }
+            Self::Transactions(it) => it.rows.iter().position(|row| &row.books.0 - &row.chain.0 != row.difference.0),
         }
     }
 }
@@ -270,7 +303,7 @@ impl Report {
         funds_version: u64,
         decoder_version: u64,
     ) -> Self {
-        let (row_count, rows_hash) = (answer.keys().len() as u64, answer.rows_hash());
+        let (row_count, rows_hash) = (answer.row_count(), answer.rows_hash());
         let (tokens_version, funds_digest, tokens_digest, decoder_digest, token_rules, unexplained, shared_wallets) =
             Default::default();
         Self {
@@ -296,8 +329,16 @@ impl Report {
     pub(crate) fn needs_v2(&self) -> bool {
         let books = if let Answer::Reconciliation { books, .. } = &self.answer { &books[..] } else { &[] };
         self.counts_items
+            || matches!(self.answer, Answer::Transactions(_))
+            || self.answer.materiality().is_some()
             || books.iter().any(|entry| entry.token_id.is_some())
             || self.answer.keys().iter().any(|key| key.1.token_id.is_some())
+    }
+
+    /// Of a reconciliation that has been checked: its rows, less those that its policy sets aside.
+    pub(crate) fn breaks(&self) -> u64 {
+        let of_classes = |it: &Materiality| it.totals.iter().filter(|it| it.class.is_break()).map(|it| it.count).sum();
+        self.answer.materiality().map_or(self.row_count, of_classes)
     }
 
     pub(crate) fn rules(&self) -> &[RuledToken] {
@@ -310,6 +351,9 @@ impl Report {
         if let Answer::Reconciliation { rows, not_in_books, books, .. } = &self.answer {
             named.extend(not_in_books.iter().flatten());
             named.extend(rows.iter().map(|row| &row.fund).chain(books.iter().map(|entry| &entry.fund)));
+        }
+        if let Answer::Transactions(it) = &self.answer {
+            named.extend(it.rows.iter().map(|row| &row.fund).chain(it.bridges.iter().map(|bridge| &bridge.fund)));
         }
         self.funds.iter().flat_map(|fund| &fund.name).for_each(|name| _ = named.remove(name));
         named.into_iter().map(String::as_str).collect()
@@ -341,7 +385,7 @@ impl Report {
             require!(pair[0] != pair[1], "row {nth}, of {}, is repeated", pair[1].1);
             require!(pair[0] < pair[1], "row {nth}, of {}, is out of order: rows were moved or repeated", pair[1].1);
         }
-        let found = keys.len() as u64;
+        let found = self.answer.row_count();
         require!(found >= signed, "a row was removed: there are {found}, and row_count is {signed}");
         require!(found == signed, "a row was added: there are {found}, and row_count is {signed}");
         require!(self.answer.rows_hash() == self.rows_hash, "a row was altered: the rows do not match rows_hash");
@@ -356,13 +400,17 @@ impl Report {
         }
         let shared = self.shared_wallets.as_deref().unwrap_or_default();
         require!(shared.is_sorted_by(|a, b| a.wallet < b.wallet), "a shared wallet is repeated or out of order");
-        if let Answer::Reconciliation { rows, books, books_hash, .. } = &self.answer {
+        let are_named =
+            self.funds.is_sorted_by(|a, b| a.name < b.name) && self.funds.iter().all(|it| it.name.is_some());
+        if let Answer::Transactions(transactions) = &self.answer {
+            require!(are_named, "the funds are unnamed, repeated or out of order");
+            transactions.check(&self.funds)?;
+        } else if let Answer::Reconciliation { rows, books, books_hash, materiality, .. } = &self.answer {
+            Materiality::check(materiality.as_deref(), rows.iter().map(Break::assessed)).map_err(Rejection)?;
             self.check_wallets_of(rows, block)?;
             let is_whole_or_zeros = books_hash.is_none() || books.iter().all(|entry| entry.amount.is_zero());
             require!(is_whole_or_zeros, "books that are named by their digest list an entry that is not zero");
-            let is_in_order = self.funds.is_sorted_by(|a, b| a.name < b.name)
-                && self.funds.iter().all(|fund| fund.name.is_some())
-                && books.is_sorted_by(|a, b| (&a.fund, a.asset()) < (&b.fund, b.asset()));
+            let is_in_order = are_named && books.is_sorted_by(|a, b| (&a.fund, a.asset()) < (&b.fund, b.asset()));
             require!(is_in_order, "the funds or the books are unnamed, repeated or out of order");
         } else {
             require!(self.funds.len() == 1, "holdings and statements are of exactly one fund");

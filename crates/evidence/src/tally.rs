@@ -1,11 +1,13 @@
 //! Recomputes reports from raw events, straight from the definitions in `docs/internals/certificate-format.md`.
 
 use crate::rejection::{Rejection, require};
+use crate::transactions::replay::{self, Calendar, Dated, Movements, Wanted};
 use crate::{Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Line, Report, Wallet};
-use corvid::{Address, Asset, B256, Height, U256, body::Event, token::Form, word::Word};
+use corvid::{Address, Asset, B256, Height, Millis, U256, body::Event, token::Form, word::Word};
 use foldhash::{HashMap, HashSet};
 use ledger::TokenRule;
 use num_bigint::{BigInt, Sign};
+use reconciliation::transactions::{Direction, Leg};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The first version of the lists under which a cluster counts every standard token event.
@@ -39,6 +41,8 @@ struct Asked {
     counts_items: bool,
     first: Option<Height>,
     last: Height,
+    /// For transactions: the movements that they are matched with, and the last block of those.
+    matched: Option<(Wanted, Height)>,
 }
 
 impl Asked {
@@ -72,6 +76,7 @@ struct Transfer<'a> {
     /// Only ERC-1155 has an ID apart from the value.
     id: &'a Word,
     value: &'a Word,
+    event: &'a Event<'a>,
 }
 
 /// What all the reports ask. A transfer costs two look-ups, however many they are.
@@ -81,17 +86,19 @@ pub struct Rules {
     reports: Vec<Asked>,
     /// The tokens whose ERC-20 transfers some report leaves out.
     unread: HashSet<Address>,
+    calendar: Calendar,
 }
 
-/// Each fund's sums over some of the blocks. They add up in any order.
+/// Each fund's sums over some of the blocks, and those blocks' dates.
 #[derive(Default)]
-pub struct Tally(HashMap<FundId, Sums>);
+pub struct Tally(HashMap<FundId, Sums>, Dated);
 
 /// By asset. A statement has lines, and any other report only balances, which take a quarter of the memory.
 #[derive(Default)]
 struct Sums {
     balances: HashMap<Asset, Amount>,
     lines: HashMap<Asset, Line>,
+    movements: Movements,
     /// Standard token events that name the fund's wallets, and that no rule counts.
     unexplained: u64,
     /// Those of them that are an unread token's transfers, which a cluster counts as undecoded.
@@ -101,6 +108,9 @@ struct Sums {
 impl Rules {
     pub fn add(&mut self, report: &Report, last: Height) {
         let first = if let Answer::Statement { from_block, .. } = report.answer { Some(from_block) } else { None };
+        let transactions = if let Answer::Transactions(it) = &report.answer { Some(&**it) } else { None };
+        let (period, mut all_changes) =
+            (first.unwrap_or(0).max(1)..=transactions.map_or(last, |it| it.until_block), Vec::new());
         for (fund, listed) in report.funds.iter().enumerate() {
             let mut by_wallet = HashMap::<Address, Vec<Wallet>>::default();
             listed.wallets.iter().for_each(|&hold| by_wallet.entry(hold.wallet).or_default().push(hold));
@@ -110,26 +120,34 @@ impl Rules {
                 let holds = Holds { fund: (self.reports.len(), fund), holds, changes: Vec::new() };
                 changes.sort_unstable();
                 changes.dedup();
-                let period = first.unwrap_or(0).max(1)..=last;
                 changes.retain(|&at| period.contains(&at) && holds.owns(at) != holds.owns(at - 1));
+                all_changes.extend(&changes);
                 self.wallets.entry(wallet).or_default().push(Holds { changes, ..holds });
             }
         }
         let tokens = report.rules().iter().map(|listed| (listed.token, listed.rule)).collect();
         self.unread.extend(report.rules().iter().filter(|it| !it.rule.counts(Form::Transfer)).map(|it| it.token));
-        self.reports.push(Asked { tokens, counts_items: report.counts_items, first, last });
+        let matched = transactions.map(|it| {
+            self.calendar.add(it, all_changes.into_iter());
+            (Wanted::by(it), it.until_block)
+        });
+        self.reports.push(Asked { tokens, counts_items: report.counts_items, first, last, matched });
     }
 
-    pub fn count(&self, block: Height, event: &Event<'_>, tally: &mut Tally) {
+    pub fn note_block(&self, block: Height, time: Millis, tally: &mut Tally) {
+        self.calendar.note(block, time, &mut tally.1);
+    }
+
+    pub fn count(&self, (block, time): (Height, Millis), event: &Event<'_>, tally: &mut Tally) {
         self.count_unexplained(block, event, tally);
         let token = event.contract.into();
         if let Some(moved) = event.movement() {
             let (form, parties, value) = (moved.form, [moved.sender, moved.recipient], moved.value);
-            self.count_transfer(block, &Transfer { token, form, parties, id: value, value }, tally);
+            self.count_transfer((block, time), &Transfer { token, form, parties, id: value, value, event }, tally);
         } else if let Some(moved) = event.multi_transfer() {
             let (form, parties) = (Form::MultiToken, [moved.sender, moved.recipient]);
             for (id, value) in moved.ids.iter().zip(moved.amounts) {
-                self.count_transfer(block, &Transfer { token, form, parties, id, value }, tally);
+                self.count_transfer((block, time), &Transfer { token, form, parties, id, value, event }, tally);
             }
         }
     }
@@ -156,17 +174,36 @@ impl Rules {
         }
     }
 
-    fn count_transfer(&self, block: Height, transfer: &Transfer<'_>, tally: &mut Tally) {
+    fn count_transfer(&self, (block, time): (Height, Millis), transfer: &Transfer<'_>, tally: &mut Tally) {
         let holds_on = |wallet| self.wallets.get(&Address::from(wallet)).map_or(&[][..], Vec::as_slice);
         let [senders, recipients] = transfer.parties.map(holds_on);
         for (sign, side, other_side) in [(Sign::Minus, senders, recipients), (Sign::Plus, recipients, senders)] {
             for holds in side {
                 let asked @ &Asked { first, last, .. } = &self.reports[holds.fund.0];
-                let Some((asset, amount)) = asked.read(transfer).filter(|_| block <= last) else { continue };
+                let until = asked.matched.as_ref().map_or(last, |it| it.1);
+                let Some((asset, amount)) = asked.read(transfer).filter(|_| block <= until) else { continue };
                 let change = BigInt::from_bytes_be(sign, amount);
                 let sums = tally.0.entry(holds.fund).or_default();
+                let is_internal = || other_side.iter().any(|other| other.fund == holds.fund && other.owns(block));
+                if let Some((wanted, _)) = &asked.matched {
+                    for &at in holds.changes.iter().filter(|&&at| block < at) {
+                        let carried = &mut sums.movements.carried.entry((at, holds.owns(at), asset)).or_default().0;
+                        *carried += if holds.owns(at) { change.clone() } else { -&change };
+                    }
+                    let (tx_hash, &Event { tx_index, event_index, .. }) =
+                        (B256::from(transfer.event.tx_hash), transfer.event);
+                    let direction = match (sign, is_internal()) {
+                        _ if !holds.owns(block) || !wanted.has(holds.fund.1, time, &tx_hash) => None,
+                        (Sign::Plus, true) => Some(Direction::Internal),
+                        (Sign::Plus, false) => Some(Direction::In),
+                        (_, is_internal) => (!is_internal).then_some(Direction::Out),
+                    };
+                    let event = Some((tx_index, tx_hash, event_index));
+                    let leg = |direction| Leg { asset, block, time, event, direction, amount: Amount(change.clone()) };
+                    sums.movements.transfers.extend(direction.map(leg));
+                }
                 let Some(first) = first else {
-                    if holds.owns(last) {
+                    if block <= last && holds.owns(last) {
                         sums.balances.entry(asset).or_default().0 += change;
                     }
                     continue;
@@ -182,7 +219,7 @@ impl Rules {
                     (if holds.owns(at) { &mut line.joined } else { &mut line.left }).0 += &change;
                 }
                 if block >= first && holds.owns(block) {
-                    match (sign, other_side.iter().any(|other| other.fund == holds.fund && other.owns(block))) {
+                    match (sign, is_internal()) {
                         (Sign::Plus, true) => line.internal.0 += change,
                         (Sign::Plus, false) => line.inflow.0 += change,
                         (_, true) => {}
@@ -203,6 +240,7 @@ impl Sums {
     fn add(&mut self, other: Sums) {
         self.unexplained += other.unexplained;
         self.unread += other.unread;
+        self.movements.add(other.movements);
         other.balances.into_iter().for_each(|(asset, more)| self.balances.entry(asset).or_default().0 += more.0);
         for (asset, more) in other.lines {
             let Line { opening, inflow, outflow, joined, left, closing, internal, .. } =
@@ -221,17 +259,19 @@ impl Sums {
 }
 
 impl Tally {
+    /// `other` is of the blocks that follow.
     pub fn add(&mut self, other: Tally) {
+        self.1.add(other.1);
         other.0.into_iter().for_each(|(fund, sums)| self.0.entry(fund).or_default().add(sums));
     }
 
     /// Compares the `nth` report with its sums, which must be of all blocks through its bound, and forgets them.
     ///
     /// Gives the number of standard token events that name its wallets and are in no balance.
-    pub fn check(&mut self, nth: usize, report: &Report) -> Result<u64, Rejection> {
+    pub fn check(&mut self, rules: &Rules, nth: usize, report: &Report) -> Result<u64, Rejection> {
         let sums = (0..report.funds.len()).filter_map(|fund| self.0.get(&(nth, fund)));
         let (all, unread) = sums.fold((0, 0), |(all, unread), it| (all + it.unexplained, unread + it.unread));
-        self.check_rows(nth, report)?;
+        self.check_rows(rules, nth, report)?;
         if let Some(said) = report.unexplained.filter(|it| it.harmless_version >= COUNTS_STANDARD_EVENTS) {
             let (said, found) = (said.wallet_events, all - unread);
             require!(
@@ -242,7 +282,7 @@ impl Tally {
         Ok(all)
     }
 
-    fn check_rows(&mut self, nth: usize, report: &Report) -> Result<(), Rejection> {
+    fn check_rows(&mut self, rules: &Rules, nth: usize, report: &Report) -> Result<(), Rejection> {
         let mut funds = report.funds.iter().enumerate().map(|(fund, listed)| {
             (listed.name.as_deref().unwrap_or("the wallet"), self.0.remove(&(nth, fund)).unwrap_or_default())
         });
@@ -260,6 +300,11 @@ impl Tally {
             Answer::Reconciliation { rows, books, books_hash, matched, .. } => {
                 reconcile(funds, rows, *matched, books, *books_hash)
             }
+            Answer::Transactions(said) => replay::check(
+                said,
+                funds.map(|(name, it)| (name, it.balances, it.movements)),
+                (&rules.calendar, &self.1),
+            ),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What a verified file proves and what it only attests, in the words that both `verify` and the page use.
 
 use crate::package::Manifest;
+use crate::transactions::words;
 use crate::{Answer, Bound, Claim, Dispute, Replayed, Report, RuledToken, Signed, Unexplained};
 use corvid::{B256, ChainKind, Millis};
 use ledger::TokenRule;
@@ -88,6 +89,12 @@ impl Signed {
                         ),
                     ]),
                     None => attested.push(format!("{complete}. `ledgerproof verify --replay` proves or refutes this.")),
+                }
+                if matches!(report.answer, Answer::Transactions(_)) {
+                    proved.push("Each bridge adds up, and its steps are the sums of its breaks.".into());
+                }
+                if report.answer.materiality().is_some() {
+                    proved.push("Each difference's class and value, and the totals, follow from the policy and the listed prices.".into());
                 }
                 attested.extend(beyond_replay(report));
                 let cut_off = |bound: &Bound| bound.cut_off_ms.map(time);
@@ -216,13 +223,20 @@ fn warnings(report: &Report, replayed: Option<&Replayed>) -> impl Iterator<Item 
         ),
         (tokens, "Tokens here that have emitted events which no rule counts", "Their real balances may differ"),
     ];
-    counts.into_iter().filter(|&(count, ..)| count > 0).map(|(count, what, more)| format!("{what}: {count}. {more}."))
+    let counts = counts
+        .into_iter()
+        .filter(|&(count, ..)| count > 0)
+        .map(|(count, what, more)| format!("{what}: {count}. {more}."));
+    report.answer.materiality().into_iter().flat_map(words::warnings).chain(counts)
 }
 
 /// What a replay proves.
 fn claim_of_rows(report: &Report) -> String {
     let figures = match &report.answer {
         Answer::Reconciliation { matched, .. } => format!("breaks and the count of {matched} balances that agree"),
+        Answer::Transactions(it) => {
+            format!("breaks, the bridges and the count of {} rows that match", it.counts.matched)
+        }
         Answer::Holdings { .. } | Answer::Statement { .. } => "rows' tokens and amounts".into(),
     };
     let (unread, listed) = unread_and_listed(report);
@@ -268,15 +282,25 @@ fn beyond_replay(report: &Report) -> Vec<String> {
     attested.extend(report.shared_wallets.as_ref().map(|shared| {
         format!("Wallets that a listed fund and any other fund of that list own at once: {}.", shared.len())
     }));
+    let of_file = |books: &str, sha256: &B256, omitted: Option<u64>| {
+        let source =
+            format!("The {books} come from the file whose SHA-256 is {sha256:x}. Only the listed funds were compared.");
+        // The count lacks the funds that the user could not see.
+        let omitted = omitted.filter(|&count| count > 0);
+        [source]
+            .into_iter()
+            .chain(omitted.map(|count| format!("Registered funds that the file omits: at least {count}.")))
+    };
     if let Answer::Reconciliation { books_sha256, books_hash, omitted_funds, not_in_books, .. } = &report.answer {
         let books = books_hash.map_or("listed books".into(), |hash| format!("books with the digest {hash}"));
-        attested.push(format!(
-            "The {books} come from the file whose SHA-256 is {books_sha256:x}. Only the listed funds were compared."
+        attested.extend(of_file(
+            &books,
+            books_sha256,
+            omitted_funds.or(not_in_books.as_ref().map(|it| it.len() as u64)),
         ));
-        // Both lack the funds that the user could not see.
-        let omitted =
-            omitted_funds.or(not_in_books.as_ref().map(|names| names.len() as u64)).filter(|&count| count > 0);
-        attested.extend(omitted.map(|count| format!("Registered funds that the file omits: at least {count}.")));
+    }
+    if let Answer::Transactions(it) = &report.answer {
+        attested.extend(of_file("listed entries", &it.books_sha256, it.omitted_funds).chain(it.attested()));
     }
     attested.push(format!(
         "The decoder version is {decoder_version}{}. Events that none of its ABIs decodes, and that name these \
@@ -296,7 +320,8 @@ fn beyond_replay(report: &Report) -> Vec<String> {
     attested.push(
         "The tokens' real balances follow these events. One that moves balances with no event is reported by its events.".into(),
     );
-    attested.push("The rows' symbols, decimals and marks are the cluster's, and enter no sum.".into());
+    attested.push("The rows' symbols, decimals and marks are the cluster's, and enter no balance.".into());
+    attested.extend(report.answer.materiality().map(|it| words::attested(&it.policy)));
     attested
 }
 
@@ -346,7 +371,14 @@ fn subject(report: &Report) -> String {
     match &report.answer {
         Answer::Holdings { .. } => format!("Holdings of {owner} at"),
         Answer::Statement { from_block, .. } => format!("Statement of {owner} from block {from_block} through"),
-        Answer::Reconciliation { rows, .. } => format!("Reconciliation of {owner} (breaks: {}) at", rows.len()),
+        Answer::Reconciliation { .. } => format!("Reconciliation of {owner} (breaks: {}) at", report.breaks()),
+        Answer::Transactions(it) => {
+            format!(
+                "Reconciliation of the transactions of {owner} (breaks: {}) from block {} through",
+                report.breaks(),
+                it.terms.from_block
+            )
+        }
     }
 }
 

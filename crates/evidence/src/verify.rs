@@ -68,9 +68,11 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
         Claim::Link(_) => {}
         Claim::Dispute(dispute) => check_dispute(dispute, &chain, log)?,
     }
-    if let Some(opening) = &document.opening {
-        check_bound(opening)?;
-        let answer = document.report.as_ref().map(|report| &report.answer);
+    document.opening.as_ref().map(check_bound).transpose()?;
+    let answer = document.report.as_ref().map(|report| &report.answer);
+    if let (Some(Answer::Transactions(transactions)), Some(bound)) = (answer, &document.bound) {
+        transactions.check_period(document.opening.as_ref(), bound)?;
+    } else if let Some(opening) = &document.opening {
         let precedes = matches!(answer, Some(&Answer::Statement { from_block, .. }) if from_block == opening.block + 1);
         require!(
             precedes && opening.cut_off_ms.is_some(),

@@ -24,6 +24,7 @@ mod summary;
 mod times;
 mod tokens;
 mod totals;
+mod transactions;
 mod unexplained;
 
 pub use answer::*;
@@ -42,3 +43,4 @@ pub use sharing::{SharedWallet, shared_wallets};
 pub use sheet::Rows;
 pub use summary::Summary;
 pub use tokens::Rules;
+pub use transactions::{ENTRY_BYTES, TransactionsAnswer, TransactionsQuestion};

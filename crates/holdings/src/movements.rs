@@ -1,5 +1,7 @@
 //! Pages of movements. The index gives the balances and says where to look, and the stored events give the rows.
 
+mod many;
+
 use crate::cursor::{List, MAX_PAGE_SEGMENTS};
 use crate::legs::Legs;
 use crate::parts::Asked;
@@ -77,6 +79,13 @@ impl Outline {
         self.carried_rows().map(|(&(block, ..), _)| block)
     }
 
+    fn carried_movements(&self, times: &Times) -> impl Iterator<Item = Movement> {
+        self.carried_rows().map(|(&(block, kind, asset), &amount)| {
+            let kind = if kind == Kind::Joined { MovementKind::Joined } else { MovementKind::Left };
+            row(block, times, kind, asset, amount)
+        })
+    }
+
     /// Its first `count` rows, with running balances. `found` is in chain order, and may have any other transfers of its span too.
     fn into_rows(
         self,
@@ -91,10 +100,7 @@ impl Outline {
             let span = self.span;
             return Err(HoldingsError::Unavailable(format!("the holdings index and the transfers disagree in {span}")));
         }
-        let carried = self.carried_rows().take(count).map(|(&(block, kind, asset), &amount)| {
-            let kind = if kind == Kind::Joined { MovementKind::Joined } else { MovementKind::Left };
-            row(block, times, kind, asset, amount)
-        });
+        let carried = self.carried_movements(times).take(count);
         let mut rows: Vec<Movement> = carried.merge_by(transfers, |a, b| a.block <= b.block).take(count).collect();
         let mut balances = self.balances;
         for row in &mut rows {

@@ -1,8 +1,8 @@
-//! The times of scattered blocks.
+//! The times of scattered blocks, and the blocks of scattered times.
 
 use crate::HoldingsError;
-use corvid::{Height, Span};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use corvid::{Height, Millis, Span};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use ledger::State;
 use segment::Reader;
@@ -21,6 +21,29 @@ pub async fn of(store: &dyn Store, view: &State, mut blocks: BTreeSet<Height>) -
         let absent = || HoldingsError::Unavailable(format!("block {last} is not stored"));
         let segment = view.log.segment_at(last).ok_or_else(absent)?;
         reads.push(within(Reader::new(store, view, segment), blocks.split_off(&segment.span().start)).boxed());
+    }
+    Ok(stream::iter(reads).buffer_unordered(SEGMENTS_AT_ONCE).try_concat().await?.into_iter().collect())
+}
+
+/// The first block of `span` at or after each moment that has one.
+pub async fn first_blocks(
+    store: &dyn Store,
+    view: &State,
+    span: Span,
+    mut moments: BTreeSet<Millis>,
+) -> Result<BTreeMap<Millis, Height>, HoldingsError> {
+    let mut reads = Vec::new();
+    for segment in view.log.segments_in(span) {
+        let own = Vec::from_iter(moments.extract_if(..=segment.summary.last_time, |_| true));
+        let (reader, part) = (Reader::new(store, view, segment), locator::overlap(segment.span(), span));
+        reads.extend((!own.is_empty()).then(|| {
+            let found = move |times: Vec<Millis>| {
+                let blocks =
+                    own.into_iter().map(|it| (it, part.start + times.partition_point(|&time| time < it) as u64));
+                Vec::from_iter(blocks.filter(|it| part.contains(it.1)))
+            };
+            reader.times(part).map_ok(found).boxed()
+        }));
     }
     Ok(stream::iter(reads).buffer_unordered(SEGMENTS_AT_ONCE).try_concat().await?.into_iter().collect())
 }

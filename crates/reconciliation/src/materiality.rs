@@ -29,7 +29,7 @@ pub struct Policy {
 }
 
 /// A policy, with what its files hold. A token with no ID stands for all its items too.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Valuation {
     pub policy: Policy,
     /// Of a whole token.

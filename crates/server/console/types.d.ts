@@ -155,7 +155,36 @@ interface UnexplainedEvent {
   data: string;
 }
 
-interface Break extends Token {
+interface Assessed {
+  class?: string;
+  value?: string;
+}
+
+interface Total {
+  class: string;
+  count: number;
+  without_price: number;
+  net_value: string;
+  gross_value: string;
+}
+
+type BreakKind = "unrecorded" | "not_on_chain" | "duplicate" | "wrong_amount" | "wrong_period";
+type Sides = Token & Record<"fund" | "books" | "chain" | "difference", string> & { token_id?: string };
+type Bridge = Sides & Record<BreakKind | "rounding", string> & { first_divergent_block?: number };
+
+interface Unmatched extends Sides, Assessed {
+  kind: BreakKind;
+  lines: number[];
+  date?: string;
+  tx_hash?: string;
+  block?: number;
+  time?: string;
+  movement?: string;
+  duplicate_of?: number;
+  candidates?: { count: number; lines: number[]; tx_hashes: string[] };
+}
+
+interface Break extends Token, Assessed {
   fund: string;
   kind: "differs" | "only_in_books" | "only_on_chain" | "wallet_not_owned";
   wallet?: string;
@@ -170,11 +199,37 @@ interface SharedWallet {
   other_funds: number;
 }
 
-type Reconciliation = Answer & {
+type Reconciled<Row> = Answer & {
   funds: number;
   matched: number;
-  breaks: Break[];
+  breaks: Row[];
+  set_aside?: Row[];
+  materiality?: { policy: { threshold?: string }; totals: Total[] };
   not_in_books: string[];
   shared_wallets: SharedWallet[];
 };
+type Reconciliation = Reconciled<Break>;
+type Matched = Reconciled<Unmatched> & { zone: string; bridges: Bridge[] } & Record<
+    "from_block" | "until_block" | "window_days" | "outside_period" | "need_no_row",
+    number
+  >;
+
+/** A reconciliation, with what was sent for it. */
+interface Compared<Reply> {
+  answer: Reply;
+  headers: Headers;
+  params: Params;
+  provisional: boolean;
+  files: Record<string, File>;
+  body: BodyInit;
+}
+
+interface Comparison<Reply> {
+  title: string;
+  call: string;
+  hasPeriod: boolean;
+  help: string;
+  draw: (compared: Compared<Reply>, signal: AbortSignal) => HTMLElement;
+}
+
 type SqlAnswer = Stamp & { columns: string[]; types: string[]; rows: unknown[][] };

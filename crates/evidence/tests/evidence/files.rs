@@ -10,7 +10,7 @@ use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 use std::sync::LazyLock;
 
-static FILES: LazyLock<[Vec<u8>; 10]> = LazyLock::new(|| WORLD.files());
+static FILES: LazyLock<[Vec<u8>; 12]> = LazyLock::new(|| WORLD.files());
 
 fn accepted(file: &[u8]) -> Signed {
     verify(file, &WORLD.keys()).unwrap()

@@ -4,6 +4,7 @@ mod files;
 mod forgeries;
 mod histories;
 mod log;
+mod matched;
 mod proofs;
 mod python;
 mod replay;

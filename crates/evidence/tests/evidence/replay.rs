@@ -9,7 +9,7 @@ use evidence::{Answer, Claim, Draft, Holding, ReplayError, Replayed, RuledToken,
 use ledger::TokenRule;
 use serde_json::json;
 
-async fn serve(chain: &Simulator) -> String {
+pub async fn serve(chain: &Simulator) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(chain.serve(listener));

@@ -132,6 +132,7 @@ pub fn reconciliation() -> Answer {
         omitted_funds: Some(1),
         not_in_books: None,
         books_hash: None,
+        materiality: None,
         books: vec![entry(GOLD, "81203"), entry(TIN, "1")],
     }
 }
@@ -224,6 +225,7 @@ impl World {
                 books.push(BookEntry { fund: FUND.into(), token, token_id, amount: amount("530") });
                 *matched += 1;
             }
+            Answer::Transactions(_) => unreachable!(),
         }
         Draft { report: Some(Report { counts_items: true, ..report(answer) }), ..self.at(BOUND, BLOCKS) }
     }
@@ -255,7 +257,7 @@ impl World {
     }
 
     /// One true file of each kind.
-    pub fn files(&self) -> [Vec<u8>; 10] {
+    pub fn files(&self) -> [Vec<u8>; 12] {
         let holdings = Draft { since: self.link(192, BLOCKS).since, ..self.certificate(holdings()) };
         let (opening, bound) = (self.dated(99, self.time(99), 127), self.dated(BOUND, self.time(BOUND + 1) - 1, 255));
         let statement = Draft { opening, bound, ..self.certificate(statement()) };
@@ -265,7 +267,22 @@ impl World {
             vec![Entry::new("a.json".into(), b"", Some(FUND.into())), Entry::new("index.csv".into(), b"", None)];
         let (items, manifest) = (self.with_items(reconciliation()), self.manifest(entries));
         let (event, link) = (self.event(120, 256), self.link(128, 256));
-        [holdings, statement, listed, by_digest, earlier, event, link, self.dispute(), items, manifest].map(file)
+        let (matched, classed) = (crate::matched::transactions(), crate::matched::under_a_policy());
+        [
+            holdings,
+            statement,
+            listed,
+            by_digest,
+            earlier,
+            event,
+            link,
+            self.dispute(),
+            items,
+            manifest,
+            matched,
+            classed,
+        ]
+        .map(file)
     }
 
     /// Certificates with a cut-off around a checkpoint's block, and whether each proves it.

@@ -27,6 +27,7 @@ mod standards;
 mod status;
 mod stored;
 mod tokens;
+mod transactions;
 mod uploads;
 mod world;
 mod zones;

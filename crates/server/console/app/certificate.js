@@ -15,10 +15,10 @@ const MAX_PRINTED_BYTES = 8 << 20;
 /**
  * @param {Stamp} stamp The answer's bound, which the certificate gets too.
  * @param {string} kind
- * @param {{ params: Params, body?: Blob, signal: AbortSignal, token?: string }} order `token` is the only one shown.
+ * @param {{ path?: string, params: Params, body?: BodyInit, signal: AbortSignal, token?: string }} order `token` is the only one shown.
  * @returns {{ buttons: HTMLElement, outcome: HTMLElement }}
  */
-export function certificateTools(stamp, kind, { params, body, signal: page, token }) {
+export function certificateTools(stamp, kind, { path = "certificate", params, body, signal: page, token }) {
   const outcome = h("div", { class: "outcome" });
   if (!stamp.certified)
     return { buttons: h("span", { class: "muted" }, "Provisional answers have no certificate."), outcome };
@@ -30,7 +30,7 @@ export function certificateTools(stamp, kind, { params, body, signal: page, toke
   let issued;
   async function issue(/** @type {AbortSignal} */ signal) {
     if (issued) return issued;
-    const file = await getFile("certificate", { params: order, body, signal });
+    const file = await getFile(path, { params: order, body, signal });
     const [, logSize] = /"log":\s*{\s*"size":\s*(\d+)/.exec(await file.slice(0, HEAD_BYTES).text()) ?? [];
     return (issued = { file, logSize: Number(logSize) });
   }
@@ -53,7 +53,7 @@ export function certificateTools(stamp, kind, { params, body, signal: page, toke
         "Download it: “ledgerproof verify --html” draws its page.",
       );
     const asPage = { ...order, log_size: logSize, format: "html" };
-    const printable = await getFile("certificate", { params: asPage, body, signal });
+    const printable = await getFile(path, { params: asPage, body, signal });
     const tab = open(addressOf(printable));
     tab?.addEventListener("load", () => tab.print());
     if (tab) return null;

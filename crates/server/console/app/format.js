@@ -52,6 +52,15 @@ export function scaled(amount, decimals = 0) {
   return [(amount.startsWith("-") ? "-" : "") + count(BigInt(digits.slice(0, point))), fraction && `.${fraction}`];
 }
 
+const MONEY = new Intl.NumberFormat(LOCALE, {
+  minimumFractionDigits: 2,
+  maximumFractionDigits: 2,
+  signDisplay: "negative",
+});
+
+/** @type {(decimal: string) => string} To two places, with no digit lost before those. */
+export const money = (decimal) => MONEY.format(/** @type {`${number}`} */ (decimal));
+
 /**
  * Spells out control and direction characters, with which chain text could hide or reorder what stands beside it.
  * @type {(text: string) => string}

@@ -40,15 +40,18 @@ export const loading = (message = "Loading…") => h("p", { class: "empty loadin
 /** What the forms have for the command line's options. */
 const FIELDS = {
   "--at": "“At block or YYYY-MM-DD”",
+  "--date-order": "“Dates such as 01/02/2026”",
   "--exact-digits": "“The digits are exact”",
   "--ignore-columns": "“Columns to ignore”",
   "--ignore-text": "“Text to ignore”",
+  "--places": "“Decimal places kept”",
+  "--prices": "“Prices file”",
   "--sheet": "“Sheet”",
   "--unit": "“Unit”",
 };
 
 /** An option in brackets, as a refusal names it, with any value. */
-export const OPTION = /\((--[a-z-]+)(?: tokens| base| ("[^"]*"(?: or "[^"]*")?))?\)/g;
+export const OPTION = /\((--[a-z-]+)(?: tokens| base| dmy or mdy| ("[^"]*"(?: or "[^"]*")?))?\)/g;
 
 /** @type {(message: string) => string} */
 const inScreenWords = (message) =>

@@ -92,6 +92,7 @@ impl Admission {
                 Kind::Question(&self.reports)
             }
             "/v1/package" | "/v1/restatements" | "/v1/unexplained/summary" => Kind::Question(&self.reports),
+            "/v1/reconcile/transactions" | "/v1/certificate/transactions" => Kind::Question(&self.reports),
             "/v1/balances/native" | "/v1/balances/tokens" => Kind::Question(&self.state),
             _ => Kind::Other,
         }

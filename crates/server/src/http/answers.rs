@@ -3,10 +3,9 @@
 use super::App;
 use super::admitting::Pass;
 use super::ahead::{self, Ahead};
-use super::books::BooksUpload;
 use super::error::{ApiError, Result};
 use super::export::Export;
-use super::files::{FileParams, Unread, WithFileParams, dated_in_unit};
+use super::files::{FileParams, Unread, dated_in_unit};
 use super::logging::{Entry, bounded};
 use super::parts::{self, JSON};
 use super::question::Question;
@@ -16,13 +15,12 @@ use crate::node::Node;
 use crate::sql_holdings::as_of;
 use api::rows::Narrowed;
 use axum::extract::{FromRequest, Request, State};
-use axum::http::{Uri, Version, header::CONTENT_TYPE};
+use axum::http::{Version, header::CONTENT_TYPE};
 use axum::response::Response;
 use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use corvid::Span;
 use futures::TryStreamExt;
-use holdings::{Books, Cursor, MAX_PAGE_ROWS, MOVEMENT_BYTES, Reconciliation, SharedWallet};
+use holdings::{Books, Cursor, MAX_PAGE_ROWS, MOVEMENT_BYTES};
 use ledger::Pin;
 use query::{Ask, At, Bound, Extra, Stamp};
 use serde::{Deserialize, Serialize};
@@ -49,7 +47,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(movements))
         .routes(routes!(unexplained))
         .routes(routes!(unexplained_summary))
-        .routes(routes!(reconcile))
+        .merge(super::reconcile::routes())
 }
 
 /// `body` as JSON, beside the fields that name its bound.
@@ -388,48 +386,4 @@ async fn unexplained(State(node): App, caller: Caller, Params(question): Params<
     let (bound, cursor) = question.page(&node, &caller).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
     stamped_page(&bound, &cursor, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
-}
-
-#[derive(Serialize)]
-struct Reconciled {
-    #[serde(flatten)]
-    result: Reconciliation,
-    shared_wallets: Vec<SharedWallet>,
-}
-
-/// Compares a books file with the chain: every fund in it, or only `fund`.
-#[utoipa::path(post, path = "/v1/reconcile", params(Question, FileParams),
-    request_body(content = String, content_type = "text/csv", description = "Books, as CSV or .xlsx."),
-    responses(
-        (status = OK, body = Object, description = "The bound, `funds`, `matched`, `not_in_books`, `shared_wallets`, \
-            `undecoded`, `unexplained`, and `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of \
-            each, and the `wallet` of one that the fund does not own."),
-        ApiError,
-    ),
-)]
-async fn reconcile(
-    State(node): App,
-    uri: Uri,
-    Extension(entry): Extension<Entry>,
-    Extension(pass): Extension<Pass>,
-    WithFileParams(question, params): WithFileParams<Question>,
-    upload: BooksUpload,
-) -> Result<Response> {
-    let caller = &upload.caller;
-    entry.rename(with_sha256(uri, upload.sha256));
-    let read = question.books(caller, &params, &upload)?;
-    let (unread, books, memory) = (Unread::of(&read), read.books.clone(), pass.memory());
-    let (bound, result) = question.reconcile(&node, caller, read, &memory).await?;
-    let shared_wallets = block_in_place(|| {
-        let (registry, block) = ((&bound.view.funds, bound.funds_version), Span::single(bound.block));
-        holdings::shared_wallets(
-            registry,
-            block,
-            |fund| books.funds.contains_key(fund),
-            |fund| caller.user.may_see(fund),
-        )
-    });
-    // Once as they are, and once as JSON.
-    memory.try_take(2 * shared_wallets.iter().map(SharedWallet::bytes).sum::<usize>())?;
-    block_in_place(|| stamped(&bound, Reconciled { result, shared_wallets })).map(|reply| unread.noted_on(reply))
 }

@@ -45,7 +45,8 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
         "api.js", "bound.js", "certificate.js", "chart.js", "cluster.js", "dom.js", "export.js", "find.js", "format.js",
         "fund.js", "funds.js", "gaps.js", "holdings.js", "links.js", "login.js", "main.js", "map.js", "movements.js",
         "overview.js", "paging.js", "picker.js", "progress.js", "reconcile.js", "route.js", "sharing.js", "sql.js",
-        "statement.js", "states.js", "table.js", "transaction.js", "unexplained.js", "values.js", "wallets.js"
+        "statement.js", "states.js", "table.js", "transaction.js", "unexplained.js", "values.js", "wallets.js",
+        "comparison.js", "matching.js", "materiality.js"
     );
     let mut router = OpenApiRouter::new()
         .routes(routes!(chain))

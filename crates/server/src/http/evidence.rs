@@ -7,18 +7,19 @@ mod report;
 
 use super::App;
 use super::admitting::Pass;
-use super::answers::with_sha256;
 use super::books::BooksUpload;
 use super::error::{ApiError, Result};
-use super::files::{FileParams, Unread, WithFileParams};
-use super::logging::Entry;
+use super::files::FileParams;
 use super::question::Question;
+use super::reconcile::Compared;
+use super::reconcile::policy::{Asked, PolicyParams};
+use super::reconcile::transactions::{MatchParams, Matched};
 use super::request::{Caller, NoParams, Params};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use axum::Extension;
 use axum::extract::State;
-use axum::http::{Uri, header::CONTENT_TYPE};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use corvid::{Address, Height, Millis};
 use evidence::{Dispute, Draft, Event, Head};
@@ -38,6 +39,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
         .routes(routes!(certify, certify_books))
         .routes(routes!(package::package))
+        .routes(routes!(certify_transactions))
         .routes(routes!(prove_event))
         .routes(routes!(prove_link))
         .routes(routes!(prove_dispute))
@@ -62,7 +64,7 @@ struct Order {
     /// A closed period. It gives the three versions, and is the default of `at`, `after` and `log_size`.
     #[param(value_type = Option<String>)]
     period: Option<ledger::PeriodName>,
-    /// For a statement: where the opening balances stand, in the form of `at`. By default, before block 0.
+    /// For a statement or transactions: where the opening balances stand, in the form of `at`. By default, before block 0.
     after: Option<String>,
     #[param(value_type = Option<String>)]
     funds_version: Option<Pin>,
@@ -89,6 +91,10 @@ enum Kind {
 }
 
 impl Order {
+    fn of_books(self, caller: &Caller) -> Result<(Question, Form)> {
+        self.split(caller).map(|(question, _, form)| (question, form))
+    }
+
     fn split(self, caller: &Caller) -> Result<(Question, Option<Kind>, Form)> {
         let Self {
             fund,
@@ -152,8 +158,8 @@ async fn certify(
 }
 
 /// A certificate of a reconciliation.
-#[utoipa::path(post, path = "/v1/certificate", params(Order, FileParams),
-    request_body(content = String, content_type = "text/csv", description = "Books, as CSV or .xlsx."),
+#[utoipa::path(post, path = "/v1/certificate", params(Order, FileParams, PolicyParams),
+    request_body(content((String = "text/csv"), (Object = "multipart/form-data")), description = "As for /v1/reconcile."),
     responses(
         (status = OK, content((Object = "application/json"), (String = "text/html")),
             description = "The signed file, or its page."),
@@ -163,22 +169,50 @@ async fn certify(
 async fn certify_books(
     State(node): App,
     Extension(issuer): Extension<Arc<Issuer>>,
-    uri: Uri,
-    Extension(entry): Extension<Entry>,
     Extension(pass): Extension<Pass>,
-    WithFileParams(order, params): WithFileParams<Order>,
+    order: Asked<Order>,
     upload: BooksUpload,
 ) -> Result<Response> {
-    let caller = &upload.caller;
-    entry.rename(with_sha256(uri, upload.sha256));
-    let (question, _, form) = order.split(caller)?;
-    let read = question.books(caller, &params, &upload)?;
-    let (books, unread) = (read.books.clone(), Unread::of(&read));
-    let cut_offs = CutOffs { opening: None, bound: cut_off(question.at(caller)).or(cut_off(read.as_of.as_deref())) };
-    let (bound, result) = question.reconcile(&node, caller, read, &pass.memory()).await?;
+    let (asked, form) = order.split(|order| order.of_books(&upload.caller))?;
+    let Compared { bound, books, as_of, unread, result } =
+        Compared::new(&node, &asked, &upload, &pass.memory()).await?;
+    let cut_offs =
+        CutOffs { opening: None, bound: cut_off(asked.question.at(&upload.caller)).or(cut_off(as_of.as_deref())) };
     charge_rows(&pass, result.breaks.len())?;
-    let is_all = question.fund.is_none();
+    let is_all = asked.question.fund.is_none();
     let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, &books, is_all, result));
+    let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
+    Ok(unread.noted_on(reply))
+}
+
+/// A certificate of a reconciliation of transactions.
+#[utoipa::path(post, path = "/v1/certificate/transactions", params(Order, FileParams, PolicyParams, MatchParams),
+    request_body(content((String = "text/csv"), (Object = "multipart/form-data")),
+        description = "As for /v1/reconcile/transactions."),
+    responses(
+        (status = OK, content((Object = "application/json"), (String = "text/html")),
+            description = "The signed file, or its page."),
+        ApiError,
+    ),
+)]
+async fn certify_transactions(
+    State(node): App,
+    Extension(issuer): Extension<Arc<Issuer>>,
+    Extension(pass): Extension<Pass>,
+    order: Asked<Order>,
+    upload: BooksUpload,
+) -> Result<Response> {
+    let (asked, form) = order.split(|order| order.of_books(&upload.caller))?;
+    let mut matched = Matched::new(&node, &asked, upload, &pass.memory()).await?;
+    let [after, at] = [asked.question.after(&matched.caller), asked.question.at(&matched.caller)].map(cut_off);
+    let cut_offs = CutOffs { opening: matched.question.terms.from_block.checked_sub(1).zip(Some(after)), bound: at };
+    charge_rows(
+        &pass,
+        matched.question.entries.values().map(Vec::len).sum::<usize>() + 2 * matched.answer.result.rows.len(),
+    )?;
+    let until_hash = certified(&node, &matched.caller, Some(matched.answer.until_block)).await?.block_hash;
+    let (bound, unread) = (matched.bound.clone(), std::mem::take(&mut matched.unread));
+    let report = block_in_place(|| report::of_transactions(matched, until_hash, asked.question.fund.is_none()));
     let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
     Ok(unread.noted_on(reply))
 }
@@ -258,7 +292,7 @@ async fn prove_dispute(State(node): App, Caller { view, .. }: Caller, _: Params<
 }
 
 /// The moment, if a bound is given as one.
-fn cut_off(at: Option<&str>) -> Option<Millis> {
+pub fn cut_off(at: Option<&str>) -> Option<Millis> {
     let At::Time(time) = at?.parse().ok()? else { return None };
     time.as_millisecond().try_into().ok()
 }

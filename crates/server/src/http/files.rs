@@ -10,11 +10,13 @@ use axum::http::{Uri, request::Parts};
 use axum::response::{IntoResponse, Response};
 use corvid::Height;
 use holdings::{HoldingsError, Reconciliation};
-use import::{AsOfHeading, BooksFile, DigitsCheck, ImportError, Input, Lists, TitleLines, Unit, UnitCheck};
+use import::{AsOfHeading, BooksFile, DigitsCheck, ImportError, Input, LeftOut, Lists, TitleLines, Unit, UnitCheck};
 use jiff::{civil::Date, fmt::temporal::Pieces};
-use ledger::IngestLog;
+use ledger::{FundsVersion, IngestLog, TokensVersion};
 use query::{Ask, At, Bound};
+use reconciliation::{Class, Valuation};
 use serde::{Deserialize, de::DeserializeOwned};
+use std::collections::BTreeMap;
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 
@@ -34,10 +36,10 @@ pub struct FileParams {
     /// For books: whether amounts are in `base` units or whole `tokens`. Without it, a unit in doubt is refused.
     #[param(value_type = Option<String>)]
     #[schema(value_type = Option<String>)]
-    unit: Option<Unit>,
+    pub unit: Option<Unit>,
     /// For books: no spreadsheet has cut the amounts to 15 digits, so a difference after those is a break.
     #[serde(default)]
-    exact_digits: bool,
+    pub exact_digits: bool,
 }
 
 /// A query string that has [`FileParams`] beside the parameters `T`.
@@ -47,15 +49,45 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for WithFileParams<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        super::taken::check(parts)?;
-        // A struct that refuses unknown fields cannot have another flattened into it.
-        let is_of_file = |pair: &&str| {
-            matches!(pair.split('=').next(), Some("ignore_columns" | "ignore_text" | "sheet" | "unit" | "exact_digits"))
-        };
-        let (of_file, others): (Vec<_>, Vec<_>) = parts.uri.query().unwrap_or("").split('&').partition(is_of_file);
-        let uri = |pairs: Vec<&str>| format!("/?{}", pairs.join("&")).parse::<Uri>().map_err(ApiError::invalid);
-        Ok(Self(Query::try_from_uri(&uri(others)?)?.0, Query::try_from_uri(&uri(of_file)?)?.0))
+        let mut pairs = Pairs::of(parts)?;
+        let of_file = pairs.take()?;
+        Ok(Self(pairs.rest()?, of_file))
     }
+}
+
+/// A query string that several structs share. One that refuses unknown fields cannot have another flattened into it.
+pub struct Pairs<'a>(Vec<&'a str>);
+
+impl<'a> Pairs<'a> {
+    pub fn of(request: &'a Parts) -> Result<Self> {
+        super::taken::check(request).map(|()| Self(request.uri.query().unwrap_or("").split('&').collect()))
+    }
+
+    /// Takes out the parameters of `T`.
+    pub fn take<T: DeserializeOwned + IntoParams>(&mut self) -> Result<T> {
+        let known = T::into_params(|| None);
+        Self(self.0.extract_if(.., |pair| known.iter().any(|it| pair.split('=').next() == Some(&it.name))).collect())
+            .rest()
+    }
+
+    pub fn rest<T: DeserializeOwned>(self) -> Result<T> {
+        Ok(Query::try_from_uri(&format!("/?{}", self.0.join("&")).parse::<Uri>().map_err(ApiError::invalid)?)?.0)
+    }
+}
+
+/// Those that the bound will have. An unknown period or version is refused when that is resolved.
+fn versions(view: &ledger::State, ask: Ask) -> (FundsVersion, TokensVersion) {
+    let closed = ask.period.and_then(|name| view.periods.get(name).ok()).map(|period| &period.terms);
+    let usual = closed.map_or((view.funds.version, view.tokens.version), |it| (it.funds_version, it.tokens_version));
+    (ask.funds_version.unwrap_or(usual.0), ask.tokens_version.unwrap_or(usual.1))
+}
+
+/// Runs `read`, which may block, against the lists that `ask` names, as the caller may see them.
+pub fn with_lists<T>(Caller { user, view, .. }: &Caller, ask: Ask, read: impl FnOnce(Lists) -> T) -> T {
+    let (funds_version, tokens_version) = versions(view, ask);
+    let registered = view.funds.names(funds_version).map(|(name, _)| name);
+    let funds: Vec<&str> = registered.filter(|name| user.may_see(name)).collect();
+    block_in_place(|| read(Lists { funds: &funds, tokens: &view.tokens, tokens_version }))
 }
 
 /// Something that has a books file. Reading it blocks.
@@ -102,19 +134,26 @@ impl FileParams {
         std::iter::once(request.to_owned()).chain(said).collect()
     }
 
-    /// Reads books against the lists that `ask` names, and narrows them to `fund` if there is one. Each fund that
-    /// is left is registered, and the caller may see it.
+    /// Reads books against the lists that `ask` names, and [narrows](Self::narrow) them.
     pub fn books(&self, caller: &Caller, ask: Ask, fund: Option<&str>, file: impl HasBooks) -> Result<BooksFile> {
-        let view = &caller.view;
-        let version = ask.funds_version.unwrap_or(view.funds.version);
-        let registered = view.funds.names(version).map(|(name, _)| name);
-        let funds: Vec<&str> = registered.filter(|name| caller.user.may_see(name)).collect();
-        let tokens_version = ask.tokens_version.unwrap_or(view.tokens.version);
-        let lists = Lists { funds: &funds, tokens: &view.tokens, tokens_version };
-        let mut file = block_in_place(|| file.read(self, lists))?;
+        let mut file = with_lists(caller, ask, |lists| file.read(self, lists))?;
         if self.exact_digits {
             file.digits = DigitsCheck::default();
         }
+        self.narrow(caller, ask, fund, &mut file.books.funds, &mut file.left_out).map(|()| file)
+    }
+
+    /// Keeps only `fund` of a file's `funds`, if there is one. Each that is left is registered, and the caller may see it.
+    pub fn narrow<Rows>(
+        &self,
+        caller: &Caller,
+        ask: Ask,
+        fund: Option<&str>,
+        funds: &mut BTreeMap<String, Rows>,
+        left_out: &mut LeftOut,
+    ) -> Result<()> {
+        let view = &caller.view;
+        let (version, _) = versions(view, ask);
         let check = |name: &str| {
             caller.check_fund(name)?;
             let unknown = || HoldingsError::UnknownFund { name: name.into(), version };
@@ -123,26 +162,26 @@ impl FileParams {
         fund.map(check).transpose()?;
         // To let only a registered fund's rows pass would tell a limited caller which funds there are.
         if let Some(fund) = fund.filter(|_| caller.user.funds.is_some()) {
-            file.left_out.skip_unlisted_beside(fund, &self.options())?;
+            left_out.skip_unlisted_beside(fund, &self.options())?;
         }
         // A misspelt fund's rows would be lost, and a total under a label such as `Total` would be counted twice.
-        if let Some((name, line)) = file.left_out.unlisted_funds.iter().min_by_key(|&(_, line)| line) {
+        if let Some((name, line)) = left_out.unlisted_funds.iter().min_by_key(|&(_, line)| line) {
             check(name).map_err(|mut error| {
                 error.message.insert_str(0, &format!("line {line}: "));
                 error
             })?;
         }
         if let Some(fund) = fund {
-            let Some(balances) = file.books.funds.remove(fund) else {
-                let some: Vec<_> = file.books.funds.keys().take(FUNDS_IN_A_HINT).collect();
+            let Some(balances) = funds.remove(fund) else {
+                let some: Vec<_> = funds.keys().take(FUNDS_IN_A_HINT).collect();
                 return Err(ApiError::invalid(format!(
                     "the books have no row of the fund {fund:?}, but of others such as {some:?}. \
                      If it holds nothing, give it a row with the amount 0"
                 )));
             };
-            file.books.funds = [(fund.to_owned(), balances)].into();
+            *funds = [(fund.to_owned(), balances)].into();
         }
-        Ok(file)
+        Ok(())
     }
 }
 
@@ -159,15 +198,20 @@ pub struct Unread {
     funds: Option<String>,
 }
 
-impl Unread {
-    pub fn of(file: &BooksFile) -> Self {
-        let file = &file.left_out;
+impl From<&LeftOut> for Unread {
+    fn from(file: &LeftOut) -> Self {
         let funds = (!file.skipped_funds.is_empty()).then(|| {
             let named = file.skipped_funds.iter().take(FUNDS_IN_A_HINT).map(|name| ("fund", name));
             let mut header = form_urlencoded::Serializer::new(String::new());
             header.append_pair("count", &file.skipped_funds.len().to_string()).extend_pairs(named).finish()
         });
         Self { titles: file.titles.clone(), funds }
+    }
+}
+
+impl Unread {
+    pub fn of(file: &BooksFile) -> Self {
+        Self::from(&file.left_out)
     }
 
     pub fn noted_on(self, reply: impl IntoResponse) -> Response {
@@ -187,7 +231,7 @@ pub async fn dated(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, fil
     if let (None, Some(doubt)) = (ask.at, &file.as_of_doubt) {
         return Err(doubt.clone().into());
     }
-    if at.is_some_and(|at| adds_a_zone(at, as_of)) {
+    if at.is_some_and(|at| adds_a_zone(at, as_of, file.as_of_heading)) {
         return Ok(ask);
     }
     // Beside a block, the zone decides nothing: it only has to be one in which the two agree.
@@ -214,20 +258,13 @@ pub async fn dated(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, fil
 }
 
 /// Whether `as_of` is a date or time with no zone, as a spreadsheet holds it, and `at` is the same with one.
-fn adds_a_zone(at: &str, as_of: &str) -> bool {
-    let (Ok(at), Ok(as_of)) = (Pieces::parse(without_zone(at)), Pieces::parse(as_of)) else { return false };
-    let has_zone = as_of.offset().is_some() || as_of.time_zone_annotation().is_some();
-    !has_zone && as_of.date() == at.date() && as_of.time().is_none_or(|time| at.time() == Some(time))
-}
-
-/// The date that a bound starts with, and its time if it has one.
-fn without_zone(at: &str) -> &str {
-    let Some((date, rest)) = at.trim().split_at_checked("2026-12-31".len()).filter(|it| it.0.contains('-')) else {
-        return "";
+fn adds_a_zone(at: &str, as_of: &str, heading: AsOfHeading) -> bool {
+    let Some(Ok(at)) = api::split_zone(at).map(|(local, _)| Pieces::parse(local)) else { return false };
+    let is_same = |as_of: Pieces| {
+        let has_zone = as_of.offset().is_some() || as_of.time_zone_annotation().is_some();
+        !has_zone && as_of.date() == at.date() && as_of.time().is_none_or(|time| at.time() == Some(time))
     };
-    let clock = rest.strip_prefix(['T', 't', ' ']).unwrap_or("");
-    let length = clock.find(|c: char| !c.is_ascii_digit() && !":.".contains(c)).unwrap_or(clock.len());
-    if length == 0 { date } else { &at.trim()[..date.len() + 1 + length] }
+    Pieces::parse(as_of).is_ok_and(is_same) || (heading != AsOfHeading::Block && import::may_be_day(as_of, at.date()))
 }
 
 /// Under a heading that does not tell, whether `number` is a day of the chain's life or of the year after W, written as
@@ -252,15 +289,18 @@ pub async fn compare(
     node: &Node,
     caller: &Caller,
     ask: Ask,
-    file: &BooksFile,
+    (file, valuation): (&BooksFile, &Valuation),
     memory: &Account,
 ) -> Result<(Bound, Reconciliation)> {
     let bound = Bound::resolve(caller.view.clone(), &*node.store, ask).await?;
-    let result = node.holdings.reconcile(&as_of(&bound), file.books.clone(), memory).await?;
-    if !result.breaks.is_empty() {
+    let as_of = as_of(&bound);
+    let mut result = node.holdings.reconcile(&as_of, file.books.clone(), memory).await?;
+    if !result.breaks.is_empty() || !valuation.policy.is_exact() {
         block_in_place(|| {
-            file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(result.breaks.iter()))?;
-            file.digits.judge(result.breaks.iter())
+            result.assess((&as_of, &file.books), valuation, memory)?;
+            let unexplained = result.breaks.iter().filter(|row| row.assessment.class != Some(Class::Rounding));
+            file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(unexplained.clone()))?;
+            Ok::<_, ApiError>(file.digits.judge(unexplained)?)
         })?;
     }
     Ok((bound, result))
@@ -270,7 +310,8 @@ pub async fn compare(
 pub async fn dated_in_unit(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, file: &BooksFile) -> Result<Ask> {
     let ask = dated(node, caller, ask, at, file).await?;
     if file.assumed_unit.is_some() || file.digits.is_needed() {
-        compare(node, caller, ask, file, &node.engine.memory(&caller.user.name).for_request()).await?;
+        compare(node, caller, ask, (file, &Valuation::default()), &node.engine.memory(&caller.user.name).for_request())
+            .await?;
     }
     Ok(ask)
 }

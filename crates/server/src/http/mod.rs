@@ -21,6 +21,7 @@ mod openapi;
 mod parts;
 mod periods;
 mod question;
+mod reconcile;
 mod registries;
 mod request;
 mod series;

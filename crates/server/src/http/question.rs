@@ -1,13 +1,11 @@
 //! What a question names: whose balances, and at which bound. The caller's right to a fund is checked here.
 
 use super::error::{ApiError, Result};
-use super::files::{FileParams, HasBooks, compare, dated};
 use super::request::Caller;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use corvid::{Address, Asset, Height, TokenId};
-use holdings::{Cursor, Reconciliation, Subject};
-use import::BooksFile;
+use holdings::{Cursor, Subject};
 use ledger::{Period, PeriodName, Pin, TokensVersion};
 use query::{Ask, At, Bound, Every};
 use serde::Deserialize;
@@ -115,26 +113,6 @@ impl Question {
         }
     }
 
-    /// The books in `file` of the fund that is asked about, or else of all.
-    pub fn books(&self, caller: &Caller, params: &FileParams, file: impl HasBooks) -> Result<BooksFile> {
-        params.books(caller, self.ask(caller, None), self.fund.as_deref(), file)
-    }
-
-    /// Compares books with the chain. The result names no fund that the caller may not see.
-    pub async fn reconcile(
-        &self,
-        node: &Node,
-        caller: &Caller,
-        file: BooksFile,
-        memory: &admission::Account,
-    ) -> Result<(Bound, Reconciliation)> {
-        let at = self.at(caller);
-        let ask = dated(node, caller, self.ask(caller, at.map(str::parse).transpose()?), at, &file).await?;
-        let (bound, mut result) = compare(node, caller, ask, &file, memory).await?;
-        result.not_in_books.retain(|fund| self.fund.is_none() && caller.user.may_see(fund));
-        Ok((bound, result))
-    }
-
     /// The subject, if one is named.
     pub fn any_subject(&self, caller: &Caller) -> Result<Option<Subject>> {
         (self.fund.is_some() || self.wallet.is_some()).then(|| self.subject(caller)).transpose()
@@ -195,11 +173,11 @@ impl Question {
         Ok((Bound::resolve(caller.view.clone(), &*node.store, ask).await?, cursor))
     }
 
-    async fn resolve(&self, at: Option<At>, node: &Node, caller: &Caller) -> Result<Bound> {
+    pub async fn resolve(&self, at: Option<At>, node: &Node, caller: &Caller) -> Result<Bound> {
         Ok(Bound::resolve(caller.view.clone(), &*node.store, self.ask(caller, at)).await?)
     }
 
-    fn ask(&self, caller: &Caller, at: Option<At>) -> Ask {
+    pub fn ask(&self, caller: &Caller, at: Option<At>) -> Ask {
         let ask = Ask { at, provisional: self.provisional, period: self.period, ..caller.ask() };
         ask.pinned([self.funds_version, self.tokens_version, self.decoder_version])
     }

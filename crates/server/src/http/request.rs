@@ -148,7 +148,7 @@ pub async fn sender(parts: &Parts, node: &Node) -> Result<User> {
 }
 
 /// The whole body, which is charged to its sender's memory for as long as it is kept.
-async fn receive(chunks: &mut BodyDataStream, declared_bytes: u64, memory: &Account) -> Result<Bytes> {
+pub async fn receive(chunks: &mut BodyDataStream, declared_bytes: u64, memory: &Account) -> Result<Bytes> {
     struct Charged(Vec<u8>, Held);
     impl AsRef<[u8]> for Charged {
         fn as_ref(&self) -> &[u8] {

@@ -11,6 +11,7 @@ use crate::node::Node;
 use admission::Held;
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
 use bytes::Bytes;
 use corvid::B256;
 use import::Input;
@@ -26,7 +27,7 @@ const SMALL_BYTES: u64 = 4 << 20;
 const WRITE_BYTES: usize = 1 << 20;
 
 /// What a line takes at the peak, while its fund's lines are sorted.
-const LINE_BYTES: usize = 96;
+const LINE_BYTES: usize = 104;
 
 /// Is told the length of a file as that grows.
 type Progress = mpsc::Sender<u64>;
@@ -65,7 +66,7 @@ impl TableFile {
             check_size(declared.lower())?;
             let file = node.export_spool.create()?;
             let progress = declared.exact().and_then(|length| follow(file.clone(), length, &sender, params));
-            spool(&mut chunks, file, progress, &sender, node).await
+            spool(&mut chunks, file, progress, (&parts, &sender), node).await
         };
         let file = received.await.inspect_err(|_| request::discard(Body::from_stream(chunks)))?;
         Ok((Sender::from_request_parts(&mut parts, node).await?, file))
@@ -79,6 +80,10 @@ impl TableFile {
     }
 }
 
+pub fn has_transactions(request: &Parts) -> bool {
+    request.uri.path().ends_with("/transactions")
+}
+
 fn check_size(bytes: u64) -> Result<()> {
     if bytes > MAX_TABLE_BYTES as u64 {
         Err(ApiError::too_large("a file of books or funds", MAX_TABLE_BYTES))
@@ -87,13 +92,14 @@ fn check_size(bytes: u64) -> Result<()> {
     }
 }
 
-async fn spool(
+pub async fn spool(
     chunks: &mut BodyDataStream,
     file: Arc<Spooled>,
     progress: Option<Progress>,
-    sender: &User,
+    (request, sender): (&Parts, &User),
     node: &Node,
 ) -> Result<TableFile> {
+    let line_bytes = if has_transactions(request) { holdings::ENTRY_BYTES } else { LINE_BYTES };
     let memory = node.engine.memory(&sender.name);
     let (mut held, mut hash, mut endings) = (memory.hold(0), Sha256::new(), [0; 2]);
     let write = |unwritten: &mut Vec<u8>| {
@@ -107,9 +113,9 @@ async fn spool(
         bytes += chunk.len() as u64;
         check_size(bytes)?;
         endings = [0, 1].map(|nth| endings[nth] + memchr::memchr_iter(b"\n\r"[nth], &chunk).count());
-        let most_lines = memory.limit() / LINE_BYTES;
+        let most_lines = memory.limit() / line_bytes;
         match endings[0].max(endings[1]) {
-            lines if lines <= most_lines => held.try_grow_to(lines * LINE_BYTES)?,
+            lines if lines <= most_lines => held.try_grow_to(lines * line_bytes)?,
             _ => {
                 return Err(ApiError::limit(format!("this node takes a file of {most_lines} lines: send fewer funds")));
             }

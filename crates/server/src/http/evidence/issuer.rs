@@ -43,15 +43,15 @@ pub struct Form {
 /// The moments by which a report's blocks were asked for, if they were.
 #[derive(Clone, Copy, Default)]
 pub struct CutOffs {
-    /// With the block before a statement's first.
-    pub opening: Option<(Height, Millis)>,
+    /// With the block before the period, if that is to be proved.
+    pub opening: Option<(Height, Option<Millis>)>,
     pub bound: Option<Millis>,
 }
 
 impl CutOffs {
     /// Those of holdings, or of a statement that starts at `from_block`.
     pub fn of(question: &Question, caller: &Caller, from_block: Option<Height>) -> Self {
-        let opening = from_block.and_then(|first| first.checked_sub(1)).zip(cut_off(question.after(caller)));
+        let opening = from_block.and_then(|first| first.checked_sub(1)).zip(cut_off(question.after(caller)).map(Some));
         Self { opening, bound: cut_off(question.at(caller)) }
     }
 }
@@ -114,7 +114,7 @@ impl Issuer {
         let store = &*node.store;
         let edges = [block + 1, size].into_iter().chain(since).filter_map(|end| end.checked_sub(1));
         let edges = edges.chain(cut_offs.opening.map(|(block, _)| block));
-        let opening = OptionFuture::from(cut_offs.opening.map(|(block, time)| path(store, view, block, Some(time))));
+        let opening = OptionFuture::from(cut_offs.opening.map(|(block, time)| path(store, view, block, time)));
         let (opening, closing) = (async { opening.await.transpose() }, path(store, view, block, cut_offs.bound));
         let (pages, mut opening, mut closing) = futures::try_join!(pages(store, view, edges), opening, closing)?;
         block_in_place(|| {

@@ -1,15 +1,17 @@
 //! Copies an answer into the certificate's own types, field by field, so that a change to answers cannot change the
-//! signed format.
+//! signed format. The types of the crate `reconciliation` are part of that format already.
 
+use crate::http::reconcile::transactions::Matched;
 use crate::sql_holdings::as_of;
 use corvid::{B256, Span};
 use evidence::{
-    Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Fund, Holding, Line, MAX_LISTED_ENTRIES, MAX_NUMBER,
-    Report, RuledToken, SharedWallet, Undecoded, Unexplained, Wallet,
+    Answer, BookEntry, BooksHasher, Break, BreakKind, Decimals, Fund, Holding, Line, MAX_LISTED_ENTRIES, MAX_NUMBER,
+    Report, RuledToken, SharedWallet, Transactions, Undecoded, Unexplained, Wallet,
 };
-use holdings::{Balances, Books, Reconciliation, Rules, Statement, Subject};
+use holdings::{Balances, Books, Reconciliation, Rules, Statement, Subject, unbounded as amount};
 use query::Bound;
-use std::collections::BTreeSet;
+use reconciliation::transactions::Reconciled;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// What a certificate of one fund or wallet reports.
 pub enum Figures {
@@ -131,6 +133,7 @@ pub fn of_reconciliation(
         books: amount(row.books),
         chain: amount(row.chain),
         difference: amount(row.difference),
+        assessment: row.assessment,
         symbol: row.label.symbol,
         decimals: row.label.decimals,
         undecoded: row.label.marks.undecoded,
@@ -144,9 +147,37 @@ pub fn of_reconciliation(
         omitted_funds: is_all.then_some(result.not_in_books.len() as u64),
         not_in_books: None,
         books_hash,
+        materiality: result.materiality.map(Box::new),
         books: entries,
     };
     report(bound, books.funds.keys().cloned().map(Subject::Fund), answer, result.warnings)
+}
+
+pub fn of_transactions(matched: Matched, until_hash: B256, is_all: bool) -> Report {
+    let Matched { bound, sha256: books_sha256, zone, question, answer, materiality, not_in_books, .. } = matched;
+    let holdings::TransactionsAnswer { result: Reconciled { counts, rows, bridges }, until_block, tokens, warnings } =
+        answer;
+    let holdings::TransactionsQuestion { entries, terms, valuation, .. } = Arc::unwrap_or_clone(question);
+    let rounded = |token| {
+        let decimals = bound.view.tokens.get(&token, bound.tokens_version)?.decimals;
+        (valuation.policy.places? < decimals).then_some(Decimals { token, decimals })
+    };
+    let (funds, entries): (Vec<_>, _) = entries.into_iter().unzip();
+    let transactions = Transactions {
+        books_sha256,
+        zone,
+        terms,
+        until_block,
+        until_hash,
+        counts,
+        omitted_funds: is_all.then_some(not_in_books.len() as u64),
+        materiality,
+        decimals: tokens.into_iter().filter_map(rounded).collect(),
+        rows,
+        bridges,
+        entries,
+    };
+    report(&bound, funds.into_iter().map(Subject::Fund), Answer::Transactions(transactions.into()), warnings)
 }
 
 fn report(
@@ -186,8 +217,11 @@ fn unshared(
 /// At every block whose ownership enters the answer. Funds that are not certified are only counted.
 fn shared_wallets(bound: &Bound, funds: &[Fund], answer: &Answer) -> Option<Vec<SharedWallet>> {
     let certified: BTreeSet<&str> = funds.iter().map(|fund| fund.name.as_deref()).collect::<Option<_>>()?;
-    let first =
-        if let Answer::Statement { from_block, .. } = answer { from_block.saturating_sub(1) } else { bound.block };
+    let first = match answer {
+        Answer::Statement { from_block, .. } => from_block.saturating_sub(1),
+        Answer::Transactions(it) => it.terms.from_block.saturating_sub(1),
+        Answer::Holdings { .. } | Answer::Reconciliation { .. } => bound.block,
+    };
     let (registry, blocks) = ((&bound.view.funds, bound.funds_version), Span::new(first, bound.block + 1));
     let is_certified = |fund: &str| certified.contains(fund);
     let copy = |holdings::SharedWallet { wallet, funds, other_funds }| SharedWallet { wallet, funds, other_funds };
@@ -208,8 +242,4 @@ fn fund(bound: &Bound, subject: Subject) -> Fund {
             Fund { name: Some(name), wallets: wallets.collect() }
         }
     }
-}
-
-fn amount(amount: holdings::Amount) -> Amount {
-    amount.to_string().parse().expect("320 bits are fewer than 100 digits")
 }

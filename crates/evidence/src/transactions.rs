@@ -1,0 +1,81 @@
+//! The certificate of a reconciliation of transactions, and the checks that need no chain.
+
+pub mod replay;
+pub mod words;
+
+use crate::rejection::{Rejection, require};
+use crate::{Bound, Fund};
+use corvid::{Address, B256, Height};
+use reconciliation::Materiality;
+use reconciliation::transactions::{Break, Bridge, Counts, Entry, Terms};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Transactions {
+    pub books_sha256: B256,
+    /// That in which the file's dates were read, unless they had their own.
+    pub zone: String,
+    pub terms: Terms,
+    /// The last block in which a row's movement was looked for.
+    pub until_block: Height,
+    pub until_hash: B256,
+    pub counts: Counts,
+    /// How many registered funds the books omit, of those that the user may see. Absent if one fund was asked about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub omitted_funds: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub materiality: Option<Materiality>,
+    /// Of each compared token that has more than the books keep, in order.
+    pub decimals: Vec<Decimals>,
+    pub rows: Vec<Break>,
+    pub bridges: Vec<Bridge>,
+    /// For each of the report's funds, by asset and then by line.
+    pub entries: Vec<Vec<Entry>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Decimals {
+    pub token: Address,
+    pub decimals: u8,
+}
+
+impl Transactions {
+    pub(crate) fn check(&self, funds: &[Fund]) -> Result<(), Rejection> {
+        let is_in_order = |rows: &Vec<Entry>| rows.is_sorted_by(|a, b| (a.asset, a.line) < (b.asset, b.line));
+        require!(
+            self.entries.len() == funds.len() && self.entries.iter().all(is_in_order),
+            "the entries are repeated, out of order, or not those of the funds"
+        );
+        let is_in_order = self.bridges.is_sorted_by(|a, b| (&a.fund, a.asset()) < (&b.fund, b.asset()));
+        require!(is_in_order, "a bridge is repeated or out of order");
+        require!(
+            self.decimals.is_sorted_by(|a, b| a.token < b.token),
+            "a token's decimals are repeated or out of order"
+        );
+        let mut rest = &self.rows[..];
+        for bridge in &self.bridges {
+            let is_own = |row: &&Break| (&row.fund, row.asset()) == (&bridge.fund, bridge.asset());
+            let own;
+            (own, rest) = rest.split_at(rest.iter().take_while(is_own).count());
+            require!(bridge.adds_up(own), "the bridge of {:?} and {} does not add up", bridge.fund, bridge.asset());
+        }
+        require!(rest.is_empty(), "a break is out of order, or in no bridge");
+        let assessed = self.rows.iter().map(|row| (row.assessed(), &row.assessment));
+        Materiality::check(self.materiality.as_ref(), assessed).map_err(Rejection)
+    }
+
+    /// The period must be the one between the two blocks that the file proves.
+    pub(crate) fn check_period(&self, opening: Option<&Bound>, bound: &Bound) -> Result<(), Rejection> {
+        let Terms { from_block, to_block, after_ms, at_ms, .. } = self.terms;
+        let cut_off = |bound: &Bound| bound.cut_off_ms.unwrap_or(bound.time_ms);
+        let opens = opening.map_or(from_block == 0, |it| (from_block, after_ms) == (it.block + 1, Some(cut_off(it))));
+        let closes = (to_block, at_ms) == (bound.block, cut_off(bound));
+        require!(
+            opens && closes && from_block <= to_block && to_block <= self.until_block,
+            "the period is not the one between the file's opening and its bound"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! What a verdict says of matched transactions, and of a policy.
+
+use super::Transactions;
+use corvid::B256;
+use reconciliation::{Materiality, Policy};
+
+impl Transactions {
+    /// What a replay takes as given.
+    pub(crate) fn attested(&self) -> Vec<String> {
+        let Self { zone, terms, until_block, until_hash, .. } = self;
+        let dates = format!(
+            "The file's dates were read in the zone {zone:?}, unless they had their own. A row with no hash may lie {} days \
+             from its movement.",
+            terms.window_days
+        );
+        let horizon = format!("No movement was looked for after block {until_block}, whose hash is {until_hash}.");
+        vec![dates, horizon]
+    }
+}
+
+/// What the policy rests on.
+pub fn attested(Policy { places, truncated, threshold, prices_sha256, exclude_sha256 }: &Policy) -> String {
+    let kept = if *truncated { "cut" } else { "rounded" };
+    let from_file = |what: &str, sha256: B256| format!(" The {what} come from the file whose SHA-256 is {sha256:x}.");
+    let parts = [
+        places.map(|places| format!(" The books are {kept} to {places} decimal places.")),
+        threshold.as_ref().map(|most| format!(" A difference that is worth less than {most} is immaterial.")),
+        prices_sha256.map(|sha256| from_file("prices", sha256)),
+        exclude_sha256.map(|sha256| from_file("excluded tokens", sha256)),
+    ];
+    format!(
+        "The user chose a policy, which goes by the cluster's decimals.{}",
+        String::from_iter(parts.into_iter().flatten())
+    )
+}
+
+pub fn warnings(materiality: &Materiality) -> impl Iterator<Item = String> {
+    let set_aside = materiality.totals.iter().filter(|total| !total.class.is_break()).map(|total| {
+        let worth = match total.count - total.without_price {
+            0 => "None has a price".into(),
+            _ => format!("The gross value of those with a price is {}", total.gross_value.in_cents()),
+        };
+        format!("Differences that are set aside as {}: {}. {worth}.", total.class.name(), total.count)
+    });
+    let sum =
+        materiality.material_in_aggregate().map(|_| "Together the immaterial differences reach the threshold.".into());
+    set_aside.chain(sum)
+}

@@ -1,0 +1,179 @@
+// The form that compares an uploaded file with the chain, for one fund or for all that it names.
+
+import { ApiError, get, getWithHeaders, session } from "./api.js";
+import { boundFields, markWhileEdited } from "./bound.js";
+import { button, field, form, h, submitButton } from "./dom.js";
+import { moment, plural, visible } from "./format.js";
+import { policyControls } from "./materiality.js";
+import { filePicker } from "./picker.js";
+import { current, markAsked } from "./route.js";
+import { sharing } from "./sharing.js";
+import { OPTION, empty, failure, load, notice } from "./states.js";
+import { text } from "./values.js";
+
+const UNITS = { "": "As the file shows", tokens: "Whole tokens", base: "Base units" };
+
+const DATE_ORDERS = { "": "As the file shows", dmy: "Day first", mdy: "Month first" };
+
+/** So many omitted funds are named at once. More are behind a click. */
+const FEW_FUNDS = 10;
+
+/** @type {(names: Record<string, string>) => HTMLSelectElement} */
+const choice = (names) =>
+  h("select", {}, ...Object.entries(names).map(([value, name]) => h("option", { value }, name)));
+
+function fileControls() {
+  return {
+    picker: filePicker(".csv,.tsv,.txt,.xlsx"),
+    unit: choice(UNITS),
+    ignored: h("input", { type: "text", placeholder: "None" }),
+    skipped: h("input", { type: "text", placeholder: "None" }),
+    exact: h("input", { type: "checkbox" }),
+    sheet: h("input", { type: "text", size: 12, placeholder: "The only one" }),
+    days: h("input", { type: "number", min: 0, max: 366, placeholder: "3" }),
+    order: choice(DATE_ORDERS),
+    policy: policyControls(),
+  };
+}
+
+/**
+ * The latest file and breaks of each kind of comparison, which are there again when the user comes back from a break's events.
+ * @type {Record<string, ReturnType<typeof fileControls> & { token: string | null, fund?: string, compared?: Compared<any> }>}
+ */
+const kept = {};
+
+/** @type {(keyof Stamp)[]} What a reconciliation rests on, beside its files. */
+const GROUNDS = ["certified", "block_hash", "funds_digest", "tokens_digest", "decoder_digest"];
+
+/**
+ * Why earlier breaks no longer hold, if they do not.
+ * @type {(compared: Compared<any>, own: ReturnType<typeof fileControls>, signal: AbortSignal) => Promise<string | null>}
+ */
+async function whatChanged({ answer, provisional, files }, { picker, policy }, signal) {
+  if (!(await picker.isStill(files.books))) return "The books file has been saved again, or moved.";
+  if (!(await policy.isStill(files))) return "The prices or the excluded tokens have been saved again, or moved.";
+  /** @type {SqlAnswer} */
+  const now = await get("sql", { body: JSON.stringify({ sql: "select 1", at: answer.block, provisional }), signal });
+  if (GROUNDS.every((name) => now[name] === answer[name])) return null;
+  return "The funds, the tokens or the ABIs have changed, or a fork has replaced its block.";
+}
+
+/** @type {(compared: Compared<any>, params: Params, provisional: boolean) => boolean} */
+function isSameQuestion(compared, params, provisional) {
+  // A link from the breaks puts their block in the address, also if it came from the books or was W.
+  const at = compared.params.at === undefined && params.at === String(compared.answer.block) ? undefined : params.at;
+  return compared.provisional === provisional && JSON.stringify(compared.params) === JSON.stringify({ ...params, at });
+}
+
+/** @type {(error: ApiError, field: HTMLInputElement) => Child} Puts in the text that a refusal offers to ignore. */
+function offer(error, field) {
+  const [, option, value] = [...error.message.matchAll(OPTION)].at(-1) ?? [];
+  function accept() {
+    field.value = value.slice(1, -1).replaceAll("\\$", "$");
+    field.form?.requestSubmit();
+  }
+  return option === "--ignore-text" && button("Ignore this text and reconcile", accept);
+}
+
+/** @type {(files: Record<string, File>) => File | FormData} */
+function bodyOf(files) {
+  const body = new FormData();
+  for (const [name, file] of Object.entries(files)) body.append(name, file);
+  return Object.keys(files).length > 1 ? body : files.books;
+}
+
+/** @type {(kind: Comparison<any>, fund: string | undefined, page: AbortSignal) => HTMLElement} */
+export function comparer({ call, hasPeriod, help, draw }, fund, page) {
+  const [token, last] = [session.token(), kept[call]];
+  const own = (kept[call] = last?.token === token && last.fund === fund ? last : { token, fund, ...fileControls() });
+  const { picker, unit, ignored, skipped, exact, sheet, days, order, policy, compared } = own;
+  const bound = boundFields(current().params, hasPeriod);
+  const period = () => ({
+    after: bound.asked().after,
+    zone: bound.typed().zone,
+    window: days.value,
+    date_order: order.value,
+  });
+  const asked = () => ({
+    fund,
+    at: bound.asked().at,
+    ...(hasPeriod && period()),
+    unit: unit.value,
+    ignore_columns: ignored.value,
+    ignore_text: skipped.value,
+    exact_digits: exact.checked,
+    sheet: sheet.value,
+    ...policy.asked(),
+  });
+  const result = h("div", {}, empty(help));
+  if (compared && isSameQuestion(compared, asked(), bound.asked().provisional)) {
+    load(result, page, async (signal) => {
+      const cause = await whatChanged(compared, own, signal);
+      if (cause) return notice("warning", "The last reconciliation is out of date", `${cause} Choose Reconcile.`);
+      return draw(compared, signal);
+    });
+  }
+
+  async function compare(/** @type {AbortSignal} */ signal) {
+    markAsked();
+    own.compared = undefined;
+    const [params, { provisional }] = [asked(), bound.asked()];
+    // Copies, so that the certificate is of the bytes that were compared even if a file is edited meanwhile.
+    const files = { books: await picker.read(), ...(await policy.read()) };
+    const body = bodyOf(files);
+    try {
+      const [answer, headers] = await getWithHeaders(call, { params: { ...params, provisional }, body, signal });
+      return draw((own.compared = { answer, headers, params, provisional, files, body }), signal);
+    } catch (error) {
+      if (error instanceof ApiError && error.code === "invalid") return failure(error, offer(error, skipped));
+      throw error;
+    }
+  }
+
+  const controls = form(
+    "controls",
+    () => load(result, page, compare),
+    field("Books file", picker.input),
+    field("Unit", unit),
+    field("Columns to ignore", ignored),
+    field("Text to ignore", skipped),
+    field("Sheet", sheet),
+    hasPeriod && field("Dates such as 01/02/2026", order),
+    hasPeriod && field("Window in days", days),
+    ...bound.elements,
+    h("label", { class: "check" }, exact, "The digits are exact"),
+    policy.element,
+    submitButton("Reconcile"),
+  );
+  const isFile = (/** @type {unknown} */ target) => target instanceof HTMLInputElement && target.type === "file";
+  controls.addEventListener("input", ({ target }) => isFile(target) && (own.compared = undefined));
+  markWhileEdited(controls, result, "Reconcile");
+  return h("div", { class: "sections" }, controls, result);
+}
+
+/** @type {(compared: Compared<Reconciled<unknown>>, counts: string) => Child[]} The verdict, and all that was not compared. */
+export function remarks({ answer, headers, files: { books } }, counts) {
+  const { breaks, funds, certified, set_aside: small = [] } = answer;
+  const extent = `Compared ${plural(funds, "fund")} in ${visible(books.name)}, as it was on ${moment(books.lastModified)}. ${counts} Amounts are shown in whole tokens.`;
+  const agreement = `The books agree with the ${certified ? "" : "provisional "}chain`;
+  const but = small.length ? `, but for ${plural(small.length, "difference")} set aside` : "";
+  const lines = headers.get("skipped-lines");
+  const skipped = new URLSearchParams(headers.get("skipped-funds") ?? "");
+  const others = `Not compared: ${plural(Number(skipped.get("count")), "other fund")} in the file`;
+  return [
+    breaks.length
+      ? notice("bad", plural(breaks.length, "break"), extent, omitted(answer.not_in_books))
+      : notice(certified ? "good" : "warning", agreement + but, extent, omitted(answer.not_in_books)),
+    lines && notice("warning", `These lines stand above the header, and were not read: ${lines}.`),
+    skipped.has("count") &&
+      notice("warning", others, `The most like this one: ${visible(skipped.getAll("fund").join(", "))}.`),
+    sharing(answer.shared_wallets),
+  ];
+}
+
+/** @type {(funds: string[]) => Child} */
+function omitted(funds) {
+  const summary = h("summary", {}, `Not in the file, and not compared: ${plural(funds.length, "fund")}.`);
+  const names = h("p", {}, ...funds.flatMap((fund, nth) => [nth > 0 && ", ", text(fund)]));
+  return funds.length > 0 && h("details", { open: funds.length <= FEW_FUNDS }, summary, names);
+}

@@ -1,0 +1,81 @@
+// Transactions, rounding and materiality.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { test } from "node:test";
+import { BINARY } from "./demo.js";
+import { LARGE, books, demo, page, reconcile, user } from "./known.js";
+
+/** @type {(table: string) => Promise<string[]>} */
+const rowsOf = (table) => page.getByRole("region", { name: table, exact: true }).locator("tbody tr").allTextContents();
+
+/** @type {(label: string, text: string) => Promise<void>} */
+const choose = (label, text) =>
+  page.getByLabel(label).setInputFiles({ name: "file.csv", mimeType: "text/csv", buffer: Buffer.from(text) });
+
+/** Downloads the certificate, has it replayed, and gives its answer. */
+async function certified() {
+  const [{ path, bytes }, keys] = [await user.download("Download certificate"), await demo.api("keys")];
+  const trusted = ["--chain-key", keys.chain_key, "--cluster-key", keys.cluster_keys.at(-1)];
+  execFileSync(BINARY, ["verify", path, ...trusted, "--replay", demo.corvid]);
+  return JSON.parse(bytes.toString()).report.answer;
+}
+
+test("booked transactions are matched, bridged and certified", async () => {
+  /** @type {{ movements: { block: number, time: string, tx_hash: string }[] }} */
+  const { movements } = await demo.api("movements?fund=wide&after=20&at=45");
+  const [joined, received, paid] = movements;
+  const row = (/** @type {{ time: string }} */ { time }, amount = LARGE, hash = "") =>
+    `wide,${time},BIG,${amount},${hash}`;
+  const rows = [row(joined, 3n * LARGE), row(received, LARGE, received.tx_hash), row(received)];
+  await user.visit("/fund?fund=wide&tab=reconcile&at=45");
+  await user.follow("Transactions");
+  await page.getByLabel("After block").fill("20");
+  await choose("Books file", ["fund,date,token,amount,tx_hash", ...rows].join("\n"));
+  await user.press("Reconcile");
+  await user.sees("2 breaks");
+  await user.sees("Rows that match: 2.");
+  const [duplicate, unrecorded] = await rowsOf("breaks");
+  assert.match(duplicate, /DuplicateOf line 3Line 4/);
+  assert.match(unrecorded, new RegExp(`Unrecorded${paid.tx_hash}Block 41`));
+  assert.match((await rowsOf("bridges"))[0], /40.*Unrecorded 8,888,888,888\.8+Duplicate 8,888.*17,777,777,777\.7+6$/);
+  await user.photograph("transactions");
+  assert.equal((await certified()).transactions.rows.length, 2);
+  await user.follow("Its movements");
+  await user.sees("Only BIG.");
+  await user.follow("Reconciliation");
+  await user.sees("2 breaks");
+});
+
+test("small and excluded differences are set aside in sight, and an unpriced one is a break", async () => {
+  await reconcile("fund,token,amount\nknown,KEPT,7.5\nknown,SOLD,2.6\nwide,BIG,53333333333.3", "/reconcile?at=20");
+  await user.sees("4 breaks");
+  await page.getByText("Rounding and materiality").click();
+  await page.getByLabel("Decimal places kept").fill("1");
+  await choose("Prices file", "token,price\nKEPT,1500.5");
+  await page.getByLabel("Threshold").fill("1000");
+  await user.press("Reconcile");
+  await user.sees("1 break");
+  assert.match((await rowsOf("breaks")).join(), /SOLD.*No priceUnpriced/);
+  assert.match((await rowsOf("differences set aside")).join(), /^knownKEPT.*750\.25Immaterial.*Rounding.*Rounding/);
+  await user.photograph("materiality");
+  await choose("Excluded tokens file", "token\nSOLD");
+  await user.press("Reconcile");
+  await user.sees("The books agree with the chain, but for 4 differences set aside");
+  assert.deepEqual(Object.keys((await certified()).reconciliation.materiality.policy), [
+    "places",
+    "threshold",
+    "prices_sha256",
+    "exclude_sha256",
+  ]);
+  await user.press("Compare exactly");
+  await user.sees("The question has been edited");
+  await user.press("Reconcile");
+  await user.sees("4 breaks");
+});
+
+test("the funds that a file omits are named", async () => {
+  await reconcile(books(700));
+  await user.sees("Not in the file, and not compared: 3 funds.");
+  await user.sees("fund-0001, fund-0002, wide");
+});

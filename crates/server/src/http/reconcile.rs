@@ -1,0 +1,171 @@
+//! Reconciliations of balances and of transactions. Their certificates start from the same two comparisons.
+
+pub mod policy;
+pub mod transactions;
+
+use super::App;
+use super::admitting::Pass;
+use super::answers::with_stamp;
+use super::books::BooksUpload;
+use super::error::{ApiError, Result};
+use super::files::{FileParams, Unread, compare, dated};
+use super::question::Question;
+use super::request::Caller;
+use crate::node::Node;
+use admission::Account;
+use axum::Extension;
+use axum::extract::State;
+use axum::response::Response;
+use corvid::{Height, Span};
+use holdings::{Books, Reconciliation, SharedWallet, Warnings};
+use policy::{Asked, PolicyParams};
+use query::Bound;
+use reconciliation::transactions::{Bridge, Counts, Reconciled};
+use reconciliation::{Assessment, Materiality, by_value};
+use serde::Serialize;
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use transactions::{MatchParams, Matched};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new().routes(routes!(reconcile)).routes(routes!(reconcile_transactions))
+}
+
+/// Balances that have been compared with the chain. It names no fund that the caller may not see.
+pub struct Compared {
+    pub bound: Bound,
+    pub books: Books,
+    /// The bound that the file gives.
+    pub as_of: Option<String>,
+    pub unread: Unread,
+    pub result: Reconciliation,
+}
+
+impl Compared {
+    pub async fn new(node: &Node, asked: &Asked<Question>, upload: &BooksUpload, memory: &Account) -> Result<Self> {
+        let (Asked { question, file: params, policy, .. }, caller) = (asked, &upload.caller);
+        let (at, fund) = (question.at(caller), question.fund.as_deref());
+        let ask = question.ask(caller, at.map(str::parse).transpose()?);
+        let (valuation, file) = (policy.valuation(upload, ask, params)?, params.books(caller, ask, fund, upload)?);
+        let ask = dated(node, caller, ask, at, &file).await?;
+        let (bound, mut result) = compare(node, caller, ask, (&file, &valuation), memory).await?;
+        result.not_in_books.retain(|name| fund.is_none() && caller.user.may_see(name));
+        Ok(Self { bound, unread: Unread::of(&file), books: file.books, as_of: file.as_of, result })
+    }
+}
+
+#[derive(Serialize)]
+struct Reply<Row, Own> {
+    funds: usize,
+    #[serde(flatten)]
+    own: Own,
+    /// Until it is sent, it has the differences of all classes.
+    breaks: Vec<Row>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    materiality: Option<Materiality>,
+    not_in_books: Vec<String>,
+    #[serde(flatten)]
+    warnings: Warnings,
+    shared_wallets: Vec<SharedWallet>,
+}
+
+impl<Row: Serialize, Own: Serialize> Reply<Row, Own> {
+    fn send(mut self, bound: &Bound, assessment: fn(&Row) -> &Assessment) -> Response {
+        #[derive(Serialize)]
+        struct Sent<Row, Own> {
+            #[serde(flatten)]
+            reply: Reply<Row, Own>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            set_aside: Option<Vec<Row>>,
+        }
+        block_in_place(|| {
+            let set_aside = self.materiality.is_some().then(|| {
+                self.breaks.sort_by_cached_key(|row| by_value(assessment(row)));
+                self.breaks.extract_if(.., |row| !assessment(row).is_break()).collect()
+            });
+            with_stamp(bound.stamp(), Sent { reply: self, set_aside })
+        })
+    }
+}
+
+/// Those of the compared funds, at any block from `first` through the bound.
+fn shared_wallets(
+    (caller, memory): (&Caller, &Account),
+    (first, bound): (Height, &Bound),
+    is_compared: impl Fn(&str) -> bool,
+) -> Result<Vec<SharedWallet>> {
+    let (registry, blocks) = ((&bound.view.funds, bound.funds_version), Span::new(first, bound.block + 1));
+    let shared =
+        block_in_place(|| holdings::shared_wallets(registry, blocks, is_compared, |fund| caller.user.may_see(fund)));
+    // Once as they are, and once as JSON.
+    memory.try_take(2 * shared.iter().map(SharedWallet::bytes).sum::<usize>())?;
+    Ok(shared)
+}
+
+/// Compares a books file with the chain: every fund in it, or only `fund`.
+#[utoipa::path(post, path = "/v1/reconcile", params(Question, FileParams, PolicyParams),
+    request_body(content((String = "text/csv"), (Object = "multipart/form-data")),
+        description = "Books, as CSV or .xlsx. Or a form with the files `books`, and `prices` or `exclude` or both."),
+    responses(
+        (status = OK, body = Object, description = "The bound, `funds`, `matched`, `not_in_books`, `shared_wallets`, \
+            `undecoded`, `unexplained`, and `breaks`: `fund`, `token`, `kind`, `books`, `chain` and `difference` of \
+            each, and the `wallet` of one that the fund does not own. Unless it is exact, also `set_aside` and `materiality`."),
+        ApiError,
+    ),
+)]
+async fn reconcile(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    asked: Asked<Question>,
+    upload: BooksUpload,
+) -> Result<Response> {
+    let memory = pass.memory();
+    let Compared { bound, books, unread, result, .. } = Compared::new(&node, &asked, &upload, &memory).await?;
+    let shared_wallets =
+        shared_wallets((&upload.caller, &memory), (bound.block, &bound), |it| books.funds.contains_key(it))?;
+    let Reconciliation { matched, breaks, materiality, not_in_books, warnings, .. } = result;
+    let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
+    let reply = Reply { funds, own, breaks, materiality, not_in_books, warnings, shared_wallets };
+    Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment)))
+}
+
+/// Matches booked transactions with the movements from `after` through `at`: of every fund in the file, or only `fund`.
+#[utoipa::path(post, path = "/v1/reconcile/transactions", params(Question, FileParams, PolicyParams, MatchParams),
+    request_body(content((String = "text/csv"), (Object = "multipart/form-data")),
+        description = "Transactions, as CSV or .xlsx. Or a form with those as `books`, and `prices` or `exclude` or both."),
+    responses(
+        (status = OK, body = Object, description = "As for balances, with `bridges`, `from_block`, `until_block`, `zone`, \
+            `window_days`, `outside_period` and `need_no_row`. A break also has its `lines`, `date`, `tx_hash` and `block`, \
+            or else `candidates`. See docs/transactions.md."),
+        ApiError,
+    ),
+)]
+async fn reconcile_transactions(
+    State(node): App,
+    Extension(pass): Extension<Pass>,
+    asked: Asked<Question>,
+    upload: BooksUpload,
+) -> Result<Response> {
+    #[derive(Serialize)]
+    struct Own {
+        from_block: Height,
+        until_block: Height,
+        zone: String,
+        window_days: u16,
+        #[serde(flatten)]
+        counts: Counts,
+        bridges: Vec<Bridge>,
+    }
+    let memory = pass.memory();
+    let Matched { caller, bound, question, answer, zone, materiality, not_in_books, unread, .. } =
+        Matched::new(&node, &asked, upload, &memory).await?;
+    let (entries, from_block, window_days) = (&question.entries, question.terms.from_block, question.terms.window_days);
+    let blocks = (from_block.saturating_sub(1), &bound);
+    let shared_wallets = shared_wallets((&caller, &memory), blocks, |fund| entries.contains_key(fund))?;
+    let (Reconciled { counts, rows: breaks, bridges }, warnings) = (answer.result, answer.warnings);
+    let own = Own { from_block, until_block: answer.until_block, zone, window_days, counts, bridges };
+    let reply = Reply { funds: entries.len(), own, breaks, materiality, not_in_books, warnings, shared_wallets };
+    block_in_place(|| drop(question));
+    Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment)))
+}

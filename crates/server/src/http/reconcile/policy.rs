@@ -1,0 +1,83 @@
+//! The parameters of a reconciliation, and the policy that some of them make.
+
+use super::transactions::MatchParams;
+use crate::http::books::BooksUpload;
+use crate::http::error::{ApiError, Result};
+use crate::http::files::{FileParams, Pairs, with_lists};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use import::{ImportError, Options};
+use query::Ask;
+use reconciliation::{Money, Policy, Valuation};
+use serde::{Deserialize, de::DeserializeOwned};
+use utoipa::IntoParams;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PolicyParams {
+    /// The books are rounded to this many decimal places of a whole token. By default they are exact.
+    places: Option<u8>,
+    /// With `places`: the books drop the other places, and do not round to the nearest.
+    #[serde(default)]
+    truncated: bool,
+    /// With the file `prices`: a difference that is worth less is immaterial.
+    #[param(value_type = Option<String>)]
+    threshold: Option<Money>,
+}
+
+/// A query string with the parameters `T`, and those of the comparison.
+pub struct Asked<T> {
+    pub question: T,
+    pub file: FileParams,
+    pub policy: PolicyParams,
+    pub matching: MatchParams,
+}
+
+impl<T> Asked<T> {
+    /// Turns its question into another, and into the rest.
+    pub fn split<U, Rest>(self, split: impl FnOnce(T) -> Result<(U, Rest)>) -> Result<(Asked<U>, Rest)> {
+        let Self { question, file, policy, matching } = self;
+        split(question).map(|(question, rest)| (Asked { question, file, policy, matching }, rest))
+    }
+}
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Asked<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let mut pairs = Pairs::of(parts)?;
+        Ok(Self { file: pairs.take()?, policy: pairs.take()?, matching: pairs.take()?, question: pairs.rest()? })
+    }
+}
+
+impl PolicyParams {
+    /// Reads the files that came with the books.
+    pub fn valuation(&self, upload: &BooksUpload, ask: Ask, params: &FileParams) -> Result<Valuation> {
+        let (Self { places, truncated, threshold }, [prices, exclude]) = (self, &upload.beside);
+        if *truncated && places.is_none() {
+            return Err(ApiError::invalid("books that are truncated need their number of places (--places)"));
+        }
+        if threshold.as_ref().is_some_and(|it| it.is_negative() || prices.is_none()) {
+            return Err(ApiError::invalid("a threshold cannot be negative, and needs a file of prices (--prices)"));
+        }
+        let [prices_sha256, exclude_sha256] = [prices, exclude].map(|file| file.as_ref().map(|it| it.sha256));
+        let policy = Policy {
+            places: *places,
+            truncated: *truncated,
+            threshold: threshold.clone(),
+            prices_sha256,
+            exclude_sha256,
+        };
+        let options = Options { sheet: None, ..params.options() };
+        let refuse = |file| move |error: ImportError| ApiError::invalid(format!("in the {file}, {error}"));
+        with_lists(&upload.caller, ask, |lists| {
+            let prices = prices.as_ref().map(|it| import::prices(&it.bytes, &options, lists));
+            let excluded = exclude.as_ref().map(|it| import::excluded(&it.bytes, &options, lists));
+            Ok(Valuation {
+                policy,
+                prices: prices.transpose().map_err(refuse("prices"))?.unwrap_or_default(),
+                excluded: excluded.transpose().map_err(refuse("excluded tokens"))?.unwrap_or_default(),
+            })
+        })
+    }
+}

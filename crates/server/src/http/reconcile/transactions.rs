@@ -1,0 +1,127 @@
+//! Reads a file of transactions, settles its period, and has it matched with the movements.
+
+use super::policy::Asked;
+use crate::http::books::BooksUpload;
+use crate::http::error::{ApiError, Result};
+use crate::http::evidence::cut_off;
+use crate::http::files::{Unread, with_lists};
+use crate::http::question::Question;
+use crate::http::request::Caller;
+use crate::node::Node;
+use crate::sql_holdings::as_of;
+use admission::Account;
+use corvid::B256;
+use holdings::{TransactionsAnswer, TransactionsQuestion};
+use import::{Conventions, DateOrder, TransactionsFile};
+use query::{Ask, At, Bound};
+use reconciliation::{Materiality, transactions::Terms};
+use serde::Deserialize;
+use std::sync::Arc;
+use tokio::task::block_in_place;
+use utoipa::IntoParams;
+
+/// It covers a long weekend.
+const DEFAULT_WINDOW_DAYS: u16 = 3;
+const MAX_WINDOW_DAYS: u16 = 366;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct MatchParams {
+    /// How many days may lie between a row with no hash and its movement. 3 by default, and 366 at most.
+    window: Option<u16>,
+    /// Of the file's dates, unless they have their own. By default that of `at` or `after`, or else UTC.
+    zone: Option<String>,
+    /// `dmy` or `mdy`, for a date such as 01/02/2026. By default, as the file's other dates show.
+    #[param(value_type = Option<String>)]
+    date_order: Option<DateOrder>,
+    /// The last block in which a row's movement is looked for, in the form of `at`. By default, W.
+    until: Option<String>,
+}
+
+/// Transactions that have been matched. It names no fund that the caller may not see.
+pub struct Matched {
+    pub caller: Caller,
+    pub bound: Bound,
+    pub sha256: B256,
+    pub zone: String,
+    pub question: Arc<TransactionsQuestion>,
+    pub answer: TransactionsAnswer,
+    pub materiality: Option<Materiality>,
+    pub not_in_books: Vec<String>,
+    pub unread: Unread,
+}
+
+impl Matched {
+    pub async fn new(node: &Node, asked: &Asked<Question>, upload: BooksUpload, memory: &Account) -> Result<Self> {
+        let (Asked { question, file: params, policy, matching }, caller) = (asked, &upload.caller);
+        let (ask, fund) = (question.ask(caller, None), question.fund.as_deref());
+        let (bound, terms) = matching.period(node, caller, question).await?;
+        let until = Ask { at: matching.until.as_deref().map(str::parse::<At>).transpose()?, period: None, ..ask };
+        let horizon = Bound::resolve(caller.view.clone(), &*node.store, until).await?.block;
+        if horizon < bound.block {
+            return Err(ApiError::invalid(format!("`until` is block {horizon}, which is before the period's end")));
+        }
+        let zone = matching.zone([question.at(caller), question.after(caller)]);
+        let unknown = |_| ApiError::invalid(format!("{zone:?} is no time zone, such as UTC, +01:00 or Europe/London"));
+        let (unit, date_order) = (params.unit, matching.date_order);
+        let conventions = Conventions { unit, zone: api::parse_zone(&zone).map_err(unknown)?, date_order };
+
+        let valuation = policy.valuation(&upload, ask, params)?;
+        let TransactionsFile { funds: mut entries, mut left_out, doubts } = with_lists(caller, ask, |lists| {
+            import::transactions(upload.input(), &params.options(), &conventions, lists)
+        })?;
+        params.narrow(caller, ask, fund, &mut entries, &mut left_out)?;
+        let (sha256, caller) = (upload.sha256, upload.into_caller());
+        let registered = bound.view.funds.names(bound.funds_version).map(|(name, _)| name);
+        let omitted =
+            registered.filter(|&name| fund.is_none() && caller.user.may_see(name) && !entries.contains_key(name));
+        let not_in_books = omitted.map(String::from).collect();
+
+        let question = Arc::new(TransactionsQuestion { entries, terms, valuation, horizon });
+        let answer = node.holdings.reconcile_transactions(&as_of(&bound), &question, memory).await?;
+        let materiality = block_in_place(|| {
+            let assessments = answer.result.rows.iter().map(|row| &row.assessment);
+            doubts
+                .judge(&answer.result, params.exact_digits)
+                .map(|()| Materiality::of(&question.valuation.policy, assessments))
+        })?;
+        Ok(Self {
+            caller,
+            bound,
+            sha256,
+            zone,
+            question,
+            answer,
+            materiality,
+            not_in_books,
+            unread: Unread::from(&left_out),
+        })
+    }
+}
+
+impl MatchParams {
+    async fn period(&self, node: &Node, caller: &Caller, question: &Question) -> Result<(Bound, Terms)> {
+        let window_days = self.window.unwrap_or(DEFAULT_WINDOW_DAYS);
+        if window_days > MAX_WINDOW_DAYS {
+            return Err(ApiError::invalid(format!("the window may have {MAX_WINDOW_DAYS} days at most")));
+        }
+        let (bound, from_block) = (question.bound(node, caller).await?, question.first_block(node, caller).await?);
+        if from_block > bound.block {
+            return Err(ApiError::invalid("the period has no block: `after` must be below `at`"));
+        }
+        let after_ms = match (cut_off(question.after(caller)), from_block.checked_sub(1)) {
+            (None, Some(block)) => Some(question.resolve(Some(At::Block(block)), node, caller).await?.time),
+            (moment, _) => moment,
+        };
+        let at_ms = cut_off(question.at(caller)).unwrap_or(bound.time);
+        let terms = Terms { from_block, to_block: bound.block, after_ms, at_ms, window_days };
+        Ok((bound, terms))
+    }
+
+    fn zone(&self, bounds: [Option<&str>; 2]) -> String {
+        match self.zone.as_deref().or_else(|| bounds.into_iter().find_map(|bound| Some(api::split_zone(bound?)?.1))) {
+            None | Some("Z" | "z") => "UTC".into(),
+            Some(zone) => zone.trim().into(),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+"""The bridges of matched transactions, and the classes of differences under a policy."""
+
+from collections import defaultdict
+from fractions import Fraction
+from itertools import groupby, pairwise
+
+from .basics import Json, require
+
+STEPS = ["unrecorded", "not_on_chain", "duplicate", "wrong_amount", "wrong_period"]
+CLASSES = ["material", "unpriced", "immaterial", "rounding", "excluded"]
+
+
+def account(row: Json) -> tuple[str, str, int]:
+    return row["fund"], row["token"], int(row.get("token_id", -1))
+
+
+def entry_key(entry: str) -> tuple[str, int, int]:
+    line, *_, token, token_id, _ = entry.split(" ")
+    return token, -1 if token_id == "-" else int(token_id), int(line)
+
+
+def check_transactions(answer: Json, funds: list[Json]) -> None:
+    in_order = all(a < b for entries in answer["entries"] for a, b in pairwise(map(entry_key, entries)))
+    require(in_order and len(answer["entries"]) == len(funds), "the entries are out of order, or not the funds'")
+    groups = [(key, list(rows)) for key, rows in groupby(answer["rows"], account)]
+    require(all(a[0] < b[0] for a, b in pairwise(groups)), "a break is out of order")
+    breaks = dict(groups)
+    for bridge in answer["bridges"]:
+        own = breaks.pop(account(bridge), [])
+        sums = [sum(int(row["difference"]) for row in own if row["kind"] == kind) for kind in STEPS]
+        ends = sum(sums) + int(bridge["rounding"]), int(bridge["books"]) - int(bridge["chain"])
+        adds_up = sums == [int(bridge[kind]) for kind in STEPS] and set(ends) == {int(bridge["difference"])}
+        require(adds_up, "a bridge does not add up")
+    require(not breaks, "a break is in no bridge")
+
+
+def check_period(answer: Json, opening: Json | None, bound: Json) -> None:
+    def edge(of: Json) -> object:
+        return of["block"], of.get("cut_off_ms", of["time_ms"])
+
+    terms = answer["terms"]
+    opens = edge(opening) == (terms["from_block"] - 1, terms.get("after_ms")) if opening else terms["from_block"] == 0
+    closes = edge(bound) == (terms["to_block"], terms["at_ms"])
+    in_order = terms["from_block"] <= terms["to_block"] <= answer["until_block"]
+    require(opens and closes and in_order, "the period is not the one between the opening and the bound")
+
+
+def is_rounding(row: Json, policy: Json) -> bool:
+    books, chain, terms = int(row["books"]), int(row["chain"]), row.get("summed_rows", 1)
+    unit: int = 10 ** max(0, row.get("decimals", 0) - policy.get("places", 255))
+    if books == chain or books % unit:
+        return books == chain
+    if "truncated" not in policy:
+        return bool(abs(books - chain) <= unit // 2 * terms)
+    return abs(books - chain) <= (unit - 1) * terms and (terms > 1 or abs(books) <= abs(chain))
+
+
+def check_class(row: Json, policy: Json, may_round: bool) -> None:
+    is_qualitative, value = row["kind"] == "wallet_not_owned", None
+    if "price" in row or "value" in row:
+        require({"price", "value", "decimals"} <= row.keys(), "a value lacks its price, or a price its value")
+        value = int(row["difference"]) * Fraction(row["price"]) / 10 ** row["decimals"]
+        require(value == Fraction(row["value"]), "a value is not the difference times the price")
+    if may_round and not is_qualitative and is_rounding(row, policy):
+        due = "rounding"
+    elif row.get("class") == "excluded":
+        due = "excluded"
+    elif value is None:
+        due = "unpriced"
+    else:
+        due = "immaterial" if abs(value) < Fraction(policy.get("threshold", 0)) and not is_qualitative else "material"
+    is_summed = "summed_rows" not in row or (due == "rounding" and row["summed_rows"] > 1)
+    require(row.get("class") == due and is_summed, "a class does not follow from the policy")
+
+
+def check_materiality(answer: Json, may_round: bool) -> None:
+    """Transactions have been matched with their rounding, so none of their breaks is due to it."""
+    if "materiality" not in answer:
+        is_bare = all(row.keys().isdisjoint(["class", "price", "value", "summed_rows"]) for row in answer["rows"])
+        require(is_bare, "a row has a class or a value, and there is no policy")
+        return
+    policy, classed = answer["materiality"]["policy"], defaultdict(list)
+    require(bool(policy), "the policy is empty")
+    for row in answer["rows"]:
+        check_class(row, policy, may_round)
+        classed[row["class"]].append(row)
+    totals = answer["materiality"]["totals"]
+    require([it["class"] for it in totals] == [it for it in CLASSES if it in classed], "a class's total is missing")
+    for total in totals:
+        rows = classed[total["class"]]
+        values = [Fraction(row["value"]) for row in rows if "value" in row]
+        said = total["count"], total["without_price"], Fraction(total["net_value"]), Fraction(total["gross_value"])
+        due = len(rows), len(rows) - len(values), sum(values), sum(map(abs, values))
+        require(said == due, "a class's total is not that of its rows")
