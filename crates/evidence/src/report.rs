@@ -220,7 +220,7 @@ row!(Break {
 impl Break {
     fn assessed(&self) -> (Assessed<'_>, &Assessment) {
         let is_qualitative = self.kind == BreakKind::WalletNotOwned;
-        let rows = (!is_qualitative).then(|| self.assessment.summed_rows.unwrap_or(1));
+        let rows = (!is_qualitative).then(|| self.assessment.summed_rows.map_or(1, u32::from));
         (
             Assessed { books: &self.books, chain: &self.chain, decimals: self.decimals, rows, is_qualitative },
             &self.assessment,

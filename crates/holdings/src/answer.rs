@@ -289,8 +289,9 @@ pub enum BreakKind {
 pub struct Break {
     pub fund: String,
     pub token: Address,
+    /// Boxed, since there may be millions of breaks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub token_id: Option<TokenId>,
+    pub token_id: Option<Box<TokenId>>,
     pub kind: BreakKind,
     /// Of [`BreakKind::WalletNotOwned`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -310,10 +311,21 @@ impl Break {
     pub fn new(fund: String, kind: BreakKind, wallet: Option<Address>, books: Amount, held: Holding) -> Self {
         let Holding { token, token_id, amount: chain, label } = held;
         let (difference, assessment) = (books - chain, Assessment::default());
-        Self { fund, token, token_id, kind, wallet, books, chain, difference, label, assessment }
+        Self {
+            fund,
+            token,
+            token_id: token_id.map(Box::new),
+            kind,
+            wallet,
+            books,
+            chain,
+            difference,
+            label,
+            assessment,
+        }
     }
 
     pub fn asset(&self) -> Asset {
-        Asset { token: self.token, token_id: self.token_id }
+        Asset { token: self.token, token_id: self.token_id.as_deref().copied() }
     }
 }

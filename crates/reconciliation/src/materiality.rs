@@ -7,6 +7,7 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::ops::Not;
 
 /// What the user has said may differ. By default nothing may.
@@ -69,7 +70,7 @@ pub struct Assessment {
     pub value: Option<Box<Money>>,
     /// How many rounded rows of the books were added up, if several were.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub summed_rows: Option<u32>,
+    pub summed_rows: Option<NonZeroU32>,
 }
 
 impl Assessment {
@@ -121,7 +122,7 @@ impl Policy {
             class: Some(class),
             price: priced.map(|(price, _)| price.clone().into()),
             value: value.map(Box::new),
-            summed_rows: it.rows.filter(|&rows| rows > 1 && class == Class::Rounding),
+            summed_rows: it.rows.filter(|&rows| rows > 1 && class == Class::Rounding).and_then(NonZeroU32::new),
         }
     }
 }

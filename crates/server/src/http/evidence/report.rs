@@ -122,7 +122,7 @@ pub fn of_reconciliation(
     let row = |row: holdings::Break| Break {
         fund: row.fund,
         token: row.token,
-        token_id: row.token_id,
+        token_id: row.token_id.as_deref().copied(),
         kind: match row.kind {
             holdings::BreakKind::Differs => BreakKind::Differs,
             holdings::BreakKind::OnlyInBooks => BreakKind::OnlyInBooks,
