@@ -3,6 +3,7 @@
 from collections import Counter
 
 from .basics import Json
+from .reconciled import set_aside
 
 
 def claims(document: Json, listed: list[Json] | None) -> str:
@@ -41,19 +42,15 @@ def warnings(document: Json) -> dict[str, int]:
     report = document.get("report", {})
     other_funds = report.get("answer", {}).get("reconciliation", {}).get("not_in_books", [])
     has_unread = any(listed["rule"] == "unread" for listed in report.get("token_rules", []))
-    totals = [
-        it for answer in report.get("answer", {}).values() for it in answer.get("materiality", {}).get("totals", [])
-    ]
     counts = {
-        "differences that its policy sets aside": sum(
-            it["count"] for it in totals if it["class"] not in ("material", "unpriced")
-        ),
         "funds that it names and does not certify": len(other_funds),
         "wallets that several funds own at once": len(report.get("shared_wallets", [])),
         "tokens' events that are in no balance": report.get("unexplained", {}).get("wallet_events"),
         "undecoded events that may be an unread token's transfers": has_unread and report["undecoded"]["wallet_events"],
         "tokens that have emitted events which no rule counts": report.get("unexplained", {}).get("tokens"),
     }
+    for answer in report.get("answer", {}).values():
+        counts |= set_aside(**answer["materiality"]) if "materiality" in answer else {}
     return {what: count for what, count in counts.items() if count}
 
 

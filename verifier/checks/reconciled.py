@@ -92,3 +92,12 @@ def check_materiality(answer: Json, may_round: bool) -> None:
         said = total["count"], total["without_price"], Fraction(total["net_value"]), Fraction(total["gross_value"])
         due = len(rows), len(rows) - len(values), sum(values), sum(map(abs, values))
         require(said == due, "a class's total is not that of its rows")
+
+
+def set_aside(policy: Json, totals: list[Json]) -> dict[str, int]:
+    """What a reader is to be warned of."""
+    counts = {f"differences set aside as {it['class']}": it["count"] for it in totals if it["class"] in CLASSES[2:]}
+    for total in totals:
+        if total["class"] == "immaterial" and Fraction(total["gross_value"]) >= Fraction(policy["threshold"]):
+            counts["immaterial differences that together reach the threshold"] = total["count"]
+    return counts

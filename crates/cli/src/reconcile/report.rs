@@ -115,8 +115,10 @@ impl Shown {
 fn pick(mut rows: Vec<Value>, columns: &str, is_table: bool) -> Rows {
     for row in &mut rows {
         (row["asset"], row["note"]) = (asset(row).into(), note(row).into());
+        let is_priced = row["count"].is_null() || row["count"] != row["without_price"];
         for field in ["value", "net_value", "gross_value"].into_iter().filter(|_| is_table) {
-            row[field] = Money::deserialize(&row[field]).ok().map(|value| value.in_cents()).into();
+            row[field] =
+                Money::deserialize(&row[field]).ok().filter(|_| is_priced).map(|value| value.in_cents()).into();
         }
         row["lines"] = spaced(&row["lines"]).into();
     }

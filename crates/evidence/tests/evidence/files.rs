@@ -157,7 +157,10 @@ fn the_page_shows_text_as_text_and_fetches_nothing() {
         let page = signed.page(&signed.verdict(None), &Default::default());
         assert!(["<script", "<b>Ü", "src=", "href=", "url("].iter().all(|markup| !page.contains(markup)));
         assert!(page.contains(&signed.digest().to_string()) && page.contains("Only attested"));
-        assert_eq!(page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"), nth < 5 || nth == 8);
+        assert_eq!(
+            page.contains("&lt;b&gt;Ü") && page.contains("-231584178474632390847"),
+            nth < 5 || nth == 8 || nth == 11
+        );
     }
 }
 

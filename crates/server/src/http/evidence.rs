@@ -111,9 +111,6 @@ impl Order {
             format,
             preparer,
         } = self;
-        if after.is_some() && kind != Some(Kind::Statement) {
-            return Err(ApiError::invalid("only a statement has an `after`"));
-        }
         let question = Question {
             fund,
             wallet,
@@ -144,6 +141,9 @@ async fn certify(
     Params(order): Params<Order>,
 ) -> Result<Response> {
     let (question, kind, form) = order.split(&caller)?;
+    if question.after.is_some() && kind != Some(Kind::Statement) {
+        return Err(ApiError::invalid("only a statement has an `after`"));
+    }
     let (subject, bound) = (question.subject(&caller)?, question.bound(&node, &caller).await?);
     let from_block =
         if kind == Some(Kind::Statement) { Some(question.first_block(&node, &caller).await?) } else { None };
