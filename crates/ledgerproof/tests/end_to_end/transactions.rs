@@ -3,7 +3,7 @@
 use crate::operations::{assert_refused, cli, cli_as, text, verdict};
 use crate::world::{SMALL_CHAIN, World};
 use anyhow::Result;
-use serde_json::{Value, json};
+use serde_json::json;
 
 const PERIOD: [&str; 4] = ["--after", "150", "--at", "450"];
 
@@ -69,7 +69,8 @@ async fn just_the_planted_errors_in_transactions_are_found_certified_and_replaye
 
     let (file, out) = (site.write("planted.csv", &csv(&rows))?, site.dir.join("certificate.json"));
     let exclude = site.write("exclude.csv", &format!("token,token_id\n{}", omitted.4))?;
-    let keys = [admin.chain_key.to_string(), admin.cluster_key.to_string()];
+    let keys = world.client().get("/v1/keys", &[]).await?.ok()?;
+    let keys = [&keys["chain_key"], &keys["cluster_keys"][0]].map(|key| key.as_str().unwrap_or_default());
     for policy in [&[][..], &["--places", "2", "--exclude", text(&exclude)]] {
         let made = cli(
             admin,
@@ -81,9 +82,9 @@ async fn just_the_planted_errors_in_transactions_are_found_certified_and_replaye
             "verify",
             text(&out),
             "--chain-key",
-            &keys[0],
+            keys[0],
             "--cluster-key",
-            &keys[1],
+            keys[1],
             "--replay",
             world.chain.rpc().url(),
         ];
