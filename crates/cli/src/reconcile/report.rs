@@ -89,8 +89,8 @@ impl Shown {
             return summary + &behind_first_break(reply).unwrap_or_default();
         }
         format!(
-            "The period starts with block {first}. Dates are in {zone}, the window is {window} days, and later movements were \
-             looked for through block {until}.\nRows dated outside the period: {outside}. Movements that need no row: {idle}.\n{summary}"
+            "The period starts with block {first}. Dates are in {zone}, and the window is {window} days. To get this answer \
+             again later, add --until {until}.\nRows dated outside the period: {outside}. Movements that need no row: {idle}.\n{summary}"
         )
     }
 

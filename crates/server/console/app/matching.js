@@ -123,7 +123,6 @@ export const TRANSACTIONS = {
       `Rows that match: ${count(answer.matched)}.`,
       `Rows dated outside the period: ${count(answer.outside_period)}.`,
       `Movements that need no row: ${count(answer.need_no_row)}.`,
-      `Later movements were looked for through block ${count(answer.until_block)}.`,
     ];
     const bridged = answer.bridges.length ? [h("h2", {}, "From the chain’s balances to the books’"), bridges] : [];
     return bounded(answer, ...remarks(compared, counts.join(" ")), outcome, ...tables, ...bridged);
