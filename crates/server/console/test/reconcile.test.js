@@ -42,7 +42,7 @@ test("booked transactions are matched, bridged and certified", async () => {
   await user.photograph("transactions");
   assert.equal((await certified()).transactions.rows.length, 2);
   await user.follow("Its movements");
-  await user.sees("Only BIG.");
+  await user.sees("Movements 1 – 4");
   await user.follow("Reconciliation");
   await user.sees("2 breaks");
 });
