@@ -46,7 +46,7 @@ The tests asked only for funds and SQL. The script below found it with its first
 
 ## Straight to the archive, or an upload behind
 
-Both are built, since the second is what happens while the archive is slow. `experiments/archive-cost/upload-behind.patch` lets a variable force it. These are `harness backfill`
+Both are built, since the second is what happens while the archive is slow. `experiments/archive-cost/ways.patch` lets a variable force it. These are `harness backfill`
 with one release build, in turn, with a new seed for each pair. Three nodes and MinIO shared four cores and one disk, on a machine with a load of about 100 from other work.
 
 | Archive | Way | Copies written | CPU of the nodes, s | CPU of MinIO, s | Clock, s |
@@ -57,10 +57,10 @@ with one release build, in turn, with a new seed for each pair. Three nodes and 
 | | Behind | 4 | 18.5, 13.2, 14.4 | 2.4, 2.2, 2.1 | 7.6, 5.6, 6.6 |
 
 The nodes used less CPU writing straight in all six pairs, by 3% to 19%. With MinIO's CPU counted, one of the bucket's pairs is level. The clock decides nothing at this size and load:
-each way won three pairs. Straight is the default for its CPU, and because it writes a quarter or a half less. Neither was run on an idle machine, or between machines.
+each way won three pairs. Straight is the default for its CPU, and because it writes a quarter or a half less. Neither was run on an idle machine. [Between machines](race-between-machines.md), straight won clearly.
 
 The bucket's straight runs wrote to one store, which was the first default. `scenarios/long/archive.toml` then failed: with the bucket gone and one node cut off, questions got 503.
-No file was at risk, but such questions had been answered before. So a write now goes to two stores beside a bucket too, and second copies are the first to be evicted. That was not timed.
+No file was at risk, but such questions had been answered before. So a write now goes to two stores beside a bucket too, and second copies are the first to be evicted. [It costs a third more time between machines](race-between-machines.md#the-choice).
 
 ## A restore, and cold questions
 
