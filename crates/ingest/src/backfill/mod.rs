@@ -53,9 +53,10 @@ struct Backfill {
 }
 
 pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
+    let (batches, storing) = ranges_at_once(ingest);
     let backfill = Arc::new(Backfill {
         ingest: ingest.clone(),
-        batches: Semaphore::new(ingest.workers * batches_per_worker(ingest)),
+        batches: Semaphore::new(batches),
         watching: tokio::sync::Mutex::default(),
         asking: AtomicUsize::new(0),
         retryable: Mutex::default(),
@@ -64,15 +65,20 @@ pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
         last_fault: Mutex::default(),
         buffers: Mutex::default(),
     });
-    let tasks = (0..ingest.workers * (batches_per_worker(ingest) + 1)).map(|_| backfill.clone().store_ranges().boxed());
+    let tasks = (0..batches + storing).map(|_| backfill.clone().store_ranges().boxed());
     tasks.chain([backfill.clone().retry_faulty().boxed()]).collect()
 }
 
-/// The tasks for each worker that may be fetching or sealing, which bounds memory. One more may be storing.
+/// The tasks that may be fetching or sealing, which bounds memory, and the further ones that may be storing.
 ///
-/// A second one uses the core while the first waits for the source, unless the source is using it.
-fn batches_per_worker(ingest: &Ingest) -> usize {
-    if ingest.source.is_local() { 1 } else { 2 }
+/// A worker's second batch uses the core while the first waits for the source, unless the source is using it. On one machine
+/// there is no link to wait for either, and more ranges would only queue for the disk. See journal/page-faults.md.
+fn ranges_at_once(ingest: &Ingest) -> (usize, usize) {
+    if ingest.source.is_local() {
+        (ingest.workers, ingest.workers.min(1))
+    } else {
+        (2 * ingest.workers, ingest.workers)
+    }
 }
 
 /// Whether the ledger lists enough stores for any commit to succeed.
