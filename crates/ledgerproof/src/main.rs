@@ -5,6 +5,7 @@ mod demo;
 mod signer;
 
 use clap::{Parser, Subcommand};
+use ethereum_rpc::{Url, origin};
 use runtime::{block_on, cores, exit, logs};
 use std::io::Write;
 use std::process::ExitCode;
@@ -50,8 +51,21 @@ enum Command {
     Corvid(chain::Corvid),
 }
 
+/// The error quotes the argument, which may be a URL with a provider's key in it.
+fn refuse(error: &clap::Error) -> ! {
+    if !error.use_stderr() {
+        error.exit();
+    }
+    let shown = |quoted: &str| match quoted.parse::<Url>() {
+        Ok(url) if url.origin().is_tuple() => origin(&url),
+        _ => quoted.to_owned(),
+    };
+    eprint!("{}", Vec::from_iter(error.to_string().split('\'').map(shown)).join("'"));
+    exit(2)
+}
+
 fn main() {
-    let Arguments { command, client, tethered } = Arguments::parse();
+    let Arguments { command, client, tethered } = Arguments::try_parse().unwrap_or_else(|error| refuse(&error));
     if tethered {
         demo::exit_with_parent();
     }

@@ -242,6 +242,7 @@ fn a_slip_in_a_nodes_sources_is_reported_without_their_keys() -> Result<()> {
         std::fs::write(dir.path().join("a.toml"), format!("name = 'a'\nsources = {sources}\n"))?;
         refuses("node --config a.toml", "line 2")?;
     }
+    refuses(&format!("demo --rpc {url} {url}"), "unexpected argument 'https://127.0.0.1'")?;
     let chain = format!("--chain-id 1 --chain-key {:#066x}", 1);
     let nodes = "--node a=127.0.0.1:7401 --node b=127.0.0.1:7404 --node c=127.0.0.1:7407";
     refuses(&format!("init --dir new {nodes} {chain} --source {url}"), "not an http:// URL")
