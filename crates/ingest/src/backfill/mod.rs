@@ -53,7 +53,9 @@ struct Backfill {
 }
 
 pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
-    let (batches, storing) = ranges_at_once(ingest);
+    let batches = ingest.workers * batches_per_worker(ingest);
+    // On one machine there is no link to wait for, and more ranges would only queue for the disk. See journal/page-faults.md.
+    let storing = if ingest.source.is_local() { ingest.workers.min(1) } else { ingest.workers };
     let backfill = Arc::new(Backfill {
         ingest: ingest.clone(),
         batches: Semaphore::new(batches),
@@ -69,16 +71,11 @@ pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
     tasks.chain([backfill.clone().retry_faulty().boxed()]).collect()
 }
 
-/// The tasks that may be fetching or sealing, which bounds memory, and the further ones that may be storing.
+/// The tasks for each worker that may be fetching or sealing, which bounds memory.
 ///
-/// A worker's second batch uses the core while the first waits for the source, unless the source is using it. On one machine
-/// there is no link to wait for either, and more ranges would only queue for the disk. See journal/page-faults.md.
-fn ranges_at_once(ingest: &Ingest) -> (usize, usize) {
-    if ingest.source.is_local() {
-        (ingest.workers, ingest.workers.min(1))
-    } else {
-        (2 * ingest.workers, ingest.workers)
-    }
+/// A second one uses the core while the first waits for the source, unless the source is using it.
+fn batches_per_worker(ingest: &Ingest) -> usize {
+    if ingest.source.is_local() { 1 } else { 2 }
 }
 
 /// Whether the ledger lists enough stores for any commit to succeed.
