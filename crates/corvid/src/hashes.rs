@@ -6,7 +6,7 @@
 // Iterators with closures may be compiled apart from their callers, and so without the processor's vectors.
 #![allow(clippy::needless_range_loop)]
 
-use crate::B256;
+use crate::{B256, Prefetches};
 use fearless_simd::{Level, dispatch, prelude::*};
 
 const BLOCK_BYTES: usize = 64;
@@ -35,6 +35,11 @@ pub struct Hashes {
 }
 
 impl Hashes {
+    /// Hashing leaves the memory bus idle, so it prefetches these until the next [`Hashes::take`].
+    pub fn prefetches(&mut self) -> &mut Prefetches {
+        &mut self.nodes.prefetches
+    }
+
     /// Adds to the open message.
     pub fn update(&mut self, mut bytes: &[u8]) {
         while !bytes.is_empty() {
@@ -70,6 +75,7 @@ impl Hashes {
     pub fn take(&mut self) -> Vec<B256> {
         assert_eq!(self.filled, 0, "a message is open");
         let (mut values, mut lens) = (self.nodes.take(), std::mem::take(&mut self.lens));
+        self.nodes.prefetches.clear();
         // Neighbours pair up, level by level, and an odd one rises as it is.
         while values.len() > lens.len() {
             let (mut rest, mut odd) = (&values[..], Vec::new());
@@ -81,10 +87,12 @@ impl Hashes {
                 }
                 odd.extend_from_slice(last);
             }
-            let (mut paired, mut odd) = (self.nodes.take().into_iter(), odd.into_iter());
+            let paired = self.nodes.take();
+            let (mut paired, mut odd) = (&paired[..], odd.into_iter());
             values.clear();
             for len in &mut lens {
-                values.extend(paired.by_ref().take(*len / 2).chain(odd.by_ref().take(*len % 2)));
+                values.extend_from_slice(paired.split_off(..*len / 2).expect("it has them all"));
+                values.extend(odd.by_ref().take(*len % 2));
                 *len = len.div_ceil(2);
             }
         }
@@ -98,6 +106,7 @@ struct Nodes {
     lanes: Box<Lanes>,
     waiting: usize,
     values: Vec<Value>,
+    prefetches: Prefetches,
 }
 
 #[repr(C, align(64))]
@@ -122,6 +131,7 @@ impl Nodes {
         &mut self.lanes.inputs[self.waiting]
     }
 
+    #[inline(always)]
     fn push(&mut self, len: usize, counter: u32, flags: u32) {
         let (lanes, lane) = (&mut *self.lanes, self.waiting);
         (lanes.lens[lane], lanes.counters[lane], lanes.flags[lane]) = (len as u32, counter, flags);
@@ -133,19 +143,22 @@ impl Nodes {
 
     fn take(&mut self) -> Vec<Value> {
         self.flush();
-        std::mem::take(&mut self.values)
+        let values = self.values.clone();
+        self.values.clear();
+        values
     }
 
+    #[inline(never)]
     fn flush(&mut self) {
         let count = std::mem::take(&mut self.waiting);
-        dispatch!(Level::new(), simd => self.lanes.hash(simd, count, &mut self.values));
+        dispatch!(Level::new(), simd => self.lanes.hash(simd, count, &mut self.values, &mut self.prefetches));
     }
 }
 
 impl Lanes {
     /// Appends the values of the first `count`.
     #[inline(always)]
-    fn hash<S: Simd>(&self, simd: S, count: usize, values: &mut Vec<Value>) {
+    fn hash<S: Simd>(&self, simd: S, count: usize, values: &mut Vec<Value>, prefetches: &mut Prefetches) {
         let (width, zero) = (S::u32s::LEN, S::u32s::splat(simd, 0));
         for first in (0..count).step_by(width) {
             let (lanes, used) = (first..first + width, width.min(count - first));
@@ -159,6 +172,7 @@ impl Lanes {
                 value[word] += IV[word];
             }
             for block in 0..(longest as usize).min(CHUNK_BYTES).div_ceil(BLOCK_BYTES) {
+                prefetches.start_some();
                 let (len, goes_on) = (left.min(BLOCK_BYTES as u32), left.simd_gt(BLOCK_BYTES as u32));
                 let tail = [counters, zero, len, goes_on.select(flags, flags | last_flags)];
                 let next = compress(simd, &value, message(simd, inputs, block), tail);
@@ -282,7 +296,7 @@ mod tests {
                     lanes.inputs[lane] = crate::word::padded(input);
                     (lanes.lens[lane], lanes.counters[lane], lanes.flags[lane]) = (input.len() as u32, counter, flags);
                 }
-                dispatch!(level, simd => lanes.hash(simd, some.len(), &mut values));
+                dispatch!(level, simd => lanes.hash(simd, some.len(), &mut values, &mut Prefetches::default()));
             }
             assert!(values.iter().eq(nodes.iter().map(|node| &node.3)), "{level:?}");
         }

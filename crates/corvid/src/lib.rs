@@ -8,6 +8,7 @@ mod finality;
 pub mod fingerprint;
 mod hashes;
 mod header;
+mod prefetch;
 mod span;
 pub mod testing;
 pub mod token;
@@ -22,6 +23,7 @@ pub use checkpoint::{CHECKPOINT_INTERVAL, Chain, Checkpoint, ends_on_checkpoint}
 pub use finality::{ChainKind, FinalityRule};
 pub use hashes::Hashes;
 pub use header::Header;
+pub use prefetch::{PREFETCH_DISTANCE, Prefetches, prefetch};
 pub use scalars::address;
 pub use span::Span;
 

@@ -73,16 +73,21 @@ impl Amount {
     }
 
     /// The inverse of [`Amount::magnitude`], from the first `length` of `bytes`. `None` if it does not fit.
-    #[inline]
+    #[inline(always)]
     pub fn from_magnitude(bytes: &[u8], length: usize, is_negative: bool) -> Option<Self> {
         // Most amounts take one masked load. Copying `length` bytes would cost a call and a stalled read.
-        let value = match bytes.first_chunk() {
+        match bytes.first_chunk() {
             Some(&word) if length < 16 => {
                 let low = u128::from_le_bytes(word) & ((1 << (8 * length)) - 1);
-                return Some(Self::from_small(if is_negative { -(low as i128) } else { low as i128 }));
+                Some(Self::from_small(if is_negative { -(low as i128) } else { low as i128 }))
             }
-            _ => Wide::from_raw(Magnitude::try_from_le_slice(bytes.get(..length)?)?),
-        };
+            _ => Self::from_any_magnitude(bytes.get(..length)?, is_negative),
+        }
+    }
+
+    #[cold]
+    fn from_any_magnitude(bytes: &[u8], is_negative: bool) -> Option<Self> {
+        let value = Wide::from_raw(Magnitude::try_from_le_slice(bytes)?);
         (!value.is_negative()).then(|| Self(if is_negative { value.wrapping_neg() } else { value }))
     }
 

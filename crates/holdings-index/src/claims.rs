@@ -4,12 +4,12 @@
 //! shares all but the smallest, so that a small import costs little however many wallets there are.
 
 use crate::definition::{Definition, Key, end_of};
-use corvid::{Address, Span};
+use corvid::{Address, Span, prefetch};
 use foldhash::HashMap;
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use ledger::Ownership;
 use segment::Watch;
-use std::{hint::black_box, sync::Arc};
+use std::sync::Arc;
 
 /// A layer is merged with the newer ones unless it has this many times their claims, and this many at least.
 const LAYER_RATIO: usize = 4;
@@ -106,7 +106,7 @@ impl Claims {
 
     /// Gives `each` the claims on each of `wallets` that has any, in order, under its place among them.
     ///
-    /// It goes in passes with no branch on what they load, so that the processor waits for many cache misses at once.
+    /// It goes in passes, each of which prefetches what the next one needs.
     pub fn on_each<'a>(
         &self,
         wallets: impl ExactSizeIterator<Item = &'a Address>,
@@ -115,34 +115,38 @@ impl Claims {
         let (mut wallets, mut claims) = (wallets.enumerate(), Vec::new());
         let mut passed = [(0, 0, &Address::ZERO); BATCH];
         // The stakes whose tags match: each with its place in `passed` and its definition.
-        let mut matches = Vec::<(usize, u32, &Ownership)>::new();
+        let mut matches = Vec::<(usize, u32, &Ownership)>::with_capacity(BATCH.min(wallets.len()));
         while wallets.len() > 0 && self.most_on_one > 0 {
-            let batch = Vec::from_iter(wallets.by_ref().take(BATCH));
-            let (hashes, mut count) = (Vec::from_iter(batch.iter().map(|(_, wallet)| hash(wallet))), 0);
-            for ((nth, wallet), &hash, may_be_claimed) in izip!(batch, &hashes, self.watch.may_have_each(&hashes)) {
-                passed[count] = (nth, hash, wallet);
-                count += usize::from(may_be_claimed);
+            let (len, mut count) = (BATCH.min(wallets.len()), 0);
+            for (own, (nth, wallet)) in passed.iter_mut().zip(&mut wallets) {
+                *own = (nth, hash(wallet), wallet);
+                prefetch(self.watch.word_of(own.1));
+            }
+            for nth in 0..len {
+                passed[count] = passed[nth];
+                count += usize::from(self.watch.may_have(passed[nth].1));
             }
             let passed = &passed[..count];
             matches.clear();
             for (layer, numbers) in &self.layers {
                 let buckets = &mut [&[][..]; BATCH][..count];
                 buckets.iter_mut().zip(passed).for_each(|(bucket, it)| *bucket = layer.bucket(it.1));
-                black_box(
-                    buckets.iter().filter_map(|it| Some(it.first()?.tag ^ it.last()?.stake)).fold(0, |a, b| a ^ b),
-                );
+                buckets.iter().filter_map(|bucket| bucket.first().zip(bucket.last())).for_each(|(first, last)| {
+                    prefetch(&first.tag);
+                    prefetch(&last.stake);
+                });
                 for (place, bucket) in buckets.iter().enumerate() {
                     for slot in bucket.iter().filter(|slot| slot.tag == passed[place].1 as u32) {
-                        let owner = slot.owner as usize;
-                        matches.push((place, numbers[owner], &layer.owners[owner].1[slot.stake as usize]));
+                        let stake = &layer.owners[slot.owner as usize].1[slot.stake as usize];
+                        prefetch(stake);
+                        matches.push((place, numbers[slot.owner as usize], stake));
                     }
                 }
             }
-            black_box(
-                matches.iter().fold(0, |all, (.., it)| all ^ u64::from(it.wallet[19]) ^ it.from_block ^ end_of(it)),
-            );
             matches.retain(|&(place, definition, stake)| definition != REPLACED && stake.wallet == *passed[place].2);
-            matches.sort_by_key(|&(place, ..)| place);
+            if self.layers.len() > 1 {
+                matches.sort_by_key(|&(place, ..)| place);
+            }
             for same in matches.chunk_by(|a, b| a.0 == b.0) {
                 claims.clear();
                 claims.extend(same.iter().map(|&(_, definition, stake)| Claim {

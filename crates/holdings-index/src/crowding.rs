@@ -20,14 +20,21 @@ pub const FREE_CLAIMS: usize = 4;
 pub const MOST_EXCESS: usize = 1 << 19;
 
 /// The wallets with more than [`FREE_CLAIMS`] that some events name, each with how many do and the claims that they count for.
+#[derive(Default)]
 pub struct Crowds(BTreeMap<Address, (usize, Vec<Claim>)>);
 
 impl Crowds {
     /// No event is of a block below `start`.
     pub fn of(claims: &Claims, start: Height, transfers: &Transfers) -> Self {
-        let mut crowds = BTreeMap::new();
+        let mut crowds = Self::default();
+        crowds.add(claims, start, transfers);
+        crowds
+    }
+
+    /// Counts further events, with the same `claims` and `start`.
+    pub fn add(&mut self, claims: &Claims, start: Height, transfers: &Transfers) {
         if claims.most_on_one <= FREE_CLAIMS {
-            return Self(crowds);
+            return;
         }
         let mut legs = vec![0; transfers.accounts.len()];
         transfers.rows.iter().flat_map(|row| [row.sender, row.recipient]).for_each(|id| legs[id as usize] += 1);
@@ -40,10 +47,9 @@ impl Crowds {
         claims.on_each(wallets.iter().copied(), |nth, claims| {
             if claims.len() > FREE_CLAIMS {
                 let unended = || claims.iter().filter(|claim| start < claim.blocks.end).copied().collect();
-                crowds.entry(*wallets[nth]).or_insert_with(|| (0, unended())).0 += legs.get(nth).unwrap_or(&1);
+                self.0.entry(*wallets[nth]).or_insert_with(|| (0, unended())).0 += legs.get(nth).unwrap_or(&1);
             }
         });
-        Self(crowds)
     }
 
     /// How many times an event counts for a claim beyond the free ones.

@@ -6,7 +6,7 @@
 use crate::claims::part;
 use crate::posting::{Kind, Posting};
 use crate::section::{Excerpt, Malformed};
-use corvid::{Address, Height, token::Form};
+use corvid::{Address, Height, PREFETCH_DISTANCE, prefetch, token::Form};
 use ledger::DecoderVersion;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,9 @@ const SHARDS: usize = 32;
 
 /// Facts whose places are loaded together.
 const BATCH: usize = 64;
+
+/// Facts that are added under one taking of a lock, which holds up readers for a few microseconds.
+const WRITTEN_BATCH: usize = 256;
 
 /// Probes that are made under one taking of the locks, for which the threads of large answers contend.
 const LOCKED_BATCH: usize = 1024;
@@ -145,16 +148,21 @@ impl FirstBlocks {
     pub fn note(&self, facts: &[Fact]) -> Vec<Fact> {
         let mut shares: [Vec<Fact>; SHARDS] = std::array::from_fn(|_| Vec::with_capacity(facts.len() / (SHARDS - 2)));
         facts.iter().for_each(|&fact| shares[fact.emitter().shard()].push(fact));
-        let mut firsts = Vec::new();
+        let mut firsts = Vec::with_capacity(facts.len());
         for (shard, share) in self.0.iter().zip(&shares) {
-            for batch in share.chunks(BATCH) {
+            for batch in share.chunks(WRITTEN_BATCH) {
                 let mut table = shard.write();
                 table.reserve(batch.len());
-                let homes = batch.iter().map(|fact| table.slots[fact.emitter().home(table.slots.len())].0);
-                std::hint::black_box(homes.fold(0, |all, one| all ^ one));
-                firsts.extend(batch.iter().filter(|&&fact| table.note(fact)));
+                batch.iter().take(PREFETCH_DISTANCE).for_each(|&fact| table.prefetch(fact.emitter()));
+                for (nth, &fact) in batch.iter().enumerate() {
+                    batch.get(nth + PREFETCH_DISTANCE).inspect(|later| table.prefetch(later.emitter()));
+                    if table.note(fact) {
+                        firsts.push(fact);
+                    }
+                }
             }
         }
+        firsts.shrink_to_fit();
         firsts
     }
 
@@ -218,8 +226,16 @@ impl Table {
         }
     }
 
+    /// A probe often runs on into the next cache line.
+    #[inline(always)]
+    fn prefetch(&self, emitter: Emitter) {
+        let home = emitter.home(self.slots.len());
+        prefetch(&self.slots[home]);
+        prefetch(&self.slots[(home + 3).min(self.slots.len() - 1)]);
+    }
+
     /// Whether no earlier block is known.
-    #[inline]
+    #[inline(always)]
     fn note(&mut self, fact: Fact) -> bool {
         let mut at = fact.emitter().home(self.slots.len());
         while self.slots[at] != NONE && (self.slots[at].0 ^ fact.0) >> BLOCK_BITS != 0 {

@@ -1,14 +1,15 @@
 //! The file of the index that is written with each segment.
 
 use crate::SeenEmitters;
+use crate::changes::Changes;
 use crate::crowding::{Crowds, MOST_EXCESS};
 use crate::definition::{Definition, Name, whole_registry};
 use crate::file::{self, Head};
 use crate::posting::Kind;
 use crate::roster::Roster;
-use crate::section::{Excerpt, Malformed};
+use crate::section::{Drafts, Excerpt, Malformed};
 use bytes::Bytes;
-use corvid::Span;
+use corvid::{Height, Span};
 use foldhash::HashMap;
 use itertools::Itertools;
 use ledger::index::{LeftOut, SegmentIndex};
@@ -48,11 +49,15 @@ pub enum NotIndexed {
     Crowded(Vec<(String, FundsVersion)>),
 }
 
-/// Indexes segments for the funds of one version of the registry.
+/// Indexes one segment for the funds of one version of the registry.
 pub struct Indexer {
     roster: Arc<Roster>,
     funds: FundsVersion,
     contracts: Contracts,
+    /// Of the transfers so far, as is the rest.
+    drafts: Drafts,
+    crowds: Crowds,
+    changes: Changes,
 }
 
 impl Indexer {
@@ -62,6 +67,9 @@ impl Indexer {
             roster: roster_of(view, view.funds.version),
             funds: view.funds.version,
             contracts: view.contracts.clone(),
+            drafts: Drafts::default(),
+            crowds: Crowds::default(),
+            changes: Changes::default(),
         }
     }
 
@@ -70,31 +78,40 @@ impl Indexer {
         self.roster.claims.watch.clone()
     }
 
-    /// Pure CPU. `decoder` is the version that `transfers` come from.
+    /// Takes transfers as [`segment::Sealer::drain_transfers`] gives them, of a segment that begins at `start`. Pure CPU.
+    pub fn add(&mut self, start: Height, transfers: &Transfers) {
+        self.crowds.add(&self.roster.claims, start, transfers);
+        if self.crowds.excess() <= MOST_EXCESS {
+            let touches = self.roster.touches(transfers);
+            self.roster.draft(transfers, &touches, &mut self.drafts);
+            touches.add_to(&mut self.changes);
+        }
+    }
+
+    /// Takes the remaining transfers, and writes the file. Pure CPU. `decoder` is the version that they all come from.
     ///
     /// Only signed blocks may come with `earlier`, which remembers their contracts so that later files need not list them again.
     pub fn index(
-        &self,
+        mut self,
         span: Span,
         decoder: DecoderVersion,
         transfers: &Transfers,
         earlier: Option<&SeenEmitters>,
     ) -> Result<Indexed, NotIndexed> {
-        let Self { roster, funds, contracts } = self;
+        self.add(span.start, transfers);
+        let Self { ref roster, funds, ref contracts, drafts, crowds, changes } = self;
         // The dictionary has grown while the segment was sealed.
         let newer = transfers.emissions.as_ref().map(|it| &it.contracts).filter(|it| it.len() > contracts.len());
         let contracts = newer.unwrap_or(contracts);
-        let crowds = Crowds::of(&roster.claims, span.start, transfers);
         if crowds.excess() > MOST_EXCESS {
             return Err(NotIndexed::Crowded(crowds.funds_to_leave_out(roster)));
         }
-        let touches = roster.touches(transfers);
         let keys = roster.definitions.iter().map(|definition| definition.key);
         let earlier = earlier.map(|earlier| (earlier, decoder));
-        let sections = keys.zip(roster.sections(span, transfers, &touches, earlier)).collect_vec();
+        let sections = keys.zip(roster.finish(drafts, (span, contracts), transfers, earlier)).collect_vec();
         let bytes = file::write(&sections, contracts).or(Err(IndexMismatch(span)))?;
-        check(roster, span, (&bytes, contracts), |sections| roster.agrees(sections, &touches))?;
-        Ok(Indexed { bytes, contracts: contracts.version(), funds: *funds, decoder })
+        check(roster, span, (&bytes, contracts), |sections| Ok(Changes::of(sections)? == changes))?;
+        Ok(Indexed { bytes, contracts: contracts.version(), funds, decoder })
     }
 }
 

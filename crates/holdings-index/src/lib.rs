@@ -12,6 +12,7 @@ mod audit;
 mod audit_lists;
 mod auditor;
 pub mod cache;
+mod changes;
 mod claims;
 pub mod cpu;
 mod crowding;

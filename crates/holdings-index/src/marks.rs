@@ -6,10 +6,9 @@ use crate::first_blocks::{Emitter, Fact};
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Excerpt, Malformed, SectionWriter};
 use bytes::Bytes;
-use corvid::{Address, Height, token::Form};
-use itertools::Itertools;
+use corvid::{Address, Height, PREFETCH_DISTANCE, token::Form};
 use ledger::DecoderVersion;
-use segment::{Emission, Emissions, Transfers};
+use segment::{Emission, Emissions, Signs, Transfers};
 
 /// A posting, under the number of its definition and its token.
 pub type Mark = (Address, u32, Posting);
@@ -20,34 +19,44 @@ pub type Earlier<'a> = (&'a SeenEmitters, DecoderVersion);
 /// Counts an event once for each definition that owns one of the addresses that it names, then or later.
 ///
 /// Answers give only a holder's total of undecoded events, so those stand under the zero address.
-pub fn of_wallets(claims: &Claims, transfers: &Transfers) -> Vec<Mark> {
+pub fn of_wallets(claims: &Claims, transfers: &Transfers, mut take: impl FnMut(u32, &Address, &Posting)) {
     let Transfers { irregular, names, undecoded, .. } = transfers;
     let parties =
         undecoded.iter().enumerate().flat_map(|(nth, it)| it.parties.iter().flatten().map(move |it| (nth, it)));
     let (events, parties): (Vec<usize>, Vec<&Address>) = parties.unzip();
-    let (mut of_parties, mut of_names) = (Vec::new(), Vec::new());
-    claims.on_each(parties.into_iter(), |nth, claims| of_parties.extend(claims.iter().map(|&claim| (nth, claim))));
-    claims.on_each(names.iter(), |nth, claims| of_names.extend(claims.iter().map(|&claim| (nth, claim))));
-    let undecoded = of_parties.into_iter().map(|(nth, claim)| {
-        let block = undecoded[events[nth]].position.block;
-        ((events[nth], Address::ZERO, Kind::Undecoded, Form::Other, block), claim)
-    });
-    let mut event = 0;
-    let irregular = of_names.into_iter().filter_map(|(nth, claim)| {
-        event += irregular[event..].iter().take_while(|it| it.names.end <= nth).count();
-        let it = irregular.get(event).filter(|it| it.names.contains(&nth))?;
-        Some(((event, it.contract, Kind::Irregular, it.form, it.position.block), claim))
-    });
-    let (mut marks, mut owners) = (Vec::new(), Vec::new());
-    for ((_, token, kind, form, source), named) in &undecoded.chain(irregular).chunk_by(|(event, _)| *event) {
-        let claims = named.map(|(_, claim)| claim).filter(|claim| source < claim.blocks.end);
-        owners.extend(claims.map(|claim| (claim.definition, source.max(claim.blocks.start))));
-        owners.sort_unstable();
-        owners.dedup_by_key(|&mut (definition, _)| definition);
-        marks
-            .extend(owners.drain(..).map(|(owner, from)| (token, owner, Posting::one_event(kind, form, source, from))));
+    let event_of = |nth: usize| Some((events[nth], undecoded[events[nth]].position.block));
+    for (event, owner, from) in owners(claims, parties.into_iter(), event_of) {
+        let block = undecoded[event].position.block;
+        take(owner, &Address::ZERO, &Posting::one_event(Kind::Undecoded, Form::Other, block, from));
     }
-    marks
+    let mut event = 0;
+    let event_of = |nth: usize| {
+        event += irregular[event..].iter().take_while(|it| it.names.end <= nth).count();
+        irregular.get(event).filter(|it| it.names.contains(&nth)).map(|it| (event, it.position.block))
+    };
+    for (event, owner, from) in owners(claims, names.iter(), event_of) {
+        let it = &irregular[event];
+        take(owner, &it.contract, &Posting::one_event(Kind::Irregular, it.form, it.position.block, from));
+    }
+}
+
+/// Each event's number with each definition that it counts for, and the block from which it does. `event_of` takes the
+/// places of `names` in rising order, and gives an event's number and block.
+fn owners<'a>(
+    claims: &Claims,
+    names: impl ExactSizeIterator<Item = &'a Address>,
+    mut event_of: impl FnMut(usize) -> Option<(usize, Height)>,
+) -> Vec<(usize, u32, Height)> {
+    let mut owners = Vec::with_capacity(names.len() / 2);
+    claims.on_each(names, |nth, claims| {
+        let Some((event, block)) = event_of(nth) else { return };
+        for claim in claims.iter().filter(|claim| block < claim.blocks.end) {
+            owners.push((event, claim.definition, block.max(claim.blocks.start)));
+        }
+    });
+    owners.chunk_by_mut(|a, b| a.0 == b.0).for_each(<[_]>::sort_unstable);
+    owners.dedup_by_key(|&mut (event, definition, _)| (event, definition));
+    owners
 }
 
 /// At least each contract's first sign of being a token, its first irregular event of each form, and its first undecoded one.
@@ -57,22 +66,24 @@ pub fn facts(transfers: &Transfers, decoder: DecoderVersion, seen: Option<&SeenE
     let mut all = Vec::new();
     let mut add = |contract: &Address, block, (is_token, irregular, is_undecoded): (bool, Option<Form>, bool)| {
         let emitter = Emitter::new(contract);
-        let fact = |kind, form| Fact::of(decoder, emitter, kind, form, block);
-        all.extend(is_token.then(|| fact(Kind::Token, Form::Other)));
-        all.extend(irregular.map(|form| fact(Kind::Irregular, form)));
-        all.extend(is_undecoded.then(|| fact(Kind::Undecoded, Form::Other)));
+        let kinds = [
+            is_token.then_some((Kind::Token, Form::Other)),
+            irregular.map(|form| (Kind::Irregular, form)),
+            is_undecoded.then_some((Kind::Undecoded, Form::Other)),
+        ];
+        for &(kind, form) in kinds.iter().flatten() {
+            all.push(Fact::of(decoder, emitter, kind, form, block));
+        }
     };
     if let Some(emissions @ Emissions { listed, unlisted, contracts }) = &transfers.emissions {
-        let resolve = |Emission { contract, signs, block }| Emission {
-            contract: *contracts.get(contract).expect("it was sealed with this dictionary"),
-            signs,
-            block,
-        };
         let listed = seen.map_or_else(|| listed.clone(), |seen| seen.sift(emissions, decoder));
-        for Emission { contract, signs, block } in listed.into_iter().map(resolve).collect_vec().iter().chain(unlisted)
-        {
-            add(contract, *block, (signs.is_token(), signs.irregular(), signs.is_undecoded()));
+        let address = |it: &Emission<u32>| contracts.get(it.contract).expect("it was sealed with this dictionary");
+        let kinds = |signs: Signs| (signs.is_token(), signs.irregular(), signs.is_undecoded());
+        for (nth, emission) in listed.iter().enumerate() {
+            listed.get(nth + PREFETCH_DISTANCE).inspect(|later| corvid::prefetch(address(later)));
+            add(address(emission), emission.block, kinds(emission.signs));
         }
+        unlisted.iter().for_each(|it| add(&it.contract, it.block, kinds(it.signs)));
         return all;
     }
     let mut first_rows = vec![Height::MAX; transfers.contracts.len()];
@@ -121,7 +132,6 @@ pub fn without_earlier(list: Excerpt, mut earlier: Vec<Excerpt>) -> Result<Bytes
 mod tests {
     use super::*;
     use ledger::Contracts;
-    use segment::Signs;
 
     fn contract(id: u32) -> Address {
         Address::left_padding_from(&id.to_be_bytes())

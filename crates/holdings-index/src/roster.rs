@@ -1,18 +1,18 @@
 //! Turns transfers into postings for some definitions, and checks written postings against the transfers.
 
 use crate::Amount;
+use crate::changes::{self, Changes};
 use crate::claims::{Claim, Claims};
 use crate::definition::{Definition, EMITTER_SHARDS, Name, emitter_shard};
-
 use crate::marks::{self, Earlier, Mark};
 use crate::posting::{Kind, Posting};
-use crate::section::{Drafts, Excerpt, Malformed, rank};
+use crate::section::{Drafts, Excerpt, Malformed, SectionWriter, rank};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, U256, token::Form};
-use foldhash::fast::FixedState;
+use foldhash::HashMap;
 use itertools::Itertools;
+use ledger::Contracts;
 use segment::Transfers;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 /// The definitions that are indexed together.
@@ -47,13 +47,29 @@ impl Touches<'_> {
     /// Keeps those that have not ended by `block`.
     fn keep(&mut self, claims: &[Claim], block: Height) -> Side {
         let start = self.claims.len() as u32;
-        self.claims.extend(claims.iter().filter(|claim| block < claim.blocks.end));
+        claims.iter().filter(|claim| block < claim.blocks.end).for_each(|&claim| self.claims.push(claim));
         (start, self.claims.len() as u32)
     }
 
     /// Gives each leg's postings, with the number of their definition, their token and their item.
     fn each_leg(&self, mut take: impl FnMut(u32, &Address, Option<&U256>, &Posting)) {
         self.all.iter().for_each(|touch| touch.draft(self, &mut take));
+    }
+
+    /// Adds what each leg changes. This knows nothing of postings' kinds, order or encoding.
+    pub fn add_to(&self, changes: &mut Changes) {
+        for touch in &self.all {
+            let (block, size) = (touch.block, changes::size(((*touch.amount).into(), 1)));
+            let asset = changes::asset(touch.token, touch.item, touch.form);
+            for (side, size) in [(touch.recipient, size), (touch.sender, size.wrapping_neg())] {
+                for &Claim { definition, blocks } in self.claims(side).iter().filter(|claim| block < claim.blocks.end) {
+                    changes.add(definition, asset, block, block.max(blocks.start), size);
+                    if blocks.end != Height::MAX {
+                        changes.add(definition, asset, block, blocks.end, size.wrapping_neg());
+                    }
+                }
+            }
+        }
     }
 
     #[inline]
@@ -85,6 +101,7 @@ impl Roster {
 
     pub fn touches<'a>(&self, transfers: &'a Transfers) -> Touches<'a> {
         let (mut touches, mut sides) = (Touches::default(), vec![Side::default(); transfers.accounts.len()]);
+        touches.claims.reserve(transfers.accounts.len().min(1 << 10));
         self.claims.on_each(transfers.accounts.iter(), |account, claims| sides[account] = touches.keep(claims, 0));
         touches.all.reserve(touches.claims.len() * 2);
         for row in &transfers.rows {
@@ -123,63 +140,59 @@ impl Roster {
         touches: &Touches<'_>,
         earlier: Option<Earlier<'_>>,
     ) -> Vec<Bytes> {
-        let marks = self.marks(transfers, earlier);
-        let mut drafts = Drafts::new(span.start, self.definitions.len(), 2 * touches.all.len() + marks.size_hint().0);
-        touches.each_leg(|definition, token, item, posting| drafts.push(definition, token, item, posting));
-        marks.for_each(|(token, definition, posting)| drafts.push(definition, &token, None, &posting));
-        drafts.sections()
+        let mut drafts = Drafts::default();
+        self.draft(transfers, touches, &mut drafts);
+        self.finish(drafts, (span, &Contracts::default()), transfers, earlier)
     }
 
-    fn marks(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> impl Iterator<Item = Mark> {
+    /// Adds the postings of all but the lists of emitters.
+    pub fn draft(&self, transfers: &Transfers, touches: &Touches<'_>, drafts: &mut Drafts) {
+        touches.each_leg(|definition, token, item, posting| drafts.push(definition, token, item, posting));
+        marks::of_wallets(&self.claims, transfers, |owner, token, posting| drafts.push(owner, token, None, posting));
+    }
+
+    /// The sections of `drafts` with the IDs of `contracts`, and the lists of the emitters of `transfers`.
+    pub fn finish(
+        &self,
+        drafts: Drafts,
+        (span, contracts): (Span, &Contracts),
+        transfers: &Transfers,
+        earlier: Option<Earlier<'_>>,
+    ) -> Vec<Bytes> {
+        let (mut sections, mut lists) =
+            (drafts.sections(span.start, self.definitions.len(), contracts), HashMap::default());
+        let (mut marks, mut postings) = (self.emitters(transfers, earlier).peekable(), Vec::new());
+        while let Some((token, list, posting)) = marks.next() {
+            postings.push((list, posting));
+            if marks.peek().is_none_or(|next| next.0 != token) {
+                postings.sort_by_key(|&(list, _)| list);
+                for same in postings.chunk_by(|a, b| a.0 == b.0) {
+                    let writer = lists.entry(same[0].0).or_insert_with(|| SectionWriter::new(span.start));
+                    writer.push_own(&token, same.iter().map(|(_, posting)| posting));
+                }
+                postings.clear();
+            }
+        }
+        lists.into_iter().for_each(|(list, writer)| sections[list as usize] = writer.finish());
+        sections
+    }
+
+    /// In the order of their tokens.
+    fn emitters(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> impl Iterator<Item = Mark> {
         let lists = [Name::Emitters, Name::UndecodedEmitters]
             .map(|name| (0..EMITTER_SHARDS).map(|shard| self.number_of(&name(shard))).collect_vec());
         let emitters = lists.iter().flatten().any(Option::is_some).then(|| marks::of_emitters(transfers, earlier));
-        let of_lists = emitters.into_iter().flatten().filter_map(move |(contract, posting)| {
+        emitters.into_iter().flatten().filter_map(move |(contract, posting)| {
             let list = &lists[usize::from(posting.kind == Kind::Undecoded)];
             Some((contract, list[usize::from(emitter_shard(&contract))]?, posting))
-        });
-        marks::of_wallets(&self.claims, transfers).into_iter().chain(of_lists)
+        })
     }
 
     /// Whether written sections change every balance, at every block, just as the transfers do.
-    ///
-    /// Each side adds up a hash of every change. This side of it knows nothing of kinds, order or encoding.
     pub fn agrees(&self, sections: &[Excerpt], touches: &Touches<'_>) -> Result<bool, Malformed> {
-        let hasher = FixedState::default();
-        let hash = |definition: u32, token: u64, source: Height, effective: Height, amount: u64| {
-            hasher.hash_one((definition, token, source, effective)).wrapping_mul(amount)
-        };
-        // An event of no amount still changes the count.
-        let digest = |(amount, count): (Amount, i64)| amount.digest().wrapping_add((count as u64).wrapping_mul(2));
-        let asset = |token: &Address, item: Option<&U256>, form: Form| {
-            hasher.hash_one((rank(token), form as u8)) ^ item.map_or(0, |id| hasher.hash_one(id))
-        };
-        let mut difference = 0u64;
-        for touch in &touches.all {
-            let (block, amount) = (touch.block, digest(((*touch.amount).into(), 1)));
-            let token = asset(touch.token, touch.item, touch.form);
-            for (side, amount) in [(touch.recipient, amount), (touch.sender, amount.wrapping_neg())] {
-                for &Claim { definition, blocks } in
-                    touches.claims(side).iter().filter(|claim| block < claim.blocks.end)
-                {
-                    difference =
-                        difference.wrapping_add(hash(definition, token, block, block.max(blocks.start), amount));
-                    if blocks.end != Height::MAX {
-                        difference = difference.wrapping_sub(hash(definition, token, block, blocks.end, amount));
-                    }
-                }
-            }
-        }
-        for (definition, excerpt) in (0..).zip(sections) {
-            excerpt.each_posting(|token, item, posting| {
-                if !posting.kind.is_count() {
-                    let token = asset(token, item, posting.form);
-                    let change = hash(definition, token, posting.source, posting.effective, digest(posting.change()));
-                    difference = difference.wrapping_sub(change);
-                }
-            })?;
-        }
-        Ok(difference == 0)
+        let mut due = Changes::default();
+        touches.add_to(&mut due);
+        Ok(Changes::of(sections)? == due)
     }
 
     /// Whether written sections have just the postings that the transfers call for, of the kinds that are checked.
@@ -202,7 +215,8 @@ impl Roster {
             let is_optional = self.definitions[definition as usize].name.lists_emitters();
             is_checked(kind) && (!is_optional || written.binary_search(mark).is_ok())
         };
-        let mut due = self.marks(transfers, None).map(|mark| (mark, None)).collect_vec();
+        let mut due = self.emitters(transfers, None).map(|mark| (mark, None)).collect_vec();
+        marks::of_wallets(&self.claims, transfers, |owner, &token, &posting| due.push(((token, owner, posting), None)));
         touches.each_leg(|definition, &token, item, &posting| due.push(((token, definition, posting), item.copied())));
         Ok(due.into_iter().filter(is_due).sorted_unstable().eq(written.iter().copied()))
     }
@@ -222,13 +236,13 @@ impl Touch<'_> {
                 };
                 let is_internal =
                     opposite.iter().any(|other| other.definition == definition && other.blocks.contains(block));
-                match (block < blocks.start, is_internal, is_sender) {
-                    (true, ..) => draft(Kind::Joined, blocks.start, is_sender),
-                    (false, true, true) => draft(Kind::Internal, block, false),
-                    (false, true, false) => {}
-                    (false, false, true) => draft(Kind::Out, block, false),
-                    (false, false, false) => draft(Kind::In, block, false),
-                }
+                let kind = match (block < blocks.start, is_internal, is_sender) {
+                    (true, ..) => Some(Kind::Joined),
+                    (false, true, _) => is_sender.then_some(Kind::Internal),
+                    (false, false, true) => Some(Kind::Out),
+                    (false, false, false) => Some(Kind::In),
+                };
+                kind.inspect(|&kind| draft(kind, block.max(blocks.start), is_sender && kind == Kind::Joined));
                 if blocks.end != Height::MAX {
                     draft(Kind::Left, blocks.end, is_sender);
                 }

@@ -1,7 +1,7 @@
 //! What a worker has seen of each contract in signed blocks, so that its later files need not list that again.
 
 use crate::FirstBlocks;
-use corvid::Height;
+use corvid::{Height, PREFETCH_DISTANCE};
 use ledger::{Contracts, DecoderVersion};
 use parking_lot::Mutex;
 use segment::{Emission, Emissions};
@@ -48,9 +48,11 @@ impl SeenEmitters {
             *known = contracts.clone();
         }
         let mut news = Vec::new();
-        for batch in listed.chunks(256) {
-            std::hint::black_box(batch.iter().fold(0, |all, it| all ^ seen[it.contract as usize]));
-            news.extend(batch.iter().filter(|it| note(&mut seen[it.contract as usize], it.signs.0, it.block)));
+        for (nth, emission) in listed.iter().enumerate() {
+            listed.get(nth + PREFETCH_DISTANCE).inspect(|later| corvid::prefetch(&seen[later.contract as usize]));
+            if note(&mut seen[emission.contract as usize], emission.signs.0, emission.block) {
+                news.push(*emission);
+            }
         }
         news
     }

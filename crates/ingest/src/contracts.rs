@@ -4,8 +4,8 @@
 //! takes up the longer dictionary at its next page.
 
 use crate::Ingest;
-use corvid::Address;
-use ledger::{Command, State};
+use corvid::{Address, PREFETCH_DISTANCE};
+use ledger::{Command, Contracts, State};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -58,9 +58,11 @@ impl Candidates {
         let needed = if view.room_for_contracts() < LITTLE_ROOM { PAGES_NEEDED_WHEN_FULL } else { PAGES_NEEDED };
         let Sketch { counters, chosen } = &mut *self.sketch.lock();
         counters.resize(COUNTERS, 0);
-        for &contract in unlisted {
-            let hash = segment::Key::Address(contract).fingerprint();
-            let (counter, tag) = (&mut counters[(hash >> 32) as usize % COUNTERS], (hash >> 48) as u16 & !COUNT_BITS);
+        let hashes = Vec::from_iter(unlisted.iter().map(|&contract| segment::Key::Address(contract).fingerprint()));
+        let place = |hash: u64| (hash >> 32) as usize % COUNTERS;
+        for (nth, (&contract, &hash)) in unlisted.iter().zip(&hashes).enumerate() {
+            hashes.get(nth + PREFETCH_DISTANCE).inspect(|&&later| corvid::prefetch(&counters[place(later)]));
+            let (counter, tag) = (&mut counters[place(hash)], (hash >> 48) as u16 & !COUNT_BITS);
             match *counter & COUNT_BITS {
                 _ if *counter & !COUNT_BITS == tag => *counter += 1,
                 0 | 1 => *counter = tag | 1,
@@ -82,8 +84,11 @@ impl Candidates {
     /// The busiest go first, since low IDs take fewer bytes. Those that do not fit will be met again if they matter.
     fn take(&self, view: &State) -> Vec<Address> {
         let mut chosen = std::mem::take(&mut self.sketch.lock().chosen);
-        chosen.retain(|contract| view.contracts.id_of(contract).is_none());
-        chosen.sort_unstable();
+        let mut ids = Vec::new();
+        view.contracts.ids_of(&chosen, &mut ids);
+        let mut ids = ids.into_iter();
+        chosen.retain(|_| ids.next() == Some(Contracts::UNLISTED));
+        chosen.sort_by_cached_key(|&contract| segment::Key::Address(contract).fingerprint());
         let mut distinct = Vec::from_iter(chosen.chunk_by(|a, b| a == b));
         distinct.sort_by_key(|repeats| Reverse(repeats.len()));
         let most = MOST_PER_REQUEST.min(view.room_for_contracts() as usize);

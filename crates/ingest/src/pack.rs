@@ -47,7 +47,7 @@ pub(crate) struct Packed {
 
 impl Packed {
     /// Indexes a sealed segment. Pure CPU. Only a signed one may come with `earlier`.
-    pub fn new(indexer: &Indexer, sealed: Sealed, earlier: Option<&SeenEmitters>) -> Self {
+    pub fn new(indexer: Indexer, sealed: Sealed, earlier: Option<&SeenEmitters>) -> Self {
         let Sealed { summary, contracts, records, events, outcomes, transfers, .. } = sealed;
         let index = indexer.index(summary.span(), outcomes[0].version, &transfers, earlier);
         // The index is derived data, and a segment without one gets it later.
@@ -125,7 +125,7 @@ impl Ingest {
             }
         };
         self.note_sealed(&sealed);
-        Ok(Packed::new(&Indexer::new(&view), sealed, None))
+        Ok(Packed::new(Indexer::new(&view), sealed, None))
     }
 
     /// Gives its keys to the locator, and counts the contracts that have no ID. Pure CPU.

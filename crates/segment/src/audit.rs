@@ -37,6 +37,7 @@ impl Audit {
         given: Vec<(&D, Option<Vec<Code>>)>,
     ) -> Result<Vec<Vec<Code>>, SealError> {
         page.check_addresses()?;
+        self.extract.open(page, self.hashes.prefetches());
         let (mut joins, mut outcomes) = (Vec::new(), Vec::new());
         for (decoder, codes) in given {
             joins

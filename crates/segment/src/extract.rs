@@ -5,10 +5,12 @@
 use crate::decode::{Code, types::address};
 use crate::events::{Addresses, Layout, Page, Unpacked};
 use crate::transfers::{Emission, Emissions, Signs};
-use crate::{Damage, Key, PageKeys, Transfers, Watch, lanes};
+use crate::{Damage, Key, PageKeys, Shape, Transfers, Watch, lanes};
 use corvid::body::{Event, MAX_TOPICS};
 use corvid::token::{Form, TRANSFER_BATCH, TRANSFER_SINGLE, batch_len};
-use corvid::{Address, word};
+use corvid::{Address, Prefetches, word};
+use fearless_simd::{Level, dispatch};
+use foldhash::HashMap;
 use ledger::Contracts;
 use std::sync::Arc;
 
@@ -20,6 +22,9 @@ pub struct Extract {
     /// One for each page.
     pub keys: Vec<PageKeys>,
     watching: Option<Watching>,
+    /// Of the open page, first those of its addresses.
+    fingerprints: Vec<u64>,
+    traits: HashMap<Shape, Traits>,
     room: Unpacked,
 }
 
@@ -68,12 +73,13 @@ impl Traits {
 impl Extract {
     /// Makes room for `events` typical events.
     pub fn new(events: usize) -> Self {
-        Self { transfers: Transfers::with_room(events), keys: Vec::new(), watching: None, room: Unpacked::default() }
+        let (keys, watching, fingerprints, traits, room) = Default::default();
+        Self { transfers: Transfers::with_room(events), keys, watching, fingerprints, traits, room }
     }
 
     /// Keeps only the events that may name a watched address, and for all others what they show of their contracts.
     pub fn watching(watch: Arc<Watch>, events: usize) -> Self {
-        let mut extract = Self::new(events / 4);
+        let mut extract = Self::new(0);
         extract.transfers.emissions = Some(Emissions {
             listed: Vec::with_capacity(events / 4),
             unlisted: Vec::with_capacity(events / 8),
@@ -92,19 +98,28 @@ impl Extract {
         }
     }
 
-    /// The page was read whole. `outcomes` has a code for each event, or none.
+    /// Opens a page that was read whole, and lists what [`Extract::page`] will load from large tables.
+    pub fn open(&mut self, page: &Page, prefetches: &mut Prefetches) {
+        let (addresses, contracts) = (&page.addresses.entries, &page.contracts);
+        self.fingerprints =
+            Vec::with_capacity((addresses.len() + contracts.entries.len() + page.tx_hashes.len()) * 9 / 8);
+        self.fingerprints.extend(addresses.iter().map(|it| Key::Address(it.into()).fingerprint()));
+        if let Some(Watching { watch, seen }) = &self.watching {
+            let watch = &**watch;
+            prefetches.add(contracts.shared.iter().map(|&id| seen.get(id as usize).unwrap_or(&Signs(0))));
+            prefetches.add(self.fingerprints.iter().map(|&it| watch.word_of(it)));
+        }
+    }
+
+    /// Takes the open page. `outcomes` has a code for each event, or none.
     pub fn page(&mut self, page: &Page, outcomes: &[Code]) -> Result<(), Damage> {
         let is_skipped = |number: u32| outcomes.get(number as usize).is_some_and(|code| code.is_skip());
         let (traits, shapes) = (&self.traits(page)?[..], &page.shapes[..]);
         let traits_of = move |number: u32| &traits[shapes[number as usize] as usize];
-        let (addresses, contracts) = (&page.addresses.entries, &page.contracts.entries);
         let summaries = lanes::look_up(&Vec::from_iter(traits.iter().map(Traits::summary)), shapes);
         let special = lanes::places(summaries.iter().map(|summary| summary & IS_SPECIAL != 0));
         let strays = self.strays(page, &special, traits_of)?;
-        let mut fingerprints =
-            Vec::with_capacity(addresses.len() + contracts.len() + page.tx_hashes.len() + strays.len() + 1);
-        fingerprints.extend(addresses.iter().map(|it| Key::Address(it.into()).fingerprint()));
-        fingerprints.extend(contracts.iter().map(|it| Key::Contract(it.into()).fingerprint()));
+        let mut fingerprints = std::mem::take(&mut self.fingerprints);
 
         let zero = Key::Address(Address::ZERO).fingerprint();
         let kept = match &mut self.watching {
@@ -114,16 +129,16 @@ impl Extract {
                 let doubtful = page.pick(special.into_iter(), |number| traits_of(number).may_move_items);
                 set_signs_of_items(page, doubtful, &mut signs, &mut self.room)?;
                 signs.iter_mut().zip(outcomes).for_each(|(signs, code)| *signs = signs.with_undecoded(code.is_skip()));
-                add_emissions(self.transfers.emissions.get_or_insert_default(), page, seen, &signs);
-                let is_watched = watch.may_have_each(&fingerprints[..addresses.len()]);
-                let mut kept = events_with(page, &is_watched);
+                add_emissions(self.transfers.emissions.get_or_insert_default(), page, seen, signs);
+                let mut is_watched = vec![false; fingerprints.len()];
+                dispatch!(Level::new(), _ => watch.test_each(&fingerprints, &mut is_watched));
+                let mut is_kept = events_with(page, &is_watched);
+                let mut keep = |number: u32| is_kept[number as usize] = true;
                 if watch.may_have(zero) {
-                    kept.extend(page.others().iter().filter(|&&number| traits_of(number).is_wrapping));
+                    page.others().iter().filter(|&&number| traits_of(number).is_wrapping).for_each(|&it| keep(it));
                 }
-                kept.extend(strays.iter().filter(|&&(name, _)| watch.may_have(name)).map(|&(_, number)| number));
-                kept.sort();
-                kept.dedup();
-                kept
+                strays.iter().filter(|&&(name, _)| watch.may_have(name)).for_each(|&(_, number)| keep(number));
+                lanes::places(is_kept.iter().copied())
             }
         };
         self.transfers.add_rows(page, kept.iter().copied());
@@ -132,6 +147,7 @@ impl Extract {
             self.transfers.add_other(page.position(number), &event, is_skipped(number));
         }
 
+        fingerprints.extend(page.contracts.entries.iter().map(|it| Key::Contract(it.into()).fingerprint()));
         fingerprints.extend(page.tx_hashes.iter().map(|it| Key::Transaction(it.into()).fingerprint()));
         let mut strays: Vec<u64> = strays.into_iter().map(|(name, _)| name).collect();
         // A wrapped token's mints and burns do not name the zero address.
@@ -143,21 +159,20 @@ impl Extract {
         Ok(())
     }
 
-    /// For each of the page's shapes, from one of its events.
+    /// For each of the page's shapes. Those of a new one come from one of its events.
     fn traits(&mut self, page: &Page) -> Result<Vec<Traits>, Damage> {
-        let mut samples = vec![u32::MAX; page.layouts.len()];
-        let shapes = &page.shapes[..];
-        page.transfers()
-            .first()
-            .into_iter()
-            .chain(page.others())
-            .for_each(|&number| samples[shapes[number as usize] as usize] = number);
-        samples.retain(|&number| number != u32::MAX);
-        let mut traits = vec![Traits::default(); page.layouts.len()];
-        for (&number, event) in samples.iter().zip(page.events(&samples, &mut self.room)?) {
-            traits[page.shapes[number as usize] as usize] = Traits::new(page.layout(number), &event);
+        let mut traits = Vec::from_iter(page.layouts.iter().map(|layout| self.traits.get(&layout.shape).copied()));
+        let mut is_new = Vec::from_iter(traits.iter().map(|it| u32::from(it.is_none())));
+        if is_new.contains(&1) {
+            let mut samples = lanes::places(lanes::look_up(&is_new, &page.shapes).iter().map(|&it| it == 1));
+            samples.retain(|&number| std::mem::take(&mut is_new[page.shapes[number as usize] as usize]) == 1);
+            for (&number, event) in samples.iter().zip(page.events(&samples, &mut self.room)?) {
+                let own = Traits::new(page.layout(number), &event);
+                traits[page.shapes[number as usize] as usize] = Some(own);
+                self.traits.insert(page.layout(number).shape, own);
+            }
         }
-        Ok(traits)
+        Ok(traits.into_iter().map(Option::unwrap_or_default).collect())
     }
 
     /// The fingerprints of the addresses that are keys of the page though they may be in no dictionary, each with its event.
@@ -177,7 +192,6 @@ impl Extract {
             address(&page.number(page.start(number).1 + before)).inspect(|name| add(name, number));
         }
         // Any other names each number that is as large as an address, a transfer's amount too.
-
         for nth in lanes::places(page.numbers.forms.iter().map(|&form| word::can_hold_name(form))) {
             if let Some(name) = address(&page.number(nth as usize)).filter(|name| name[..8] != [0; 8]) {
                 let number = page.event_of_number(nth);
@@ -218,40 +232,31 @@ fn set_signs_of_items(
     Ok(())
 }
 
-/// The transfers, and then the other events, with an address whose entry is flagged.
-fn events_with(page: &Page, flags: &[bool]) -> Vec<u32> {
-    let (transfers, others) = (page.transfers(), page.others());
+/// For each event, whether it has an address whose entry is flagged.
+fn events_with(page: &Page, flags: &[bool]) -> Vec<bool> {
+    let (transfers, mut found) = (page.transfers(), vec![false; page.cut.events as usize]);
     let (parties, later) = page.addresses.ids.split_at(2 * transfers.len());
-    let (mut found, mut len) = (vec![0; page.cut.events as usize], 0usize);
     for (&number, &[sender, recipient]) in transfers.iter().zip(parties.as_chunks().0) {
-        found[len] = number;
-        len = len.wrapping_add((flags[sender as usize] | flags[recipient as usize]).into());
+        found[number as usize] = flags[sender as usize] | flags[recipient as usize];
     }
     // For each of the later addresses and then the end, how many before it are flagged.
     let before = lanes::sums_before(later.iter().map(|&id| flags[id as usize].into()));
-    let sizes = Vec::from_iter(page.layouts.iter().map(|layout| layout.shape.addresses.count_ones() as usize));
-    let (shapes, mut end, mut last) = (&page.shapes[..], 0usize, 0);
-    for &number in others {
-        end = end.wrapping_add(sizes[shapes[number as usize] as usize]);
-        found[len] = number;
-        len = len.wrapping_add((before[end] != std::mem::replace(&mut last, before[end])).into());
+    let mut through = before[later.len()];
+    for &number in page.others().iter().rev() {
+        let own = before[page.start(number).0.wrapping_sub(parties.len())];
+        found[number as usize] = own != std::mem::replace(&mut through, own);
     }
-    found.truncate(len);
     found
 }
 
 /// Adds each contract's first event with each sign, unless `by_id` has that from an earlier page.
-fn add_emissions(emissions: &mut Emissions, page: &Page, by_id: &mut [Signs], signs: &[Signs]) {
+fn add_emissions(emissions: &mut Emissions, page: &Page, by_id: &mut [Signs], mut signs: Vec<Signs>) {
     let Addresses { ids: places, entries, shared, .. } = &page.contracts;
     let mut seen = Vec::from_iter(shared.iter().map(|&id| *by_id.get(id as usize).unwrap_or(&Signs(0))));
-    let (mut news, mut len) = (vec![(0, 0, Signs::default()); page.cut.events as usize], 0usize);
-    for ((number, &place), &signs) in (0..page.cut.events).zip(places).zip(signs) {
-        let new = seen[place as usize].add(signs);
-        news[len] = (number, place, new);
-        len = len.wrapping_add((new != Signs::default()).into());
-    }
-    for &(number, place, signs) in &news[..len] {
-        let (place, block) = (place as usize, page.position(number).block);
+    signs.iter_mut().zip(places).for_each(|(signs, &place)| *signs = seen[place as usize].add(*signs));
+    for number in lanes::places(signs.iter().map(|&new| new != Signs::default())) {
+        let (place, signs, block) =
+            (places[number as usize] as usize, signs[number as usize], page.position(number).block);
         match by_id.get_mut(shared[place] as usize) {
             Some(known) => {
                 // A page may have two entries for one contract.

@@ -128,6 +128,16 @@ impl<D: Decode + ?Sized> Sealer<D> {
         std::mem::take(&mut self.events.unlisted)
     }
 
+    /// Shows `take` what a [watching](Sealer::watching) sealer has kept since the last call, if anything, while that is in the cache.
+    /// [`Sealed::transfers`] will then lack those events, and still have all emissions.
+    pub fn drain_transfers(&mut self, take: impl FnOnce(&Transfers)) {
+        let transfers = &mut self.read_back.audit.extract.transfers;
+        if transfers.emissions.is_some() && transfers.has_events() {
+            take(transfers);
+            transfers.clear_events();
+        }
+    }
+
     fn close_page(&mut self, is_last: bool) -> Result<(), SealError> {
         if !self.events.close_page(is_last) {
             return Ok(());

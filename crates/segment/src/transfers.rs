@@ -146,6 +146,19 @@ impl Transfers {
         }
     }
 
+    pub(crate) fn has_events(&self) -> bool {
+        self.rows.len() + self.irregular.len() + self.undecoded.len() > 0
+    }
+
+    pub(crate) fn clear_events(&mut self) {
+        let Self { contracts, accounts, rows, irregular, names, items, undecoded, emissions: _ } = self;
+        [contracts, accounts, names].into_iter().for_each(Vec::clear);
+        rows.clear();
+        irregular.clear();
+        items.clear();
+        undecoded.clear();
+    }
+
     /// Adds the ERC-20 transfers among these events of a page, which need not be unpacked. No address is hashed again.
     pub(crate) fn add_rows(&mut self, page: &Page, numbers: impl ExactSizeIterator<Item = u32>) {
         let numbers = page.pick(numbers, |number| page.layout(number).is_transfer);

@@ -49,12 +49,17 @@ impl Watch {
         self.words[word] & bits == bits
     }
 
-    /// The same for many. The filter is seldom in the cache, and a loop that only loads waits for most at once.
-    pub fn may_have_each(&self, fingerprints: &[u64]) -> Vec<bool> {
-        let places: Vec<usize> = fingerprints.iter().map(|&it| self.place(it).0).collect();
-        let all = &self.words[..];
-        let words: Vec<u64> = places.into_iter().map(move |word| all[word]).collect();
-        words.iter().zip(fingerprints).map(|(word, &it)| !word & self.place(it).1 == 0).collect()
+    #[inline(always)]
+    pub(crate) fn test_each(&self, fingerprints: &[u64], passes: &mut [bool]) {
+        for (passes, &fingerprint) in passes.iter_mut().zip(fingerprints) {
+            *passes = self.may_have(fingerprint);
+        }
+    }
+
+    /// What [`Watch::may_have`] loads, for prefetching. The filter is seldom in the cache.
+    #[inline]
+    pub fn word_of(&self, fingerprint: u64) -> &u64 {
+        &self.words[self.place(fingerprint).0]
     }
 
     /// An address's three bits are in one word.

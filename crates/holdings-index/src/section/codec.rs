@@ -97,35 +97,41 @@ pub fn put_block(block: Height, last: &mut Height, bytes: &mut Vec<u8>) {
 /// Writes all of a posting but its block.
 #[inline(always)]
 pub fn put_body(posting: &Posting, bytes: &mut Vec<u8>) {
-    let &Posting { kind, form, source, effective, amount, count } = posting;
-    let mut put = |magnitude: &[u8], length: usize| {
-        let size = length as u8 | (NEGATIVE * u8::from(amount.is_negative())) | (HAS_COUNT * u8::from(count != 1));
-        let general = FIRST_GENERAL + form as u8 * Kind::ALL.len() as u8 + kind as u8;
-        let is_usual = (kind <= Kind::Out) & matches!(form, Form::Transfer | Form::MultiToken);
-        if effective != source {
-            bytes.extend_from_slice(&[general + 2 * CLASSES, size]);
-            varint::put(effective - source, bytes);
-        } else if is_usual & (size & !HAS_COUNT < SHORT_LENGTHS) {
-            bytes.push(size | (kind as u8) << 4 | u8::from(form == Form::MultiToken) << 5);
-        } else if size == 0 {
-            bytes.push(general);
-        } else {
-            bytes.extend_from_slice(&[general + CLASSES, size]);
-        }
-        if count != 1 {
-            put_signed(count, bytes);
-        }
-        let end = bytes.len() + length;
-        bytes.extend_from_slice(magnitude);
-        bytes.truncate(end);
-    };
-    match amount.as_small().map(i128::unsigned_abs) {
-        Some(small) => put(&small.to_le_bytes(), 16 - small.leading_zeros() as usize / 8),
-        None => {
-            let (magnitude, length) = amount.magnitude();
-            put(&magnitude, length);
-        }
+    match posting.amount.as_small().map(i128::unsigned_abs) {
+        Some(small) => put_with(posting, small.to_le_bytes(), 16 - small.leading_zeros() as usize / 8, bytes),
+        None => put_large(posting, bytes),
     }
+}
+
+#[cold]
+fn put_large(posting: &Posting, bytes: &mut Vec<u8>) {
+    let (magnitude, length) = posting.amount.magnitude();
+    put_with(posting, magnitude, length, bytes);
+}
+
+/// The magnitude of its amount is the first `length` bytes of `magnitude`.
+#[inline(always)]
+fn put_with<const N: usize>(posting: &Posting, magnitude: [u8; N], length: usize, bytes: &mut Vec<u8>) {
+    let &Posting { kind, form, source, effective, amount, count } = posting;
+    let size = length as u8 | (NEGATIVE * u8::from(amount.is_negative())) | (HAS_COUNT * u8::from(count != 1));
+    let general = FIRST_GENERAL + form as u8 * Kind::ALL.len() as u8 + kind as u8;
+    let is_usual = (kind <= Kind::Out) & matches!(form, Form::Transfer | Form::MultiToken);
+    if effective != source {
+        bytes.extend_from_slice(&[general + 2 * CLASSES, size]);
+        varint::put(effective - source, bytes);
+    } else if is_usual & (size & !HAS_COUNT < SHORT_LENGTHS) {
+        bytes.push(size | (kind as u8) << 4 | u8::from(form == Form::MultiToken) << 5);
+    } else if size == 0 {
+        bytes.push(general);
+    } else {
+        bytes.extend_from_slice(&[general + CLASSES, size]);
+    }
+    if count != 1 {
+        put_signed(count, bytes);
+    }
+    let end = bytes.len() + length;
+    bytes.extend_from_slice(&magnitude);
+    bytes.truncate(end);
 }
 
 /// The inverse of [`put_block`] and [`put_body`].

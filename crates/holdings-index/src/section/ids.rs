@@ -5,7 +5,7 @@
 use super::read::{Entries, Entry, SectionHead};
 use super::{Malformed, SectionWriter};
 use bytes::Bytes;
-use corvid::Address;
+use corvid::{PREFETCH_DISTANCE, prefetch};
 use ledger::Contracts;
 
 /// Entries whose tokens are looked up together, so that the processor waits for many cache misses at once.
@@ -23,9 +23,9 @@ fn refill<'a>(batch: &mut Vec<Entry<'a>>, entries: &mut Entries<'a>) -> Result<b
     Ok(!batch.is_empty())
 }
 
-/// A section as a file has it.
+/// A section as a file has it. One that has IDs already must have them from `contracts`.
 pub(crate) fn with_ids(section: &Bytes, contracts: &Contracts) -> Result<Bytes, Malformed> {
-    if section.is_empty() || contracts.is_empty() {
+    if section.is_empty() || contracts.is_empty() || SectionHead::read(section)?.has_ids {
         return Ok(section.clone());
     }
     let head = SectionHead::read(section)?;
@@ -49,13 +49,24 @@ pub(crate) fn with_addresses(section: Bytes, contracts: &Contracts) -> Result<By
     }
     let head = SectionHead::read(&section)?;
     let (mut entries, mut writer) = (head.entries(), SectionWriter::with_room(head.origin, 2 * section.len()));
-    let room = BATCH.min(section.len() / 8);
-    let (mut batch, mut tokens) = (Vec::with_capacity(room), Vec::<Address>::with_capacity(room));
-    while refill(&mut batch, &mut entries)? {
-        for entry in &batch {
-            tokens.push(entry.id().map_or_else(|| entry.token(), |id| contracts.get(id).copied().ok_or(Malformed))?);
+    let mut ahead = head.entries();
+    for _ in 0..PREFETCH_DISTANCE {
+        prefetch_next(&mut ahead, contracts)?;
+    }
+    while let Some(entry) = entries.take()? {
+        prefetch_next(&mut ahead, contracts)?;
+        match entry.id() {
+            Some(id) => writer.push_entry(contracts.get(id).ok_or(Malformed)?, None, &entry),
+            None => writer.push_entry(&entry.token()?, None, &entry),
         }
-        batch.iter().zip(tokens.drain(..)).for_each(|(entry, token)| writer.push_entry(&token, None, entry));
     }
     Ok(writer.finish())
+}
+
+#[inline(always)]
+fn prefetch_next(entries: &mut Entries<'_>, contracts: &Contracts) -> Result<(), Malformed> {
+    if let Some(token) = entries.take()?.and_then(|entry| contracts.get(entry.id()?)) {
+        prefetch(token);
+    }
+    Ok(())
 }

@@ -7,6 +7,7 @@ use crate::posting::{ItemPosting, Posting};
 use crate::shard::{FINEST, finest_of};
 use bytes::Bytes;
 use corvid::{Address, Height, varint};
+use std::ops::Range;
 
 /// A section without postings has no bytes.
 pub struct SectionWriter {
@@ -37,12 +38,7 @@ impl SectionWriter {
         if postings.is_empty() && items.is_empty() {
             return;
         }
-        self.push_token(token, None, |mut last, bytes| {
-            for posting in postings {
-                put_block(posting.source, &mut last, bytes);
-                put_body(posting, bytes);
-            }
-        });
+        self.push_own(token, postings.iter());
         if !items.is_empty() {
             self.push_items(|mut last, bytes| {
                 for (id, posting) in items {
@@ -52,6 +48,17 @@ impl SectionWriter {
                 }
             });
         }
+    }
+
+    /// Adds a token with its own postings.
+    #[inline(always)]
+    pub(crate) fn push_own<'a>(&mut self, token: &Address, postings: impl Iterator<Item = &'a Posting>) {
+        self.push_token(token, None, |mut last, bytes| {
+            for posting in postings {
+                put_block(posting.source, &mut last, bytes);
+                put_body(posting, bytes);
+            }
+        });
     }
 
     /// Copies an entry of a section with the same origin.
@@ -71,32 +78,37 @@ impl SectionWriter {
             self.start = self.bytes.len();
         }
         self.shard = finest_of(token).into();
-        let mut name = token.0.0;
-        let spelling = match id {
+        let run = match id {
             Some(id) => {
-                name[..4].copy_from_slice(&id.to_le_bytes());
                 self.bytes[0] |= HAS_IDS;
-                Spelling::Id
+                self.start_run(Spelling::Id, &id.to_le_bytes())
             }
-            None if token[HALF_BYTES..] == [0; HALF_BYTES] => Spelling::Half,
-            None => Spelling::Whole,
+            None if token[HALF_BYTES..] == [0; HALF_BYTES] => self.start_run(Spelling::Half, &token.0.0),
+            None => self.start_run(Spelling::Whole, &token.0.0),
         };
-        self.push_run(spelling, &name, put);
+        self.fill_run(run, put);
     }
 
     /// `put` writes the postings of the last token's items.
     #[inline(always)]
     pub(super) fn push_items(&mut self, put: impl FnOnce(Height, &mut Vec<u8>)) {
-        self.push_run(Spelling::Items, &[0; _], put);
+        let run = self.start_run(Spelling::Items, &[]);
+        self.fill_run(run, put);
     }
 
     #[inline(always)]
-    fn push_run(&mut self, spelling: Spelling, name: &[u8; 20], put: impl FnOnce(Height, &mut Vec<u8>)) {
-        let bytes = &mut self.bytes;
-        let (at, start) = (bytes.len(), bytes.len() + 1 + spelling.bytes());
-        bytes.push(0);
-        bytes.extend_from_slice(name);
-        bytes.truncate(start);
+    fn start_run<const N: usize>(&mut self, spelling: Spelling, name: &[u8; N]) -> (Spelling, Range<usize>) {
+        let head = self.bytes.len()..self.bytes.len() + 1 + spelling.bytes();
+        self.bytes.push(0);
+        self.bytes.extend_from_slice(name);
+        self.bytes.truncate(head.end);
+        (spelling, head)
+    }
+
+    /// Takes the spelling of the run that was last started, and where its length and name stand.
+    #[inline(always)]
+    fn fill_run(&mut self, (spelling, head): (Spelling, Range<usize>), put: impl FnOnce(Height, &mut Vec<u8>)) {
+        let (bytes, at, start) = (&mut self.bytes, head.start, head.end);
         put(self.origin, bytes);
         let (head, end) = ((bytes.len() - start) << Spelling::BITS | spelling as usize, bytes.len());
         if head < 0x80 {

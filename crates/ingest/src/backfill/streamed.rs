@@ -176,7 +176,7 @@ impl Intake {
     /// Passes the held blocks, of which there is at least one, to the sealer.
     fn encode(&mut self) -> Option<()> {
         let view = self.ingest.ledger.view();
-        let (sealer, _) = self.sealer.get_or_insert_with(|| {
+        let (sealer, indexer) = self.sealer.get_or_insert_with(|| {
             let decoders: Vec<_> = view.decoders.wanted().iter().map(|&it| self.ingest.decoder(&view, it)).collect();
             let sampled: u64 = self.held.iter().map(|it| it.0.event_count()).sum();
             let guess = |blocks: u64| sampled.saturating_mul(blocks) / self.held.len() as u64;
@@ -189,7 +189,11 @@ impl Intake {
         });
         self.ingest.candidates.note(&view, &sealer.take_unlisted());
         sealer.use_contracts(&view.contracts);
-        self.held.drain(..).try_for_each(|Arrived(block, events)| sealer.push_packed(block, events.as_deref())).ok()
+        for Arrived(block, events) in self.held.drain(..) {
+            sealer.push_packed(block, events.as_deref()).ok()?;
+            sealer.drain_transfers(|transfers| indexer.add(self.span.start, transfers));
+        }
+        Some(())
     }
 
     /// Pure CPU. It fails unless every block links to the last one, which is signed, and matches its header.
@@ -199,7 +203,7 @@ impl Intake {
         let (sealer, indexer) = self.sealer.take()?;
         let sealed = sealer.finish(&self.signers).ok()?;
         self.ingest.note_sealed(&sealed);
-        let packed = vec![Packed::new(&indexer, sealed, Some(&self.ingest.emitters))];
+        let packed = vec![Packed::new(indexer, sealed, Some(&self.ingest.emitters))];
         Some(SealedBatch { through: self.next, packed, signers: std::mem::take(&mut self.signers), gaps: Vec::new() })
     }
 }

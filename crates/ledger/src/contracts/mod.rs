@@ -6,11 +6,11 @@
 mod table;
 
 use crate::State;
-use corvid::{Address, B256};
+use corvid::{Address, B256, prefetch};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
-use std::{fmt, sync::Arc};
+use std::{borrow::Borrow, fmt, sync::Arc};
 use table::Table;
 
 /// Every node holds the dictionary in memory, at about 30 bytes an entry. It may have this many entries, and one more
@@ -77,7 +77,7 @@ impl Contracts {
     }
 
     /// In the order of their IDs.
-    pub fn iter(&self) -> impl Iterator<Item = &Address> {
+    pub fn iter(&self) -> impl Iterator<Item = &Address> + Clone {
         self.chunks.iter().flat_map(|chunk| &chunk.addresses).take(self.len() as usize)
     }
 
@@ -87,26 +87,34 @@ impl Contracts {
     }
 
     /// Appends the ID of each address to `ids`, or [`Contracts::UNLISTED`].
-    ///
-    /// A look-up misses the processor's cache twice. Loops that only load let it wait for many misses at once.
     pub fn ids_of(&self, addresses: &[Address], ids: &mut Vec<u32>) {
-        const BATCH: usize = 128;
-        let Some(last) = self.len().checked_sub(1) else {
-            return ids.resize(ids.len() + addresses.len(), Self::UNLISTED);
-        };
-        let (table, chunks) = (&*self.table, &self.chunks[..]);
-        let entry = |id: u32| &chunks[id as usize / CHUNK].addresses[id as usize % CHUNK];
-        for batch in addresses.chunks(BATCH) {
-            let (hashes, start) = (&mut [0; BATCH][..batch.len()], ids.len());
-            hashes.iter_mut().zip(batch).for_each(|(hash, address)| *hash = table.hash(address));
-            std::hint::black_box(hashes.iter().fold(0, |all, &hash| all ^ table.first_slot(hash)));
-            ids.extend(hashes.iter().map(|&hash| table.candidates(hash).next().unwrap_or(0).min(last)));
-            std::hint::black_box(ids[start..].iter().fold(0, |all, &id| all ^ entry(id)[0] ^ entry(id)[19]));
-            for (id, address) in ids[start..].iter_mut().zip(batch) {
-                if entry(*id) != address {
-                    *id = self.id_of(address).unwrap_or(Self::UNLISTED);
+        self.ids_of_while(addresses, ids, || ());
+    }
+
+    /// The same, for a caller with other work. A look-up misses the processor's cache twice, so each batch takes three
+    /// turns, and `meanwhile` is called after every turn while the memory for the next is on its way.
+    pub fn ids_of_while(&self, addresses: &[impl Borrow<[u8; 20]>], ids: &mut Vec<u32>, mut meanwhile: impl FnMut()) {
+        const BATCH: usize = corvid::PREFETCH_DISTANCE;
+        let (table, start, mut hashes) = (&*self.table, ids.len(), [0; BATCH]);
+        ids.resize(start + addresses.len(), Self::UNLISTED);
+        let (ids, address) = (&mut ids[start..], |nth: usize| <&Address>::from(addresses[nth].borrow()));
+        for turn in 0..addresses.len().div_ceil(BATCH) + 2 {
+            let [end, hashed, guessed, checked] =
+                [0, 1, 2, 3].map(|ago| ((turn + 1).saturating_sub(ago) * BATCH).min(addresses.len()));
+            for (id, nth) in ids[checked..guessed].iter_mut().zip(checked..guessed) {
+                if *id != Self::UNLISTED && self.get(*id) != Some(address(nth)) {
+                    *id = self.id_of(address(nth)).unwrap_or(Self::UNLISTED);
                 }
             }
+            for (id, &hash) in ids[guessed..hashed].iter_mut().zip(&hashes) {
+                *id = table.candidates(hash).next().unwrap_or(Self::UNLISTED);
+                self.get(*id).into_iter().for_each(prefetch);
+            }
+            for (hash, nth) in hashes.iter_mut().zip(hashed..end) {
+                *hash = table.hash(address(nth));
+                table.prefetch(*hash);
+            }
+            meanwhile();
         }
     }
 

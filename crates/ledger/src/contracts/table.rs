@@ -26,14 +26,18 @@ impl Default for Table {
 
 impl Table {
     /// A table of `addresses`, in which `reserved` slots are taken or promised. It has room for a quarter more.
-    pub fn of<'a>(addresses: impl Iterator<Item = &'a Address>, reserved: usize) -> Self {
+    pub fn of<'a>(addresses: impl Iterator<Item = &'a Address> + Clone, reserved: usize) -> Self {
         let (slots, random) = ((reserved * 5 / 2 + 1).next_power_of_two(), RandomState::new());
         let table = Self {
             slots: (0..slots).map(|_| AtomicU32::new(0)).collect(),
             reserved: AtomicUsize::new(reserved),
             keys: [0, 1, 2].map(|nth| random.hash_one(nth)),
         };
-        addresses.zip(0..).for_each(|(address, id)| table.insert(address, id));
+        let mut ahead = addresses.clone().skip(corvid::PREFETCH_DISTANCE);
+        for (address, id) in addresses.zip(0..) {
+            ahead.next().inspect(|later| table.prefetch(table.hash(later)));
+            table.insert(address, id);
+        }
         table
     }
 
@@ -69,8 +73,8 @@ impl Table {
     }
 
     #[inline]
-    pub fn first_slot(&self, hash: u64) -> u32 {
-        self.slot(hash, 0).load(Relaxed)
+    pub fn prefetch(&self, hash: u64) {
+        corvid::prefetch(self.slot(hash, 0));
     }
 
     #[inline]
