@@ -3,6 +3,7 @@
 use crate::decode::{Code, Right, first_fit};
 use crate::error::bad;
 use crate::events::Page;
+use crate::samples::Samples;
 use crate::{Decoder, Discrepancy, Outcome, Row, SealError, lanes, outcomes};
 use corvid::{Height, Position, body::Event};
 use std::ops::Range;
@@ -31,8 +32,7 @@ pub struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(decoder: &'a Decoder, page: &'a Page) -> Self {
-        let (firsts, samples) = outcomes::samples(page, None, |shape| decoder.goes_by(shape));
+    pub fn new(decoder: &'a Decoder, page: &'a Page, Samples { firsts, numbers: samples }: Samples) -> Self {
         Self { decoder, page, firsts, samples }
     }
 

@@ -5,6 +5,7 @@ use crate::decode::Code;
 use crate::events::{Page, Unpacked};
 use crate::extract::Extract;
 use crate::outcomes::Decoding;
+use crate::samples::Samples;
 use crate::{Decode, Outcome, SealError};
 use corvid::{B256, Hashes, Span};
 
@@ -40,8 +41,10 @@ impl Audit {
         self.extract.open(page, self.hashes.prefetches());
         let (mut joins, mut outcomes) = (Vec::new(), Vec::new());
         for (decoder, codes) in given {
-            joins
-                .push((codes.is_none().then(|| Decoding::new(decoder, page, None)), Judge::new(decoder.rules(), page)));
+            let samples = Samples::of_all(decoder.rules(), page);
+            let asked = || if decoder.goes_by_shape() { samples.clone() } else { Samples::each(page) };
+            let decoding = codes.is_none().then(|| Decoding::new(decoder, page, asked()));
+            joins.push((decoding, Judge::new(decoder.rules(), page, samples)));
             outcomes.push(codes.unwrap_or_else(|| vec![Code::default(); page.shapes.len()]));
         }
         let blocks = || page.cut.span.heights().map(|block| page.events_in(Span::single(block)));

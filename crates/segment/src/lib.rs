@@ -18,6 +18,7 @@ mod read;
 mod recheck;
 mod records;
 mod released;
+mod samples;
 mod seal;
 mod summary;
 mod table;

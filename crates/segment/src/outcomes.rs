@@ -7,34 +7,10 @@ use crate::decode::Code;
 use crate::error::bad;
 use crate::events::{Layout, Page, Unpacked};
 use crate::pages::{Chunks, File, Writer, nibbles};
-use crate::{Damage, Decode, Decoder, Row, SealError, Shape, antijoin, lanes};
+use crate::samples::Samples;
+use crate::{Damage, Decode, Decoder, Row, SealError, antijoin, lanes};
 use corvid::{Height, Span, body::Event};
 use ledger::DecoderVersion;
-
-const NONE: u32 = u32::MAX;
-
-/// For each shape that `decides` the outcome, its first event. With those come the events that stand for `some`, or else
-/// for all: those firsts, and each one of any other shape.
-pub fn samples(page: &Page, some: Option<&[u32]>, decides: impl Fn(&Shape) -> bool) -> (Vec<u32>, Vec<u32>) {
-    let (shapes, mut firsts) = (&page.shapes[..], vec![NONE; page.layouts.len()]);
-    let candidates =
-        some.map_or([&page.transfers()[..page.transfers().len().min(1)], page.others()], |some| [some, &[]]);
-    for numbers in candidates {
-        numbers.iter().rev().for_each(|&number| firsts[shapes[number as usize] as usize] = number);
-    }
-    for (first, layout) in firsts.iter_mut().zip(&page.layouts) {
-        if *first != NONE && !decides(&layout.shape) {
-            *first = NONE;
-        }
-    }
-    let samples = match some {
-        Some(some) => page.pick(some.iter().copied(), |number| firsts[shapes[number as usize] as usize] >= number),
-        None => {
-            lanes::places(lanes::look_up(&firsts, shapes).iter().enumerate().map(|(nth, &first)| first >= nth as u32))
-        }
-    };
-    (firsts, samples)
-}
 
 /// For each event, the outcome of the first of its shape, or [`Code::INVALID`] if `firsts` has none.
 pub fn of_firsts(page: &Page, firsts: &[u32], codes: &[Code]) -> Vec<u32> {
@@ -57,9 +33,7 @@ pub struct Decoding<'a, D: ?Sized> {
 }
 
 impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
-    /// Takes `some` events, which must rise, or else all.
-    pub fn new(decoder: &'a D, page: &'a Page, some: Option<&[u32]>) -> Self {
-        let (firsts, asked) = samples(page, some, |shape| decoder.is_decided_by(shape));
+    pub fn new(decoder: &'a D, page: &'a Page, Samples { firsts, numbers: asked }: Samples) -> Self {
         Self { decoder, page, firsts, asked, done: 0, block: page.cut.span.start, rows: Vec::new() }
     }
 
@@ -108,7 +82,8 @@ impl<'a, D: Decode + ?Sized> Decoding<'a, D> {
 
 /// The outcomes of some of a page's events, by their numbers, which must rise. It needs all but transaction hashes.
 pub fn decode(decoder: &Decoder, page: &Page, numbers: &[u32]) -> Result<Vec<Code>, Damage> {
-    let (mut decoding, mut room) = (Decoding::new(decoder, page, Some(numbers)), Unpacked::default());
+    let (mut decoding, mut room) =
+        (Decoding::new(decoder, page, Samples::of_some(decoder, page, numbers)), Unpacked::default());
     let mut codes = vec![Code::default(); page.shapes.len()];
     page.unpack(decoding.asked.iter().copied(), &mut room)?;
     let asked = decoding.ask(page.cut.events, |nth, number| page.event(&room, nth, number), &mut codes);

@@ -23,7 +23,7 @@ use names::Names;
 use parking_lot::Mutex;
 use scope::{Claims, Scope};
 use std::{collections::BTreeSet, sync::Arc, sync::LazyLock};
-use types::Word;
+use types::{Padding, Word};
 
 /// The event tables of version 0. Their order is part of the stored format.
 const BUILT_IN: [(&str, &str); 5] = [
@@ -56,8 +56,8 @@ pub trait Decode: Send + Sync {
     /// Appends a row for each of some events of a block, in order.
     fn decode(&self, block: Height, events: &[Event<'_>], rows: &mut Vec<Row>);
 
-    /// Whether all events of a shape have one outcome, so that it need be given only a page's first.
-    fn is_decided_by(&self, _: &Shape) -> bool {
+    /// Whether it need be given only a page's first event of a shape, where the rules give them all one outcome.
+    fn goes_by_shape(&self) -> bool {
         false
     }
 }
@@ -256,16 +256,20 @@ impl Decoder {
         self.rules[table as usize].fits_all(shape)
     }
 
-    /// Whether all events of a shape have one outcome: no rule comes into question, or the first that does takes them all.
-    pub(crate) fn goes_by(&self, shape: &Shape) -> bool {
-        self.decodes_all(shape).unwrap_or(true)
+    /// The [paddings](Rule::paddings) with which all events of a shape have one outcome: no rule comes into question, or the
+    /// first that does takes them all.
+    pub(crate) fn paddings(&self, shape: &Shape) -> Option<Vec<(usize, &Padding)>> {
+        self.first_rule(shape).map_or(Some(Vec::new()), |rule| rule.paddings(shape).filter(|_| rule.scope.is_for_all()))
     }
 
     /// Whether the first rule that comes into question takes all events of a shape, if there is one.
     pub(crate) fn decodes_all(&self, shape: &Shape) -> Option<bool> {
+        self.first_rule(shape).map(|rule| rule.scope.is_for_all() && rule.fits_all(shape))
+    }
+
+    fn first_rule(&self, shape: &Shape) -> Option<&Rule> {
         let mut rules = self.candidates(&shape.topic0).map(|(_, rule)| rule);
-        let first = rules.find(|rule| rule.topic_count() == usize::from(shape.topics) || !rule.scope.is_for_all());
-        first.map(|rule| rule.scope.is_for_all() && rule.fits_all(shape))
+        rules.find(|rule| rule.topic_count() == usize::from(shape.topics) || !rule.scope.is_for_all())
     }
 
     /// Each event table's rule, in the order of their numbers.
@@ -319,8 +323,8 @@ impl Decode for Decoder {
         self
     }
 
-    fn is_decided_by(&self, shape: &Shape) -> bool {
-        self.goes_by(shape)
+    fn goes_by_shape(&self) -> bool {
+        true
     }
 
     fn decode(&self, block: Height, events: &[Event<'_>], rows: &mut Vec<Row>) {

@@ -105,15 +105,27 @@ impl Rule {
 
     /// Whether every event of a shape passes [`Rule::check`]: its words need no look, or are stored as addresses.
     pub fn fits_all(&self, shape: &Shape) -> bool {
-        let is_address = |slot: usize| shape.addresses.checked_shr(slot as u32).is_some_and(|mask| mask & 1 == 1);
-        let is_padded = |&(nth, _): &(usize, _)| {
-            self.data[nth] == Type::Scalar(Scalar::Address) && is_address(self.topics.len() + nth)
-        };
-        (shape.topic0, usize::from(shape.topics), shape.data_len as usize)
+        self.paddings(shape).is_some_and(|paddings| paddings.is_empty())
+    }
+
+    /// The paddings with which an event of a shape passes [`Rule::check`], if nothing else decides that. Each comes with the
+    /// place of its word among the event's numbers.
+    pub fn paddings(&self, shape: &Shape) -> Option<Vec<(usize, &Padding)>> {
+        let fits = (shape.topic0, usize::from(shape.topics), shape.data_len as usize)
             == (self.topic0, self.topic_count(), self.head_bytes)
             && self.is_plain
-            && u32::from(self.address_topics >> 1) & !shape.addresses == 0
-            && self.padded.iter().all(is_padded)
+            && u32::from(self.address_topics >> 1) & !shape.addresses == 0;
+        let mut paddings = fits.then(Vec::new)?;
+        for (nth, padding) in &self.padded {
+            let slot = self.topics.len() + nth;
+            let onward = shape.addresses.checked_shr(slot as u32).unwrap_or(0);
+            if onward & 1 == 0 {
+                paddings.push((slot - (shape.addresses.count_ones() - onward.count_ones()) as usize, padding));
+            } else if self.data[*nth] != Type::Scalar(Scalar::Address) {
+                return None;
+            }
+        }
+        Some(paddings)
     }
 
     /// Checks all of an event but its first topic.

@@ -105,7 +105,7 @@ pub struct Padding {
 }
 
 impl Padding {
-    #[inline]
+    #[inline(always)]
     pub fn is_in(&self, word: &Word) -> bool {
         let fill = self.sign.map_or(0, |at| (word[at] >> 7).wrapping_neg());
         word.iter().zip(self.mask).fold(0, |all, (byte, mask)| all | ((byte ^ fill) & mask)) == 0
