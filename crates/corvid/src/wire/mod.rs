@@ -14,7 +14,7 @@ mod packed_events;
 mod unpacker;
 
 pub use chunk::{Decoder, decode, encode, encode_parts, reopen};
-pub use packed_events::{Literal, OtherEvent, PackedEvents};
+pub use packed_events::{Literal, PackedEvents, PackedShape};
 
 use crate::{B256, B512, Block, Checkpoint, Header, Height, Span};
 use bytes::{Buf, BufMut, Bytes};

@@ -31,12 +31,12 @@ struct Shape {
 
 /// Notes a word that took `bytes` at `next` in the ring. It stays only if a reference to it would be shorter.
 #[inline(always)]
-pub(super) fn note<T>(ring: &mut [T; RING_WORDS], next: &mut usize, word: T, bytes: usize) {
+fn note(ring: &mut [Lanes; RING_WORDS], next: &mut usize, word: Lanes, bytes: usize) {
     ring[*next % RING_WORDS] = word;
     *next = next.wrapping_add(usize::from(bytes > REFERENCE_BYTES)) % RING_WORDS;
 }
 
-pub(super) fn boxed<T: Clone + std::fmt::Debug, const N: usize>(value: T) -> Box<[T; N]> {
+fn boxed<T: Clone + std::fmt::Debug, const N: usize>(value: T) -> Box<[T; N]> {
     vec![value; N].try_into().expect("the length is the array's")
 }
 

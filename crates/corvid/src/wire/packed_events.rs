@@ -2,13 +2,9 @@
 //! sealing need not make a body of them first.
 
 use crate::body::{self, EVENT_HEAD_BYTES};
-use crate::token::TRANSFER;
 use crate::word::{self, WORD, Word};
 use bytes::Bytes;
 use fearless_simd::{Level, dispatch};
-
-/// The words that can be loaded at once.
-pub(super) const GROUP: usize = 8;
 
 /// Where a word's form stands in a chunk, with its bytes after it. The two highest bits say how long the word is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,25 +37,25 @@ impl Literal {
     }
 }
 
-/// An event that is no ERC-20 transfer.
+/// What some of a block's events have in common.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct OtherEvent {
-    /// The place of its contract in [`PackedEvents::words`].
-    pub contract: u32,
+pub struct PackedShape {
     /// Zero if there are no topics.
     pub topic0: Literal,
     pub topics: u8,
     pub data_len: u32,
+    /// Whether it is that of an ERC-20 transfer, given two well-padded parties.
+    pub is_transfer: bool,
 }
 
-impl OtherEvent {
-    /// Its topics after the first, and the pieces of its data.
+impl PackedShape {
+    /// An event's contract, its topics after the first, and the pieces of its data.
     #[inline(always)]
-    pub fn words(&self) -> usize {
-        usize::from(self.topics.saturating_sub(1)) + (self.data_len as usize).div_ceil(WORD)
+    pub fn words(&self) -> u32 {
+        u32::from(self.topics.max(1)) + self.data_len.div_ceil(WORD as u32)
     }
 
-    /// What it takes in a body.
+    /// What an event takes in a body.
     #[inline(always)]
     pub(super) fn bytes(&self) -> usize {
         EVENT_HEAD_BYTES + usize::from(self.topics) * WORD + self.data_len as usize
@@ -67,29 +63,38 @@ impl OtherEvent {
 }
 
 /// The lists agree in length with one another, and with the block's counts.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PackedEvents {
     /// With zeros after it, so that each form has a whole word's bytes.
     pub chunk: Bytes,
-    /// Of the emitting transactions.
-    pub tx_hashes: Vec<Word>,
-    /// For each event, 1 if it is the next of `transfers`, and 0 if it is the next of `others`.
-    pub is_transfer: Vec<u8>,
-    /// The place in `words` of each one's token, which its sender, recipient and amount follow.
-    pub transfers: Vec<u32>,
-    pub others: Vec<OtherEvent>,
-    /// Each event's contract and then its words. A group more follows the last.
-    pub words: Vec<Literal>,
+    pub shapes: Vec<PackedShape>,
     /// The length of the body that they make.
     pub body_bytes: usize,
+    /// The three lists that the methods give, in one allocation, and where the last two start.
+    pub(super) lists: Vec<u32>,
+    pub(super) hashes_at: usize,
+    pub(super) words_at: usize,
 }
 
 impl PackedEvents {
-    /// The words from the `nth` after a contract's place on, of whichever events.
-    #[inline(always)]
-    pub fn group(&self, contract: u32, nth: usize) -> &[Literal; GROUP] {
-        let at = contract.wrapping_add(nth as u32) as usize;
-        self.words[at..at + GROUP].try_into().expect("it has that length")
+    /// So many zeros follow the last word, so that a whole vector can be loaded from any.
+    pub const SPARE_WORDS: usize = 16;
+
+    /// For each event, its place in `shapes`.
+    pub fn events(&self) -> &[u32] {
+        &self.lists[..self.hashes_at]
+    }
+
+    /// Of the emitting transactions.
+    #[inline]
+    pub fn tx_hashes(&self) -> impl ExactSizeIterator<Item = &Word> {
+        let (chunk, places) = (&self.chunk[..], &self.lists[self.hashes_at..self.words_at - 1]);
+        places.iter().map(|&at| chunk[at as usize..].first_chunk().expect("an event follows it"))
+    }
+
+    /// The [`Literal`]s of each event's [words](PackedShape::words), and then the spare ones.
+    pub fn words(&self) -> &[u32] {
+        &self.lists[self.words_at..]
     }
 
     /// The body of the block that has these `counts`.
@@ -100,25 +105,20 @@ impl PackedEvents {
     #[inline(always)]
     fn body(&self, counts: &[u32]) -> Option<Vec<u8>> {
         let (mut body, chunk) = (Vec::with_capacity(self.body_bytes + WORD), &self.chunk[..]);
-        let (mut is_transfer, mut transfers) = (self.is_transfer.iter(), self.transfers.iter());
-        let mut others = self.others.iter();
-        for ((tx_index, &count), hash) in (0..).zip(counts).filter(|&(_, &count)| count > 0).zip(&self.tx_hashes) {
+        let (mut events, mut rest) = (self.events().iter(), self.words());
+        for ((tx_index, &count), hash) in (0..).zip(counts).filter(|&(_, &count)| count > 0).zip(self.tx_hashes()) {
             body::put_transaction(&mut body, tx_index, count, hash);
             for event_index in 0..count {
-                let (contract, topic0, topics, data_len, words) = if *is_transfer.next()? == 1 {
-                    (*transfers.next()?, TRANSFER, 3, WORD as u32, 3)
-                } else {
-                    let it = others.next()?;
-                    (it.contract, it.topic0.word(chunk), it.topics, it.data_len, it.words())
-                };
-                let (contract, words) = self.words[contract as usize..][..1 + words].split_first()?;
-                body::put_event_head(&mut body, event_index, contract.word(chunk).last_chunk()?, topics, data_len);
+                let shape @ PackedShape { topic0, topics, data_len, .. } = self.shapes[*events.next()? as usize];
+                let (&contract, words) = rest.split_off(..shape.words() as usize)?.split_first()?;
+                let contract = Literal(contract).word(chunk);
+                body::put_event_head(&mut body, event_index, contract.last_chunk()?, topics, data_len);
                 let end = body.len() + usize::from(topics) * WORD + data_len as usize;
                 if topics > 0 {
-                    body.extend_from_slice(&topic0);
+                    body.extend_from_slice(&topic0.word(chunk));
                 }
-                for word in words {
-                    body.extend_from_slice(&word.word(chunk));
+                for &word in words {
+                    body.extend_from_slice(&Literal(word).word(chunk));
                 }
                 body.truncate(end);
             }

@@ -1,8 +1,7 @@
 //! Finds the frames of a packed chunk, and the words of each block.
 
-use super::packed::{REFERENCE_BYTES, RING_WORDS, SHAPE_SLOTS, boxed, note};
-use super::packed_events::GROUP;
-use super::{BLOCK_KIND, FRAME_HEAD_BYTES, Frame, Literal, OtherEvent, PackedEvents};
+use super::packed::{REFERENCE_BYTES, RING_WORDS, SHAPE_SLOTS};
+use super::{BLOCK_KIND, FRAME_HEAD_BYTES, Frame, Literal, PackedEvents, PackedShape};
 use crate::body::{EVENT_HEAD_BYTES, MAX_TOPICS, TX_HEAD_BYTES};
 use crate::token::TRANSFER;
 use crate::word::{self, FORMS, WORD};
@@ -10,16 +9,17 @@ use crate::{Block, Header, varint};
 use bytes::Bytes;
 use std::hint::select_unpredictable;
 
-/// By a token's first byte, its length and the high bits of its [`Literal`].
-static TOKENS: [[u32; 2]; 256] = {
-    let (mut tokens, mut form) = ([[REFERENCE_BYTES as u32, 0]; 256], 0);
+/// By a token's first byte: its length, the high bits of its [`Literal`], and 1 if it stays in the ring.
+static TOKENS: [[u32; 256]; 3] = {
+    let (mut tokens, mut form) = ([[REFERENCE_BYTES as u32; 256], [0; 256], [0; 256]], 0);
     while form < FORMS {
         let class = match form {
             0..=16 => 0,
             17..=20 => Literal::OVER_16_BYTES,
             _ => Literal::OVER_20_BYTES,
         };
-        tokens[form as usize] = [1 + word::length(form) as u32, class];
+        let (nth, bytes) = (form as usize, 1 + word::length(form));
+        (tokens[0][nth], tokens[1][nth], tokens[2][nth]) = (bytes as u32, class, (bytes > REFERENCE_BYTES) as u32);
         form += 1;
     }
     tokens
@@ -28,32 +28,29 @@ static TOKENS: [[u32; 2]; 256] = {
 /// The zeros that are put after a chunk. They make the literal of zero, which a ring starts with.
 pub const PADDING_BYTES: usize = 1 + WORD;
 
-/// A shape, with what follows from it.
+/// What a shape's byte means, if the block has listed that shape.
 #[derive(Clone, Copy)]
-struct Slot {
-    /// Without its contract.
-    event: OtherEvent,
-    /// With the contract.
+struct Listed {
+    place: u32,
     words: u32,
     bytes: usize,
-    /// Whether it is that of an ERC-20 transfer, given two well-padded parties.
-    is_transfer: bool,
 }
 
-impl Slot {
-    fn new(topic0: Literal, topics: u8, data_len: u32, chunk: &[u8]) -> Self {
-        let event = OtherEvent { contract: 0, topic0, topics, data_len };
-        let is_transfer = (topics, data_len) == (3, WORD as u32) && topic0.word(chunk) == TRANSFER;
-        Self { event, words: 1 + event.words() as u32, bytes: event.bytes(), is_transfer }
-    }
+/// No list has room for its words. The byte of a definition always means this.
+const UNLISTED: Listed = Listed { place: 0, words: u32::MAX, bytes: 0 };
+
+/// What a chunk's earlier bytes have left for the later ones.
+struct Memory {
+    ring: [Literal; RING_WORDS],
+    slots: [PackedShape; SHAPE_SLOTS as usize],
+    listed: [Listed; 256],
 }
 
 /// Opens a chunk a frame at a time, so that each block is still in the cache when it is used.
 pub struct Unpacker {
-    ring: Box<[Literal; RING_WORDS]>,
-    /// The place in `ring` that the next word is written to.
-    next: usize,
-    slots: [Slot; SHAPE_SLOTS as usize],
+    memory: Box<Memory>,
+    /// The words that have stayed in the ring.
+    next: u32,
     chunk: Bytes,
     /// Where its padding starts.
     end: usize,
@@ -69,8 +66,9 @@ impl Unpacker {
         chunk.reserve_exact(PADDING_BYTES);
         chunk.resize(end + PADDING_BYTES, 0);
         let zero = Literal(end as u32);
-        let slots = [Slot::new(zero, 0, 0, &chunk); _];
-        Self { ring: boxed(zero), next: 0, slots, chunk: chunk.into(), end, at: 0, plain_left: plain_len }
+        let slots = [PackedShape { topic0: zero, ..PackedShape::default() }; _];
+        let memory = Box::new(Memory { ring: [zero; _], slots, listed: [UNLISTED; _] });
+        Self { memory, next: 0, chunk: chunk.into(), end, at: 0, plain_left: plain_len }
     }
 
     pub fn is_done(&self) -> bool {
@@ -97,114 +95,137 @@ impl Unpacker {
             true => rest.split_off(..transactions)?.iter().map(|&count| count.into()).collect(),
             false => (0..transactions).map(|_| varint::take(&mut rest)).collect::<Option<_>>()?,
         };
-        let (chunk, at) = (&self.chunk[..], (self.end - rest.len()) as u32);
-        let events;
-        (events, self.at, self.next) =
-            Reader { ring: &mut self.ring, next: self.next, chunk, at }.events(&counts, &mut self.slots, room)?;
-        self.plain_left = room - events.body_bytes;
-        Some((Block { header, counts, body: Bytes::new() }, PackedEvents { chunk: self.chunk.clone(), ..events }))
+        self.at = self.end - rest.len();
+        let events = self.events(&counts, room)?;
+        self.plain_left = room.checked_sub(events.body_bytes)?;
+        Some((Block { header, counts, body: Bytes::new() }, events))
     }
-}
 
-/// Reads one block's events. Its fields are those of [`Unpacker`], and stay in registers.
-struct Reader<'a> {
-    ring: &'a mut [Literal; RING_WORDS],
-    next: usize,
-    chunk: &'a [u8],
-    /// It may run into the padding, which is noticed after the block.
-    at: u32,
-}
-
-impl Reader<'_> {
-    /// Gives events whose body has at most `room` bytes, and `at` and `next` after them.
-    #[inline(always)]
-    fn events(
-        mut self,
-        counts: &[u32],
-        slots: &mut [Slot; SHAPE_SLOTS as usize],
-        room: usize,
-    ) -> Option<(PackedEvents, usize, usize)> {
+    /// Reads a block's events. It gives up once their body would have more than `room` bytes.
+    fn events(&mut self, counts: &[u32], room: usize) -> Option<PackedEvents> {
         // Not the header's count: a block that opens has these events, so it cannot hold memory that it never fills.
         let count = counts.iter().fold(0, |sum, &count| usize::wrapping_add(sum, count as usize));
         (count <= (room / EVENT_HEAD_BYTES).min(self.chunk.len() / 2)).then_some(())?;
-        // At first, the bytes of a transaction's hash before each event.
-        let (mut flags, mut first, mut emitting) = (vec![0u8; count + 1], 0usize, 0usize);
-        for &count in counts {
-            flags[first] = WORD as u8;
-            (first, emitting) = (first.wrapping_add(count as usize), emitting.wrapping_add((count > 0).into()));
-        }
-        flags.pop();
-        let (mut hashes, mut begun, mut body_bytes) = (vec![0; emitting + 1], 0usize, emitting * TX_HEAD_BYTES);
-        let (mut events, mut words, mut len) = (vec![OtherEvent::default(); count], vec![0; 6 * count + GROUP], 0u32);
-        // Only the number of an event's words is left to the branch predictor.
-        for (flag, event) in flags.iter_mut().zip(&mut events) {
-            (hashes[begun], begun) = (self.at, begun.wrapping_add(usize::from(*flag) / WORD));
-            self.at = self.at.wrapping_add((*flag).into());
-            let slot = self.slot(slots)?;
-            body_bytes = Some(body_bytes.wrapping_add(slot.bytes)).filter(|&bytes| bytes <= room)?;
-            (*flag, *event) = (slot.is_transfer.into(), slot.event);
-            (event.contract, len) = (len, len.wrapping_add(slot.words));
-            if words.len() < len as usize + GROUP {
-                std::hint::cold_path();
-                words.resize(2 * len as usize + GROUP, 0);
+        let emitting = counts.iter().fold(0u32, |sum, &count| sum.wrapping_add((count > 0).into())) as usize;
+        let words_at = count + emitting + 1;
+        let mut lists = vec![0; words_at + 5 * count + 2 * PackedEvents::SPARE_WORDS];
+        // At first, an event's place in the lists has the bytes of a transaction's hash before it.
+        counts.iter().fold(0, |first, &count| {
+            lists[first] = WORD as u32;
+            first.wrapping_add(count as usize)
+        });
+        let (chunk, memory, body_bytes) = (&self.chunk[..], &mut *self.memory, emitting * TX_HEAD_BYTES);
+        let mut walk = Walk { at: self.at as u32, next: self.next, event: 0, hash: count, word: words_at, body_bytes };
+        let (mut shapes, mut used) = (Vec::with_capacity(count.min(SHAPE_SLOTS as usize / 2)), 0u128);
+        while walk.event < count {
+            let (hash_bytes, hash_at) = (lists[walk.event], walk.at);
+            walk.at += hash_bytes;
+            let slot = walk.slot(chunk, memory)?;
+            let shape = memory.slots[slot];
+            let listed = Listed { place: shapes.len() as u32, words: shape.words(), bytes: shape.bytes() };
+            (memory.listed[slot], used) = (listed, used | 1 << slot);
+            shapes.push(shape);
+            (walk.body_bytes + listed.bytes <= room).then_some(())?;
+            if lists.len() < walk.word + listed.words as usize {
+                lists.resize((walk.word + listed.words as usize) * 3 / 2, 0);
             }
-            for word in &mut words[event.contract as usize..len as usize] {
-                *word = self.word()?.0;
-            }
+            walk.take_event(chunk, &mut memory.ring, listed, (hash_bytes, hash_at), &mut lists)?;
+            walk = walk.take_listed(chunk, memory, count, &mut lists)?;
         }
-        (self.at as usize + PADDING_BYTES <= self.chunk.len()).then_some(())?;
-        words.truncate(len as usize + GROUP);
-        let transfers = take_transfers(&mut events, &mut flags, &words);
-        let (chunk, words) = (self.chunk, words.into_iter().map(Literal).collect());
-        let hash = |&at: &u32| *chunk[at as usize..].first_chunk().expect("an event follows it");
-        let (chunk, tx_hashes) = (Bytes::new(), hashes[..emitting].iter().map(hash).collect());
-        let events =
-            PackedEvents { chunk, tx_hashes, is_transfer: flags, transfers, others: events, words, body_bytes };
-        Some((events, self.at as usize, self.next))
+        while used != 0 {
+            memory.listed[used.trailing_zeros() as usize] = UNLISTED;
+            used &= used - 1;
+        }
+        lists.resize(walk.word + PackedEvents::SPARE_WORDS, 0);
+        (self.at, self.next) = (Some(walk.at as usize).filter(|&at| at <= self.end)?, walk.next);
+        let chunk = self.chunk.clone();
+        Some(PackedEvents { chunk, shapes, body_bytes: walk.body_bytes, lists, hashes_at: count, words_at })
+    }
+}
+
+/// How far a block's events have been read.
+#[derive(Clone, Copy)]
+struct Walk {
+    /// It may run into the padding, which is noticed after the block.
+    at: u32,
+    next: u32,
+    /// Where the next of each goes in [`PackedEvents::lists`].
+    event: usize,
+    hash: usize,
+    word: usize,
+    body_bytes: usize,
+}
+
+impl Walk {
+    /// Goes on up to the `count`th event, or one whose shape is not listed, or whose words do not fit.
+    ///
+    /// It calls nothing, so its state stays in registers. Only the number of an event's words is left to the branch predictor.
+    #[inline(never)]
+    fn take_listed(self, chunk: &[u8], memory: &mut Memory, count: usize, lists: &mut [u32]) -> Option<Self> {
+        let mut walk = Self { ..self };
+        while walk.event < count {
+            let hash @ (hash_bytes, _) = (*lists.get(walk.event)?, walk.at);
+            let head = walk.at.wrapping_add(hash_bytes);
+            let listed = memory.listed[usize::from(*chunk.get(head as usize)?)];
+            if walk.word.wrapping_add(listed.words as usize) > lists.len() {
+                break;
+            }
+            walk.at = head.wrapping_add(1);
+            walk.take_event(chunk, &mut memory.ring, listed, hash, lists)?;
+        }
+        Some(walk)
     }
 
+    /// Takes an event whose shape has been read. `hash` is the bytes of any transaction's hash before that, and their place.
     #[inline(always)]
-    fn slot<'a>(&mut self, slots: &'a mut [Slot; SHAPE_SLOTS as usize]) -> Option<&'a Slot> {
-        let byte = *self.chunk.get(self.at as usize)?;
-        self.at = self.at.wrapping_add(1);
-        let slot = &mut slots[usize::from(byte % SHAPE_SLOTS)];
+    fn take_event(
+        &mut self,
+        chunk: &[u8],
+        ring: &mut [Literal; RING_WORDS],
+        shape: Listed,
+        hash: (u32, u32),
+        lists: &mut [u32],
+    ) -> Option<()> {
+        (*lists.get_mut(self.event)?, self.event) = (shape.place, self.event.wrapping_add(1));
+        (*lists.get_mut(self.hash)?, self.hash) = (hash.1, self.hash.wrapping_add(hash.0 as usize / WORD));
+        self.body_bytes = self.body_bytes.wrapping_add(shape.bytes);
+        let words = self.word..self.word.wrapping_add(shape.words as usize);
+        self.word = words.end;
+        for word in lists.get_mut(words)? {
+            *word = self.literal(chunk, ring)?.0;
+        }
+        Some(())
+    }
+
+    /// Reads a shape's byte, and any definition after it.
+    #[inline(always)]
+    fn slot(&mut self, chunk: &[u8], memory: &mut Memory) -> Option<usize> {
+        let (&byte, mut rest) = chunk.get(self.at as usize..)?.split_first()?;
+        self.at += 1;
         if byte >= SHAPE_SLOTS {
-            std::hint::cold_path();
-            let mut rest = &self.chunk[self.at as usize..];
             let topics = *rest.split_off_first().filter(|&&topics| usize::from(topics) <= MAX_TOPICS)?;
             let data_len = varint::take(&mut rest)?;
-            self.at = (self.chunk.len() - rest.len()) as u32;
-            let (topic0, zero) = (self.word()?, Literal((self.chunk.len() - PADDING_BYTES) as u32));
-            *slot = Slot::new(if topics > 0 { topic0 } else { zero }, topics, data_len, self.chunk);
+            self.at = (chunk.len() - rest.len()) as u32;
+            let (topic0, zero) =
+                (self.literal(chunk, &mut memory.ring)?, Literal((chunk.len() - PADDING_BYTES) as u32));
+            (self.at as usize + PADDING_BYTES <= chunk.len()).then_some(())?;
+            let topic0 = if topics > 0 { topic0 } else { zero };
+            let is_transfer = (topics, data_len) == (3, WORD as u32) && topic0.word(chunk) == TRANSFER;
+            memory.slots[usize::from(byte % SHAPE_SLOTS)] = PackedShape { topic0, topics, data_len, is_transfer };
         }
-        Some(slot)
+        Some((byte % SHAPE_SLOTS).into())
     }
 
     /// Whether it is a reference is as good as random, so no branch asks.
     #[inline(always)]
-    fn word(&mut self) -> Option<Literal> {
-        let token: &[u8; 2] = self.chunk.get(self.at as usize..self.at as usize + 2)?.try_into().ok()?;
+    fn literal(&mut self, chunk: &[u8], ring: &mut [Literal; RING_WORDS]) -> Option<Literal> {
+        let token: [u8; 2] = chunk.get(self.at as usize..self.at as usize + 2)?.try_into().ok()?;
         // The first byte of a reference counts from a multiple of the ring's size.
         const { assert!(((FORMS as usize) << 8).is_multiple_of(RING_WORDS)) };
-        let known = self.ring[usize::from(u16::from_be_bytes(*token)) % RING_WORDS];
-        let [bytes, class] = TOKENS[usize::from(token[0])];
-        let word = Literal(select_unpredictable(token[0] >= FORMS, known.0, self.at | class));
-        self.at = self.at.wrapping_add(bytes);
-        note(self.ring, &mut self.next, word, bytes as usize);
+        let (known, first) = (ring[usize::from(u16::from_be_bytes(token)) % RING_WORDS], usize::from(token[0]));
+        let word = Literal(select_unpredictable(token[0] >= FORMS, known.0, self.at | TOKENS[1][first]));
+        ring[self.next as usize % RING_WORDS] = word;
+        (self.at, self.next) = (self.at.wrapping_add(TOKENS[0][first]), self.next.wrapping_add(TOKENS[2][first]));
         Some(word)
     }
-}
-
-/// Takes the transfers out of `events`, and gives the places of their tokens. One with an ill-padded party loses its flag.
-fn take_transfers(events: &mut Vec<OtherEvent>, flags: &mut [u8], words: &[u32]) -> Vec<u32> {
-    let (mut transfers, mut count, all) = (vec![0; flags.len()], 0usize, &mut events[..flags.len()]);
-    for (nth, flag) in flags.iter_mut().enumerate() {
-        let (event, at) = (all[nth], all[nth].contract as usize);
-        *flag &= u8::from(words[at + 2] | words[at + 1] < Literal::OVER_20_BYTES);
-        (transfers[count], all[nth.wrapping_sub(count)]) = (event.contract, event);
-        count = count.wrapping_add((*flag).into());
-    }
-    transfers.truncate(count);
-    events.truncate(flags.len() - count);
-    transfers
 }

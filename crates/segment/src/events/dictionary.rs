@@ -1,77 +1,23 @@
 //! Makes a page's dictionary of contracts or of addresses, and finds where each entry can be had most cheaply.
 
 use super::addresses::{CELL_BYTES, INLINE, TAG_BYTES, WINDOW_BYTES};
+use super::numbering::Numbering;
 use super::references::{self, Source};
 use crate::lanes::{self, LANES};
-use corvid::Address;
-use fearless_simd::Level;
-use ledger::Contracts;
+use corvid::{PREFETCH_DISTANCE, prefetch};
+use fearless_simd::{Level, dispatch};
 use std::hint::select_unpredictable;
 
 pub const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// The size of a page's table of addresses, which must stay in the cache beside them.
-const SLOT_BITS: u32 = 15;
-/// That of the table of earlier pages' cells. A window has about half as many.
+/// The size of the table of earlier pages' cells. A window has about half as many.
 const HISTORY_BITS: u32 = 17;
 /// The bits of a slot there that hold more of the hash, so that few cells are looked at in vain.
 const CHECK_BITS: u32 = 8;
 const CHECK: u32 = (1 << CHECK_BITS) - 1;
 
-/// Remembers one address for each value of a short hash, so it neither probes nor branches. Two that collide only
-/// repeat an entry.
-pub struct Numbering {
-    /// The latest entry with each hash.
-    slots: Box<[u16; 1 << SLOT_BITS]>,
-    /// Changes with each use, so that two busy addresses do not collide in every page.
-    salt: u64,
-}
-
-impl Numbering {
-    pub fn new() -> Self {
-        Self { slots: vec![0; 1 << SLOT_BITS].try_into().expect("it has that length"), salt: 0 }
-    }
-
-    /// Turns a page's addresses into their dictionary where they are, which leaves more of the cache to the rest.
-    fn encode<'a>(&mut self, uses: &'a mut [[u8; 20]], ids: &mut [u32]) -> &'a mut [[u8; 20]] {
-        let mut len = 0;
-        // A huge page starts afresh before it has more entries than a slot can tell apart, or a reference reach.
-        for (start, ids) in (0..).step_by(u16::MAX.into()).zip(ids.chunks_mut(u16::MAX.into())) {
-            uses.copy_within(start..start + ids.len(), len);
-            let entries = self.number(&mut uses[len..][..ids.len()], ids);
-            if len > 0 {
-                ids.iter_mut().for_each(|id| *id = id.wrapping_add(len as u32));
-            }
-            len += entries;
-        }
-        self.salt = self.salt.wrapping_add(MIX);
-        &mut uses[..len]
-    }
-
-    /// Gives each address its ID, moves the entries to the start, and says how many they are.
-    #[inline(never)]
-    fn number(&mut self, uses: &mut [[u8; 20]], ids: &mut [u32]) -> usize {
-        let (slots, salt, mut len) = (&mut *self.slots, self.salt, 1u32);
-        // A slot that is not set names the first entry, which is as good as any other that differs.
-        slots.fill(0);
-        ids[0] = 0;
-        for (nth, id) in (1..uses.len()).zip(&mut ids[1..]) {
-            let address = uses[nth];
-            let (first, middle, last) = (part(&uses[nth], 0), part(&uses[nth], 8), part(&uses[nth], 12));
-            let hash = (first ^ last.rotate_left(29) ^ salt).wrapping_mul(MIX);
-            let slot = &mut slots[(hash >> (u64::BITS - SLOT_BITS)) as usize];
-            let known = &uses[usize::from(*slot)];
-            let is_known = (part(known, 0) ^ first) | (part(known, 8) ^ middle) | (part(known, 12) ^ last) == 0;
-            *id = select_unpredictable(is_known, u32::from(*slot), len);
-            uses[len as usize] = address;
-            (*slot, len) = (*id as u16, len.wrapping_add((!is_known).into()));
-        }
-        len as usize
-    }
-}
-
 #[inline(always)]
-fn part<const N: usize>(bytes: &[u8; N], at: usize) -> u64 {
+pub fn part<const N: usize>(bytes: &[u8; N], at: usize) -> u64 {
     u64::from_le_bytes(*bytes[at..].first_chunk().expect("it is inside"))
 }
 
@@ -106,21 +52,18 @@ impl Dictionary {
     }
 
     /// Starts a page, and gives its entries.
-    pub fn number<'a>(&mut self, numbering: &mut Numbering, uses: &'a mut [[u8; 20]]) -> &'a [[u8; 20]] {
+    pub fn start<'a>(&mut self, numbering: Numbering<'a, '_>) -> &'a [[u8; 20]] {
         self.remember_cells();
-        self.ids.resize(uses.len(), 0);
-        let entries = numbering.encode(uses, &mut self.ids);
+        let entries = numbering.finish(&mut self.ids);
         self.used = 0;
         self.sources.clear();
         self.sources.resize(entries.len() + LANES, Source::NEW.0);
         entries
     }
 
-    /// Notes the IDs of the entries that `contracts` has, and gives the places of the others.
-    pub fn list(&mut self, entries: &[[u8; 20]], contracts: &Contracts) -> Vec<u32> {
-        let mut ids = Vec::with_capacity(entries.len());
-        contracts.ids_of(&Vec::from_iter(entries.iter().map(Address::from)), &mut ids);
-        for (source, &id) in self.sources.iter_mut().zip(&ids) {
+    /// Notes each entry's ID in the contract dictionary, and gives the places of those that have none.
+    pub fn list(&mut self, ids: &[u32]) -> Vec<u32> {
+        for (source, &id) in self.sources.iter_mut().zip(ids) {
             *source = select_unpredictable(id == INLINE, Source::NEW, Source::listed(id)).0;
         }
         lanes::places(ids.iter().map(|&id| id == INLINE))
@@ -128,22 +71,23 @@ impl Dictionary {
 
     /// Looks in `file`, which ends where the page will start, for the cells of the `inline` entries.
     pub fn find_cells(&mut self, entries: &[[u8; 20]], inline: &[u32], file: &[u8]) {
+        let cells = file.as_chunks::<CELL_BYTES>().0;
+        // A slot must name a cell of this dictionary's columns. An unused one names cell 0, and a number may not wrap.
+        let history = self.history.as_deref().filter(|_| (cells.len() as u32).leading_zeros() >= CHECK_BITS);
         let mut hashes = vec![0; inline.len()];
         self.tags.resize(inline.len(), [0; _]);
         for ((&nth, hash), tag) in inline.iter().zip(&mut hashes).zip(&mut self.tags) {
             let entry = &entries[nth as usize];
-            *hash = ((part(entry, 0) ^ part(entry, 10).rotate_left(29)).wrapping_mul(MIX) >> 32) as u32;
-            *tag = super::tag(entry).to_le_bytes();
+            (*hash, *tag) = (hash_of_cell(entry), super::tag(entry).to_le_bytes());
         }
-        let cells = file.as_chunks::<CELL_BYTES>().0;
-        let mut distances = self.guess_distances(&hashes, cells.len() as u32);
+        let mut distances =
+            history.map_or_else(|| vec![0; hashes.len()], |it| guess_distances(it, &hashes, cells.len() as u32));
         let likely = lanes::places(distances.iter().map(|&distance| distance > 0));
-        // The cells have left the cache, and a loop that only loads them waits for many at once.
-        let found =
-            Vec::from_iter(likely.iter().map(|&nth| cells[cells.len().wrapping_sub(distances[nth as usize] as usize)]));
-        for (&nth, cell) in likely.iter().zip(&found) {
+        let cell = |distance: u32| &cells[cells.len().wrapping_sub(distance as usize)];
+        for (turn, &nth) in likely.iter().enumerate() {
+            likely.get(turn + PREFETCH_DISTANCE).inspect(|&&later| prefetch(cell(distances[later as usize])));
             let (entry, distance) = (inline[nth as usize] as usize, &mut distances[nth as usize]);
-            match entries[entry].starts_with(cell) {
+            match entries[entry].starts_with(cell(*distance)) {
                 true => self.sources[entry] = Source::earlier(*distance).0,
                 false => *distance = 0,
             }
@@ -152,18 +96,11 @@ impl Dictionary {
         self.new.extend(new.iter().map(|&nth| (inline[nth as usize], hashes[nth as usize])));
     }
 
-    /// For each hash, how far before the cell `end` one with that hash may be, or 0.
-    fn guess_distances(&self, hashes: &[u32], end: u32) -> Vec<u32> {
-        // A slot must name a cell of this dictionary's columns. An unused one names cell 0, and a number may not wrap.
-        let history = self.history.as_ref().filter(|_| end.leading_zeros() >= CHECK_BITS);
-        let Some(history) = history else { return vec![0; hashes.len()] };
-        let reach = (end - 1).min((WINDOW_BYTES / CELL_BYTES as u64) as u32);
-        let mut slots: Vec<u32> = hashes.iter().map(|&hash| history[slot(hash)]).collect();
-        for (slot, hash) in slots.iter_mut().zip(hashes) {
-            let distance = (end << CHECK_BITS | CHECK).wrapping_sub(*slot) >> CHECK_BITS;
-            *slot = if ((*slot ^ hash) & CHECK == 0) & (distance <= reach) { distance } else { 0 };
-        }
-        slots
+    /// What prefetches an address's slot for [`Dictionary::find_cells`].
+    #[inline(always)]
+    pub fn prefetcher(&self) -> impl Fn(&[u8; 20]) + Copy {
+        let history = self.history.as_deref();
+        move |address| history.into_iter().for_each(|history| prefetch(&history[slot(hash_of_cell(address))]))
     }
 
     /// Appends the references of some of the page's uses, which must be taken in order.
@@ -193,4 +130,20 @@ impl Dictionary {
 #[inline(always)]
 fn slot(hash: u32) -> usize {
     (hash >> (u32::BITS - HISTORY_BITS)) as usize
+}
+
+#[inline(always)]
+fn hash_of_cell(entry: &[u8; 20]) -> u32 {
+    ((part(entry, 0) ^ part(entry, 10).rotate_left(29)).wrapping_mul(MIX) >> 32) as u32
+}
+
+/// For each hash, how far before the cell `end` one with that hash may be, or 0.
+fn guess_distances(history: &[u32; 1 << HISTORY_BITS], hashes: &[u32], end: u32) -> Vec<u32> {
+    let reach = (end - 1).min((WINDOW_BYTES / CELL_BYTES as u64) as u32);
+    let mut slots: Vec<u32> = hashes.iter().map(|&hash| history[slot(hash)]).collect();
+    dispatch!(Level::new(), _ => for (slot, hash) in slots.iter_mut().zip(hashes) {
+        let distance = (end << CHECK_BITS | CHECK).wrapping_sub(*slot) >> CHECK_BITS;
+        *slot = if ((*slot ^ hash) & CHECK == 0) & (distance <= reach) { distance } else { 0 };
+    });
+    slots
 }

@@ -11,6 +11,7 @@ mod encoded;
 mod fill;
 mod layout;
 mod needs;
+mod numbering;
 mod numbers;
 mod outline;
 mod page;

@@ -2,8 +2,8 @@
 
 use super::places::GROUP;
 use crate::decode::types::{WORD, Word};
-use corvid::{body::EVENT_HEAD_BYTES, token::TRANSFER, wire::Literal};
-use fearless_simd::{prelude::*, u8x64, u32x8, u64x8};
+use corvid::{body::EVENT_HEAD_BYTES, token::TRANSFER};
+use fearless_simd::{prelude::*, u8x64, u64x8};
 
 /// The words of an event that can be addresses. Later ones never are.
 pub const ADDRESS_SLOTS: usize = u32::BITS as usize;
@@ -36,23 +36,7 @@ pub fn addresses_among<S: Simd>(simd: S, topics: u8, slot: usize, words: &[u8; G
     // The first eight bytes of each word, and the next eight.
     let head = pairs[0].unzip_low(pairs[1]).unzip_low(pairs[2].unzip_low(pairs[3]));
     let next = pairs[0].unzip_high(pairs[1]).unzip_low(pairs[2].unzip_high(pairs[3]));
-    addresses(topics, slot, (head | next << 32).simd_eq(0).to_bitmask(), next.simd_eq(0).to_bitmask())
-}
-
-/// The same for [`Literal`]s.
-#[inline(always)]
-pub fn addresses_by_length<S: Simd>(topics: u8, slot: usize, words: u32x8<S>) -> u8 {
-    addresses(
-        topics,
-        slot,
-        words.simd_lt(Literal::OVER_20_BYTES).to_bitmask(),
-        words.simd_lt(Literal::OVER_16_BYTES).to_bitmask(),
-    )
-}
-
-/// Takes the sets of words that are under 2^160, and of those that are then also under 2^128.
-#[inline(always)]
-fn addresses(topics: u8, slot: usize, padded: u64, small: u64) -> u8 {
+    let (padded, small) = ((head | next << 32).simd_eq(0).to_bitmask(), next.simd_eq(0).to_bitmask());
     let parties = if slot == 0 { 0b11 >> 3u8.saturating_sub(topics) } else { 0 };
     if slot < ADDRESS_SLOTS { padded as u8 & (!small as u8 | parties) } else { 0 }
 }

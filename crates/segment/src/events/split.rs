@@ -26,8 +26,9 @@ pub struct Columns {
     pub shape_ids: Column<u32>,
     /// The batch's events, each with zeros to the end of its last word, and where their heads are.
     batch: Column<u8>,
-    /// Between batches, packed blocks use its room.
-    pub heads: Column<u32>,
+    heads: Column<u32>,
+    /// For packed blocks.
+    pub lists: super::transcode::Lists,
 }
 
 /// The ERC-20 transfers, or the other events.
@@ -51,9 +52,14 @@ impl<T: Copy + Default> Column<T> {
     #[inline]
     pub fn spare(&mut self, more: usize) -> &mut [T] {
         if self.room.len() < self.len + more {
-            self.room.resize(self.len + more, T::default());
+            self.grow(more);
         }
         &mut self.room[self.len..][..more]
+    }
+
+    #[cold]
+    fn grow(&mut self, more: usize) {
+        self.room.resize(self.len + more, T::default());
     }
 
     /// Adds values, which the caller must fill in.

@@ -1,6 +1,6 @@
 //! Writes the events file, a page at a time.
 
-use super::dictionary::{Dictionary, Numbering};
+use super::dictionary::Dictionary;
 use super::fill::TX_CELL_BYTES;
 use super::numbers::put_forms;
 use super::split::{Column, Columns};
@@ -26,7 +26,7 @@ pub struct EventsWriter {
     listed: Contracts,
     /// The contracts that were stored as addresses, once for each page.
     pub unlisted: Vec<Address>,
-    numbering: Numbering,
+    numbering: numbering::Table,
     contracts: Dictionary,
     addresses: Dictionary,
     /// Of the open page, as is the rest.
@@ -45,7 +45,7 @@ impl EventsWriter {
             file: Writer::new(Content::Events, events * EVENT_BYTES + (16 << 10), buffers),
             listed: Contracts::default(),
             unlisted: Vec::new(),
-            numbering: Numbering::new(),
+            numbering: numbering::Table::new(),
             contracts: Dictionary::default(),
             addresses: Dictionary::default(),
             span: Span::new(0, 0),
@@ -77,7 +77,7 @@ impl EventsWriter {
     /// The same for a block that came packed with these counts.
     pub fn push_packed(&mut self, height: Height, counts: &[u32], events: &PackedEvents) -> Option<()> {
         let count = self.add_counts(height, counts, events.body_bytes)?;
-        (count == events.is_transfer.len()).then(|| self.columns.push_packed(events))
+        (count == events.events().len()).then(|| self.columns.push_packed(events))
     }
 
     /// Gives their sum.
@@ -111,11 +111,14 @@ impl EventsWriter {
         let (tx_hashes, shape_ids, amount_forms) = (tx_hashes.take(), shape_ids.take(), transfers.forms.take());
         let count = amount_forms.len();
 
-        let emitters = contracts.number(numbering, joined(&mut transfers.contracts, &mut others.contracts));
-        let inline = contracts.list(emitters, &self.listed);
+        let emitters = contracts.start(numbering.number(joined(&mut transfers.contracts, &mut others.contracts)));
+        let mut accounts = numbering.number(joined(&mut transfers.addresses, &mut others.addresses));
+        let mut ids = Vec::new();
+        self.listed.ids_of_while(emitters, &mut ids, || accounts.step(addresses.prefetcher()));
+        let inline = contracts.list(&ids);
         self.unlisted.extend(inline.iter().map(|&entry| Address::from(emitters[entry as usize])));
         contracts.find_cells(emitters, &inline, file.bytes());
-        let accounts = addresses.number(numbering, joined(&mut transfers.addresses, &mut others.addresses));
+        let accounts = addresses.start(accounts);
         addresses.find_cells(accounts, &Vec::from_iter(0..accounts.len() as u32), file.bytes());
 
         file.start_page(Cut { span: self.span, events: self.events as u32, transfers: count as u32, time: 0 });
