@@ -76,13 +76,19 @@ impl Amount {
     #[inline(always)]
     pub fn from_magnitude(bytes: &[u8], length: usize, is_negative: bool) -> Option<Self> {
         // Most amounts take one masked load. Copying `length` bytes would cost a call and a stalled read.
-        match bytes.first_chunk() {
+        let (low, high, [a, b, c]) = match bytes.first_chunk() {
             Some(&word) if length < 16 => {
-                let low = u128::from_le_bytes(word) & ((1 << (8 * length)) - 1);
-                Some(Self::from_small(if is_negative { -(low as i128) } else { low as i128 }))
+                let size = (u128::from_le_bytes(word) & !(u128::MAX << (8 * length))) as i128;
+                let value = if is_negative { size.wrapping_neg() } else { size };
+                (value as u64, (value >> 64) as u64, [(value >> 127) as u64; 3])
             }
-            _ => Self::from_any_magnitude(bytes.get(..length)?, is_negative),
-        }
+            _ => {
+                // Taken apart, so that the usual case stays in registers.
+                let [low, high, a, b, c] = Self::from_any_magnitude(bytes.get(..length)?, is_negative)?.0.into_limbs();
+                (low, high, [a, b, c])
+            }
+        };
+        Some(Self(Wide::from_limbs([low, high, a, b, c])))
     }
 
     #[cold]

@@ -15,12 +15,15 @@ impl Changes {
     pub fn of(sections: &[Excerpt]) -> Result<Self, Malformed> {
         let mut changes = Self::default();
         for (definition, excerpt) in (0..).zip(sections) {
-            excerpt.each_posting(|token, item, posting| {
-                if !posting.kind.is_count() {
-                    let asset = asset(token, item, posting.form);
-                    changes.add(definition, asset, posting.source, posting.effective, size(posting.change()));
-                }
-            })?;
+            excerpt.each_posting(
+                #[inline(always)]
+                |token, item, posting| {
+                    if !posting.kind.is_count() {
+                        let asset = asset(token, item, posting.form);
+                        changes.add(definition, asset, posting.source, posting.effective, size(posting.change()));
+                    }
+                },
+            )?;
         }
         Ok(changes)
     }

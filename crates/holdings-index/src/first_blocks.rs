@@ -74,7 +74,10 @@ impl Fact {
     pub fn all_in(decoder: DecoderVersion, excerpts: &[Excerpt]) -> Result<Vec<Self>, Malformed> {
         let mut facts = Vec::with_capacity(excerpts.iter().map(|it| it.section.len()).sum::<usize>() / 8);
         for excerpt in excerpts {
-            excerpt.each_posting(|token, _, posting| facts.push(Self::listed(decoder, token, posting)))?;
+            excerpt.each_posting(
+                #[inline(always)]
+                |token, _, posting| facts.push(Self::listed(decoder, token, posting)),
+            )?;
         }
         Ok(facts)
     }
@@ -86,19 +89,13 @@ impl Fact {
         Self::of(decoder, Emitter(hash >> CONTRACT_SHIFT << CONTRACT_SHIFT), posting.kind, posting.form, posting.source)
     }
 
-    /// The tokens and postings by which lists of emitters say the earliest of `facts`, in order.
-    pub(crate) fn to_list(
-        decoder: DecoderVersion,
-        mut facts: Vec<Self>,
-    ) -> impl ExactSizeIterator<Item = (Address, Posting)> {
+    /// The earliest of `facts` as lists of emitters have them, whatever the decoder, and in their order.
+    pub(crate) fn to_list(decoder: DecoderVersion, mut facts: Vec<Self>) -> Vec<ListedFact> {
         let salt = Emitter(0).salted(decoder).0;
         facts.iter_mut().filter(|fact| fact.is_undecoded()).for_each(|fact| fact.0 ^= salt);
         facts.sort_unstable();
         facts.dedup_by_key(|fact| fact.0 >> BLOCK_BITS);
-        facts.into_iter().map(|fact| {
-            let ((kind, form), block) = (fact.kind(), fact.block());
-            (fact.emitter().token(), Posting::one_event(kind, form, block, block))
-        })
+        facts.into_iter().map(ListedFact).collect()
     }
 
     /// Keeps the earliest of each contract's facts of one kind, in no order.
@@ -136,6 +133,23 @@ impl Fact {
     #[inline]
     fn emitter(self) -> Emitter {
         Emitter(self.0 >> CONTRACT_SHIFT << CONTRACT_SHIFT)
+    }
+}
+
+/// A fact as a list of emitters says it.
+#[derive(Clone, Copy)]
+pub struct ListedFact(Fact);
+
+impl ListedFact {
+    #[inline(always)]
+    pub fn token(self) -> Address {
+        self.0.emitter().token()
+    }
+
+    #[inline(always)]
+    pub fn posting(self) -> Posting {
+        let ((kind, form), block) = (self.0.kind(), self.0.block());
+        Posting::one_event(kind, form, block, block)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::SeenEmitters;
 use crate::claims::Claims;
-use crate::first_blocks::{Emitter, Fact};
+use crate::first_blocks::{Emitter, Fact, ListedFact};
 use crate::posting::{Kind, Posting};
 use crate::section::{self, Excerpt, Malformed, SectionWriter};
 use bytes::Bytes;
@@ -100,10 +100,7 @@ pub fn facts(transfers: &Transfers, decoder: DecoderVersion, seen: Option<&SeenE
 
 /// What the lists of emitters need of the transfers. Only the first in all of history matters, so those that `earlier` has
 /// from a lower block are left out: nine in ten on a long chain.
-pub fn of_emitters(
-    transfers: &Transfers,
-    earlier: Option<Earlier<'_>>,
-) -> impl Iterator<Item = (Address, Posting)> + use<> {
+pub fn of_emitters(transfers: &Transfers, earlier: Option<Earlier<'_>>) -> Vec<ListedFact> {
     let (seen, decoder) = earlier.unzip();
     let mut facts = facts(transfers, decoder.unwrap_or_default(), seen);
     if let Some(seen) = seen {
@@ -149,7 +146,7 @@ mod tests {
     }
 
     fn blocks(transfers: &Transfers, seen: &SeenEmitters, decoder: u64) -> Vec<Height> {
-        of_emitters(transfers, Some((seen, DecoderVersion(decoder)))).map(|(_, posting)| posting.source).collect()
+        of_emitters(transfers, Some((seen, DecoderVersion(decoder)))).iter().map(|fact| fact.posting().source).collect()
     }
 
     #[test]

@@ -4,12 +4,12 @@ use crate::Amount;
 use crate::changes::{self, Changes};
 use crate::claims::{Claim, Claims};
 use crate::definition::{Definition, EMITTER_SHARDS, Name, emitter_shard};
+use crate::first_blocks::ListedFact;
 use crate::marks::{self, Earlier, Mark};
 use crate::posting::{Kind, Posting};
 use crate::section::{Drafts, Excerpt, Malformed, SectionWriter, rank};
 use bytes::Bytes;
 use corvid::{Address, Height, Span, U256, token::Form};
-use foldhash::HashMap;
 use itertools::Itertools;
 use ledger::Contracts;
 use segment::Transfers;
@@ -159,33 +159,33 @@ impl Roster {
         transfers: &Transfers,
         earlier: Option<Earlier<'_>>,
     ) -> Vec<Bytes> {
-        let (mut sections, mut lists) =
-            (drafts.sections(span.start, self.definitions.len(), contracts), HashMap::default());
-        let (mut marks, mut postings) = (self.emitters(transfers, earlier).peekable(), Vec::new());
-        while let Some((token, list, posting)) = marks.next() {
-            postings.push((list, posting));
-            if marks.peek().is_none_or(|next| next.0 != token) {
-                postings.sort_by_key(|&(list, _)| list);
-                for same in postings.chunk_by(|a, b| a.0 == b.0) {
-                    let writer = lists.entry(same[0].0).or_insert_with(|| SectionWriter::new(span.start));
-                    writer.push_own(&token, same.iter().map(|(_, posting)| posting));
-                }
-                postings.clear();
+        let mut sections = drafts.sections(span.start, self.definitions.len(), contracts);
+        for (list, facts) in self.lists(transfers, earlier) {
+            let mut writer = SectionWriter::with_room(span.start, facts.len() * size_of::<ListedFact>());
+            for same in facts.chunk_by(|a, b| a.token() == b.token()) {
+                writer.push_own(&same[0].token(), same.iter().map(|fact| fact.posting()));
             }
+            sections[list as usize] = writer.finish();
         }
-        lists.into_iter().for_each(|(list, writer)| sections[list as usize] = writer.finish());
         sections
     }
 
-    /// In the order of their tokens.
-    fn emitters(&self, transfers: &Transfers, earlier: Option<Earlier<'_>>) -> impl Iterator<Item = Mark> {
-        let lists = [Name::Emitters, Name::UndecodedEmitters]
-            .map(|name| (0..EMITTER_SHARDS).map(|shard| self.number_of(&name(shard))).collect_vec());
-        let emitters = lists.iter().flatten().any(Option::is_some).then(|| marks::of_emitters(transfers, earlier));
-        emitters.into_iter().flatten().filter_map(move |(contract, posting)| {
-            let list = &lists[usize::from(posting.kind == Kind::Undecoded)];
-            Some((contract, list[usize::from(emitter_shard(&contract))]?, posting))
-        })
+    /// The number of each definition that is a list of emitters, with its facts in order.
+    fn lists(
+        &self,
+        transfers: &Transfers,
+        earlier: Option<Earlier<'_>>,
+    ) -> impl Iterator<Item = (u32, Vec<ListedFact>)> {
+        let names =
+            [Name::Emitters, Name::UndecodedEmitters].into_iter().flat_map(|name| (0..EMITTER_SHARDS).map(name));
+        let mut lists = names.map(|name| (self.number_of(&name), Vec::new())).collect_vec();
+        if lists.iter().any(|(number, _)| number.is_some()) {
+            for fact in marks::of_emitters(transfers, earlier) {
+                let first = EMITTER_SHARDS * u8::from(fact.posting().kind == Kind::Undecoded);
+                lists[usize::from(first + emitter_shard(&fact.token()))].1.push(fact);
+            }
+        }
+        lists.into_iter().filter_map(|(number, facts)| Some((number?, facts)))
     }
 
     /// Whether written sections change every balance, at every block, just as the transfers do.
@@ -215,7 +215,10 @@ impl Roster {
             let is_optional = self.definitions[definition as usize].name.lists_emitters();
             is_checked(kind) && (!is_optional || written.binary_search(mark).is_ok())
         };
-        let mut due = self.emitters(transfers, None).map(|mark| (mark, None)).collect_vec();
+        let mut due = Vec::new();
+        for (list, facts) in self.lists(transfers, None) {
+            due.extend(facts.iter().map(|fact| ((fact.token(), list, fact.posting()), None)));
+        }
         marks::of_wallets(&self.claims, transfers, |owner, &token, &posting| due.push(((token, owner, posting), None)));
         touches.each_leg(|definition, &token, item, &posting| due.push(((token, definition, posting), item.copied())));
         Ok(due.into_iter().filter(is_due).sorted_unstable().eq(written.iter().copied()))

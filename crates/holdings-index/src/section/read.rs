@@ -25,7 +25,12 @@ impl Spelling {
 
     #[inline(always)]
     fn of(head: u64) -> Self {
-        [Self::Whole, Self::Half, Self::Id, Self::Items][head as usize % 4]
+        match head % 4 {
+            0 => Self::Whole,
+            1 => Self::Half,
+            2 => Self::Id,
+            _ => Self::Items,
+        }
     }
 
     #[inline(always)]
@@ -127,11 +132,19 @@ impl Entry<'_> {
     /// Fails if it has only an ID.
     #[inline(always)]
     pub fn token(&self) -> Result<Address, Malformed> {
-        if let Some(&whole) = self.name.first_chunk() {
-            return Ok(Address::new(whole));
-        }
+        // Bytes that are put together in memory would stall the loads that follow.
+        let (start, end) = match self.name.split_first_chunk::<8>().ok_or(Malformed)? {
+            (&first, &[ninth, tenth]) => {
+                (u128::from(u16::from_le_bytes([ninth, tenth])) << 64 | u128::from(u64::from_le_bytes(first)), 0)
+            }
+            _ => {
+                let (&start, &end) = self.name.first_chunk().zip(self.name.last_chunk()).ok_or(Malformed)?;
+                (u128::from_le_bytes(start), u32::from_le_bytes(end))
+            }
+        };
         let mut token = Address::ZERO;
-        token[..HALF_BYTES].copy_from_slice(self.name.first_chunk::<HALF_BYTES>().ok_or(Malformed)?);
+        token[..16].copy_from_slice(&start.to_le_bytes());
+        token[16..].copy_from_slice(&end.to_le_bytes());
         Ok(token)
     }
 
@@ -177,14 +190,19 @@ impl Excerpt {
             if last.replace(rank(&token)) >= Some(rank(&token)) {
                 return Err(Malformed);
             }
-            let mut give = |item: Option<&U256>, posting: Posting| {
-                if self.sources.contains(posting.source) {
-                    each(&token, item, &posting);
-                }
-                Ok(())
-            };
-            entry.postings.each(head.origin, |posting, _| give(None, posting))?;
-            entry.items.each(head.origin, |posting, rest| give(Some(&take_item_id(rest)?), posting))?;
+            for (run, are_items) in [(entry.postings, false), (entry.items, true)] {
+                run.each(
+                    head.origin,
+                    #[inline(always)]
+                    |posting, rest| {
+                        let item = if are_items { Some(take_item_id(rest)?) } else { None };
+                        if self.sources.contains(posting.source) {
+                            each(&token, item.as_ref(), &posting);
+                        }
+                        Ok(())
+                    },
+                )?;
+            }
         }
         Ok(())
     }

@@ -38,7 +38,7 @@ impl SectionWriter {
         if postings.is_empty() && items.is_empty() {
             return;
         }
-        self.push_own(token, postings.iter());
+        self.push_own(token, postings.iter().copied());
         if !items.is_empty() {
             self.push_items(|mut last, bytes| {
                 for (id, posting) in items {
@@ -52,11 +52,11 @@ impl SectionWriter {
 
     /// Adds a token with its own postings.
     #[inline(always)]
-    pub(crate) fn push_own<'a>(&mut self, token: &Address, postings: impl Iterator<Item = &'a Posting>) {
+    pub(crate) fn push_own(&mut self, token: &Address, postings: impl Iterator<Item = Posting>) {
         self.push_token(token, None, |mut last, bytes| {
             for posting in postings {
                 put_block(posting.source, &mut last, bytes);
-                put_body(posting, bytes);
+                put_body(&posting, bytes);
             }
         });
     }
