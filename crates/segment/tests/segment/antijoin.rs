@@ -107,3 +107,14 @@ fn outcomes_by_shape_are_those_of_each_event() {
         check_by_shape(&blocks(&[vec![(0..216).map(event).collect()]]), &decoder(&[&abi]).unwrap());
     }
 }
+
+#[test]
+fn one_event_with_a_wrong_padding_is_told_from_the_others_of_its_shape() {
+    let abi = r#"[{"type":"event","name":"E","anonymous":false,"inputs":[{"name":"a","type":"uint256","indexed":true},
+        {"name":"b","type":"address","indexed":false},{"name":"c","type":"uint8","indexed":false},{"name":"d","type":"uint256","indexed":false}]}]"#;
+    let event = |narrow| log("E(uint256,address,uint8,uint256)", &[word(1)], &[account(1), word(narrow), word(2)]);
+    for narrows in [[7, 256, 255], [256, 7, 255]] {
+        let sealed = seal(&blocks(&[vec![narrows.map(event).into()]]), &[], &[decoder(&[abi]).unwrap()]).unwrap();
+        assert_eq!((sealed.outcomes[0].decoded, sealed.outcomes[0].failed), (2, 1));
+    }
+}
