@@ -49,6 +49,15 @@ pub struct Scope {
     pub events: u64,
 }
 
+impl Scope {
+    /// Whether pages follow one another through just its blocks, and have its events.
+    pub fn is_cut_into(self, cuts: &[Cut]) -> bool {
+        let follow = |at, cut: &Cut| (at == cut.span.start && at < cut.span.end).then_some(cut.span.end);
+        cuts.iter().try_fold(self.span.start, follow) == Some(self.span.end)
+            && cuts.iter().map(|cut| u64::from(cut.events)).sum::<u64>() == self.events
+    }
+}
+
 impl From<&Summary> for Scope {
     fn from(summary: &Summary) -> Self {
         Self { span: summary.span(), last_hash: summary.last_hash, events: summary.stored_events }

@@ -42,11 +42,7 @@ impl Tail {
 impl Directory {
     /// Checks that the pages hold exactly what `scope` says, and that everything lies within a file of `bytes`.
     pub fn check(&self, content: Content, scope: Scope, bytes: u64) -> Result<(), Damage> {
-        let follow = |at, cut: &Cut| (at == cut.span.start && at < cut.span.end).then_some(cut.span.end);
-        let end = self.cuts.iter().try_fold(scope.span.start, follow);
-        let events: u64 = self.cuts.iter().map(|cut| u64::from(cut.events)).sum();
-        if (self.role(), self.last_hash, end, events) != (content, scope.last_hash, Some(scope.span.end), scope.events)
-        {
+        if (self.role(), self.last_hash) != (content, scope.last_hash) || !scope.is_cut_into(&self.cuts) {
             return Err(Damage(format!("a file is not the {content:?} of blocks {}", scope.span)));
         }
         let is_sound = self.borders.len() == self.cuts.len() * self.columns() + 1

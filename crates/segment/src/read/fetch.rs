@@ -13,13 +13,13 @@ use std::sync::{Arc, LazyLock};
 use store::{Store, blocking};
 
 /// The bytes first read of a file's end: all of a small file, and the directory of almost any.
-const TAIL_BYTES: u64 = 20 << 10;
+pub const TAIL_BYTES: u64 = 20 << 10;
 /// Ranges closer than this are read as one: from any copy, and from this node's own.
 const NEAR_BYTES: u64 = 32 << 10;
 const NEAR_LOCAL_BYTES: u64 = 8 << 10;
 /// The memory for directories. One of a full segment's events takes about 22 KiB.
 const DIRECTORY_CACHE_BYTES: u64 = 64 << 20;
-/// The memory for files of an earlier release, which are converted whole. It is not used once upkeep has replaced them.
+/// The memory for the files of earlier releases that are converted whole. It is not used once upkeep has replaced them.
 const CONVERTED_CACHE_BYTES: u64 = 256 << 20;
 
 /// Weighs a cached value by the size in bytes that it was stored with.
@@ -48,7 +48,7 @@ pub struct Remote<'a> {
 }
 
 impl<'a> Remote<'a> {
-    fn new(store: &'a dyn Store, listed: &'a ledger::File, head: File) -> Self {
+    pub fn new(store: &'a dyn Store, listed: &'a ledger::File, head: File) -> Self {
         Self { store, listed, head }
     }
 
@@ -74,7 +74,7 @@ impl<'a> Remote<'a> {
     }
 
     /// Gives `None` for one of an earlier release.
-    async fn open_current(reader: Reader<'a>, id: FileId, content: Content) -> Result<Option<Self>, ReadError> {
+    pub async fn open_current(reader: Reader<'a>, id: FileId, content: Content) -> Result<Option<Self>, ReadError> {
         let (store, listed, scope) = (reader.store, reader.listed(id)?, Scope::from(&reader.segment.summary));
         if let Some(((directory, checked), _)) = DIRECTORIES.get(&listed.hash)
             && (directory.role(), checked) == (content, scope)

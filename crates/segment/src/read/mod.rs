@@ -2,6 +2,7 @@
 
 mod encoded;
 mod fetch;
+mod old;
 mod pick;
 mod scan;
 mod search;

@@ -4,6 +4,7 @@
 //! the values of those are read.
 
 use super::fetch::Remote;
+use super::old::OldEvents;
 use super::sieve::Sieve;
 pub use super::step::Picked;
 use super::step::Step;
@@ -22,7 +23,7 @@ use store::blocking;
 /// The most pages that are fetched at once: about 4 MB, which bounds a search's memory and is worth a round trip.
 const STEP_PAGES: usize = 16;
 /// Or this many bytes, when events are huge.
-const STEP_BYTES: u64 = 4 << 20;
+pub const STEP_BYTES: u64 = 4 << 20;
 /// Each step may have this many times the pages of the one before, if the first has one, for a query that wants few rows.
 const GROWTH: usize = 4;
 /// The most events that are looked through on the caller's thread, for less than it costs to wake another.
@@ -72,6 +73,8 @@ pub(super) enum Outcomes {
 
 pub struct Search<'a> {
     events: Remote<'a>,
+    /// If the file is of an earlier release, this gives `events` one page after another.
+    old: Option<Box<OldEvents<'a>>>,
     outcomes: Outcomes,
     /// Their file, unless they are in that of the events.
     apart: Option<Remote<'a>>,
@@ -116,8 +119,11 @@ impl Outcomes {
 
 impl<'a> Search<'a> {
     pub async fn start(reader: Reader<'a>, mut query: Query) -> Result<Self, ReadError> {
-        let (events, contracts) =
-            (Remote::open(reader, reader.segment.events, Content::Events).await?, &reader.view.contracts);
+        let (events, old) = match Remote::open_current(reader, reader.segment.events, Content::Events).await? {
+            Some(current) => (current, None),
+            None => Box::pin(OldEvents::open(reader, query.span)).await?,
+        };
+        let contracts = &reader.view.contracts;
         events.directory().check_contracts(contracts)?;
         let pages = events.directory().pages_in(query.span);
         let own = &events.directory().cuts[pages.clone()];
@@ -141,7 +147,8 @@ impl<'a> Search<'a> {
             apart,
             contracts,
             query: query.into(),
-            pages: pages.collect(),
+            pages: pages.filter(|_| old.is_none()).collect(),
+            old,
             most_pages,
             surplus: 0,
             is_dense,
@@ -150,6 +157,7 @@ impl<'a> Search<'a> {
 
     /// Leaves out the pages whose blocks are not wanted.
     pub fn retain(&mut self, is_wanted: impl Fn(Span) -> bool) {
+        self.old.iter_mut().for_each(|old| old.retain(&is_wanted));
         self.pages.retain(|&page| is_wanted(self.events.directory().cuts[page].span));
     }
 
@@ -184,6 +192,12 @@ impl<'a> Search<'a> {
     }
 
     async fn step(&mut self, most_pages: usize) -> Result<Option<Step>, ReadError> {
+        while self.pages.is_empty()
+            && let Some(old) = &mut self.old
+            && let Some(file) = Box::pin(old.next(&self.query.sieves, self.most_pages)).await?
+        {
+            (self.pages, self.events.head) = (file.directory.pages_in(self.query.span).collect(), file);
+        }
         let (query, is_rare, first_columns) = (self.query.clone(), self.is_rare(), self.first_columns());
         let mut pages = self.take_pages(most_pages);
         let (Some(&first), offered) = (pages.first(), pages.len()) else { return Ok(None) };

@@ -4,7 +4,8 @@ use crate::decode::types::{WORD, Word, address};
 use crate::events::{ADDRESS_TAGS, CONTRACT_TAGS, CONTRACTS, SHAPE_LIST, TOKENS, TX_TAGS};
 use crate::events::{Addresses, Layout, Needs, Outline, Page, Shape, tag};
 use crate::keys::key_of;
-use crate::pages::Chunks;
+use crate::pages::{Chunks, File};
+use crate::released::pages as old;
 use crate::table::Source;
 use crate::{Damage, Decoder, lanes};
 use corvid::token::is_harmless;
@@ -208,6 +209,40 @@ impl Sieve {
                 }
                 Place::Shape if only_transfers => self.wants(&Shape::TRANSFER),
                 Place::Shape => Layout::all(page)?.iter().any(|layout| self.wants(&layout.shape)),
+            } {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Those of format 2 that [`Sieve::may_pass_old`] reads.
+    pub fn old_columns(&self) -> Vec<usize> {
+        let columns = |place: &Place| match place {
+            Place::TxHash => &[old::TX_HASH][..],
+            Place::Address => &[old::ADDRESS],
+            Place::Contract => &[old::CONTRACT],
+            Place::Shape if self.by_name.is_some() => &[old::SHAPE, old::WORD_FORM, old::WORD_BYTES],
+            Place::Shape => &[old::SHAPE],
+        };
+        self.places.iter().flat_map(columns).copied().collect()
+    }
+
+    /// Whether any event of a page in format 2 may be wanted.
+    pub fn may_pass_old(&self, pages: &old::Pages, file: &File, page: usize) -> Result<bool, Damage> {
+        let values = &*self.values;
+        let has_address = |column| Ok(pages.values::<20>(file, page, column)?.iter().any(|it| values.contains(it)));
+        let is_name = |word: &Word| word.last_chunk::<20>().is_some_and(|it| values.contains(it));
+        for place in &self.places {
+            if match place {
+                Place::TxHash => pages.values::<WORD>(file, page, old::TX_HASH)?.iter().any(|it| values.contains(it)),
+                Place::Address => has_address(old::ADDRESS)?,
+                Place::Contract => has_address(old::CONTRACT)?,
+                Place::Shape => {
+                    let shapes = pages.values::<{ old::SHAPE_BYTES }>(file, page, old::SHAPE)?;
+                    shapes.iter().filter_map(|shape| shape.first_chunk::<WORD>()).any(|topic0| values.contains(topic0))
+                        || (self.by_name.is_some() && pages.has_long_word(file, page, is_name)?)
+                }
             } {
                 return Ok(true);
             }

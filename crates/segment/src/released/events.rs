@@ -4,7 +4,6 @@ use super::{Row, each_row};
 use crate::Damage;
 use crate::events::EventsWriter;
 use crate::pages::Scope;
-use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use corvid::word::{self, WORD};
@@ -33,7 +32,7 @@ impl Row<'_> {
         Some((self.number::<Int64Type>("block")? as u64, vec![counts]))
     }
 
-    fn copy_blocks(&self, writer: &mut EventsWriter) -> Option<()> {
+    pub fn copy_blocks(&self, writer: &mut EventsWriter) -> Option<()> {
         let ((first, blocks), mut hashes, mut put_event) = (self.counts()?, self.strings("tx_hash")?, self.events()?);
         let mut out = Vec::new();
         for (height, counts) in (first..=Height::MAX).zip(blocks) {
@@ -52,7 +51,7 @@ impl Row<'_> {
     fn events(&self) -> Option<impl FnMut(u32, &mut Vec<u8>) -> Option<()>> {
         let (mut contracts, mut addresses) = (self.strings::<20>("contract")?, self.strings::<20>("address")?);
         let (mut shapes, mut forms) = (self.strings::<41>("shape")?, self.numbers("word_form")?);
-        let mut bytes = self.0.column_by_name("word_bytes")?.as_binary_opt::<i32>()?.value(self.1);
+        let mut bytes = self.word_bytes()?;
         Some(move |event_index, out: &mut Vec<u8>| {
             let shape = shapes.next()?;
             let [data_len, mask] = [33, 37].map(|at| u32::from_le_bytes(std::array::from_fn(|nth| shape[at + nth])));

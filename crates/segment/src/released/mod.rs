@@ -4,6 +4,7 @@
 //! Nothing is checked here that reading the new file checks.
 
 mod events;
+pub mod pages;
 mod records;
 
 use crate::Damage;
@@ -27,8 +28,12 @@ pub fn convert(file: &Bytes, content: Content, scope: Scope) -> Result<Bytes, Da
     match content {
         Content::Records => records::convert(file, scope),
         Content::Events => events::convert(file, scope),
-        _ => Err(bad("file of an earlier release")),
+        _ => Err(damage()),
     }
+}
+
+pub fn damage() -> Damage {
+    bad("file of an earlier release")
 }
 
 fn each_row(file: &Bytes, mut visit: impl FnMut(Row<'_>) -> Option<()>) -> Result<(), Damage> {
@@ -41,7 +46,7 @@ fn each_row(file: &Bytes, mut visit: impl FnMut(Row<'_>) -> Option<()>) -> Resul
         }
         Some(())
     };
-    read().ok_or_else(|| bad("file of an earlier release"))
+    read().ok_or_else(damage)
 }
 
 struct Row<'a>(&'a RecordBatch, usize);
@@ -54,6 +59,10 @@ impl<'a> Row<'a> {
     /// `None` in format 1.
     fn first_block(&self) -> Option<Height> {
         Some(self.number::<Int64Type>("first_block")? as u64)
+    }
+
+    fn word_bytes(&self) -> Option<&'a [u8]> {
+        Some(self.0.column_by_name("word_bytes")?.as_binary_opt::<i32>()?.value(self.1))
     }
 
     fn hash(&self, name: &str) -> Option<B256> {

@@ -1,12 +1,12 @@
 //! Files that 0.2.0 and 0.4.0 sealed give what today's do. Never replace those in `tests/released`.
 
 use crate::chain::{Log, TRANSFER, account, blocks, decoder, log, rows, word};
-use crate::stored::{Stored, whole};
+use crate::stored::{Stored, columns, whole};
 use bytes::Bytes;
-use corvid::{Checkpoint, VerifiedBlock};
+use corvid::{Address, Checkpoint, Span, VerifiedBlock};
 use futures::FutureExt;
 use ledger::{CopyName, File};
-use segment::{Sealed, seal, unseal, verify};
+use segment::{AnyOf, Reader, Scan, Sealed, Wallets, seal, unseal, verify};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use store::{Priority, Store, StoreError};
 
@@ -53,7 +53,7 @@ async fn released_files_give_the_same_blocks_rows_and_keys() {
                 let scan = whole(&decoder, &table.name);
                 let all = rows(&expected, scan.clone()).await;
                 assert!(rows(&stored, scan.clone()).await == all, "{}", table.name);
-                assert_eq!(stored.count(segment::Scan { projection: vec![], ..scan }).await, Ok(all.len()));
+                assert_eq!(stored.count(Scan { projection: vec![], ..scan }).await, Ok(all.len()));
             }
         }
     }
@@ -78,19 +78,61 @@ impl Store for Stalling<'_> {
     }
 }
 
+#[tokio::test]
+async fn format_2_is_searched_page_by_page_and_gives_what_format_3_does() {
+    let ((blocks, _), decoder) = (content(), decoder(&[]).unwrap());
+    let new = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
+    let old = Stored::new(&Sealed { events: files!("format-2")[1].clone(), ..new.clone() }).await;
+    let (new, all, whole_reads) = (Stored::new(&new).await, old.segment.span(), AtomicUsize::new(0));
+    let store = Stalling(&*old.store, &whole_reads);
+    let readers = [Reader::new(&store, &old.view, &old.segment), Reader::new(&*new.store, &new.view, &new.segment)];
+    let compare = async {
+        for span in [all, Span::new(all.start + 1, all.end), Span::single(all.start), Span::single(all.last())] {
+            // One is a party, one is in data, one only an amount, and one absent.
+            for wallets in [1, 4, 6, 9].map(|byte| Wallets::new(&[Address::repeat_byte(byte)])) {
+                let [old, new] = readers.map(|reader| reader.transfers(&decoder, span, Some(&wallets)));
+                assert_eq!(old.await.unwrap(), new.await.unwrap());
+            }
+        }
+    };
+    let watch = async {
+        while whole_reads.load(Relaxed) == 0 {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! { () = compare => {}, () = watch => panic!("the file was read whole") }
+
+    let (scan, mut found) = (whole(&decoder, "events"), 0);
+    for event in [&blocks[0], &blocks[4]].into_iter().flat_map(|block| block.events().flatten()) {
+        let topics = ["topic0", "topic1", "topic2"].into_iter().zip(event.topics.iter().copied());
+        let others = [
+            ("tx_hash", *event.tx_hash),
+            ("tx_hash", [9; 32]),
+            ("contract", Address::from(event.contract).into_word().0),
+        ];
+        for (column, value) in topics.chain(others) {
+            let filters = vec![AnyOf { columns: columns(&scan, &[column]), values: vec![value.into()] }];
+            let expected = rows(&new, Scan { filters: filters.clone(), ..scan.clone() }).await;
+            assert!(rows(&old, Scan { filters, ..scan.clone() }).await == expected, "{column}");
+            found += usize::from(!expected.is_empty());
+        }
+    }
+    assert_eq!(found, 32);
+}
+
 /// See journal/bugs/look-ups-after-an-upgrade.md.
 #[tokio::test]
-async fn known_issue_any_number_of_released_files_are_read_whole_at_once() {
+async fn known_issue_any_number_of_files_of_format_1_are_read_whole_at_once() {
     let (new, reads) = (seal(&content().0, &[], &[decoder(&[]).unwrap()]).unwrap(), AtomicUsize::new(0));
     let mut segments = Vec::new();
     for nth in 0..64 {
         // Each has a hash of its own, so none waits for another's conversion.
-        let events = [&[nth][..], &files!("format-2")[1]].concat().into();
+        let events = [&[nth][..], &files!("format-1")[1]].concat().into();
         segments.push(Stored::new(&Sealed { events, ..new.clone() }).await);
     }
     let look_up = async |it: &Stored| {
         let (store, wanted) = (Stalling(&*it.store, &reads), (it.segment.span().start, corvid::U256::from(5)));
-        segment::Reader::new(&store, &it.view, &it.segment).transfers_of([wanted].into()).await.is_ok()
+        Reader::new(&store, &it.view, &it.segment).transfers_of([wanted].into()).await.is_ok()
     };
     let mut all = Vec::from_iter(segments.iter().map(|it| Box::pin(tokio::task::unconstrained(look_up(it)))));
     assert!(all.iter_mut().all(|it| it.now_or_never().is_none()));
