@@ -77,16 +77,6 @@ pub const fn length(form: u8) -> usize {
     LENGTHS[form as usize] as usize
 }
 
-/// Where a form's bytes end if they begin at `start`, in the fewest cycles. It is arbitrary for a byte that is no form.
-#[inline(always)]
-pub(crate) fn end_of(form: u8, start: u32) -> u32 {
-    if (SPARSE..FORMS).contains(&form) {
-        std::hint::cold_path();
-        return start.wrapping_add(length(form) as u32);
-    }
-    select_unpredictable(form >= ONES, start.wrapping_sub(ONES.into()), start).wrapping_add(form.into())
-}
-
 /// A map whose bit n says that the word's byte n is not `byte`.
 #[inline(always)]
 pub fn differs<S: Simd>(simd: S, word: &Word, byte: u8) -> u32 {

@@ -9,9 +9,9 @@ use crate::{Block, Header, varint};
 use bytes::Bytes;
 use std::hint::select_unpredictable;
 
-/// By a token's first byte: the high bits of its [`Literal`], and 1 if it stays in the ring.
-static TOKENS: [[u32; 256]; 2] = {
-    let (mut tokens, mut form) = ([[0; 256]; 2], 0);
+/// By a token's first byte: its length, the high bits of its [`Literal`], and 1 if it stays in the ring.
+static TOKENS: [[u32; 256]; 3] = {
+    let (mut tokens, mut form) = ([[REFERENCE_BYTES as u32; 256], [0; 256], [0; 256]], 0);
     while form < FORMS {
         let class = match form {
             0..=16 => 0,
@@ -19,7 +19,7 @@ static TOKENS: [[u32; 256]; 2] = {
             _ => Literal::OVER_20_BYTES,
         };
         let (nth, bytes) = (form as usize, 1 + word::length(form));
-        (tokens[0][nth], tokens[1][nth]) = (class, (bytes > REFERENCE_BYTES) as u32);
+        (tokens[0][nth], tokens[1][nth], tokens[2][nth]) = (bytes as u32, class, (bytes > REFERENCE_BYTES) as u32);
         form += 1;
     }
     tokens
@@ -223,12 +223,9 @@ impl Walk {
         // The first byte of a reference counts from a multiple of the ring's size.
         const { assert!(((FORMS as usize) << 8).is_multiple_of(RING_WORDS)) };
         let (known, first) = (ring[usize::from(u16::from_be_bytes(token)) % RING_WORDS], usize::from(token[0]));
-        let word = Literal(select_unpredictable(token[0] >= FORMS, known.0, self.at | TOKENS[0][first]));
+        let word = Literal(select_unpredictable(token[0] >= FORMS, known.0, self.at | TOKENS[1][first]));
         ring[self.next as usize % RING_WORDS] = word;
-        self.next = self.next.wrapping_add(TOKENS[1][first]);
-        // Each token's place depends on the one before, and a second load would make that chain half as long again.
-        let after = word::end_of(token[0], self.at.wrapping_add(1));
-        self.at = select_unpredictable(token[0] >= FORMS, self.at.wrapping_add(REFERENCE_BYTES as u32), after);
+        (self.at, self.next) = (self.at.wrapping_add(TOKENS[0][first]), self.next.wrapping_add(TOKENS[2][first]));
         Some(word)
     }
 }
