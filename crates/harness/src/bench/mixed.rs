@@ -10,7 +10,7 @@ use crate::load::{Kind, Plan, Target};
 use crate::oracle::Oracle;
 use crate::question::{Question, Subject};
 use crate::record::{Exchange, exchanges, now};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 
 /// Each kind's share of the questions. Half are about wallets in no fund.
@@ -38,7 +38,7 @@ pub struct Options {
     #[arg(long)]
     timeline: bool,
     /// Does each of these to each of the victims for --seconds, and times the other nodes.
-    #[arg(long, value_delimiter = ',', conflicts_with = "url")]
+    #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     #[arg(long, value_delimiter = ',', default_value = "leader,tip-owner,other", requires = "faults")]
     victims: Vec<Victim>,
@@ -77,6 +77,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
 
 /// Given the `cluster`, it also reports what a question costs.
 pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Cluster>, oracle: &Oracle) -> Result<()> {
+    ensure!(cluster.is_some() || options.faults.is_empty(), "--faults cannot be used with --url");
     clients[0].certified(oracle.grid().through).await?;
     let target = Target::of_oracle(&analysts(clients, options.users).await?, oracle);
     let (started, before) = (now(), wallets::cost(cluster)?);
