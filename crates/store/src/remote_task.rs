@@ -40,6 +40,10 @@ pub trait RemoteTask: Sync {
         0
     }
     fn patience(&self) -> Patience;
+    /// How long all holders must have been silent before their files are fetched.
+    fn last_resort_silence(&self) -> Duration {
+        LAST_RESORT_SILENCE
+    }
     fn call(&self, items: Vec<Self::Item>) -> Self::Call;
     /// Does on this node what the call does, from any copy.
     fn here(&self, items: Vec<Self::Item>) -> BoxFuture<'_, Results<Self>>;
@@ -107,7 +111,7 @@ fn on_untried<'a, T: RemoteTask>(
             }
             .boxed(),
             None => async move {
-                attempts.until_silent_for(LAST_RESORT_SILENCE).await;
+                attempts.until_silent_for(task.last_resort_silence()).await;
                 task.here(items).await
             }
             .boxed(),

@@ -73,7 +73,8 @@ impl Holders {
         routes: &mut net::Routes,
     ) -> Arc<Self> {
         let remote = Remote::new(ledger.clone(), peers, [SILENCE; 2]);
-        routes.handle_question(move |Search { reading, items }| {
+        // It sends no pulses, so that a holder whose reads hang is gone round too.
+        routes.handle(move |Search { reading, items }| {
             let source = Source { store: store.clone(), view: ledger.view() };
             let serve = async move {
                 let scan = ScanExec::new(source, Arc::unwrap_or_clone(reading), std::iter::empty().collect(), 1)?;
@@ -134,6 +135,11 @@ impl RemoteTask for Searching {
 
     fn patience(&self) -> Patience {
         Patience::LookUp
+    }
+
+    /// A statement that waits for a second starts again as a wide one, which costs far more than fetching a few pages.
+    fn last_resort_silence(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn call(&self, items: Vec<Item>) -> Search {
