@@ -1,12 +1,13 @@
 //! Who may ask what, and the keys that the cluster has signed with.
 
-use crate::Refusal;
+use crate::{Refusal, Sessions, SignIn};
 use corvid::B256;
 use ed25519_dalek::SigningKey;
 use imbl::OrdMap;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use std::collections::BTreeSet;
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -25,7 +26,7 @@ pub struct User {
 }
 
 impl User {
-    /// Returns once this node has learnt that the user's token is revoked.
+    /// Returns once this node has learnt that the user's token is revoked, or has expired.
     pub async fn revocation(&self, ledger: &dyn crate::Ledger) {
         const INTERVAL: std::time::Duration = std::time::Duration::from_millis(250);
         while ledger.view().access.is_current(self) {
@@ -77,17 +78,49 @@ pub struct Access {
     pub signing_key: SigningSecret,
     /// The public half of every signing key that the cluster has had, oldest first.
     pub cluster_keys: Vec<B256>,
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_4")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub sign_in: Option<Arc<SignIn>>,
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_4")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub sessions: Sessions,
 }
 
 impl Access {
-    /// Whether `user` has not been removed, given another token or deprived of a right.
+    /// Whether `user` has not been removed, given another token or deprived of a right, and the token has not expired.
     pub fn is_current(&self, user: &User) -> bool {
-        self.users.get(&user.name).is_some_and(|listed| listed.covers(user))
+        self.covers_at(user, || Some(Timestamp::now()))
     }
 
-    pub fn authenticate(&self, token: &str) -> Option<&User> {
-        let hash = User::hash_token(token);
-        self.users.values().find(|user| user.token_hash == hash)
+    /// The same, whether or not the token has expired.
+    pub fn lists(&self, user: &User) -> bool {
+        self.covers_at(user, || None)
+    }
+
+    fn covers_at(&self, user: &User, now: impl FnOnce() -> Option<Timestamp>) -> bool {
+        self.users.get(&user.name).is_some_and(|listed| listed.covers(user))
+            || self.passing_holder(user.token_hash, now()).is_some_and(|holder| holder.covers(user))
+    }
+
+    pub fn authenticate(&self, token: &str) -> Option<Cow<'_, User>> {
+        self.holder(User::hash_token(token))
+    }
+
+    /// Whose token has this hash, unless it has expired by this machine's clock.
+    pub fn holder(&self, token_hash: B256) -> Option<Cow<'_, User>> {
+        self.holder_at(token_hash, || Some(Timestamp::now()))
+    }
+
+    /// The same, whether or not it has expired.
+    pub fn listed_holder(&self, token_hash: B256) -> Option<Cow<'_, User>> {
+        self.holder_at(token_hash, || None)
+    }
+
+    pub(crate) fn holder_at(&self, token_hash: B256, now: impl FnOnce() -> Option<Timestamp>) -> Option<Cow<'_, User>> {
+        if self.sessions.has(&token_hash) {
+            return self.passing_holder(token_hash, now()).map(Cow::Owned);
+        }
+        self.users.values().find(|user| user.token_hash == token_hash).map(Cow::Borrowed)
     }
 
     /// Signs with `secret` from now on. The earlier public keys stay listed, so their signatures stay valid.
@@ -98,6 +131,8 @@ impl Access {
 
     /// Adds, replaces or, given `None`, removes a user.
     pub(crate) fn set_user(&mut self, name: String, user: Option<User>) -> Result<(), Refusal> {
+        // A name in the query log is one holder's at a time.
+        self.sessions.end_where(|session| session.name == name);
         match user {
             Some(user) => drop(self.users.insert(name, user)),
             None if self.users.remove(&name).is_some() => {}

@@ -3,7 +3,7 @@
 //! A change is checked against one state and committed to a later one, and it may arrive long after its sender has given
 //! up. So it names the revision that it was checked against, and is refused if another change has had its subject since.
 
-use crate::{Command, NodeName, Outcome, Refusal, Revision, State};
+use crate::{Command, NodeName, Outcome, Refusal, Revision, SessionChange, State};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -20,6 +20,7 @@ pub enum Subject {
     Node(NodeName),
     /// Which nodes the cluster has.
     Membership,
+    SignIn,
 }
 
 impl fmt::Display for Subject {
@@ -32,6 +33,7 @@ impl fmt::Display for Subject {
             Self::SigningKey => f.write_str("the signing key"),
             Self::Node(name) => write!(f, "the node {name}"),
             Self::Membership => f.write_str("the list of nodes"),
+            Self::SignIn => f.write_str("the settings of sign-in"),
         }
     }
 }
@@ -95,10 +97,14 @@ impl State {
     pub(crate) fn admit(&mut self, command: Command) -> Result<Command, Refusal> {
         let Command::Admin(change) = command else { return Ok(command) };
         let AdminChange { admin, checked_at, subjects, command } = *change;
+        // One who has signed in is an admin by way of a group.
+        let by_group = (!self.access.users.contains_key(&admin)).then_some(&Subject::SignIn);
         let is_newer = |subject: &&Subject| self.last_changes.0.get(*subject).is_some_and(|&last| last > checked_at);
         let overtaken = subjects.iter().find(is_newer).filter(|_| !self.is_in_force(&command));
         if let Some(subject) = overtaken.or(Some(&Subject::User(admin)).filter(is_newer)) {
             return Err(Refusal::Overtaken(subject.clone()));
+        } else if by_group.filter(is_newer).is_some() && !self.is_in_force(&command) {
+            return Err(Refusal::Overtaken(Subject::SignIn));
         }
         self.last_changes.raise(&subjects, self.revision);
         Ok(command)
@@ -122,6 +128,10 @@ impl State {
             Command::RemoveUser(name) => !self.access.users.contains_key(name),
             Command::SetDraining { node, draining } => self.nodes.get(node).is_some_and(|it| it.draining == *draining),
             Command::RemoveNode { node, .. } => self.nodes.is_removed(node),
+            Command::Sessions(SessionChange::Configure(sign_in)) => self.access.sign_in == *sign_in,
+            Command::Sessions(SessionChange::SignOut(name)) => {
+                self.access.sessions.people.values().all(|session| session.name != *name)
+            }
             Command::Noop => true,
             _ => false,
         }

@@ -123,6 +123,7 @@ pub enum Command {
     ImportStagedFunds(crate::StagedImport),
     ReportArchive(crate::ArchiveReport),
     ClosePeriod(Box<crate::Period>),
+    Sessions(crate::SessionChange),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

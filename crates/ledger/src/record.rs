@@ -116,7 +116,8 @@ impl Command {
     pub fn awaits_record(&self) -> bool {
         let is_founding = matches!(self, Self::Found(_) | Self::FoundInParts(_));
         let is_of_nodes = matches!(self, Self::SetDraining { .. } | Self::RemoveNode { .. });
-        let is_of_users = matches!(self, Self::PutUser(_) | Self::RemoveUser(_));
+        let is_of_users =
+            matches!(self, Self::PutUser(_) | Self::RemoveUser(_) | Self::Sessions(crate::SessionChange::Close(_)));
         matches!(self, Self::Admin(_)) || is_founding || is_of_nodes || is_of_users || self.is_held_back()
     }
 }

@@ -172,7 +172,7 @@ impl State {
         let last_undisputed = || self.log.checkpoints.range(..undisputed_end).next_back().map(|(_, last)| *last);
         Some(Genesis {
             chain: self.chain?,
-            access: self.access.clone(),
+            access: Access { sessions: Default::default(), ..self.access.clone() },
             funds: self.funds.clone(),
             tokens: self.tokens.clone(),
             decoders: self.decoders.clone(),
@@ -258,6 +258,7 @@ impl State {
             Command::AddAbi(abi) => return Ok(Outcome::Decoder(self.decoders.add(abi))),
             Command::PutUser(user) => self.access.set_user(user.name.clone(), Some(user))?,
             Command::RemoveUser(name) => self.access.set_user(name, None)?,
+            Command::Sessions(change) => self.access.change_sessions(change)?,
             Command::RotateSigningKey { secret, public } => self.access.rotate_key(secret, public),
             Command::AwaitSettledTip(awaits) => self.await_settled_tip(awaits),
             Command::Attest(_) | Command::Noop => {}

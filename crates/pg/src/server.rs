@@ -127,7 +127,7 @@ impl Backend {
                 Error::new("28P01", "unauthorized", "the user's rights have been narrowed: connect again").fatal()
             );
         }
-        Ok(rights.insert(user.clone()).clone())
+        Ok(rights.insert(user.into_owned()).clone())
     }
 }
 

@@ -161,7 +161,7 @@ impl Ask {
     /// A reader whose token has been revoked sees no fund.
     fn digest_for_reader(&self, view: &State, version: FundsVersion) -> B256 {
         let Some(hash) = self.reader else { return view.funds.digest(version) };
-        match view.access.users.values().find(|user| user.token_hash == hash).map(|user| &user.funds) {
+        match view.access.listed_holder(hash).as_ref().map(|user| &user.funds) {
             Some(None) => view.funds.digest(version),
             Some(Some(visible)) => view.funds.digest_of(visible, version),
             None => B256::ZERO,

@@ -182,5 +182,6 @@ fn access(old::Access { users, signing_key, cluster_keys }: old::Access) -> Acce
         };
         User { name, role, funds, token_hash }
     };
-    Access { users: values(users, user), signing_key: crate::SigningSecret::Plain(signing_key), cluster_keys }
+    let signing_key = crate::SigningSecret::Plain(signing_key);
+    Access { users: values(users, user), signing_key, cluster_keys, ..Access::default() }
 }

@@ -12,7 +12,7 @@ mod convert;
 mod migrations;
 mod released;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub(crate) use migrations::{Rules, added_since_0_4};
 

@@ -146,8 +146,19 @@ fn an_old_request_after_the_conversion_is_refused() {
 
 /// What 0.3.0 wrote for `value`, which has `added` bytes at its end that it did not know.
 fn as_of_0_3(value: &impl Serialize, added: impl Serialize) -> Vec<u8> {
+    WRITES_RELEASED.set(true);
     let bytes = postcard::to_stdvec(&(MARK, FORMAT_OF_0_3, value)).unwrap();
+    WRITES_RELEASED.set(false);
     bytes.strip_suffix(&*postcard::to_stdvec(&added).unwrap()).unwrap().into()
+}
+
+thread_local! {
+    static WRITES_RELEASED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Writes a field that 0.4.0 did not have.
+pub(crate) fn unless_released<S: Serializer>(field: &impl Serialize, out: S) -> Result<S::Ok, S::Error> {
+    if WRITES_RELEASED.get() { out.serialize_unit() } else { field.serialize(out) }
 }
 
 fn request_of_0_3(request: &Request) -> Vec<u8> {

@@ -18,6 +18,7 @@ mod random;
 mod record;
 mod registries;
 mod removal;
+mod sessions;
 mod tip;
 mod waiting;
 mod zones;

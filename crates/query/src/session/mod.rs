@@ -143,7 +143,7 @@ impl Session {
 
     fn supervisor(&self) -> Supervisor {
         let (ledger, user) = (self.engine.ledger.clone(), &self.tables.user);
-        let is_listed = [&self.snapshot().view, &ledger.view()].iter().any(|view| view.access.is_current(user));
+        let is_listed = [&self.snapshot().view, &ledger.view()].iter().any(|view| view.access.lists(user));
         Supervisor::start(ledger, is_listed.then(|| user.clone()), self.memory.clone(), self.engine.config.time_limit)
     }
 

@@ -153,7 +153,7 @@ pub fn check_queue<B>(
 ) -> std::result::Result<(), Busy> {
     let view = node.ledger.view();
     let user = request::bearer(request.headers()).ok().and_then(|token| view.access.authenticate(token));
-    let Some(User { name, .. }) = user else { return Ok(()) };
+    let Some(User { name, .. }) = user.as_deref() else { return Ok(()) };
     connection.note_user(name);
     let admitted = match node.admission.kind(&view, request.uri()) {
         Kind::Question(_) | Kind::Sql if let Err(busy) = node.engine.memory(name).check_node() => Err(busy),

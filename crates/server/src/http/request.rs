@@ -30,7 +30,7 @@ pub struct Caller {
 impl Caller {
     pub fn identify(view: View, headers: &HeaderMap) -> Result<Self> {
         let (token, view) = (bearer(headers)?, founded(view)?);
-        let user = view.access.authenticate(token).cloned();
+        let user = view.access.authenticate(token).map(std::borrow::Cow::into_owned);
         Ok(Self { user: user.ok_or_else(|| ApiError::unauthorized("the token is unknown or revoked"))?, view })
     }
 

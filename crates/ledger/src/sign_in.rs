@@ -1,0 +1,55 @@
+//! How a firm's people sign in: its OpenID Connect provider, and what each of its groups may do.
+
+use crate::{Role, digest};
+use corvid::B256;
+use jiff::SignedDuration;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Text that is encrypted under a key which only query nodes have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sealed(pub Vec<u8>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rights {
+    pub role: Role,
+    /// The only funds that may be seen. `None` means all.
+    pub funds: Option<BTreeSet<String>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SignIn {
+    pub issuer: String,
+    pub client_id: String,
+    pub client_secret: Option<Sealed>,
+    pub scopes: Vec<String>,
+    /// Further parameters of the authorization request.
+    pub parameters: BTreeMap<String, String>,
+    /// The audience of the provider's access tokens that are accepted. By default none is.
+    pub audience: Option<String>,
+    pub name_claim: String,
+    pub groups_claim: String,
+    /// How long the provider's word about a person holds.
+    pub revocation_seconds: u32,
+    pub session_hours: u16,
+    pub groups: BTreeMap<String, Rights>,
+}
+
+impl SignIn {
+    /// Stands for the settings that decide who a person is. Sessions end when it changes.
+    pub fn identity(&self) -> B256 {
+        digest(&(&self.issuer, &self.client_id, &self.audience, &self.name_claim, &self.groups_claim))
+    }
+
+    pub fn revocation_time(&self) -> SignedDuration {
+        SignedDuration::from_secs(self.revocation_seconds.into())
+    }
+
+    /// All that any of `groups` may do, or `None` if none of them is listed.
+    pub fn rights_of(&self, groups: &BTreeSet<String>) -> Option<Rights> {
+        groups.iter().filter_map(|group| self.groups.get(group)).cloned().reduce(|all, next| Rights {
+            role: if next.role == Role::Admin { Role::Admin } else { all.role },
+            funds: all.funds.zip(next.funds).map(|(all, next)| all.into_iter().chain(next).collect()),
+        })
+    }
+}
