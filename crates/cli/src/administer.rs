@@ -23,7 +23,7 @@ pub enum Administer {
     /// Lists or adds ABIs
     #[command(subcommand)]
     Abi(Abi),
-    /// Lists, adds or removes users
+    /// Lists, adds, changes or removes the users who have tokens
     #[command(subcommand)]
     Users(Users),
     /// Lists the public keys, or makes a new signing key
@@ -67,6 +67,12 @@ pub enum Funds {
     /// Redefines the funds that a CSV or .xlsx file names, with the columns fund, wallet, from_block and to_block
     Import {
         file: PathBuf,
+        /// Changes nothing, and shows the rows that would be added and removed
+        #[arg(long)]
+        dry_run: bool,
+        /// Lets each fund keep the wallets that the file does not name for it
+        #[arg(long)]
+        add: bool,
         #[command(flatten)]
         options: import::Options,
     },
@@ -110,6 +116,16 @@ pub enum Users {
         /// Limits an analyst to this fund. Give any number [default: as before, or every fund for a new user]
         #[arg(long = "fund", value_name = "FUND")]
         funds: Option<Vec<String>>,
+    },
+    /// Replaces an analyst's funds, and keeps their token
+    Set {
+        name: String,
+        /// Limits the analyst to this fund. Give any number
+        #[arg(long = "fund", value_name = "FUND", required_unless_present = "all_funds")]
+        funds: Option<Vec<String>>,
+        /// Lifts the limit
+        #[arg(long, conflicts_with = "funds")]
+        all_funds: bool,
     },
     /// Removes a user, whose token stops working at once
     Remove { name: String },
@@ -193,6 +209,9 @@ impl Administer {
         };
         let reply: Value = serde_json::from_slice(&body)?;
         options.format.print(&reply, &Rows::pick(list.map_or(&reply, |list| &reply[list]), columns))?;
+        if let Administer::Funds(Funds::Import { .. }) = self {
+            crate::funds::remark_on_changes(options.format, &reply)?;
+        }
         options.format.remark_on_shared_wallets(&reply)?;
         Ok(ExitCode::SUCCESS)
     }
@@ -202,8 +221,12 @@ impl Administer {
         let keys = Fields("chain_id chain_key cluster_keys");
         Ok(match self {
             A::Funds(Funds::List) => (Call::get("funds"), List("funds", "fund wallets")),
-            A::Funds(Funds::Import { file, options }) => {
-                (crate::files::upload_funds(file, options)?.fenced(), Fields("funds_version funds wallets"))
+            A::Funds(Funds::Import { file, dry_run, add, options }) => {
+                let call = crate::files::upload_funds(file, options)?.with("add", add.then_some(true));
+                (
+                    if *dry_run { call.with("dry_run", Some(true)) } else { call.fenced() },
+                    Fields("funds_version funds wallets"),
+                )
             }
             A::Tokens(Tokens::Import { file, options }) => {
                 (upload("tokens", file, options)?.fenced(), Fields("tokens_version tokens"))
@@ -224,6 +247,10 @@ impl Administer {
                 // A null would lift an analyst's limit.
                 funds.iter().for_each(|funds| user["funds"] = json!(funds));
                 (Call::new(Method::PUT, &["users", name]).body(user.to_string()).fenced(), User(token))
+            }
+            A::Users(Users::Set { name, funds, .. }) => {
+                let call = Call::new(Method::PUT, &["users", name, "funds"]).body(json!({"funds": funds}).to_string());
+                (call.fenced(), Fields("name role funds"))
             }
             A::Users(Users::Remove { name }) => (Call::new(Method::DELETE, &["users", name]).fenced(), Nothing),
             A::Keys(Keys::List) => (Call::get("keys"), keys),

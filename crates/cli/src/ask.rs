@@ -4,6 +4,7 @@ use super::client::{Call, Client};
 use super::download::download;
 use super::files::BooksOptions;
 use super::print::{Format, PROVISIONAL, READS_PRESENT, bound_note, table};
+use super::sql_input::SqlInput;
 use super::{Options, pages};
 use anyhow::Result;
 use api::rows::Rows;
@@ -21,14 +22,22 @@ pub enum Ask {
         /// Keeps showing the rate, W and the time left
         #[arg(long)]
         follow: bool,
+        /// Exits 1 if W is stalled, a gap is open or a restore is unfinished
+        #[arg(long, conflicts_with = "follow")]
+        check: bool,
     },
     /// Lists every open gap
-    Gaps,
+    Gaps {
+        /// Exits 1 if there is one
+        #[arg(long)]
+        check: bool,
+    },
+    /// Waits until a block or a date is certified, and exits 1 if a gap is in the way
+    Wait(super::wait::Wait),
     /// Runs a read-only SQL query
     Sql {
-        // It may start with a comment.
-        #[arg(allow_hyphen_values = true)]
-        query: String,
+        #[command(flatten)]
+        query: SqlInput,
         /// A books file, which the query can read as the table `books`
         #[arg(long, value_name = "FILE")]
         books: Option<PathBuf>,
@@ -191,11 +200,14 @@ impl Ask {
     pub async fn run(self, options: Options) -> Result<ExitCode> {
         let (client, format) = (&options.connect()?, options.format);
         match self {
-            Ask::Status { follow: true } => super::status::follow(client).await?,
-            Ask::Status { follow: false } => super::status::show(client, format).await?,
-            Ask::Gaps => pages::gaps(client, format).await?,
+            Ask::Status { follow: true, .. } => super::status::follow(client).await?,
+            Ask::Status { check, .. } => {
+                return Ok(u8::from(super::status::show(client, format).await? && check).into());
+            }
+            Ask::Gaps { check } => return Ok(u8::from(pages::gaps(client, format).await? && check).into()),
+            Ask::Wait(wait) => return wait.run(client, format).await,
             Ask::Sql { query, books, books_options, bound } => {
-                sql(client, format, query, books.map(|books| (books, books_options)), bound).await?
+                sql(client, format, query, (books, books_options), bound).await?
             }
             Ask::Holdings { subject, by_wallet: true, only, bound, .. } => {
                 pages::by_wallet(client, format, |call| only.add_to(bound.add_to(subject.add_to(call)))).await?;
@@ -244,13 +256,13 @@ impl Ask {
 async fn sql(
     client: &Client,
     format: Format,
-    query: String,
-    books: Option<(PathBuf, BooksOptions)>,
+    query: SqlInput,
+    (books, options): (Option<PathBuf>, BooksOptions),
     bound: BoundOptions,
 ) -> Result<()> {
     let mut request = json!(bound);
-    request["sql"] = query.into();
-    if let Some((books, options)) = books {
+    query.embed(&mut request, options.sheet().filter(|_| books.is_none()))?;
+    if let Some(books) = books {
         options.embed(&books, &mut request)?;
     }
     request["format"] = match format {

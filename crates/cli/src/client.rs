@@ -116,6 +116,19 @@ impl std::fmt::Display for Refused {
     }
 }
 
+/// A node's own error.
+#[derive(Debug, thiserror::Error)]
+#[error("{message} [{code}]")]
+struct Coded {
+    code: String,
+    message: String,
+}
+
+/// The code with which a node has refused a call for good.
+pub fn code_of(error: &anyhow::Error) -> Option<&str> {
+    Some(error.downcast_ref::<Refused>()?.0.downcast_ref().map_or("", |error: &Coded| &error.code))
+}
+
 /// Whether a reply is read to its end before it counts. Only then can another node make up for one that stops halfway.
 #[derive(Clone, Copy, PartialEq)]
 enum Reading {
@@ -354,8 +367,10 @@ impl Client {
         let retry_after = response.headers().get(RETRY_AFTER).and_then(|seconds| seconds.to_str().ok()?.parse().ok());
         let body: Value = serde_json::from_slice(&body).unwrap_or_default();
         let [code, message] = ["code", "message"].map(|field| body["error"][field].as_str());
-        let error =
-            code.zip(message).map_or_else(|| anyhow!("{status}"), |(code, message)| anyhow!("{message} [{code}]"));
+        let error = code.zip(message).map_or_else(
+            || anyhow!("{status}"),
+            |(code, message)| Coded { code: code.into(), message: message.into() }.into(),
+        );
         Err(match (status, code) {
             (_, Some("not_ready")) => Failure::Passing(error, NOT_READY_PATIENCE),
             (StatusCode::SERVICE_UNAVAILABLE, _) if let Some(seconds) = retry_after => {

@@ -49,6 +49,10 @@ impl BooksOptions {
         Ok(call.with("unit", self.unit).with("exact_digits", self.exact_digits.then_some(true)))
     }
 
+    pub fn sheet(&self) -> Option<&str> {
+        self.file.sheet.as_deref()
+    }
+
     /// Puts the books into a SQL request.
     pub fn embed(&self, books: &Path, request: &mut Value) -> Result<()> {
         match String::from_utf8(read_upload(books)?) {

@@ -2,7 +2,7 @@
 
 use super::client::{Call, Client};
 use super::download::mark_cut;
-use super::print::{Format, table};
+use super::print::{Format, found, table};
 use anyhow::{Context, Result};
 use api::rows::{MOVEMENT_COLUMNS, Rows, WALLET_COLUMNS};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -22,10 +22,11 @@ const GROUP_COLUMNS: &str = "token symbol event cause rule events funds first_bl
 /// The most groups of a summary on a screen.
 const SHOWN_GROUPS: usize = 40;
 
-pub async fn gaps(client: &Client, format: Format) -> Result<()> {
+/// Returns whether there are any.
+pub async fn gaps(client: &Client, format: Format) -> Result<bool> {
     let pages = pages(client, Call::get("gaps"), |next| Call::get("gaps").with("after", Some(next)));
     let reply = joined(pages, "gaps").await?;
-    format.print(&reply, &Rows::pick(&reply["gaps"], GAP_COLUMNS))
+    found(!reply["gaps"][0].is_null(), format.print(&reply, &Rows::pick(&reply["gaps"], GAP_COLUMNS)))
 }
 
 /// `question` adds the first page's parameters.

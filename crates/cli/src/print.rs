@@ -125,6 +125,14 @@ pub fn bound_note(reply: &Value, uncertified: &str) -> String {
     )
 }
 
+/// Whether a check has found something wrong. A closed pipe must not hide that.
+pub fn found(is_wrong: bool, printed: Result<()>) -> Result<bool> {
+    match printed {
+        Err(error) if !is_wrong || !error.is::<std::io::Error>() => Err(error),
+        _ => Ok(is_wrong),
+    }
+}
+
 fn is_number(text: &str) -> bool {
     let digits = text.strip_prefix('-').unwrap_or(text);
     !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')

@@ -1,7 +1,7 @@
 //! The cluster's status in words, once or as a running progress line.
 
 use super::client::{Call, Client};
-use super::print::Format;
+use super::print::{Format, found};
 use anyhow::Result;
 use api::rows::Rows;
 use api::status::{Status, Watermark};
@@ -19,12 +19,18 @@ const RATE_WINDOW: Duration = Duration::from_secs(8);
 /// How often progress is printed where it cannot be redrawn.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
-pub async fn show(client: &Client, format: Format) -> Result<()> {
+/// Returns whether W is stalled, a gap is open or a restore is unfinished.
+pub async fn show(client: &Client, format: Format) -> Result<bool> {
     let reply: Value = client.json(&Call::get("status")).await?;
-    if format == Format::Table {
-        writeln!(std::io::stdout(), "{}\n", summary(&serde_json::from_value(reply.clone())?).join("\n"))?;
-    }
-    format.print(&reply, &Rows::pick(&reply["nodes"], "name address zone roles up writable draining voter files bytes"))
+    let status: Status = serde_json::from_value(reply.clone())?;
+    let print = || {
+        if format == Format::Table {
+            writeln!(std::io::stdout(), "{}\n", summary(&status).join("\n"))?;
+        }
+        let columns = "name address zone roles up writable draining voter files bytes";
+        format.print(&reply, &Rows::pick(&reply["nodes"], columns))
+    };
+    found(status.stalled.is_some() || status.gaps > 0 || status.restoring.is_some(), print())
 }
 
 fn summary(status: &Status) -> Vec<String> {

@@ -98,7 +98,7 @@ impl<const N: usize> Header<N> {
             let width = (0..row.cells.len()).rfind(|&place| !row.text(place).is_empty()).map_or(0, |last| last + 1);
             let mut unknown: Vec<usize> = (0..width).filter(|place| !ignored.contains(place)).collect();
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
-            if columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
+            if width > 0 && columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
                 titles.retain(|title: &Row| !title.is_blank() && !names_the_delimiter(title));
                 let header = Self { row, places, unknown, width, titles, remarks: Vec::new() };
                 return header.check(columns).map(|()| Some(header));
@@ -110,7 +110,7 @@ impl<const N: usize> Header<N> {
 
     pub fn missing(columns: &[Column; N]) -> ImportError {
         let names: Vec<&str> = columns.iter().filter(|column| column.is_required).map(|column| column.name).collect();
-        ImportError::at(1, format!("no header row names the columns {}", names.join(", ")))
+        ImportError::at(1, format!("no header row names the columns {}", names.join(", ")).trim_end())
     }
 
     pub fn shape(&self, columns: &[Column; N]) -> Shape {

@@ -4,6 +4,7 @@
 //! each row's cells to `funds`, `tokens` or `books`. Whatever could be read in two ways is refused, and so is whatever
 //! is not read, unless the user names it.
 
+mod any_table;
 mod books;
 mod cell;
 mod dates;
@@ -24,6 +25,7 @@ mod workbook;
 pub use books::transactions::{Conventions, Doubts, TransactionsFile, transactions};
 pub use books::valuation::{excluded, prices};
 pub use books::{AsOfHeading, BooksFile, DigitsCheck, LeftOut, Lists, Unit, UnitCheck, books, books_from, token_named};
+pub use any_table::{TypedColumn, any_table};
 pub use cell::address;
 pub use dates::{DateOrder, may_be_day};
 pub use funds::{funds, funds_from};

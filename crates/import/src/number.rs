@@ -138,6 +138,14 @@ impl<'a> Number<'a> {
     }
 }
 
+/// With a point, and no separators. It must have been [settled](Number::settled).
+impl std::fmt::Display for Number<'_> {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (sign, point) = (if self.is_negative { "-" } else { "" }, if self.fraction.is_empty() { "" } else { "." });
+        write!(out, "{sign}{:0>1}{point}{}", self.whole, self.fraction)
+    }
+}
+
 fn is_leading_group(text: &str) -> bool {
     is_digits(text) && text.len() <= 3 && !text.starts_with('0')
 }

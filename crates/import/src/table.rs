@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 /// How a ZIP archive starts, and so a workbook.
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
 
-const NOT_CALCULATED: &str = "is a formula with no saved result, or in a workbook that is yet to be calculated: open it in a \
+pub const NOT_CALCULATED: &str = "is a formula with no saved result, or in a workbook that is yet to be calculated: open it in a \
     spreadsheet, recalculate it and save it, or write values in place of formulas";
 
 #[derive(Default)]
@@ -63,17 +63,24 @@ pub fn read_rows<const N: usize>(
     columns: &[Column; N],
     each: impl FnMut(u64, [Cell<'_>; N]) -> Result<(), String>,
 ) -> Result<Header<N>, ImportError> {
-    if bytes.starts_with(ZIP_SIGNATURE) {
+    if is_workbook(bytes, options)? {
         let mut workbook = Workbook::open(bytes)?;
         let (sheet, header) = workbook.table(columns, options)?;
         return read_below(sheet, header, options, columns, each);
     }
-    if options.sheet.is_some() {
-        return Err(ImportError::of_file("a sheet is named, but the file is not an .xlsx workbook"));
-    }
     let text = Text::decode(bytes)?;
     let (records, header) = text.table(columns, options)?;
     read_below(records, header, options, columns, each)
+}
+
+/// Any other file is refused if a sheet is named.
+pub fn is_workbook(bytes: &[u8], options: &Options) -> Result<bool, ImportError> {
+    match bytes.starts_with(ZIP_SIGNATURE) {
+        false if options.sheet.is_some() => {
+            Err(ImportError::of_file("a sheet is named, but the file is not an .xlsx workbook"))
+        }
+        is_workbook => Ok(is_workbook),
+    }
 }
 
 /// Whether a file that starts so is neither a workbook nor UTF-16.

@@ -37,6 +37,16 @@ impl<'a> Text<'a> {
         }
         Err(Header::missing(columns))
     }
+
+    /// The rows below the first, under the delimiter that gives that one the most headings.
+    pub fn widest_table(&self) -> Result<(Records<'_>, Header<0>), ImportError> {
+        let tables = DELIMITERS.into_iter().rev().map(|delimiter| {
+            let mut records = Records::new(&self.0, delimiter, Lines::of(&self.0));
+            let header = Header::find(&mut records, &[], &Options::default())?;
+            Ok((records, header.ok_or_else(|| Header::missing(&[]))?))
+        });
+        tables.max_by_key(|table| table.as_ref().map_or(0, |(_, header)| header.width)).expect("there are delimiters")
+    }
 }
 
 /// How a file separates its values.

@@ -74,7 +74,7 @@ impl Fund {
 }
 
 /// The rows of `these` that are not among `those`. Both are sorted.
-fn without(these: &[Ownership], those: &[Ownership]) -> Vec<Ownership> {
+pub fn rows_without(these: &[Ownership], those: &[Ownership]) -> Vec<Ownership> {
     let mut those = those.iter().peekable();
     let is_absent = |row: &&Ownership| {
         while those.next_if(|other| other < row).is_some() {}
@@ -168,9 +168,10 @@ impl Funds {
             let (change, changes) = match self.by_name.get(&name) {
                 None => Default::default(),
                 Some(fund) if fund.digest == digest => continue,
-                Some(Fund { wallets: known, changes, .. }) => {
-                    (Change { added: without(&wallets, known), removed: without(known, &wallets) }, changes.clone())
-                }
+                Some(Fund { wallets: known, changes, .. }) => (
+                    Change { added: rows_without(&wallets, known), removed: rows_without(known, &wallets) },
+                    changes.clone(),
+                ),
             };
             let changes = changes.update(after, Arc::new(change));
             self.by_name.insert(name, Fund { wallets, digest, changes });

@@ -39,6 +39,20 @@ impl Gap {
     }
 }
 
+impl std::fmt::Display for Gap {
+    /// Names its first fault.
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (block, kind) = (self.blocks.start, format!("{:?}", self.kind).to_lowercase());
+        match (self.events, &self.reason) {
+            (Some(run), _) => {
+                write!(out, "block {block}, transaction {}, event {} is {kind}", run.tx_index, run.event_index)
+            }
+            (None, Some(reason)) => write!(out, "block {block} is {kind}: {reason}"),
+            (None, None) => write!(out, "block {block} is {kind}: no event can be named"),
+        }
+    }
+}
+
 /// What a report's position and kind do not say.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GapReason {

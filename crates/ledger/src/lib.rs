@@ -64,7 +64,7 @@ pub use digest::{DigestPrefix, Pin, digest};
 pub use failure_detector::{FailureDetector, HEARTBEAT_INTERVAL};
 pub use files::{COPIES, COPIES_BESIDE_BUCKET, COPIES_BESIDE_FOLDER, File, FileCopy, Files};
 pub use forks::{Fork, Forks};
-pub use funds::{Funds, Ownership};
+pub use funds::{Funds, Ownership, rows_without};
 pub use gap::{EventRun, Gap, GapKind, GapReason};
 pub use ids::{
     CopyName, DecoderVersion, Epoch, FileId, FundsVersion, Incarnation, IndexGeneration, NodeName, Revision,

@@ -78,6 +78,17 @@ impl Access {
         Some(User { name: session.name.clone(), role, funds, token_hash })
     }
 
+    /// What to tell the sender of a token that [`Self::authenticate`] refuses.
+    pub fn why_refused(&self, token: &str) -> &'static str {
+        let hash = User::hash_token(token);
+        match self.sessions.expiry(&hash).filter(|_| self.listed_holder(hash).is_some()) {
+            Some(expires) if expires <= Timestamp::now() => "the token has expired",
+            Some(_) => "the identity provider has not confirmed this sign-in lately: try later, or sign in again",
+            None if self.sign_in.is_some() => "the token is unknown or revoked, or has expired: sign in again",
+            None => "the token is unknown or revoked",
+        }
+    }
+
     pub(crate) fn change_sessions(&mut self, change: SessionChange) -> Result<(), Refusal> {
         let sessions = &mut self.sessions;
         match change {

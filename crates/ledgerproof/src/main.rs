@@ -40,6 +40,8 @@ enum Command {
     Period(cli::Period),
     #[command(flatten)]
     Administer(cli::Administer),
+    #[command(flatten)]
+    Account(cli::Account),
     /// Runs one node
     Node(server::Run),
     #[command(flatten)]
@@ -76,6 +78,7 @@ fn main() {
         Command::Evidence(evidence) => block_on(cores(), evidence.run(client)),
         Command::Period(period) => block_on(1, period.run(client)),
         Command::Administer(administer) => block_on(1, administer.run(client)),
+        Command::Account(account) => block_on(1, account.run(client)).map(done),
         Command::Node(node) => node.run().map(done),
         Command::Setup(setup) => setup.run().map(done),
         Command::Signer(signer) => signer.run().map(done),

@@ -18,6 +18,10 @@ pub enum At {
 }
 
 impl At {
+    pub fn block(self) -> Option<Height> {
+        if let Self::Block(block) = self { Some(block) } else { None }
+    }
+
     /// A period that starts after such a moment has all history.
     pub fn is_before_chain(self, view: &ledger::State) -> bool {
         let genesis = view.log.segment_at(0).map(|segment| i128::from(segment.summary.first_time));

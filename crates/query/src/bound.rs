@@ -73,7 +73,7 @@ impl Bound {
                     None => return invalid!("{time} is before the first block"),
                 }
             }
-            (Some(at), last) => return Err(past_the_end(at, last, ask.provisional)),
+            (Some(at), last) => return Err(with_obstacle(past_the_end(at, last, ask.provisional), &view, at.block())),
         };
         let (block_hash, time) = hash_and_time(&view, store, block).await?;
         match period {
@@ -193,6 +193,16 @@ fn past_the_end(at: At, last: Option<Height>, provisional: bool) -> QueryError {
         (Some(last), false) => format!("{asked} the watermark, block {last}: ask later, or for provisional data"),
         (Some(last), true) => format!("{asked} block {last}, the last that links unbroken to the watermark"),
     })
+}
+
+/// Adds to a refusal as past W why asking later may not help.
+pub(crate) fn with_obstacle(error: QueryError, view: &State, block: Option<Height>) -> QueryError {
+    match error {
+        QueryError::PastWatermark(why) if let Some(obstacle) = view.obstacle(block) => {
+            QueryError::PastWatermark(format!("{why}. W is held up, since {obstacle}: see `gaps`"))
+        }
+        other => other,
+    }
 }
 
 fn segment_at(view: &State, block: Height) -> Result<&Segment, QueryError> {

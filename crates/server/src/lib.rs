@@ -7,6 +7,7 @@ mod http;
 mod node;
 mod postgres;
 mod rotation;
+mod sign_in;
 mod sql_holdings;
 
 pub use node::Run;

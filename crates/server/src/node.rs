@@ -58,6 +58,7 @@ pub struct Node {
     pub query_log: Arc<QueryLog>,
     pub export_spool: Spool,
     pub admission: Admission,
+    pub sign_in: crate::sign_in::Cache,
     /// Ethereum's, for questions about its state. Corvid has none.
     pub endpoints: Vec<ethereum_rpc::Client>,
     /// The folder of its credentials.
@@ -134,6 +135,10 @@ async fn serve(config: Config, workers: usize, control: &Handle, clients: &Handl
     within(control, || routes.serve(peer_listener, &credentials))?;
     tracing::info!(node = config.name, http = config.http_url(), workers, "started");
 
+    if config.info().roles.query {
+        let node = node.clone();
+        tokio::spawn(supervisor::restarting("sign-in", move || crate::sign_in::renewal::run(node.clone())));
+    }
     let service = crate::http::Service::new(node.clone(), config.info().roles.query);
     let http = clients.spawn(crate::http::serve(service, http_listener, tls.clone(), client_descriptors()?));
     let postgres = crate::postgres::serve(&node, postgres_listener, tls, client_descriptors()?);
@@ -248,6 +253,7 @@ fn start(
         export_spool: Spool::new(spill_dir),
         admission: Admission::new(runtime::cores(), client_descriptors()?),
         keys: config.keys.clone(),
+        sign_in: Default::default(),
     })
 }
 

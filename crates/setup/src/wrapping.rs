@@ -1,10 +1,11 @@
-//! The key under which the ledger keeps the secret that signs certificates. Every node has the ledger, and only those
-//! that answer clients have this key.
+//! The key under which the ledger keeps the secret that signs certificates, and those of sign-in. Every node has the
+//! ledger, and only those that answer clients have this key.
 
 use anyhow::{Context, Result, bail};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use corvid::B256;
-use ledger::{SigningSecret, public_key};
+use ledger::{Sealed, SigningSecret, public_key};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -60,6 +61,27 @@ impl WrappingKey {
                 Some(secret)
             }
         }
+    }
+
+    pub fn seal(&self, secret: &str) -> Sealed {
+        let mut bytes = Vec::from(secret);
+        let nonce = self.sealer().seal_in_place_append_tag(Aad::empty(), &mut bytes).expect("a secret is short");
+        Sealed([nonce.as_ref(), &bytes[..]].concat())
+    }
+
+    /// The secret itself, unless another key has sealed it.
+    pub fn unseal(&self, Sealed(sealed): &Sealed) -> Option<String> {
+        let (nonce, bytes) = sealed.split_first_chunk::<NONCE_LEN>()?;
+        String::from_utf8(
+            self.sealer().open_in_place(Nonce::from(nonce), Aad::empty(), &mut bytes.to_vec()).ok()?.into(),
+        )
+        .ok()
+    }
+
+    fn sealer(&self) -> RandomizedNonceKey {
+        use aws_lc_rs::hmac::{HMAC_SHA256, Key, sign};
+        let key = sign(&Key::new(HMAC_SHA256, self.0.as_slice()), b"secrets of sign-in");
+        RandomizedNonceKey::new(&AES_256_GCM, key.as_ref()).expect("the key has 256 bits")
     }
 
     fn cipher(&self) -> AesKek {

@@ -54,7 +54,8 @@ impl<'a> Workbook<'a> {
         let hides_a_cell = |cells: &&calamine::Dimensions| {
             let is_merged = |place: &usize| (cells.start.1 as usize..=cells.end.1 as usize).contains(place);
             let is_below_header = u64::from(cells.start.0) >= header.row.line;
-            is_below_header && cells.start.0 < cells.end.0 && header.places.iter().flatten().any(is_merged)
+            // A table that asks for no column in particular reads them all.
+            is_below_header && cells.start.0 < cells.end.0 && (N == 0 || header.places.iter().flatten().any(is_merged))
         };
         match merged.iter().find(hides_a_cell) {
             Some(cells) => {

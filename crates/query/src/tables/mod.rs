@@ -8,6 +8,7 @@ pub(crate) mod index;
 pub(crate) mod legs;
 mod morsels;
 pub(crate) mod order;
+mod own;
 pub(crate) mod registries;
 pub(crate) mod scan;
 mod selection;

@@ -27,7 +27,7 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
         .routes(routes!(me))
         .routes(routes!(list_users))
-        .routes(routes!(put_user, remove_user))
+        .routes(routes!(put_user, set_funds, remove_user))
         .routes(routes!(list_keys, rotate_key))
         .routes(routes!(drain_node, undrain_node))
         .routes(routes!(remove_node))
@@ -35,22 +35,25 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
 }
 
 #[derive(Serialize, ToSchema)]
-struct UserEntry {
-    name: String,
+pub struct UserEntry {
+    pub name: String,
     #[serde(flatten)]
-    rights: Rights,
+    pub rights: Rights,
+    /// When the token stops working, if it is a session's or a short-lived one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires: Option<String>,
     /// Shown once, when it is made.
     #[serde(skip_serializing_if = "Option::is_none")]
-    token: Option<String>,
+    pub token: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
-struct Rights {
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Rights {
     /// `analyst` or `admin`.
     #[schema(value_type = String)]
-    role: Role,
+    pub role: Role,
     /// The only funds that an analyst may see. Null means all.
-    funds: Option<BTreeSet<String>>,
+    pub funds: Option<BTreeSet<String>>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -66,8 +69,14 @@ struct NewUser {
 }
 
 impl UserEntry {
-    fn of(user: &User) -> Self {
-        Self { name: user.name.clone(), rights: Rights { role: user.role, funds: user.funds.clone() }, token: None }
+    pub fn of(user: &User, access: &Access) -> Self {
+        let expires = access.sessions.expiry(&user.token_hash).map(|time| format!("{time:.0}"));
+        Self {
+            name: user.name.clone(),
+            rights: Rights { role: user.role, funds: user.funds.clone() },
+            expires,
+            token: None,
+        }
     }
 }
 
@@ -78,7 +87,7 @@ impl UserEntry {
     ApiError,
 ))]
 async fn me(caller: Caller, _: Params<NoParams>) -> impl IntoResponse {
-    ([(LEDGER_REVISION, caller.view.revision.0)], Json(UserEntry::of(&caller.user)))
+    ([(LEDGER_REVISION, caller.view.revision.0)], Json(UserEntry::of(&caller.user, &caller.view.access)))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -89,7 +98,8 @@ struct UserList {
 /// Every user.
 #[utoipa::path(get, path = "/v1/users", responses((status = OK, body = UserList), ApiError))]
 async fn list_users(Admin(caller): Admin, _: Params<NoParams>) -> Json<UserList> {
-    Json(UserList { users: caller.view.access.users.values().map(UserEntry::of).collect() })
+    let access = &caller.view.access;
+    Json(UserList { users: access.users.values().map(|user| UserEntry::of(user, access)).collect() })
 }
 
 /// Adds or replaces a user, with a new token. An earlier token stops working. If `funds` is left out, an analyst keeps an earlier limit.
@@ -120,7 +130,34 @@ async fn put_user(
     };
     let request = format!("set the user {name}: {}", serde_json::json!(rights));
     change.make(&node, request, vec![Subject::User(name.clone())], Command::PutUser(user)).await?;
-    Ok(Json(UserEntry { name, rights, token: Some(token) }))
+    Ok(Json(UserEntry { name, rights, expires: None, token: Some(token) }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewFunds {
+    /// The only funds that the analyst may see. Null means all. It cannot be left out.
+    #[serde(deserialize_with = "Option::deserialize")]
+    funds: Option<BTreeSet<String>>,
+}
+
+/// Replaces an analyst's funds, and keeps their token. What they have under way ends if they lose a fund.
+#[utoipa::path(put, path = "/v1/users/{name}/funds", request_body = NewFunds,
+    responses((status = OK, body = UserEntry), ApiError),
+)]
+async fn set_funds(
+    State(node): App,
+    Path(name): Path<String>,
+    _: Params<NoParams>,
+    Upload(change, body): Upload<Change>,
+) -> Result<Json<UserEntry>> {
+    let NewFunds { funds } = parse_json(&body)?;
+    let analyst = change.view.access.users.get(&name).filter(|user| user.role == Role::Analyst).cloned();
+    let user =
+        User { funds, ..analyst.ok_or_else(|| ApiError::not_found(format!("there is no analyst named {name:?}")))? };
+    let entry = UserEntry::of(&user, &change.view.access);
+    let request = format!("set the funds of {name}: {}", serde_json::json!(user.funds));
+    change.make(&node, request, vec![Subject::User(name)], Command::PutUser(user)).await.map(|_| Json(entry))
 }
 
 fn token_for(name: &str, given: Option<String>, access: &Access) -> Result<String> {

@@ -7,6 +7,7 @@ use super::error::{ApiError, Result};
 use super::export::Export;
 use super::files::{FileParams, Unread, dated_in_unit};
 use super::logging::{Entry, bounded};
+use super::own_tables::{OwnTable, OwnTables};
 use super::parts::{self, JSON};
 use super::question::Question;
 use super::request::{Caller, NoParams, Params, Received, parse_json};
@@ -99,6 +100,9 @@ struct SqlRequest {
     #[serde(default)]
     #[schema(inline)]
     books_options: FileParams,
+    /// The user's own files, which the query can read as tables with these names.
+    #[serde(default)]
+    tables: std::collections::BTreeMap<String, OwnTable>,
     #[serde(default)]
     #[schema(inline)]
     format: Format,
@@ -109,7 +113,7 @@ struct SqlRequest {
 impl SqlRequest {
     /// Whether it neither brings a file nor asks for one.
     fn is_plain(&self) -> bool {
-        matches!(self, Self { books: None, books_base64: None, format: Format::Json, .. })
+        matches!(self, Self { books: None, books_base64: None, format: Format::Json, .. }) && self.tables.is_empty()
     }
 }
 
@@ -159,6 +163,7 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
         books,
         books_base64,
         books_options,
+        tables,
         format,
         stream,
     } = parse_json(body)?;
@@ -169,9 +174,11 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
         (None, None) if books_options == FileParams::default() => None,
         _ => return Err(ApiError::invalid("give one books file, as `books` or as `books_base64`")),
     };
-    if let Some(books) = &books {
-        entry.rename(with_file(books_options.noted_on(&sql), books));
-    }
+    let tables = OwnTables::decode(tables)?;
+    let named = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
+    entry.rename(tables.noted_on(named));
+    let memory = node.engine.memory(&caller.user.name).for_request();
+    let tables = tables.read(&memory)?;
     let mut unread = Unread::default();
     let at = at.or_else(|| Some(caller.view.periods.get(period?).ok()?.terms.at.clone().into()));
     let written = at.as_ref().and_then(serde_json::Value::as_str);
@@ -189,16 +196,16 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
             }
             None => (ask, None),
         };
-    let (view, books) = (caller.view.clone(), books.into_iter().collect());
+    let (view, tables) = (caller.view.clone(), books.into_iter().chain(tables).collect());
     let (content_type, write): (_, fn(query::Answer) -> _) = match format {
         Format::Json => {
-            let (stamp, body) = node.engine.json(view, sql, ask, &caller.user, books).await?;
+            let (stamp, body) = node.engine.json(view, sql, ask, &caller.user, tables).await?;
             return Ok(unread.noted_on(bounded(stamp, ([(CONTENT_TYPE, JSON)], body))));
         }
         Format::Csv => ("text/csv; charset=utf-8", query::Answer::csv),
         Format::Parquet => ("application/vnd.apache.parquet", query::Answer::parquet),
     };
-    let answer = node.engine.sql(view, &sql, ask, &caller.user, books).await?;
+    let answer = node.engine.sql(view, &sql, ask, &caller.user, tables).await?;
     let (stamp, parts) = (answer.bound, write(answer));
     let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
     Ok(unread.noted_on(bounded(stamp, export.send(content_type))))

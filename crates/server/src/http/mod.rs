@@ -14,10 +14,12 @@ mod evidence;
 pub mod export;
 mod files;
 mod flushing;
+mod fund_changes;
 mod log;
 mod logging;
 mod metrics;
 mod openapi;
+mod own_tables;
 mod parts;
 mod periods;
 mod question;
@@ -25,10 +27,13 @@ mod reconcile;
 mod registries;
 mod request;
 mod series;
+mod sessions;
+mod sign_in;
 mod stall;
 mod status;
 mod taken;
 mod upload;
+mod wait;
 
 pub use admitting::Admission;
 pub use connections::serve;
@@ -97,14 +102,16 @@ fn router(node: Arc<Node>, requests: Arc<metrics::Requests>, answers_queries: bo
     routes = routes.routes(routes!(health)).routes(routes!(readiness)).merge(metrics::routes());
     if answers_queries {
         let analysts = [
+            sessions::routes(),
             status::routes(),
+            wait::routes(),
             answers::routes(),
             balances::routes(),
             evidence::routes(),
             periods::routes(),
             console::routes(),
         ];
-        let admins = [registries::routes(), admin::routes(), log::routes()];
+        let admins = [registries::routes(), admin::routes(), sign_in::routes(), log::routes()];
         routes = analysts.into_iter().chain(admins).fold(routes, OpenApiRouter::merge);
     }
     let (router, mut description) = routes.split_for_parts();

@@ -4,7 +4,8 @@ use super::App;
 use super::answers::{with_file, with_sha256};
 use super::change::Change;
 use super::error::{ApiError, Result};
-use super::files::{FileParams, with_titles};
+use super::files::{FileParams, WithFileParams, with_titles};
+use super::fund_changes::FundChanges;
 use super::request::{Caller, NoParams, Params, Upload};
 use super::upload::TableFile;
 use crate::node::Node;
@@ -60,30 +61,56 @@ struct FundsImported {
     /// Those that a fund of the file and another own at the same block: `wallet`, and the names of those `funds`.
     #[schema(value_type = Vec<Object>)]
     shared_wallets: Vec<SharedWallet>,
+    dry_run: bool,
+    #[serde(flatten)]
+    changes: FundChanges,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+struct ImportMode {
+    /// Changes nothing, and replies with what would change.
+    dry_run: bool,
+    /// Each fund keeps the wallets that the file does not name for it.
+    add: bool,
 }
 
 /// Redefines the funds that a file names, and leaves the others. All of it is imported, or none.
-#[utoipa::path(post, path = "/v1/funds", params(FileParams),
+#[utoipa::path(post, path = "/v1/funds", params(ImportMode, FileParams),
     request_body(content = String, content_type = "text/csv", description = "`fund`, `wallet`, and optionally \
         `from_block` and `to_block`."),
     responses((status = OK, body = FundsImported), ApiError),
 )]
-async fn import_funds(State(node): App, Params(params): Params<FileParams>, request: Request) -> Result<Response> {
+async fn import_funds(
+    State(node): App,
+    WithFileParams(ImportMode { dry_run, add }, params): WithFileParams<ImportMode>,
+    request: Request,
+) -> Result<Response> {
     let (change, file) = TableFile::receive::<Change>(request, &node, |_, _, _, _| None).await?;
     let options = params.options_for(&change.view.log);
-    let (import, titles) = block_in_place(|| import::funds_from(file.input(), &options, &change.view.funds))?;
+    let (mut import, titles) = block_in_place(|| import::funds_from(file.input(), &options, &change.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
-    let request = with_sha256(params.noted_on("import funds"), file.sha256);
+    let changes = block_in_place(|| FundChanges::of(&mut import, &change.view.funds, add));
+    let request = with_sha256(params.noted_on(if add { "add to funds" } else { "import funds" }), file.sha256);
     let subjects = import.keys().map(|fund| Subject::Fund(import::plain_name(fund))).collect();
     let names: BTreeSet<String> = import.keys().cloned().collect();
-    let outcome = change.make(&node, request, subjects, Command::ImportFunds(import)).await?;
-    let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
-    // The list has the import by now. An admin may see every fund.
-    let (registry, always) = (node.ledger.view().funds.clone(), Span::new(0, Height::MAX));
+    let mut registry = change.view.funds.clone();
+    let (current, version) = if dry_run {
+        (registry.version, block_in_place(|| registry.import(import)))
+    } else {
+        let outcome = change.make(&node, request, subjects, Command::ImportFunds(import)).await?;
+        let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
+        // The list has the import by now.
+        registry = node.ledger.view().funds.clone();
+        (version, version)
+    };
+    // An admin may see every fund.
     let shared_wallets = block_in_place(|| {
-        holdings::shared_wallets((&registry, version), always, |fund| names.contains(fund), |_| true)
+        holdings::shared_wallets((&registry, version), Span::new(0, Height::MAX), |fund| names.contains(fund), |_| true)
     });
-    Ok(with_titles(&titles, Json(FundsImported { funds_version: version.0, funds, wallets, shared_wallets })))
+    let imported = FundsImported { funds_version: current.0, funds, wallets, shared_wallets, dry_run, changes };
+    Ok(with_titles(&titles, Json(imported)))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -4,6 +4,7 @@ use super::MAX_BODY_BYTES;
 use super::connections::IDLE_TIME;
 use super::error::{ApiError, Result};
 use crate::node::Node;
+use crate::sign_in::RelyingParty;
 use admission::{Account, Held};
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
@@ -31,7 +32,7 @@ impl Caller {
     pub fn identify(view: View, headers: &HeaderMap) -> Result<Self> {
         let (token, view) = (bearer(headers)?, founded(view)?);
         let user = view.access.authenticate(token).map(std::borrow::Cow::into_owned);
-        Ok(Self { user: user.ok_or_else(|| ApiError::unauthorized("the token is unknown or revoked"))?, view })
+        Ok(Self { user: user.ok_or_else(|| ApiError::unauthorized(view.access.why_refused(token)))?, view })
     }
 
     /// W and the current versions. Every bound that a reply names starts from this.
@@ -58,6 +59,15 @@ pub fn bearer(headers: &HeaderMap) -> Result<&str> {
     token.ok_or_else(|| ApiError::unauthorized("send the header `Authorization: Bearer TOKEN`"))
 }
 
+/// Requires a token. An access token of the identity provider's gets a session when it is first seen.
+pub async fn present(node: &Node, headers: &HeaderMap) -> Result<()> {
+    let token = bearer(headers)?;
+    if token.contains('.') && node.ledger.view().access.authenticate(token).is_none() {
+        Box::pin(async { RelyingParty::confirmed(node).await?.adopt(token).await }).await?;
+    }
+    Ok(())
+}
+
 pub fn founded(view: View) -> Result<View> {
     view.chain.map(|_| view).ok_or_else(|| ApiError::unavailable("this node has not reached the ledger yet"))
 }
@@ -66,7 +76,7 @@ impl FromRequestParts<Arc<Node>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self> {
-        bearer(&parts.headers)?;
+        present(node, &parts.headers).await?;
         let caller = Self::identify(node.ledger.confirmed_view().await?, &parts.headers)?;
         super::admitting::take_turn(node, parts, &caller.user).await.map(|()| caller)
     }
@@ -139,7 +149,7 @@ impl FromRequest<Arc<Node>> for Received {
 
 /// Refuses a stranger's body.
 pub async fn sender(parts: &Parts, node: &Node) -> Result<User> {
-    bearer(&parts.headers)?;
+    present(node, &parts.headers).await?;
     // Only a confirmed view can tell that a token is unknown: this node's may be older than the token.
     match Caller::identify(node.ledger.view(), &parts.headers) {
         Ok(caller) => Ok(caller.user),

@@ -41,14 +41,7 @@ fn known_reason(view: &State, certified_losses: &[(Span, Loss)]) -> Option<Strin
     }
     let unsettled = view.log.settled_tip().map_or(0, |tip| tip.end());
     if let Some(gap) = view.log.gaps.values().flatten().next().filter(|gap| gap.blocks.start < unsettled) {
-        let (block, kind) = (gap.blocks.start, format!("{:?}", gap.kind).to_lowercase());
-        return Some(match gap.events {
-            Some(run) => format!("block {block}, transaction {}, event {} is {kind}", run.tx_index, run.event_index),
-            None => {
-                let reason = gap.reason.as_ref().map_or("no event can be named".into(), ToString::to_string);
-                format!("block {block} is {kind}: {reason}")
-            }
-        });
+        return Some(gap.to_string());
     }
     if let Some((blocks, loss)) = view.losses_in(Span::new(0, unsettled)).next() {
         return Some(format!("blocks {} to {} cannot be read: {loss}", blocks.start, blocks.last()));

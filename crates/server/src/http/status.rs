@@ -71,7 +71,7 @@ fn watermark_of(view: &ledger::State) -> Result<Watermark> {
 
 /// Whoever asks how the node is. A node that cannot confirm the token says why, sooner than to a question.
 pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
-    request::bearer(headers)?;
+    request::present(node, headers).await?;
     let inquiry = async {
         tokio::time::sleep(CONFIRM_TIMEOUT - INQUIRY_TIME).await;
         tokio::join!(node.ledger.troubled_members(INQUIRY_TIME), tokio::time::sleep(INQUIRY_TIME)).0

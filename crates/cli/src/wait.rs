@@ -1,0 +1,65 @@
+//! Waits for W to pass a block or a date.
+
+use super::client::{Call, Client, code_of};
+use super::print::{Format, PROVISIONAL, bound_note};
+use anyhow::Result;
+use api::rows::Rows;
+use jiff::SignedDuration;
+use serde_json::Value;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+const PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Wait {
+    /// A block, or a date or time with its zone, such as 2026-12-31Z
+    #[arg(long)]
+    at: String,
+    /// Gives up after this time, such as 90s or 2h, and exits 2 [default: never]
+    #[arg(long, value_name = "TIME")]
+    timeout: Option<SignedDuration>,
+    /// How long a gap may stay open. Most close once another source has been asked
+    #[arg(long, value_name = "TIME", default_value = "5s")]
+    allow_gap: SignedDuration,
+}
+
+impl Wait {
+    pub async fn run(self, client: &Client, format: Format) -> Result<ExitCode> {
+        format.check_printable()?;
+        let (started, mut gap_seen, mut has_answered) = (Instant::now(), None::<(String, Instant)>, false);
+        let left = || self.timeout.map(|timeout| timeout.unsigned_abs().saturating_sub(started.elapsed()));
+        loop {
+            // The first reply shows that the cluster is there. After that, an outage is waited out too.
+            let seconds = if has_answered { left().map(|left| left.as_secs()) } else { Some(0) };
+            let error = match client.json(&Call::get("wait").with("at", Some(&self.at)).with("seconds", seconds)).await
+            {
+                Ok(bound) => return show(format, &bound).map(|()| ExitCode::SUCCESS),
+                Err(error) => error,
+            };
+            let is_late = left() == Some(Duration::ZERO);
+            match code_of(&error) {
+                Some("gap") => {
+                    gap_seen.take_if(|(gap, _)| *gap != error.to_string());
+                    let (gap, since) = gap_seen.get_or_insert_with(|| (error.to_string(), Instant::now()));
+                    if is_late || since.elapsed() >= self.allow_gap.unsigned_abs() {
+                        eprintln!("{gap}");
+                        return Ok(ExitCode::FAILURE);
+                    }
+                }
+                Some("past_watermark") if !is_late => {}
+                None if has_answered && !is_late => {}
+                _ => return Err(error),
+            }
+            has_answered = true;
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+}
+
+fn show(format: Format, bound: &Value) -> Result<()> {
+    match format {
+        Format::Table => format.remark(bound_note(bound, PROVISIONAL).trim_start()),
+        _ => format.print(bound, &Rows::pick(bound, "block block_hash time")),
+    }
+}

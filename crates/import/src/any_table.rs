@@ -1,0 +1,223 @@
+//! A user's own table, with any columns. Each has the type that its values show, unless its heading names one.
+
+use crate::cell::{self, Cell, NO_RESULT, Parsed, quoted};
+use crate::header::Shape;
+use crate::number::{Mark, Notation, Number, ROUNDED, is_digits};
+use crate::table::{NOT_CALCULATED, Row, Rows, is_workbook};
+use crate::text::Text;
+use crate::workbook::Workbook;
+use crate::{ImportError, Options};
+use csv::StringRecord;
+use jiff::{Timestamp, civil};
+
+/// It is held in memory, and a small workbook can unpack to much.
+const MAX_CELLS: usize = 10_000_000;
+const MAX_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ColumnType {
+    Address,
+    Hash,
+    Numeric,
+    Date,
+    TimestampTz,
+    Timestamp,
+    Text,
+}
+
+/// In their order, each with its name in SQL.
+const TYPES: [(&str, ColumnType); 7] = [
+    ("address", ColumnType::Address),
+    ("hash", ColumnType::Hash),
+    ("numeric", ColumnType::Numeric),
+    ("date", ColumnType::Date),
+    ("timestamptz", ColumnType::TimestampTz),
+    ("timestamp", ColumnType::Timestamp),
+    ("text", ColumnType::Text),
+];
+
+#[derive(Debug)]
+pub struct TypedColumn {
+    pub name: String,
+    kind: ColumnType,
+    values: StringRecord,
+}
+
+impl TypedColumn {
+    pub fn type_name(&self) -> &'static str {
+        TYPES[self.kind as usize].0
+    }
+
+    /// As SQL writes them. An empty cell is `None`.
+    pub fn values(&self) -> impl Iterator<Item = Option<&str>> {
+        self.values.iter().map(|value| Some(value).filter(|value| !value.is_empty()))
+    }
+}
+
+/// A column as it stands in the file.
+#[derive(Default)]
+struct Written {
+    name: String,
+    stated: Option<ColumnType>,
+    texts: StringRecord,
+    /// Whether a workbook holds each as a number.
+    is_numeric: Vec<bool>,
+}
+
+/// Reads a CSV file or a workbook whose first row has the headings.
+pub fn any_table(bytes: &[u8], sheet: Option<String>) -> Result<Vec<TypedColumn>, ImportError> {
+    let options = Options { sheet, ..Options::default() };
+    if is_workbook(bytes, &options)? {
+        let mut workbook = Workbook::open(bytes)?;
+        let (rows, header) = workbook.table(&[], &options)?;
+        return read(rows, &header.row, false);
+    }
+    let text = Text::decode(bytes)?;
+    let (rows, header) = text.widest_table()?;
+    read(rows, &header.row, true)
+}
+
+/// A sheet's rows end at their last value. In a file of `full_rows`, one of another length has had a value split or lost.
+fn read(mut rows: impl Rows, header: &Row, full_rows: bool) -> Result<Vec<TypedColumn>, ImportError> {
+    let mut columns = headings(header).map_err(|cause| ImportError::at(header.line, cause))?;
+    let (width, written_width) = (columns.len(), header.cells.len());
+    let shape = Shape { least_width: width, width, written_width, read: (0..width).collect(), has_address: false };
+    let (mut row, mut lines, mut bytes) = (Row::default(), Vec::new(), 0);
+    while rows.next(&mut row)? {
+        if row.is_blank() {
+            continue;
+        }
+        let refuse = |cause| ImportError::at(row.line, cause);
+        rows.check_whole(&row, &shape).map_err(refuse)?;
+        let count = row.cells.len();
+        if (full_rows && count != written_width) || (width..count).any(|place| !row.text(place).is_empty()) {
+            let advice = "give each row one for each, and quote a number with commas";
+            return Err(refuse(format!("there are {count} values under {width} headings: {advice}")));
+        }
+        lines.push(row.line);
+        bytes += row.cells.as_slice().len();
+        if lines.len() * width > MAX_CELLS || bytes > MAX_BYTES {
+            return Err(refuse(format!("a table may have {MAX_CELLS} cells, with {} MiB", MAX_BYTES >> 20)));
+        }
+        for (place, column) in columns.iter_mut().enumerate() {
+            if row.text(place) == NO_RESULT {
+                return Err(refuse(format!("{} {NOT_CALCULATED}", column.name)));
+            }
+            column.texts.push_field(row.text(place));
+            column.is_numeric.push(row.numeric.binary_search(&place).is_ok());
+        }
+    }
+    columns.into_iter().map(|column| column.typed(&lines)).collect()
+}
+
+/// `Unit Price` makes the column `unit_price`, and `Code::text` the column `code` of that type.
+fn headings(header: &Row) -> Result<Vec<Written>, String> {
+    /// As in PostgreSQL.
+    const MAX_COLUMNS: usize = 1600;
+    let width = (0..header.cells.len()).rfind(|&place| !header.text(place).is_empty()).map_or(0, |last| last + 1);
+    if width > MAX_COLUMNS {
+        return Err(format!("a table may have {MAX_COLUMNS} columns"));
+    }
+    let mut columns = Vec::<Written>::new();
+    for place in 0..width {
+        let heading = header.text(place).to_lowercase();
+        let (words, kind) =
+            heading.split_once("::").map_or((&*heading, None), |(words, kind)| (words, Some(kind.trim())));
+        let name = Vec::from_iter(words.split(|c: char| !c.is_alphanumeric()).filter(|it| !it.is_empty())).join("_");
+        let stated = kind.map(|kind| {
+            let unknown = || format!("the type {} is none of {}", quoted(kind), TYPES.map(|it| it.0).join(", "));
+            TYPES.iter().find(|(name, _)| *name == kind).map(|it| it.1).ok_or_else(unknown)
+        });
+        if name.is_empty() {
+            return Err(format!("column {} has no heading", place + 1));
+        } else if columns.iter().any(|other| other.name == name) {
+            return Err(format!("two columns are named {}", quoted(&name)));
+        }
+        columns.push(Written { name, stated: stated.transpose()?, ..Written::default() });
+    }
+    Ok(columns)
+}
+
+impl Written {
+    fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
+        let cell = |(text, &is_numeric)| Cell { column: "value", text, is_present: true, is_numeric, may_go_on: None };
+        self.texts.iter().zip(&self.is_numeric).map(cell)
+    }
+
+    /// That of at least half of its values. The others are then refused, where as text they would sort and join wrongly.
+    fn apparent_type(&self) -> ColumnType {
+        let mut counts = [0usize; TYPES.len()];
+        for text in self.texts.iter().filter(|text| !text.is_empty()) {
+            // One code such as 007 shows that the others are no numbers either.
+            if text.len() > 1 && text.starts_with('0') && is_digits(text) {
+                return ColumnType::Text;
+            }
+            counts[looks(text) as usize] += 1;
+        }
+        // A spreadsheet gives midnight as a date.
+        if counts[ColumnType::Timestamp as usize] > 0 {
+            counts[ColumnType::Timestamp as usize] += std::mem::take(&mut counts[ColumnType::Date as usize]);
+        }
+        let half = counts.iter().sum::<usize>().div_ceil(2).max(1);
+        TYPES.into_iter().map(|it| it.1).find(|&kind| counts[kind as usize] >= half).unwrap_or(ColumnType::Text)
+    }
+
+    /// The decimal mark, if some value shows it and none shows the other.
+    fn mark(&self) -> Option<Mark> {
+        let shows = |mark| self.cells().any(|cell| cell.number().is_ok_and(|it| it.notation == Notation::Shows(mark)));
+        [Mark::Point, Mark::Comma].into_iter().find(|&mark| shows(mark) && !shows(mark.other()))
+    }
+
+    fn typed(self, lines: &[u64]) -> Result<TypedColumn, ImportError> {
+        let kind = self.stated.unwrap_or_else(|| self.apparent_type());
+        let (mut values, mark) = (StringRecord::new(), std::cell::LazyCell::new(|| self.mark()));
+        let exact = |cell: Cell| match kind {
+            _ if cell.text.is_empty() => Ok(String::new()),
+            ColumnType::Address => cell.parse(cell::address).map(|address| format!("{address:#x}")),
+            ColumnType::Hash => cell.parse(|text| hash(text).ok_or("is not a hash")),
+            ColumnType::Numeric => cell.number().and_then(|it| cell.parse(|_| Ok(it.settled(|| *mark)?.to_string()))),
+            ColumnType::Date => cell.parse(date).map(|date| date.to_string()),
+            ColumnType::TimestampTz => cell.parse(moment).map(|time| time.to_string()),
+            ColumnType::Timestamp => cell.parse(local_time).map(|time| time.to_string()),
+            ColumnType::Text => Ok(cell.text.to_owned()),
+        };
+        for (cell, &line) in self.cells().zip(lines) {
+            let (name, advice) = (&self.name, "To read the column as text, head it");
+            let refuse = |cause| ImportError::at(line, format!("in {name}, the {cause}. {advice} {name}::text"));
+            values.push_field(&exact(cell).map_err(refuse)?);
+        }
+        Ok(TypedColumn { name: self.name.clone(), kind, values })
+    }
+}
+
+fn looks(text: &str) -> ColumnType {
+    match Number::parse(text) {
+        _ if cell::is_address(text) => ColumnType::Address,
+        _ if hash(text).is_some() => ColumnType::Hash,
+        Ok(_) | Err(ROUNDED) => ColumnType::Numeric,
+        _ if text.as_bytes().get("2026".len()) != Some(&b'-') => ColumnType::Text,
+        _ if date(text).is_ok() => ColumnType::Date,
+        _ if moment(text).is_ok() => ColumnType::TimestampTz,
+        _ if local_time(text).is_ok() => ColumnType::Timestamp,
+        _ => ColumnType::Text,
+    }
+}
+
+fn hash(text: &str) -> Option<String> {
+    let digits = cell::hex_digits(text).filter(|it| it.len() == 64 && it.bytes().all(|byte| byte.is_ascii_hexdigit()));
+    digits.map(|digits| format!("0x{digits}"))
+}
+
+fn date(text: &str) -> Parsed<civil::Date> {
+    text.parse().ok().filter(|_| text.len() == "2026-12-31".len()).ok_or("is not a date such as 2026-12-31")
+}
+
+fn moment(text: &str) -> Parsed<Timestamp> {
+    text.parse().or(Err("is not a time with its zone, such as 2026-12-31T17:00Z"))
+}
+
+/// The parser would drop a zone without a word.
+fn local_time(text: &str) -> Parsed<civil::DateTime> {
+    let has_zone = moment(text).is_ok() || text.contains('[');
+    text.parse().ok().filter(|_| !has_zone).ok_or("is not a time with no zone, such as 2026-12-31T17:00")
+}

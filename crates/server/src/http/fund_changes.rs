@@ -1,0 +1,66 @@
+//! What an import of funds does to the list.
+
+use corvid::Address;
+use ledger::{Funds, Ownership};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use utoipa::ToSchema;
+
+/// Of each kind. A reply counts them all.
+const MOST_LISTED: usize = 10_000;
+
+type Import = BTreeMap<String, Vec<Ownership>>;
+
+/// A row whose blocks change is removed and added.
+#[derive(Default, Serialize, ToSchema)]
+pub struct FundChanges {
+    new_funds: Vec<String>,
+    rows_added: usize,
+    rows_removed: usize,
+    /// The first 10,000.
+    added: Vec<FundRow>,
+    /// The first 10,000.
+    removed: Vec<FundRow>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct FundRow {
+    fund: String,
+    wallet: String,
+    from_block: u64,
+    to_block: Option<u64>,
+}
+
+impl FundChanges {
+    /// If `keeps_others`, `import` first gets its funds' rows for the wallets that it does not name.
+    pub fn of(import: &mut Import, registry: &Funds, keeps_others: bool) -> Self {
+        let mut changes = Self::default();
+        for (fund, rows) in import {
+            let known = registry.get(fund, registry.version).map(|(_, known)| known);
+            changes.new_funds.extend(known.is_none().then(|| fund.clone()));
+            let known = known.unwrap_or_default();
+            rows.sort_unstable();
+            rows.dedup();
+            if keeps_others {
+                let is_named = |wallet: &Address| rows.binary_search_by_key(wallet, |row| row.wallet).is_ok();
+                rows.extend(Vec::from_iter(known.iter().filter(|row| !is_named(&row.wallet))));
+                rows.sort_unstable();
+            }
+            changes.rows_added += list(fund, ledger::rows_without(rows, &known), &mut changes.added);
+            changes.rows_removed += list(fund, ledger::rows_without(&known, rows), &mut changes.removed);
+        }
+        changes
+    }
+}
+
+/// Adds as many of `rows` as there is room for, and counts them all.
+fn list(fund: &str, rows: Vec<Ownership>, listed: &mut Vec<FundRow>) -> usize {
+    let shown = |&Ownership { wallet, from_block, to_block }: &Ownership| FundRow {
+        fund: fund.into(),
+        wallet: format!("{wallet:#x}"),
+        from_block,
+        to_block,
+    };
+    listed.extend(rows.iter().take(MOST_LISTED - listed.len()).map(shown));
+    rows.len()
+}

@@ -1,0 +1,69 @@
+//! The tables that a user sends with a SQL query.
+
+use super::answers::with_file;
+use super::error::{ApiError, Result};
+use admission::Account;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use query::Extra;
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use tokio::task::block_in_place;
+use utoipa::ToSchema;
+
+const MOST_TABLES: usize = 32;
+const MAX_NAME_BYTES: usize = 63;
+
+/// A CSV file or a workbook, whose first row has the headings.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OwnTable {
+    text: Option<String>,
+    /// In place of `text`: the file's bytes.
+    base64: Option<String>,
+    /// The sheet of a workbook. By default, the only one that holds anything.
+    sheet: Option<String>,
+}
+
+/// Each table's name, file and sheet.
+pub struct OwnTables(Vec<(String, Vec<u8>, Option<String>)>);
+
+impl OwnTables {
+    pub fn decode(tables: BTreeMap<String, OwnTable>) -> Result<Self> {
+        if tables.len() > MOST_TABLES {
+            return Err(ApiError::limit(format!("a query may bring {MOST_TABLES} tables")));
+        }
+        let decode = |(name, OwnTable { text, base64, sheet }): (String, OwnTable)| {
+            let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_';
+            if name.len() > MAX_NAME_BYTES || !name.starts_with(char::is_alphabetic) || !name.chars().all(is_plain) {
+                let rule = "starts with a letter, and has only lower-case letters, digits and _";
+                return Err(ApiError::invalid(format!("{name:?} is no name for a table: one {rule}")));
+            }
+            let file = match (text, base64) {
+                (Some(text), None) => text.into_bytes(),
+                (None, Some(bytes)) => block_in_place(|| BASE64_STANDARD.decode(bytes)).map_err(ApiError::invalid)?,
+                _ => return Err(ApiError::invalid(format!("give the table {name} either `text` or `base64`"))),
+            };
+            Ok((name, file, sheet))
+        };
+        tables.into_iter().map(decode).collect::<Result<_>>().map(Self)
+    }
+
+    /// How the query log names a request that came with them.
+    pub fn noted_on(&self, request: String) -> String {
+        self.0.iter().fold(request, |request, (name, file, sheet)| {
+            let sheet = sheet.as_ref().map_or(String::new(), |sheet| format!(", sheet {sheet:?}"));
+            with_file(format_args!("{request} (table {name}{sheet})"), file)
+        })
+    }
+
+    pub fn read(self, memory: &Account) -> Result<Vec<Extra>> {
+        let read = |(name, file, sheet): (String, Vec<u8>, _)| {
+            let refusal = |error| ApiError::invalid(format!("the table {name}: {error}"));
+            let columns = import::any_table(&file, sheet).map_err(refusal)?;
+            let table = Extra::of_texts(&name, columns.iter().map(|it| (&*it.name, it.type_name(), it.values())))?;
+            memory.try_take(table.rows.get_array_memory_size())?;
+            Ok(table)
+        };
+        self.0.into_iter().map(|table| block_in_place(|| read(table))).collect()
+    }
+}

@@ -1,0 +1,178 @@
+//! Signing in and out, and short-lived tokens.
+
+use super::App;
+use super::admin::UserEntry;
+use super::change::{Change, note};
+use super::error::{ApiError, Result};
+use super::request::{Admin, Caller, NoParams, Params, parse_json};
+use crate::node::Node;
+use crate::sign_in::{Failure, RelyingParty, Returned, Started};
+use axum::extract::{Path, State};
+use axum::{Json, body::Body, http::StatusCode};
+use jiff::{SignedDuration, Timestamp};
+use ledger::{Command, Ledger, Session, SessionChange, ShortLived, Subject, User};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// What someone who is not known yet may send, and for how long.
+const STRANGERS_BYTES: usize = 16 << 10;
+const STRANGERS_TIME: Duration = Duration::from_secs(15);
+
+const USUAL_MINUTES: u16 = 60;
+const MOST_MINUTES: u16 = 24 * 60;
+
+pub fn routes() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new()
+        .routes(routes!(identity_provider, start_login))
+        .routes(routes!(finish_login))
+        .routes(routes!(logout))
+        .routes(routes!(make_password))
+        .routes(routes!(list_sessions))
+        .routes(routes!(end_sessions))
+}
+
+impl From<Failure> for ApiError {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(why) => Self::unauthorized(why),
+            Failure::Unavailable(why) => Self::unavailable(why),
+        }
+    }
+}
+
+async fn from_stranger<T: DeserializeOwned>(body: Body) -> Result<T> {
+    let read = tokio::time::timeout(STRANGERS_TIME, axum::body::to_bytes(body, STRANGERS_BYTES)).await;
+    parse_json(&read.map_err(ApiError::invalid)?.map_err(ApiError::invalid)?)
+}
+
+/// Its holder, with a token that has just been made.
+fn with_token(node: &Node, token: String) -> Result<Json<UserEntry>> {
+    let view = node.ledger.view();
+    let user = view.access.authenticate(&token).ok_or_else(|| ApiError::unauthorized("the sign-in has ended"))?;
+    Ok(Json(UserEntry { token: Some(token), ..UserEntry::of(&user, &view.access) }))
+}
+
+#[derive(Serialize, ToSchema)]
+struct IdentityProvider {
+    /// Null if people cannot sign in.
+    issuer: Option<String>,
+}
+
+/// Where people sign in.
+#[utoipa::path(get, path = "/v1/login", security(()), responses((status = OK, body = IdentityProvider), ApiError))]
+async fn identity_provider(State(node): App, _: Params<NoParams>) -> Result<Json<IdentityProvider>> {
+    let view = node.ledger.confirmed_view().await?;
+    Ok(Json(IdentityProvider { issuer: view.access.sign_in.as_ref().map(|it| it.issuer.clone()) }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Departure {
+    /// Where the provider is to send the browser back to. It must be on the provider's list for this client.
+    redirect_uri: String,
+}
+
+/// Begins a sign-in.
+#[utoipa::path(post, path = "/v1/login", security(()), request_body = Departure,
+    responses((status = OK, body = Started), ApiError),
+)]
+async fn start_login(State(node): App, _: Params<NoParams>, body: Body) -> Result<Json<Started>> {
+    let Departure { redirect_uri } = from_stranger(body).await?;
+    Ok(Json(RelyingParty::confirmed(&node).await?.start(&redirect_uri).await?))
+}
+
+/// Trades the provider's code for a token.
+#[utoipa::path(post, path = "/v1/login/finish", security(()), request_body = Returned,
+    responses((status = OK, body = UserEntry), ApiError),
+)]
+async fn finish_login(State(node): App, _: Params<NoParams>, body: Body) -> Result<Json<UserEntry>> {
+    let returned = from_stranger(body).await?;
+    with_token(&node, RelyingParty::confirmed(&node).await?.finish(&returned).await?)
+}
+
+/// Ends the session or the short-lived token that asks. A token that an admin has given out stays.
+#[utoipa::path(post, path = "/v1/logout", responses((status = NO_CONTENT), ApiError))]
+async fn logout(State(node): App, Caller { user, view }: Caller, _: Params<NoParams>) -> Result<StatusCode> {
+    let is_passing = view.access.sessions.has(&user.token_hash);
+    drop(view);
+    if is_passing {
+        node.ledger.submit(Command::Sessions(SessionChange::Close(user.token_hash))).await?;
+        note(&node, &user, "sign out".into()).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Lifetime {
+    /// 60 by default, and 1,440 at most. It ends sooner if the token that asks does.
+    minutes: Option<u16>,
+}
+
+/// Makes a short-lived token, as a password for PostgreSQL. It can ask what the caller can, and change nothing.
+#[utoipa::path(post, path = "/v1/password", params(Lifetime), responses((status = OK, body = UserEntry), ApiError))]
+async fn make_password(
+    State(node): App,
+    Caller { user, view }: Caller,
+    Params(Lifetime { minutes }): Params<Lifetime>,
+) -> Result<Json<UserEntry>> {
+    let (minutes, parent) = (minutes.unwrap_or(USUAL_MINUTES), user.token_hash);
+    if !(1..=MOST_MINUTES).contains(&minutes) {
+        return Err(ApiError::invalid(format!("a password lasts from 1 to {MOST_MINUTES} minutes")));
+    }
+    let latest = view.access.sessions.expiry(&parent).unwrap_or(Timestamp::MAX);
+    let (token, expires) =
+        (setup::new_token(), latest.min(Timestamp::now() + SignedDuration::from_mins(minutes.into())));
+    let change = SessionChange::AddShortLived(User::hash_token(&token), ShortLived { parent, expires });
+    node.ledger.submit(Command::Sessions(change)).await?;
+    note(&node, &user, format!("make a password that lasts until {expires:.0}")).await?;
+    with_token(&node, token)
+}
+
+#[derive(Serialize, ToSchema)]
+struct SessionList {
+    sessions: Vec<SessionEntry>,
+}
+
+#[derive(Serialize, ToSchema, PartialEq, Eq, PartialOrd, Ord)]
+struct SessionEntry {
+    name: String,
+    /// The provider's ID of the person.
+    subject: String,
+    /// Those that have rights here.
+    groups: BTreeSet<String>,
+    /// When the provider last vouched for the person.
+    confirmed: String,
+    expires: String,
+}
+
+/// Who is signed in.
+#[utoipa::path(get, path = "/v1/sessions", responses((status = OK, body = SessionList), ApiError))]
+async fn list_sessions(Admin(caller): Admin, _: Params<NoParams>) -> Json<SessionList> {
+    let entry = |Session { name, subject, groups, confirmed, expires, .. }| {
+        let [confirmed, expires] = [confirmed, expires].map(|time| format!("{time:.0}"));
+        SessionEntry { name, subject, groups, confirmed, expires }
+    };
+    let mut sessions = Vec::from_iter(caller.view.access.sessions.people.values().map(|it| entry(Session::clone(it))));
+    sessions.sort();
+    Json(SessionList { sessions })
+}
+
+/// Ends a person's sessions at once. They can sign in again unless the provider has disabled them.
+#[utoipa::path(delete, path = "/v1/sessions/{name}", responses((status = NO_CONTENT), ApiError))]
+async fn end_sessions(
+    State(node): App,
+    change: Change,
+    Path(name): Path<String>,
+    _: Params<NoParams>,
+) -> Result<StatusCode> {
+    if change.view.access.sessions.people.values().all(|session| session.name != name) {
+        return Err(ApiError::not_found(format!("nobody named {name:?} is signed in")));
+    }
+    let (request, subjects) = (format!("sign {name} out"), vec![Subject::User(name.clone())]);
+    change.make(&node, request, subjects, Command::Sessions(SessionChange::SignOut(name))).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
