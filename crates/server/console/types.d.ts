@@ -24,6 +24,7 @@ interface Me {
   name: string;
   role: string;
   funds: string[] | null;
+  expires?: string;
 }
 
 interface Stamp {

@@ -39,9 +39,16 @@ export const session = {
     session.refusal = refusal;
     reload();
   },
+  /** A sign-in also ends on the cluster. */
+  logOut() {
+    fetch("/v1/logout", { method: "POST", headers: authorization(), keepalive: true }).catch(() => {});
+    session.end();
+  },
 };
 
-/** @typedef {{ params?: Params, body?: BodyInit, signal?: AbortSignal }} Options */
+const authorization = () => ({ authorization: `Bearer ${encodeURI(session.token() ?? "")}` });
+
+/** @typedef {{ params?: Params, body?: BodyInit, signal?: AbortSignal, method?: string, revision?: string }} Options */
 
 /** @type {(path: string, options: Options) => Promise<Blob>} */
 export const getFile = (path, options) => call(path, options, (response) => response.blob());
@@ -85,11 +92,11 @@ async function watch(waiting) {
 }
 
 /** @type {<Reply>(path: string, options: Options, read: (response: Response) => Promise<Reply>) => Promise<Reply>} */
-async function call(path, { params = {}, body, signal: wanted }, read) {
+async function call(path, { params = {}, body, signal: wanted, method, revision }, read) {
   const waiting = new AbortController();
   const signal = AbortSignal.any([waiting.signal, wanted ?? waiting.signal]);
-  const headers = { authorization: `Bearer ${encodeURI(session.token() ?? "")}` };
-  const request = { method: body === undefined ? "GET" : "POST", headers, body, signal };
+  const headers = { ...authorization(), ...(revision && { "ledger-revision": revision }) };
+  const request = { method: method ?? (body === undefined ? "GET" : "POST"), headers, body, signal };
   watch(waiting);
   try {
     const response = await fetch(`/v1/${path}${queryString(params)}`, { ...request, cache: "no-store" });

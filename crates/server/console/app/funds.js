@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { fill, h } from "./dom.js";
 import { byName, count, plural } from "./format.js";
-import { hrefAtBound } from "./route.js";
+import { href, hrefAtBound } from "./route.js";
 import { load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { text } from "./values.js";
@@ -27,6 +27,7 @@ export function fundsPage(main, _params, page) {
       get("me", { signal }),
     ]);
     const extent = `${me.funds ? "Your access is limited to " : ""}${plural(funds.length, "fund")} · fund list v${version}`;
+    const importing = me.role === "admin" && h("a", { href: href("import") }, "Import funds");
     return pagedTable({
       name: "funds",
       columns: COLUMNS,
@@ -35,7 +36,7 @@ export function fundsPage(main, _params, page) {
         ? "None of your funds is registered."
         : "No fund is registered. An admin adds them with “ledgerproof funds import”.",
       words: ({ fund }) => fund,
-      tools: h("span", { class: "muted" }, extent),
+      tools: h("div", { class: "spread" }, h("span", { class: "muted" }, extent), importing),
     }).element;
   });
 }

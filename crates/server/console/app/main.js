@@ -1,5 +1,7 @@
 // The frame around every page, and the choice of page.
 
+import { accessPage } from "./access.js";
+import { accountPage } from "./account.js";
 import { get, session } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { button, fill, h } from "./dom.js";
@@ -8,7 +10,8 @@ import { plural, visible } from "./format.js";
 import { fundPage } from "./fund.js";
 import { fundsPage } from "./funds.js";
 import { gapsPage } from "./gaps.js";
-import { loginPage } from "./login.js";
+import { importPage } from "./import.js";
+import { finishSignIn, loginPage } from "./login.js";
 import { overviewPage } from "./overview.js";
 import { reconcileAllPage } from "./reconcile.js";
 import { current, following, href, hrefAtBound, markAsked } from "./route.js";
@@ -29,6 +32,9 @@ const PAGES = [
   { path: "reconcile", title: "Reconcile", draw: reconcileAllPage },
   { path: "sql", title: "SQL", draw: sqlPage },
   { path: "cluster", title: "Cluster", draw: clusterPage },
+  { path: "import", title: "Import funds", draw: importPage, under: "funds" },
+  { path: "account", title: "Your account", draw: accountPage, under: "account" },
+  { path: "access", title: "Who has access", draw: accessPage, under: "account" },
 ];
 
 let leaving = new AbortController();
@@ -38,7 +44,7 @@ let known;
 
 /** @type {(signal: AbortSignal) => HTMLElement} */
 function userLabel(signal) {
-  const [token, label] = [session.token(), h("span")];
+  const [token, label] = [session.token(), h("a", { href: href("account"), title: "Your account" })];
   if (known?.token === token) return fill(label, known.label);
   const show = (/** @type {Me} */ { name, role, funds }) => {
     const rights = funds ? `limited to ${plural(funds.length, "fund")}` : role;
@@ -55,7 +61,7 @@ function menu(active, signal) {
   const links = PAGES.filter(({ under }) => !under).map(({ path, title }) =>
     following(h("a", { "aria-current": path === active && "page" }, title), () => hrefAtBound(path)),
   );
-  const logOut = button("Log out", () => session.end());
+  const logOut = button("Log out", session.logOut);
   return [
     h("nav", { "aria-label": "Pages" }, ...links),
     findForm(),
@@ -88,10 +94,11 @@ function draw() {
   );
   document.title = `${isLoggedIn ? (page?.title ?? "Not found") : "Log in"} · LedgerProof`;
   main.focus({ preventScroll: true });
-  if (!isLoggedIn) loginPage(main);
+  if (!isLoggedIn) loginPage(main, signal);
   else if (page) page.draw(main, params, signal);
   else fill(main, empty("There is no such page."));
 }
 
+await finishSignIn();
 addEventListener("hashchange", draw);
 draw();

@@ -6,9 +6,12 @@ import { button, fill, form, h, submitButton } from "./dom.js";
 import { saveExport } from "./export.js";
 import { plural, visible } from "./format.js";
 import { remember } from "./route.js";
+import { sqlFiles } from "./sqlfiles.js";
 import { cancel, empty, load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { hex, text } from "./values.js";
+
+/** @typedef {{ sql: string, at?: string, provisional: boolean, tables?: object }} SqlRequest */
 
 const EXAMPLE = `select token, count(*) as transfers, sum(amount) as volume
 from transfers
@@ -25,18 +28,18 @@ export function sqlPage(main, params, page) {
     remember({ q: editor.value });
   }
   editor.addEventListener("input", keep);
-  const [bound, schema] = [boundFields(params), h("div")];
+  const [bound, files, schema] = [boundFields(params), sqlFiles(editor), h("div")];
   const result = h("div", {}, empty("Run a query to see its rows here. Ctrl+Enter runs it too."));
   const stop = button("Cancel", () => (cancel(result), fill(result, empty("The query was cancelled."))));
   stop.classList.add("while-loading");
 
-  /** @type {(work: (request: Params, signal: AbortSignal) => Promise<Child>) => void} */
+  /** @type {(work: (request: SqlRequest, signal: AbortSignal) => Promise<Child>) => void} */
   function submit(work) {
     keep();
     markAsSent();
-    load(result, page, (signal) => {
+    load(result, page, async (signal) => {
       const { at, provisional } = bound.asked();
-      return work({ sql: editor.value, at, provisional }, signal);
+      return work({ sql: editor.value, at, provisional, tables: await files.tables() }, signal);
     });
   }
 
@@ -48,6 +51,7 @@ export function sqlPage(main, params, page) {
     "card editor",
     () => submit(run),
     editor,
+    h("div", { class: "controls" }, ...files.elements),
     h("div", { class: "controls" }, ...bound.elements),
     h("div", { class: "toolbar" }, actions, exports),
   );
@@ -71,7 +75,7 @@ async function listTables(signal) {
   return h("div", {}, ...entries);
 }
 
-/** @type {(request: Params, signal: AbortSignal) => Promise<Child>} */
+/** @type {(request: SqlRequest, signal: AbortSignal) => Promise<Child>} */
 async function run(request, signal) {
   const started = performance.now();
   /** @type {SqlAnswer} */
@@ -102,7 +106,7 @@ function cell(value, type) {
   return ["address", "hash", "bytea"].includes(type) ? hex(written) : text(written);
 }
 
-/** @type {(request: Params, format: string, signal: AbortSignal, shown?: Stamp) => Promise<Child>} */
+/** @type {(request: SqlRequest, format: string, signal: AbortSignal, shown?: Stamp) => Promise<Child>} */
 async function exportFile(request, format, signal, shown) {
   // A browser drops what it has of a stream that breaks, and the reason with it.
   const file = await getFile("sql", { body: JSON.stringify({ ...request, format, stream: false }), signal });

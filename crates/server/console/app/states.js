@@ -1,8 +1,9 @@
 // Loading, empty and failed: what a part of the page shows when it has no answer.
 
-import { ApiError } from "./api.js";
+import { ApiError, get } from "./api.js";
+import { boundFields } from "./bound.js";
 import { button, fill, h, refresh } from "./dom.js";
-import { sentence } from "./format.js";
+import { sentence, visible } from "./format.js";
 import { current } from "./route.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -15,6 +16,7 @@ const HEADLINES = {
   broken: "The reply did not arrive whole",
   changed: "The file has changed",
   forbidden: "You do not have access to this",
+  gap: "A gap is in the way",
   invalid: "The request was refused",
   limit: "That is too much at once",
   past_watermark: "That is not certified yet",
@@ -69,6 +71,21 @@ export function failure(error, ...more) {
 
 const pause = () => new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 
+/**
+ * Presses `again` once `at` is certified, or shows the gap that is in the way.
+ * @type {(at: string, signal: AbortSignal, show: (content: Child) => void, again: HTMLButtonElement) => Promise<void>}
+ */
+async function waitFor(at, signal, show, again) {
+  show(loading(`Waiting until ${visible(at)} is certified. The answer follows by itself.`));
+  while (!signal.aborted) {
+    try {
+      return await get("wait", { params: { at }, signal }).then(() => again.click());
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "past_watermark")) return show(failure(error, again));
+    }
+  }
+}
+
 /** @type {WeakMap<Element, AbortController>} */
 const running = new WeakMap();
 
@@ -95,7 +112,9 @@ export async function load(target, page, work) {
     } catch (error) {
       const code = error instanceof ApiError ? error.code : "";
       const mayPass = ["broken", "unavailable", "unreachable", "past_watermark"].includes(code);
-      if (code !== "not_ready") return show(failure(error, mayPass && again));
+      const at = code === "past_watermark" && boundFields(current().params).asked().at;
+      const wait = at && button("Wait until it is", () => waitFor(at, signal, show, again));
+      if (code !== "not_ready") return show(failure(error, mayPass && h("div", { class: "buttons" }, again, wait)));
       const whose = current().params.has("wallet") ? "address" : "fund";
       show(
         loading(`This ${whose}’s history is still being read. No partial sum is shown: the answer follows by itself.`),

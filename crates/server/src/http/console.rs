@@ -42,11 +42,12 @@ pub fn routes() -> OpenApiRouter<Arc<Node>> {
     let icon = files!("image/svg+xml": "icon.svg");
     let styles = files!("text/css; charset=utf-8": "base.css", "parts.css", "figures.css");
     let scripts = files!("text/javascript; charset=utf-8":
-        "api.js", "bound.js", "certificate.js", "chart.js", "cluster.js", "dom.js", "export.js", "find.js", "format.js",
-        "fund.js", "funds.js", "gaps.js", "holdings.js", "links.js", "login.js", "main.js", "map.js", "movements.js",
+        "access.js", "account.js", "api.js", "bound.js", "certificate.js", "changes.js", "chart.js", "cluster.js",
+        "comparison.js", "dom.js", "export.js", "find.js", "format.js", "fund.js", "funds.js", "gaps.js", "holdings.js",
+        "import.js", "links.js", "login.js", "main.js", "map.js", "matching.js", "materiality.js", "movements.js",
         "overview.js", "paging.js", "picker.js", "progress.js", "reconcile.js", "route.js", "sharing.js", "sql.js",
-        "statement.js", "states.js", "table.js", "transaction.js", "unexplained.js", "values.js", "wallets.js",
-        "comparison.js", "matching.js", "materiality.js"
+        "sqlfiles.js", "statement.js", "states.js", "table.js", "transaction.js", "unexplained.js", "values.js",
+        "wallets.js"
     );
     let mut router = OpenApiRouter::new()
         .routes(routes!(chain))

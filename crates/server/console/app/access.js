@@ -1,0 +1,118 @@
+// For admins: what each group may do, who is signed in, and the funds of the analysts who have tokens.
+
+import { ApiError, get } from "./api.js";
+import { changesFromNow } from "./changes.js";
+import { button, card, field, fill, form, h, submitButton } from "./dom.js";
+import { capital, moment, visible } from "./format.js";
+import { reload } from "./route.js";
+import { empty, load } from "./states.js";
+import { table } from "./table.js";
+import { text } from "./values.js";
+
+/** @typedef {{ issuer: string, revocation_seconds: number, groups: Record<string, Omit<Me, "name">> }} Settings */
+/** @typedef {{ name: string, groups: string[], confirmed: string, expires: string }} Session */
+/** @typedef {(outcome: Element, method: string, path: string, body?: object) => Promise<void>} Send */
+
+/** @type {Page} */
+export function accessPage(main, _params, page) {
+  const content = h("div");
+  fill(main, h("h1", {}, "Who has access"), content);
+  load(content, page, async (signal) => {
+    const change = await changesFromNow(signal);
+    /** @type {Send} */
+    const send = (outcome, method, path, body) =>
+      load(outcome, page, () => change(path, { method, body: JSON.stringify(body) }, () => void reload()));
+    const unlessOff = (/** @type {unknown} */ error) =>
+      error instanceof ApiError && error.code === "not_found" ? null : Promise.reject(error);
+    /** @type {[any, { sessions: Session[] }, { users: Me[] }]} */
+    const [settings, { sessions }, { users }] = await Promise.all([
+      get("sign-in", { signal }).catch(unlessOff),
+      get("sessions", { signal }),
+      get("users", { signal }),
+    ]);
+    const off = card("Groups", empty("Sign-in is off. “ledgerproof sign-in set” names an identity provider."));
+    const ofFirm = settings ? [groupsCard(settings, send), sessionsCard(sessions, send)] : [off];
+    return h("div", { class: "sections" }, ...ofFirm, usersCard(users, send));
+  });
+}
+
+/** @type {(title: string, actions: (row: Me) => Child) => Column<Me>[]} */
+const rightsColumns = (title, actions) => [
+  { title, cell: ({ name }) => text(name) },
+  { title: "Role", cell: ({ role }) => capital(role) },
+  { title: "Funds", cell: ({ funds }) => (funds ? text(funds.join(", ")) : h("i", {}, "Every fund")) },
+  { title: "Change", cell: actions },
+];
+
+/** @param {string[] | null} funds */
+function fundsFields(funds) {
+  const [list, every] = [h("textarea", { rows: 4 }), h("input", { type: "checkbox", checked: !funds })];
+  const show = () => (list.disabled = every.checked);
+  list.value = funds?.join("\n") ?? "";
+  every.addEventListener("input", show);
+  show();
+  const names = () => list.value.split("\n").map((name) => name.trim());
+  return {
+    elements: [field("Funds, one on each line", list), h("label", { class: "check" }, every, "Every fund")],
+    value: () => (every.checked ? null : names().filter(Boolean)),
+  };
+}
+
+/** @type {(settings: Settings, send: Send) => HTMLElement} */
+function groupsCard(settings, send) {
+  const [editor, outcome] = [h("div"), h("div")];
+  /** @type {(name: string, rights?: Omit<Me, "name">) => Promise<void>} */
+  const put = (name, rights) =>
+    send(outcome, "PUT", "sign-in", { ...settings, groups: { ...settings.groups, [name]: rights } });
+
+  function edit(/** @type {Me} */ group) {
+    const name = h("input", { required: true, value: group.name, readonly: group.name !== "" });
+    const role = h("select", {}, ...["analyst", "admin"].map((value) => h("option", { value }, capital(value))));
+    const funds = fundsFields(group.role === "admin" ? [] : group.funds);
+    const show = () => funds.elements.forEach((element) => (element.hidden = role.value === "admin"));
+    role.value = group.role;
+    role.addEventListener("input", show);
+    show();
+    const save = () => put(name.value, { role: role.value, funds: role.value === "admin" ? null : funds.value() });
+    const remove = group.name !== "" && button("Remove this group", () => put(group.name));
+    const fields = [field("Group", name), field("Role", role), ...funds.elements];
+    fill(editor, form("controls", save, ...fields, submitButton("Save"), remove));
+    name.focus();
+  }
+
+  const rows = Object.entries(settings.groups).map(([name, rights]) => ({ name, ...rights }));
+  const columns = rightsColumns("Group", (group) => button("Edit", () => edit(group)));
+  const promise = `Whoever ${settings.issuer} disables loses access within ${settings.revocation_seconds} seconds.`;
+  const add = button("Add a group", () => edit({ name: "", role: "analyst", funds: [] }));
+  const list = table("groups", columns, rows);
+  return card("Groups", h("p", { class: "muted" }, promise), list, h("div", {}, add), editor, outcome);
+}
+
+/** @type {(sessions: Session[], send: Send) => HTMLElement} */
+function sessionsCard(sessions, send) {
+  const outcome = h("div");
+  const end = (/** @type {string} */ name) => send(outcome, "DELETE", `sessions/${encodeURIComponent(name)}`);
+  /** @type {Column<Session>[]} */
+  const columns = [
+    { title: "Person", cell: ({ name }) => text(name) },
+    { title: "Groups", cell: ({ groups }) => text(groups.join(", ")) },
+    { title: "Last confirmed", cell: ({ confirmed }) => moment(confirmed) },
+    { title: "Until", cell: ({ expires }) => moment(expires) },
+    { title: "Change", cell: ({ name }) => button("Sign out", () => end(name)) },
+  ];
+  const list = sessions.length ? table("sessions", columns, sessions) : empty("Nobody is signed in.");
+  return card("Signed in", outcome, list);
+}
+
+/** @type {(users: Me[], send: Send) => HTMLElement} */
+function usersCard(users, send) {
+  const [editor, outcome] = [h("div"), h("div")];
+  function edit(/** @type {Me} */ { name, funds: earlier }) {
+    const funds = fundsFields(earlier);
+    const save = () => send(outcome, "PUT", `users/${encodeURIComponent(name)}/funds`, { funds: funds.value() });
+    const controls = form("controls", save, ...funds.elements, submitButton("Save"));
+    fill(editor, h("p", {}, `${visible(name)} keeps the same token.`), controls).scrollIntoView();
+  }
+  const columns = rightsColumns("User", (user) => user.role === "analyst" && button("Edit", () => edit(user)));
+  return card("Users with tokens", table("users", columns, users), editor, outcome);
+}
