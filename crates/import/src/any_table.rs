@@ -19,6 +19,7 @@ enum ColumnType {
     Address,
     Hash,
     Numeric,
+    Bigint,
     Date,
     TimestampTz,
     Timestamp,
@@ -26,15 +27,20 @@ enum ColumnType {
 }
 
 /// In their order, each with its name in SQL.
-const TYPES: [(&str, ColumnType); 7] = [
+const TYPES: [(&str, ColumnType); 8] = [
     ("address", ColumnType::Address),
     ("hash", ColumnType::Hash),
     ("numeric", ColumnType::Numeric),
+    ("bigint", ColumnType::Bigint),
     ("date", ColumnType::Date),
     ("timestamptz", ColumnType::TimestampTz),
     ("timestamp", ColumnType::Timestamp),
     ("text", ColumnType::Text),
 ];
+
+/// These are `bigint` in the chain's tables, and `USING` needs one type. Any other column of whole numbers is `numeric`,
+/// or its values would decide whether a division drops the fraction.
+const WHOLE_COLUMNS: [&str; 5] = ["block", "tx_index", "event_index", "from_block", "to_block"];
 
 #[derive(Debug)]
 pub struct TypedColumn {
@@ -169,13 +175,19 @@ impl Written {
     }
 
     fn typed(self, lines: &[u64]) -> Result<TypedColumn, ImportError> {
-        let kind = self.stated.unwrap_or_else(|| self.apparent_type());
+        let kind = self.stated.unwrap_or_else(|| match self.apparent_type() {
+            ColumnType::Numeric if WHOLE_COLUMNS.contains(&&*self.name) => ColumnType::Bigint,
+            other => other,
+        });
         let (mut values, mark) = (StringRecord::new(), std::cell::LazyCell::new(|| self.mark()));
         let exact = |cell: Cell| match kind {
             _ if cell.text.is_empty() => Ok(String::new()),
             ColumnType::Address => cell.parse(cell::address).map(|address| format!("{address:#x}")),
             ColumnType::Hash => cell.parse(|text| hash(text).ok_or("is not a hash")),
             ColumnType::Numeric => cell.number().and_then(|it| cell.parse(|_| Ok(it.settled(|| *mark)?.to_string()))),
+            ColumnType::Bigint => {
+                cell.integer()?.map(|it: i64| it.to_string()).ok_or_else(|| cell.complaint("is not a bigint"))
+            }
             ColumnType::Date => cell.parse(date).map(|date| date.to_string()),
             ColumnType::TimestampTz => cell.parse(moment).map(|time| time.to_string()),
             ColumnType::Timestamp => cell.parse(local_time).map(|time| time.to_string()),

@@ -90,7 +90,7 @@ impl<'a> Cell<'a> {
     }
 
     /// `None` if it is a number, but no `T`.
-    fn integer<T: FromStr>(self) -> Result<Option<T>, String> {
+    pub fn integer<T: FromStr>(self) -> Result<Option<T>, String> {
         let number = self.number()?;
         let integer = self.parse(|_| number.settled(|| None)?.integer())?;
         Ok(integer.and_then(|integer| integer.to_string().parse().ok()))

@@ -22,10 +22,10 @@ mod tokens;
 mod unread;
 mod workbook;
 
+pub use any_table::{TypedColumn, any_table};
 pub use books::transactions::{Conventions, Doubts, TransactionsFile, transactions};
 pub use books::valuation::{excluded, prices};
 pub use books::{AsOfHeading, BooksFile, DigitsCheck, LeftOut, Lists, Unit, UnitCheck, books, books_from, token_named};
-pub use any_table::{TypedColumn, any_table};
 pub use cell::address;
 pub use dates::{DateOrder, may_be_day};
 pub use funds::{funds, funds_from};

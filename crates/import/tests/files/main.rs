@@ -1,5 +1,6 @@
 //! Files as people save them.
 
+mod any_table;
 mod books;
 mod large;
 mod readings;

@@ -128,7 +128,7 @@ fn a_change_does_not_outlive_the_group_that_made_its_sender_an_admin() {
         Command::Admin(AdminChange { admin: "ann".into(), checked_at, subjects: vec![subject], command }.into())
     };
     let (late, off) = (
-        by_ann(Subject::Abis, Command::Noop),
+        by_ann(Subject::Membership, Command::AwaitSettledTip(true)),
         by_ann(Subject::SignIn, Command::Sessions(SessionChange::Configure(None))),
     );
     ledger.run(off).unwrap();

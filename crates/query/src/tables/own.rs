@@ -12,7 +12,7 @@ impl Extra {
         columns: impl Iterator<Item = (&'a str, &'a str, V)>,
     ) -> Result<Self, QueryError> {
         let [local, zoned] = [None, Some("UTC".into())].map(|zone| DataType::Timestamp(Microsecond, zone));
-        let types = [ADDRESS, HASH, NUMERIC, DataType::Date32, local, zoned, DataType::Utf8];
+        let types = [ADDRESS, HASH, NUMERIC, DataType::Int64, DataType::Date32, local, zoned, DataType::Utf8];
         let (mut fields, mut arrays) = (Vec::new(), Vec::new());
         for (column, kind, values) in columns {
             let (kind, values) = (types.iter().find(|it| type_name(it) == kind).expect("a file's type"), texts(values));

@@ -19,7 +19,8 @@ export async function openBrowser(url) {
   context.on("weberror", (error) => mishaps.push(error.error().message));
   context.on("console", (message) => /Content Security|Trusted/.test(message.text()) && mishaps.push(message.text()));
   context.on("dialog", (dialog) => (mishaps.push(dialog.message()), dialog.dismiss()));
-  context.on("request", (request) => new URL(request.url()).origin === url || mishaps.push(request.url()));
+  const origins = [url];
+  context.on("request", (request) => origins.includes(new URL(request.url()).origin) || mishaps.push(request.url()));
 
   if (process.env.CONSOLE_FROM_FOLDER) {
     await context.route(`${url}/console/*`, (route) =>
@@ -30,6 +31,7 @@ export async function openBrowser(url) {
   return {
     page,
     mishaps,
+    origins,
     close: () => browser.close(),
     visit: (/** @type {string} */ hash) => page.goto(`${url}/#${hash}`),
     sees: (/** @type {string | RegExp} */ text) => page.getByText(text).filter({ visible: true }).first().waitFor(),

@@ -1,0 +1,53 @@
+//! A user's own tables.
+
+/// Each column's name, type and values, or the refusal.
+fn read(text: &str) -> Result<Vec<String>, String> {
+    let show = |column: import::TypedColumn| {
+        let values = Vec::from_iter(column.values().map(|value| value.unwrap_or("NULL")));
+        format!("{} {}: {}", column.name, column.type_name(), values.join(" "))
+    };
+    Ok(import::any_table(text.as_bytes(), None).map_err(|error| error.to_string())?.into_iter().map(show).collect())
+}
+
+const MIXED_CASE: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
+
+#[test]
+fn a_column_has_the_type_that_its_values_show_and_every_digit() {
+    let (long, hash) = (format!("{}.{}1", "9".repeat(78), "0".repeat(40)), format!("0x{}", "ab".repeat(32)));
+    for (file, column) in [
+        (&*format!("Unit Price\n{long}\n(.5)"), &*format!("unit_price numeric: {long} -0.5")),
+        ("n\n\"1,234\"\n0.5", "n numeric: 1234 0.5"),
+        ("n;x\n1,234;\n0,5;\n;x", "n numeric: 1.234 0.5 NULL"),
+        ("code\n12\n007", "code text: 12 007"),
+        ("Code::Text\n12\n1e5", "code text: 12 1e5"),
+        ("name\n3\nAnn\n=1+1", "name text: 3 Ann =1+1"),
+        (&format!("\u{feff}a\n{MIXED_CASE}"), &format!("a address: {}", MIXED_CASE.to_lowercase())),
+        (&format!("h\n{hash}"), &format!("h hash: {hash}")),
+        ("d\n2026-03-31", "d date: 2026-03-31"),
+        ("t\n2026-03-31 17:00+01:00", "t timestamptz: 2026-03-31T16:00:00Z"),
+        ("t\n2026-03-31T17:00\n2026-04-01", "t timestamp: 2026-03-31T17:00:00 2026-04-01T00:00:00"),
+        ("empty::numeric", "empty numeric: "),
+    ] {
+        assert_eq!(read(file).unwrap()[0], column);
+    }
+}
+
+#[test]
+fn what_could_be_read_in_two_ways_is_refused_with_its_line() {
+    for (file, refusal) in [
+        ("n\n1\n\"1,234\"", "line 3: in n, the value \"1,234\" could have a decimal mark"),
+        ("n\n1\n2\nN/A", "line 4: in n, the value \"N/A\" is not a number"),
+        ("n\n1.23457E+18", "line 2: in n, the value \"1.23457E+18\" was rounded"),
+        ("n,note\n1,234,x", "line 2: there are 3 values under 2 headings"),
+        ("a,n,note\nx,1", "line 2: there are 2 values under 3 headings"),
+        (&format!("a\n{}", MIXED_CASE.replace("Aed", "Aee")), "line 2: in a,"),
+        ("t\n2026-03-31T17:00\n2026-03-31T18:00\n2026-03-31T17:00+01:00", "line 4: in t,"),
+        ("Price,price\n1,2", "line 1: two columns are named \"price\""),
+        ("a,,b\n1,2,3", "line 1: column 2 has no heading"),
+        ("n::float\n1", "line 1: the type \"float\" is none of"),
+        ("", "line 1: no header row"),
+    ] {
+        let refused = read(file).unwrap_err();
+        assert!(refused.starts_with(refusal), "{refused}");
+    }
+}

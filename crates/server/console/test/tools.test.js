@@ -1,0 +1,122 @@
+// Waiting for a date, a user's own tables, and imports that are looked at first: in the console and on the command line.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, afterEach, test } from "node:test";
+import { startDemo, until } from "./demo.js";
+import { openBrowser } from "./visitor.js";
+import { writeWorkbook } from "./workbook.js";
+
+const PROFILE = `history_blocks = 256
+history_events = 20000
+tip_events = [1, 3]
+fork_rate = 0.0
+funds = 2
+faults = [{ kind = "skip_block", block = 200 }]`;
+
+const dir = mkdtempSync(join(tmpdir(), "ledgerproof-tools-"));
+/** @type {(name: string, text: string) => string} */
+const file = (name, text) => (writeFileSync(join(dir, name), text), join(dir, name));
+const demo = await startDemo(file("chain.toml", PROFILE), 3);
+const user = await openBrowser(demo.url);
+const { page } = user;
+after(() => Promise.all([user.close(), demo.stop()]).then(() => rmSync(dir, { recursive: true })));
+afterEach(() => assert.deepEqual(user.mishaps.splice(0), []));
+await until("W stands before the gap", async () => {
+  const { watermark, gaps } = await demo.api("status");
+  return watermark.block === 191 && gaps > 0;
+});
+await user.visit(`token=${demo.token}`);
+
+const [ONE, TWO, THREE] = ["a1", "a2", "a3"].map((byte) => `0x${byte.repeat(20)}`);
+
+test("a wait fails on a gap that is in its way, and ends once its block is certified", async () => {
+  assert.match((await demo.run("wait", "--at", "191")).stdout, /^Certified through block 191 /);
+  for (const at of ["192", "2999-12-31Z"])
+    await assert.rejects(demo.run("wait", "--at", at, "--allow-gap", "0s"), { code: 1, stderr: /block \d+ is missing/ });
+  for (const command of ["status", "gaps"]) await assert.rejects(demo.run(command, "--check"), { code: 1 });
+  for (const question of [["select 1", "--at", "250"], ["select count(*) from blocks where block <= 250"]])
+    await assert.rejects(demo.run("sql", ...question), { code: 2, stderr: /W is held up, since block \d+ is missing/ });
+  await user.visit("/sql?q=select 1&at=255");
+  await user.press("Run");
+  await user.press("Wait until it is");
+  await user.sees("A gap is in the way");
+  await user.press("Try again");
+  await user.sees("That is not certified yet");
+
+  const waiting = demo.run("wait", "--at", "255", "--allow-gap", "1h");
+  await demo.control("release", {});
+  assert.match((await waiting).stdout, /^Certified through block 255 /);
+  await user.press("Wait until it is");
+  await user.sees("through block 255");
+  await assert.rejects(demo.run("wait", "--at", "2999-12-31Z", "--timeout", "1s"), {
+    code: 2,
+    stderr: /past_watermark/,
+  });
+});
+
+test("a query from a file reads the user's own tables, with every digit", async () => {
+  const query = file(
+    "value.sql",
+    `\ufeff-- ${"long ".repeat(50_000)}
+    select name, price * 3 as value, day + 1 as next, extract(hour from noon) as hour
+    from prices_2026 join names using (token) join blocks using (block) where time > noon;`,
+  );
+  const prices = file(
+    "Prices 2026.csv",
+    `Token;Price;Day;Noon;Block\n${ONE};100000000000000000000,1;2001-02-28;2001-02-28T12:00+01:00;7`,
+  );
+  const names = writeWorkbook(join(dir, "names.xlsx"), {
+    Names: [
+      ["token", "name"],
+      [ONE, "<b>Oak</b>"],
+    ],
+  });
+  const row = ["<b>Oak</b>", "300000000000000000000.3", "2001-03-01", "11"];
+  const tables = ["--table", `prices_2026=${prices}`, "--table", `names=${names}#Names`];
+  const { stdout } = await demo.run("sql", "--file", query, ...tables, "--format", "json");
+  assert.deepEqual(JSON.parse(stdout).rows.flat().map(String), row);
+  await assert.rejects(demo.run("sql", "select 1", "--table", `funds=${prices}`), /a table named funds already/);
+  assert.match(JSON.stringify(await demo.api("log")), /select 1 \(table funds\) \(file with SHA-256 \w{64}\)/);
+
+  await user.visit("/sql");
+  await page.getByLabel("Open a .sql file").setInputFiles(query);
+  await page.getByLabel("Your own tables").setInputFiles([prices, names]);
+  await user.sees("The query can read prices_2026, names.");
+  await until("the query is read", async () => (await page.getByLabel("Query").inputValue()).includes("prices_2026"));
+  await user.press("Run");
+  await user.sees("1 row");
+  await user.photograph("own-tables");
+  assert.deepEqual(await page.locator("tbody td").allTextContents(), row);
+});
+
+test("an import says which wallets it removes, and can be looked at first", async () => {
+  const sql = "select string_agg(wallet::text, ' ' order by wallet) from funds where fund = 'oak'";
+  const wallets = async () => (await demo.api("sql", JSON.stringify({ sql }))).rows[0][0];
+  const [one, two, three] = [ONE, TWO, THREE].map((wallet) => file(`${wallet}.csv`, `fund,wallet\noak,${wallet}`));
+  await demo.run("funds", "import", one);
+  const removed = new RegExp(`removed.*: 1\\.\\n.*\\n.*\\n\\| oak +\\| ${ONE}`);
+  assert.match((await demo.run("funds", "import", two, "--dry-run")).stdout, removed);
+  assert.equal(await wallets(), ONE);
+  await demo.run("funds", "import", two, "--add");
+  assert.equal(await wallets(), `${ONE} ${TWO}`);
+  assert.match((await demo.run("funds", "import", two)).stdout, removed);
+
+  await user.visit("/funds");
+  await user.follow("Import funds");
+  await page.getByLabel("Funds file").setInputFiles(three);
+  await user.press("Preview");
+  await user.sees("This would add 1 row, and remove 1");
+  await demo.run("funds", "import", one, "--add");
+  await user.press("Import");
+  await user.sees("Look at how things stand now");
+  assert.equal(await wallets(), `${ONE} ${TWO}`);
+  await user.press("Preview");
+  await user.sees("This would add 1 row, and remove 2");
+  await user.photograph("import");
+  await user.press("Import");
+  await user.sees("Imported 1 fund");
+  assert.equal(await wallets(), THREE);
+});
