@@ -604,6 +604,12 @@ async fn psycopg_and_pandas_work() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs a python3 on PATH with the packages of .ci/requirements.txt"]
+async fn adbc_duckdb_and_supersets_charts_work() -> Result<()> {
+    run_client("python3", &["tools.py"]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs Java and the JDBC driver"]
 async fn jdbc_works() -> Result<()> {
     run_client("java", &["-cp", "/usr/share/java/postgresql.jar", "Browser.java"]).await

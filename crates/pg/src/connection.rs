@@ -63,14 +63,25 @@ pub struct Portal {
     pub heard: Heard,
     pub stage: Stage,
     pub suspended: Suspended,
+    /// How many savepoints were made before it.
+    pub bound_after: u64,
     _memory: Option<Held>,
 }
 
 impl Portal {
     /// One that comes from no prepared statement.
     pub fn of(request: Arc<str>, statement: Statement) -> Self {
-        let (formats, promised, heard, suspended) = Default::default();
-        Self { request, formats, promised, heard, suspended, stage: Stage::Bound(statement, Vec::new()), _memory: None }
+        let (formats, promised, heard, suspended, bound_after) = Default::default();
+        Self {
+            request,
+            formats,
+            promised,
+            heard,
+            suspended,
+            bound_after,
+            stage: Stage::Bound(statement, Vec::new()),
+            _memory: None,
+        }
     }
 }
 
@@ -286,6 +297,7 @@ impl Connection {
         if !statements.is_empty() {
             return Err(Error::invalid("42601", "only one statement can be prepared at a time"));
         }
+        self.check_allowed(&statement)?;
         Ok((statement, tree))
     }
 
@@ -325,7 +337,7 @@ impl Connection {
         if portal.is_empty() {
             self.portals.remove("");
         }
-        if self.portals.contains_key(&portal) {
+        if self.portals.contains_key(&portal) || self.cursors.contains_key(&portal) {
             return Err(Error::invalid("42P03", format_args!("the portal {portal:?} exists already")));
         }
         let is_full = !portal.is_empty() && self.portals.len() >= MAX_OPEN;
@@ -340,9 +352,11 @@ impl Connection {
         let request =
             if values.is_empty() { prepared.sql.clone() } else { format!("{} -- {values:?}", prepared.sql).into() };
         let (promised, stage) = (prepared.columns.clone(), Stage::Bound(statement, values));
-        let (heard, suspended) = (prepared.heard.clone(), Suspended::default());
-        self.portals
-            .insert(portal, Portal { request, formats: result_formats, promised, heard, stage, suspended, _memory });
+        let (heard, suspended, bound_after) = (prepared.heard.clone(), Suspended::default(), self.transaction.saves);
+        self.portals.insert(
+            portal,
+            Portal { request, formats: result_formats, promised, heard, stage, suspended, bound_after, _memory },
+        );
         self.writer.send(BindComplete::new())
     }
 

@@ -7,6 +7,7 @@ use crate::params::check_copies;
 use crate::rows::{Columns, Rows};
 use crate::statement::Statement;
 use crate::transaction::describe;
+use crate::wire::Formats;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::Statement as Ast;
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -16,8 +17,10 @@ use query::{Param, ParamType, Session, Stamp};
 /// A statement whose rows are on their way.
 pub struct Started {
     rows: Rows,
-    /// Until the client has been told it.
     bound: Option<Stamp>,
+    /// Whether the client has been told its bound.
+    is_announced: bool,
+    is_show: bool,
 }
 
 pub struct Cursor {
@@ -29,11 +32,16 @@ pub struct Cursor {
     pub declared_after: Option<u64>,
     /// The portal whose `FETCH` is suspended, and the rows that are left of it.
     owed: Option<(String, usize)>,
+    /// Those that it was bound with, if it began as a portal.
+    formats: Formats,
 }
 
 impl Cursor {
     pub fn portal(&self, name: &str) -> Portal {
-        Portal::of(format!("FETCH ALL FROM {name}").into(), Statement::Fetch { cursor: name.into(), count: None })
+        let mut portal =
+            Portal::of(format!("FETCH ALL FROM {name}").into(), Statement::Fetch { cursor: name.into(), count: None });
+        portal.formats = self.formats.clone();
+        portal
     }
 }
 
@@ -47,6 +55,32 @@ impl Connection {
         (self.transaction.status != Status::Error).then_some(()).ok_or_else(failed)
     }
 
+    pub fn check_allowed(&self, statement: &Statement) -> Result<()> {
+        if statement.may_follow_failure() { Ok(()) } else { self.check_not_failed() }
+    }
+
+    /// Makes a cursor of the portal that a `FETCH` names, if it names one.
+    async fn declare_portal(&mut self, name: &str) -> Result<()> {
+        if self.cursors.contains_key(name) {
+            return Ok(());
+        }
+        let Some(portal) = self.portals.remove(name) else { return Ok(()) };
+        self.check_room_for_cursor()?;
+        let Portal { stage, formats, bound_after, .. } = Box::pin(self.start(portal)).await?;
+        if let Stage::Started(Started { rows, bound, is_announced, .. }) = stage {
+            self.announce(bound.filter(|_| !is_announced))?;
+            self.end_answer();
+            let cursor = Cursor { rows, bound, is_held: false, declared_after: Some(bound_after), owed: None, formats };
+            self.cursors.insert(name.into(), cursor);
+        }
+        Ok(())
+    }
+
+    fn check_room_for_cursor(&self) -> Result<()> {
+        let full = || Error::limit(format_args!("a connection may have {MAX_OPEN} cursors open"));
+        (self.cursors.len() < MAX_OPEN).then_some(()).ok_or_else(full)
+    }
+
     /// Starts the portal's statement, if it is a query or `SHOW`.
     pub async fn start(&mut self, mut portal: Portal) -> Result<Portal> {
         let mut started = match portal.stage {
@@ -55,7 +89,12 @@ impl Connection {
                 self.check_not_failed()?;
                 let rows = self.show(&name)?;
                 self.record(&portal.request, Ok(None)).await?;
-                Started { rows, bound: None }
+                Started { rows, bound: None, is_announced: false, is_show: true }
+            }
+            Stage::Bound(Statement::Fetch { ref cursor, .. }, _) => {
+                let name = cursor.clone();
+                self.check_not_failed()?;
+                return self.declare_portal(&name).await.map(|()| portal);
             }
             _ => return Ok(portal),
         };
@@ -139,7 +178,7 @@ impl Connection {
         let answer = session.run(query, params).await?;
         let (bound, rows) = (has_bound.then_some(answer.bound), Rows::new(answer, zone)?);
         self.begin_answer(bound).await?;
-        Ok(Started { rows, bound })
+        Ok(Started { rows, bound, is_announced: false, is_show: false })
     }
 
     fn announce(&mut self, bound: Option<Stamp>) -> Result<()> {
@@ -174,22 +213,20 @@ impl Connection {
         match portal.stage {
             Stage::Started(ref mut started) => {
                 self.check_not_failed()?;
-                self.announce(started.bound.take())?;
+                self.announce(started.bound.filter(|_| !std::mem::replace(&mut started.is_announced, true)))?;
                 let count = started.rows.send(&portal.formats, max_rows, &mut self.writer).await?;
                 if Some(count) == max_rows {
                     self.writer.send(PortalSuspended::new())?;
                 } else {
                     self.end_answer();
-                    self.writer.complete(format!("SELECT {count}"))?;
+                    self.writer.complete(if started.is_show { "SHOW".into() } else { format!("SELECT {count}") })?;
                 }
                 Ok(Some(portal))
             }
             Stage::Bound(Statement::Fetch { .. }, _) | Stage::Fetching(_) => self.fetch(name, portal, max_rows).await,
             Stage::Bound(Statement::Empty, _) => self.writer.send(EmptyQueryResponse::new()).map(|()| None),
             Stage::Bound(statement, params) => {
-                if !matches!(statement, Statement::End { .. } | Statement::RollBackTo(_)) {
-                    self.check_not_failed()?;
-                }
+                self.check_allowed(&statement)?;
                 let tag = self.carry_out(statement, params, &portal.request).await?;
                 self.end_answer();
                 self.writer.complete(tag).map(|()| None)
@@ -239,22 +276,29 @@ impl Connection {
     async fn carry_out(&mut self, statement: Statement, params: Vec<Param>, request: &str) -> Result<String> {
         match statement {
             Statement::Copy(query, delimited) => {
-                let Started { rows, bound } = self.run_query(*query, params, request).await?;
+                let Started { rows, bound, .. } = self.run_query(*query, params, request).await?;
                 self.announce(bound)?;
-                Ok(format!("COPY {}", rows.copy(delimited, &mut self.writer).await?))
+                let count = match delimited {
+                    Some(delimited) => rows.copy(delimited, &mut self.writer).await?,
+                    None => rows.copy_binary(&mut self.writer).await?,
+                };
+                Ok(format!("COPY {count}"))
             }
             Statement::Declare { cursor, query, is_held } => {
-                if self.cursors.contains_key(&cursor) {
+                if self.cursors.contains_key(&cursor) || self.portals.contains_key(&cursor) {
                     return Err(Error::invalid("42P03", format_args!("the cursor {cursor:?} exists already")));
-                } else if self.cursors.len() >= MAX_OPEN {
-                    return Err(Error::limit(format_args!("a connection may have {MAX_OPEN} cursors open")));
-                } else if !is_held {
+                }
+                self.check_room_for_cursor()?;
+                if !is_held {
                     self.transaction.check_explicit("a cursor without WITH HOLD")?;
                 }
-                let Started { rows, bound } = self.run_query(*query, params, request).await?;
+                let Started { rows, bound, .. } = self.run_query(*query, params, request).await?;
                 self.announce(bound)?;
                 let declared_after = Some(self.transaction.saves);
-                self.cursors.insert(cursor, Cursor { rows, bound, is_held, declared_after, owed: None });
+                self.cursors.insert(
+                    cursor,
+                    Cursor { rows, bound, is_held, declared_after, owed: None, formats: Formats::default() },
+                );
                 Ok("DECLARE CURSOR".into())
             }
             other => {
@@ -295,13 +339,16 @@ impl Connection {
             Statement::RollBackTo(name) => {
                 let saves = transaction.roll_back_to(&name)?;
                 self.cursors.retain(|_, cursor| cursor.declared_after.is_none_or(|after| after < saves));
+                self.portals.retain(|_, portal| portal.bound_after < saves);
                 Ok("ROLLBACK")
             }
             Statement::Close(Some(name)) => {
-                self.cursors.remove(&name).map(|_| "CLOSE CURSOR").ok_or_else(|| no_cursor(&name))
+                let was_open = self.cursors.remove(&name).is_some() | self.portals.remove(&name).is_some();
+                was_open.then_some("CLOSE CURSOR").ok_or_else(|| no_cursor(&name))
             }
             Statement::Close(None) => {
                 self.cursors.clear();
+                self.portals.clear();
                 Ok("CLOSE CURSOR ALL")
             }
             Statement::Deallocate(Some(name)) => {
@@ -310,6 +357,9 @@ impl Connection {
             Statement::Deallocate(None) => {
                 self.prepared.retain(|name, _| name.is_empty());
                 Ok("DEALLOCATE ALL")
+            }
+            Statement::DiscardAll if transaction.status != Status::Idle => {
+                Err(Error::invalid("25001", "DISCARD ALL cannot run in a transaction"))
             }
             Statement::DiscardAll => {
                 transaction.reset_all()?;

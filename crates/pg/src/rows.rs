@@ -19,6 +19,8 @@ const MAX_COLUMNS: usize = 1664;
 const BATCHES_AHEAD: usize = 4;
 /// A smaller batch is encoded sooner than it is handed to another thread.
 const INLINE_ROWS: usize = 256;
+/// A binary `COPY` begins with its signature, no flags and no extension.
+const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 
 #[derive(Clone)]
 pub struct Column {
@@ -57,6 +59,8 @@ pub struct Delimited {
 enum Layout {
     Rows(Formats),
     Lines(Delimited),
+    /// Of a binary `COPY`.
+    Tuples,
 }
 
 /// What is left of an answer. Dropping it cancels the query.
@@ -106,6 +110,18 @@ impl Rows {
         Ok(count)
     }
 
+    pub async fn copy_binary(mut self, writer: &mut Writer) -> Result<usize> {
+        writer.send(CopyOutResponse::new(1, self.columns.len() as i16, vec![1; self.columns.len()]))?;
+        let (count, mut last) = (self.stream(Layout::Tuples, usize::MAX, writer).await?, BytesMut::new());
+        message(b'd', &mut last, |out| {
+            out.extend_from_slice(if count == 0 { BINARY_HEADER } else { &[] });
+            out.put_i16(-1);
+        });
+        writer.send_encoded(last);
+        writer.send(CopyDone::new())?;
+        Ok(count)
+    }
+
     async fn stream(&mut self, layout: Layout, limit: usize, writer: &mut Writer) -> Result<usize> {
         let (columns, zone, mut count) = (self.columns.clone(), self.zone.clone(), 0);
         let batches = stream::try_unfold((self, limit), |(rows, left)| async move {
@@ -116,9 +132,11 @@ impl Rows {
                     .map(|(left, batch)| (batch, (rows, left))),
             )
         });
+        let mut is_first = true;
         let encoded = batches.map_ok(|batch| {
             let (rows, columns, layout, zone) = (batch.num_rows(), columns.clone(), layout.clone(), zone.clone());
-            let work = async move { Ok::<_, Error>((rows, encode(&batch, &columns, &layout, &zone)?)) };
+            let work = async move { Ok::<_, Error>((rows, encode(&batch, &columns, &layout, &zone, is_first)?)) };
+            is_first &= rows == 0;
             async move { if rows <= INLINE_ROWS { work.await } else { tokio::spawn(work).await? } }
         });
         let mut encoded = encoded.try_buffered(BATCHES_AHEAD).boxed();
@@ -148,9 +166,13 @@ impl Rows {
     }
 }
 
-fn encode(batch: &RecordBatch, columns: &[Column], layout: &Layout, zone: &Zone) -> Result<BytesMut> {
+fn encode(batch: &RecordBatch, columns: &[Column], layout: &Layout, zone: &Zone, is_first: bool) -> Result<BytesMut> {
     let column = |(nth, (array, column)): (usize, (&ArrayRef, &Column))| {
-        let is_binary = matches!(layout, Layout::Rows(formats) if formats.is_binary(nth));
+        let is_binary = match layout {
+            Layout::Rows(formats) => formats.is_binary(nth),
+            Layout::Lines(_) => false,
+            Layout::Tuples => true,
+        };
         let is_free_text = matches!(query::type_name(array.data_type()), "text" | "json");
         Ok((cells(array, &column.kind, is_binary, zone)?, is_free_text))
     };
@@ -161,6 +183,11 @@ fn encode(batch: &RecordBatch, columns: &[Column], layout: &Layout, zone: &Zone)
         match layout {
             Layout::Rows(_) => message(b'D', &mut out, |out| write_row(&cells, row, out)),
             Layout::Lines(delimited) => message(b'd', &mut out, |out| delimited.write_line(&cells, row, out)),
+            // Clients count on the header being in the same message as the first row.
+            Layout::Tuples => message(b'd', &mut out, |out| {
+                out.extend_from_slice(if is_first && row == 0 { BINARY_HEADER } else { &[] });
+                write_row(&cells, row, out)
+            }),
         }
     }
     Ok(out)

@@ -120,7 +120,16 @@ impl Backend {
     /// The user with today's rights, unless the token or one of the rights has been revoked.
     pub fn user(&self, state: &State) -> Result<User> {
         let user = state.access.authenticate(&self.token).filter(|user| user.name == self.name);
-        let refusal = || Error::new("28P01", "unauthorized", "the user or the token is unknown or revoked").fatal();
+        let refusal = || {
+            let has_lapsed = state.access.listed_holder(self.token_hash()).is_some_and(|user| user.name == self.name);
+            let unknown = "the user or the token is unknown or revoked";
+            Error::new(
+                "28P01",
+                "unauthorized",
+                if has_lapsed { state.access.why_refused(&self.token) } else { unknown },
+            )
+            .fatal()
+        };
         let (user, mut rights) = (user.ok_or_else(refusal)?, self.rights.lock());
         if rights.as_ref().is_some_and(|earlier| !user.covers(earlier)) {
             return Err(

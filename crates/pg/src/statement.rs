@@ -15,7 +15,8 @@ use query::normalized;
 pub enum Statement {
     Empty,
     Query(Box<Ast>),
-    Copy(Box<Ast>, Delimited),
+    /// With no delimiters, it is binary.
+    Copy(Box<Ast>, Option<Delimited>),
     Declare {
         cursor: String,
         query: Box<Ast>,
@@ -49,6 +50,13 @@ pub enum Statement {
     RollBackTo(String),
     /// Asks for what always holds here. It has this tag.
     Granted(&'static str),
+}
+
+impl Statement {
+    /// Whether a failed transaction takes it.
+    pub fn may_follow_failure(&self) -> bool {
+        matches!(self, Self::End { .. } | Self::RollBackTo(_) | Self::Empty)
+    }
 }
 
 /// Each statement of `sql`, with its text as it was sent.
@@ -185,12 +193,13 @@ fn copied(source: CopySource) -> Result<Ast> {
     }
 }
 
-fn delimited(mut options: Vec<CopyOption>, legacy: Vec<CopyLegacyOption>) -> Result<Delimited> {
+fn delimited(mut options: Vec<CopyOption>, legacy: Vec<CopyLegacyOption>) -> Result<Option<Delimited>> {
     let unsupported = |option: &dyn std::fmt::Display| Error::unsupported(format_args!("COPY with {option}"));
     for option in legacy {
         match option {
             CopyLegacyOption::Delimiter(delimiter) => options.push(CopyOption::Delimiter(delimiter)),
             CopyLegacyOption::Null(null) => options.push(CopyOption::Null(null)),
+            CopyLegacyOption::Binary => options.push(CopyOption::Format("binary".into())),
             CopyLegacyOption::Header => options.push(CopyOption::Header(true)),
             CopyLegacyOption::Csv(more) if more.iter().all(|option| *option == CopyLegacyCsvOption::Header) => {
                 options.push(CopyOption::Format("csv".into()));
@@ -198,6 +207,9 @@ fn delimited(mut options: Vec<CopyOption>, legacy: Vec<CopyLegacyOption>) -> Res
             }
             other => return Err(unsupported(&other)),
         }
+    }
+    if matches!(&options[..], [CopyOption::Format(format)] if format.value.eq_ignore_ascii_case("binary")) {
+        return Ok(None);
     }
     let (mut is_csv, mut has_header, mut delimiter, mut null) = (false, false, None, None);
     for option in options {
@@ -216,5 +228,5 @@ fn delimited(mut options: Vec<CopyOption>, legacy: Vec<CopyLegacyOption>) -> Res
     if null.contains([char::from(delimiter), '\n', '\r']) || (is_csv && null.contains('"')) {
         return Err(Error::invalid("22023", "COPY's NULL cannot hold the delimiter, a line break or a CSV quote"));
     }
-    Ok(Delimited { is_csv, has_header, delimiter, null })
+    Ok(Some(Delimited { is_csv, has_header, delimiter, null }))
 }

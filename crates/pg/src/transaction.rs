@@ -219,5 +219,19 @@ pub fn describe(bound: &Stamp) -> String {
         (Some(block), Some(hash), None) => format!("{standing} through block {block} ({hash})"),
         _ => "no block is certified yet".into(),
     };
-    format!("{block}; funds version {funds_version}, decoder version {decoder_version} [{}]", bound.pins())
+    let coin = if bound.lacks_native_coin { "; this leaves out the native coin, which has no events" } else { "" };
+    format!("{block}; funds version {funds_version}, decoder version {decoder_version} [{}]{coin}", bound.pins())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_notice_says_if_the_native_coin_is_left_out() {
+        for lacks_native_coin in [false, true] {
+            let bound = Stamp { lacks_native_coin, ..Stamp::unbounded(&Default::default(), Default::default()) };
+            assert_eq!(describe(&bound).contains("native coin"), lacks_native_coin);
+        }
+    }
 }

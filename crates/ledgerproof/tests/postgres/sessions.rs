@@ -201,3 +201,30 @@ async fn abort_is_rollback() {
 async fn the_time_zone_is_reset_in_two_words() {
     assert_eq!(session(&[query("SET TIME ZONE 'Asia/Tokyo'; RESET TIME ZONE; SHOW timezone")]).await, "UTC");
 }
+
+/// A transaction in which the portal `p` is bound between two savepoints, and then `messages`.
+async fn after_binding(messages: &[Vec<u8>]) -> String {
+    let numbers = parse("three", "SELECT n + pg_my_temp_schema() FROM (VALUES (1), (2), (3)) AS numbers (n)");
+    let bound = [query("BEGIN; SAVEPOINT a"), numbers, bind("p", "three", &[]), sync(), query("SAVEPOINT b")];
+    session(&[&bound, messages, &[sync()]].concat()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_removes_the_portals_that_it_undoes() {
+    assert_eq!(after_binding(&[query("ROLLBACK TO b"), execute("p", 0)]).await, "1 2 3");
+    assert_eq!(after_binding(&[query("ROLLBACK TO a"), execute("p", 0)]).await, "34000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sql_can_fetch_from_a_portal_and_close_it() {
+    assert_eq!(after_binding(&[query("FETCH 2 FROM p"), execute("p", 0)]).await, "1 2 3");
+    assert_eq!(after_binding(&[execute("p", 1), sync(), query("FETCH p"), execute("p", 0)]).await, "1 more 2 3");
+    assert_eq!(after_binding(&[query("CLOSE p"), execute("p", 0)]).await, "34000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_takes_no_discard_all_and_a_failed_one_no_parse_or_bind() {
+    let messages = [query("DISCARD ALL"), parse("", ONE_ROW), sync(), bind("", "three", &[]), sync()];
+    let rollback = [parse("", "ROLLBACK"), bind("", "", &[]), execute("", 0), sync(), query(ONE_ROW)];
+    assert_eq!(after_binding(&[messages, rollback].concat()).await, "25001 25P02 25P02 row");
+}

@@ -5,6 +5,7 @@
 //! read three small tables, which are built only for a statement that needs them.
 
 mod asyncpg;
+mod clients;
 mod empty;
 pub mod functions;
 mod lookup;

@@ -1,6 +1,6 @@
 //! The walk over a statement that replaces what only PostgreSQL knows.
 
-use super::{SCHEMA, asyncpg, empty, functions, lookup};
+use super::{SCHEMA, asyncpg, clients, empty, functions, lookup};
 use crate::error::{Error, Result};
 use crate::params::{cast, quoted};
 use crate::server::Backend;
@@ -120,8 +120,14 @@ impl Rewriter<'_> {
         let has_system_table = self.survey.system_tables > 0;
         match step {
             Enter(Node::Query(query)) if has_system_table => empty::keep_total(query),
-            Enter(Node::Select(select)) => keep_names(select),
-            Leave(Node::Select(select)) if has_system_table => empty::fold_select(select),
+            Enter(Node::Select(select)) => {
+                clients::compare_as_selected(select);
+                keep_names(select)
+            }
+            Leave(Node::Select(select)) if has_system_table => {
+                clients::hide_numeric_from_duckdb(select);
+                empty::fold_select(select)
+            }
             Leave(Node::Query(query)) if has_system_table => empty::fold_query(query),
             Leave(Node::Relation(factor)) => self.replace_table(factor)?,
             Enter(Node::Expr(Expr::AnyOp { right, .. } | Expr::AllOp { right, .. })) if has_system_table => {
@@ -133,6 +139,7 @@ impl Rewriter<'_> {
             Leave(Node::Expr(expr)) => {
                 simplify_syntax(expr);
                 if has_system_table {
+                    clients::compare_by_name(expr);
                     empty::fold_expr(expr);
                     match expr {
                         _ if self.survey.reads_data => {}

@@ -24,11 +24,12 @@ FROM pg_catalog.base_columns;
 CREATE VIEW pg_catalog.pg_type AS
 SELECT type_oid AS oid, type_name AS typname, 11 AS typnamespace, 10 AS typowner, type_size AS typlen,
     type_size > 0 AS typbyval, 'b' AS typtype, 'U' AS typcategory, false AS typispreferred, true AS typisdefined,
-    ',' AS typdelim, 0 AS typrelid, 0 AS typelem, 0 AS typarray, type_name || 'in' AS typinput,
-    type_name || 'out' AS typoutput, type_name || 'recv' AS typreceive, type_name || 'send' AS typsend,
+    ',' AS typdelim, 0 AS typrelid, 0 AS typelem, 0 AS typarray, stem || 'in' AS typinput,
+    stem || 'out' AS typoutput, stem || 'recv' AS typreceive, stem || 'send' AS typsend,
     'i' AS typalign, 'p' AS typstorage, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod, 0 AS typndims,
     0 AS typcollation, NULL AS typdefault, NULL AS typacl
-FROM pg_catalog.base_types;
+FROM (SELECT *, type_name || CASE WHEN type_name IN ('bool', 'int8', 'float8', 'text') THEN '' ELSE '_' END AS stem
+    FROM pg_catalog.base_types) AS types;
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 16383 AS oid, 'ledgerproof' AS datname, 10 AS datdba, 6 AS encoding, 'C.UTF-8' AS datcollate, 'C.UTF-8' AS datctype,
