@@ -160,6 +160,6 @@ impl Session {
             let turn = class.turns.admit(&self.tables.user.name).await?;
             run_on(&class.threads.handle, async { planning.await.map(|plan| (turn, plan)) }).await
         };
-        supervisor.clone().watch(work).await.map_err(|it| crate::bound::with_obstacle(it, &self.snapshot().view, None))
+        supervisor.clone().watch(work).await
     }
 }

@@ -62,7 +62,7 @@ test("a query from a file reads the user's own tables, with every digit", async 
     "value.sql",
     `\ufeff-- ${"long ".repeat(50_000)}
     select name, price * 3 as value, day + 1 as next, extract(hour from noon) as hour
-    from prices_2026 join names using (token) join blocks using (block) where time > noon;`,
+    from prices_2026 join names using (token) join blocks using (block) where time > noon and blocks.block <= 100;`,
   );
   const prices = file(
     "Prices 2026.csv",
