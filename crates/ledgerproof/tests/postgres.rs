@@ -416,13 +416,13 @@ async fn messages_follow_the_protocol(config: &Config) -> Result<()> {
         (&[b"B\0\0\0\0\0\x01\0\0\0\x09", sync], "C08P01\0"),
         (&[b"B\0\0\0\0\0\x01\xff\xff\xff\xfe\0\0", sync], "C08P01\0"),
         (&[b"QSHOW at\0 and more\0"], "C08P01\0"),
-        (&[b"QCOPY blocks FROM STDIN\0", b"d1\n", b"c", b"QSHOW server_encoding\0"], "SELECT 1\0"),
+        (&[b"QCOPY blocks FROM STDIN\0", b"d1\n", b"c", b"QSHOW server_encoding\0"], "SHOW\0"),
         // A faulty Sync is still answered, and ends the skipping.
-        (&[b"E\0\0\0\0\0", b"S!", b"QSHOW server_encoding\0"], "SELECT 1\0"),
+        (&[b"E\0\0\0\0\0", b"S!", b"QSHOW server_encoding\0"], "SHOW\0"),
         // Closing a portal closes the cursor of that name.
         (&[b"QDECLARE c CURSOR WITH HOLD FOR SELECT * FROM pg_database\0", b"CPc\0", sync, b"QCLOSE c\0"], "C34000\0"),
         // A named statement or portal leaves the unnamed one be.
-        (&[parse, b"Pa\0\0\0\0", b"B\0\0\0\0\0\0\0\0", b"Ba\0a\0\0\0\0\0\0\0", b"E\0\0\0\0\0", sync], "SELECT 1\0"),
+        (&[parse, b"Pa\0\0\0\0", b"B\0\0\0\0\0\0\0\0", b"Ba\0a\0\0\0\0\0\0\0", b"E\0\0\0\0\0", sync], "SHOW\0"),
     ];
     for (messages, wanted) in answers {
         let reply = text(send_messages(config, messages).await?);

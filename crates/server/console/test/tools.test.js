@@ -35,7 +35,10 @@ const [ONE, TWO, THREE] = ["a1", "a2", "a3"].map((byte) => `0x${byte.repeat(20)}
 test("a wait fails on a gap that is in its way, and ends once its block is certified", async () => {
   assert.match((await demo.run("wait", "--at", "191")).stdout, /^Certified through block 191 /);
   for (const at of ["192", "2999-12-31Z"])
-    await assert.rejects(demo.run("wait", "--at", at, "--allow-gap", "0s"), { code: 1, stderr: /block \d+ is missing/ });
+    await assert.rejects(demo.run("wait", "--at", at, "--allow-gap", "0s"), {
+      code: 1,
+      stderr: /block \d+ is missing/,
+    });
   for (const command of ["status", "gaps"]) await assert.rejects(demo.run(command, "--check"), { code: 1 });
   for (const question of [["select 1", "--at", "250"], ["select count(*) from blocks where block <= 250"]])
     await assert.rejects(demo.run("sql", ...question), { code: 2, stderr: /W is held up, since block \d+ is missing/ });
