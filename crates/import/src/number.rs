@@ -58,7 +58,7 @@ impl<'a> Number<'a> {
     pub fn parse(text: &'a str) -> Parsed<Self> {
         let text = as_text(text);
         let bracketed = text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
-        let negated = bracketed.or_else(|| text.strip_prefix(['-', '\u{2212}']));
+        let negated = bracketed.or_else(|| text.strip_prefix(['-', '\u{2212}'])).or_else(|| text.strip_suffix('-'));
         let text = negated.or_else(|| text.strip_prefix('+')).unwrap_or(text);
         let number = |whole, fraction, notation| Self { is_negative: negated.is_some(), whole, fraction, notation };
         if is_digits(text) {

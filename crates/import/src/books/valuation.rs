@@ -3,7 +3,7 @@
 use super::lists::TokenNames;
 use super::{DECIMALS, Lists, SYMBOL, TOKEN, TOKEN_ID};
 use crate::cell::Cell;
-use crate::header::{Column, Holds};
+use crate::header::{Column, Holds, same_words};
 use crate::number::{Mark, Notation, Number, TOO_LONG};
 use crate::table::read_rows;
 use crate::{ImportError, Options};
@@ -11,11 +11,13 @@ use corvid::Asset;
 use foldhash::{HashMap, HashSet};
 use reconciliation::Money;
 
-const PRICES: [Column; 5] = [
+const PRICES: [Column; 7] = [
     TOKEN,
     TOKEN_ID,
     SYMBOL,
     DECIMALS,
+    Column::optional("currency", &["currency"]),
+    Column::optional("date", &["date", "as_of", "price date"]),
     Column::required(
         "price",
         &["price", "unit price", "closing price", "price usd", "price eur", "price gbp", "price $"],
@@ -26,9 +28,18 @@ const PRICES: [Column; 5] = [
 const EXCLUDED: [Column; 5] =
     [TOKEN.of(Holds::Addresses), TOKEN_ID, SYMBOL, DECIMALS, Column::optional("reason", &["reason", "note"])];
 
+/// The options are shared with the books, whose notes may be headed `Price`. So no column is ignored without need.
+fn own_options<const N: usize>(bytes: &[u8], shared: &Options, columns: &[Column; N]) -> Options {
+    let mut own = Options { ignore_text: shared.ignore_text.clone(), ..Options::default() };
+    if read_rows(bytes, &own, columns, |_, _| Ok(())).is_err() {
+        own.ignore_columns.extend(shared.ignore_columns.iter().filter(|name| !same_words(name, "price")).cloned());
+    }
+    own
+}
+
 /// The price of a whole token, or of an item. One whose cell is empty has none.
 pub fn prices(bytes: &[u8], options: &Options, lists: Lists) -> Result<HashMap<Asset, Money>, ImportError> {
-    let mut shown = [None; 2];
+    let (options, mut shown, mut first_currency) = (&own_options(bytes, options, &PRICES), [None; 2], None);
     let header = read_rows(bytes, options, &PRICES, |_, [.., price]| {
         if let Ok(Number { notation: Notation::Shows(mark), .. }) = price.number() {
             shown[mark as usize] = Some(mark);
@@ -37,7 +48,11 @@ pub fn prices(bytes: &[u8], options: &Options, lists: Lists) -> Result<HashMap<A
     })?;
     super::check_outside_text(&header, options, std::iter::empty())?;
     let (mut tokens, mut prices) = (TokenNames::new(lists), HashMap::default());
-    read_rows(bytes, options, &PRICES, |_, [token, token_id, symbol, decimals, price]| {
+    read_rows(bytes, options, &PRICES, |_, [token, token_id, symbol, decimals, currency, _, price]| {
+        if !price.is_nil() && !same_words(first_currency.get_or_insert_with(|| currency.text.to_owned()), currency.text)
+        {
+            return Err(currency.complaint("is not that of the lines above: give all prices in one"));
+        }
         let asset = Asset { token: tokens.identify(token, symbol, decimals)?, token_id: token_id.token_id()? };
         let price = (!price.is_nil()).then(|| money(price, shown[0].xor(shown[1]))).transpose()?;
         match prices.insert(asset, price.clone()) {
@@ -67,11 +82,16 @@ fn money(cell: Cell, mark: Option<Mark>) -> Result<Money, String> {
 
 pub fn excluded(bytes: &[u8], options: &Options, lists: Lists) -> Result<HashSet<Asset>, ImportError> {
     let (mut tokens, mut excluded) = (TokenNames::new(lists), HashSet::default());
-    read_rows(bytes, options, &EXCLUDED, |_, [token, token_id, symbol, decimals, _]| {
-        // Such tokens often borrow another's symbol, so an address is not checked against the symbol beside it.
-        let symbol = Cell { text: "", ..symbol };
-        excluded.insert(Asset { token: tokens.identify(token, symbol, decimals)?, token_id: token_id.token_id()? });
-        Ok(())
-    })?;
+    read_rows(
+        bytes,
+        &own_options(bytes, options, &EXCLUDED),
+        &EXCLUDED,
+        |_, [token, token_id, symbol, decimals, _]| {
+            // Such tokens often borrow another's symbol, so an address is not checked against the symbol beside it.
+            let symbol = Cell { text: "", ..symbol };
+            excluded.insert(Asset { token: tokens.identify(token, symbol, decimals)?, token_id: token_id.token_id()? });
+            Ok(())
+        },
+    )?;
     Ok(excluded)
 }

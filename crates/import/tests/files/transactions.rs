@@ -1,6 +1,6 @@
 //! Files of transactions, prices and excluded tokens, and items in books.
 
-use crate::{CASH, GOLD, amounts, assert_refused, books, token_list};
+use crate::{CASH, GOLD, amounts, assert_refused, books, ignoring, token_list};
 use corvid::{Asset, U256};
 use import::{Conventions, DateOrder, ImportError, Input, Lists, Options};
 use jiff::{Timestamp, civil::date};
@@ -78,6 +78,7 @@ fn the_order_of_day_and_month_is_shown_by_the_file_or_stated() {
 fn a_sign_may_be_written_in_several_ways_but_not_in_two_that_differ() {
     for (headings, rows) in [
         ("amount", &["7", "(3)", "=4"][..]),
+        ("amount", &["+7", "3-"]),
         ("Debit,Credit", &["7,", "-,3", "=7,3"]),
         ("In,Out,amount", &["7,0,7", "2,5,-3"]),
         ("amount,direction", &["7,IN", "3,Withdrawal"]),
@@ -121,6 +122,10 @@ fn prices_and_exclusions_are_read_exactly_or_refused() {
     assert_refused(prices("CASH;1.234"), 2, "thousands separator");
     assert_refused(prices("CASH;(1)"), 2, "is negative");
     assert_refused(prices("CASH;1\nCASH;1.0\ncash;2"), 4, "another price");
+    let beside_books =
+        |file: &str| with_lists(|_, lists| import::prices(file.as_bytes(), &ignoring("Price,Source"), lists));
+    assert_eq!(beside_books("token,price,source\nCASH,2,feed").unwrap().len(), 1);
+    assert_refused(beside_books("token,price,currency\nCASH,2,USD\nGOLD,3,EUR"), 3, "all prices in one");
     let file = format!("token,token_id,symbol,reason\n{GOLD},7,CASH,spam\nCASH,,,");
     let excluded = with_lists(|options, lists| import::excluded(file.as_bytes(), options, lists)).unwrap();
     assert_eq!(excluded, [Asset::item(GOLD, U256::from(7)), CASH.into()].into_iter().collect());

@@ -6,7 +6,7 @@ use crate::http::error::{ApiError, Result};
 use crate::http::files::{FileParams, Pairs, with_lists};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use import::{ImportError, Options};
+use import::ImportError;
 use query::Ask;
 use reconciliation::{Money, Policy, Valuation};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -68,7 +68,7 @@ impl PolicyParams {
             prices_sha256,
             exclude_sha256,
         };
-        let options = Options { sheet: None, ..params.options() };
+        let options = params.options();
         let refuse = |file| move |error: ImportError| ApiError::invalid(format!("in the {file}, {error}"));
         with_lists(&upload.caller, ask, |lists| {
             let prices = prices.as_ref().map(|it| import::prices(&it.bytes, &options, lists));
