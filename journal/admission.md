@@ -84,6 +84,32 @@ harness prints that.
 The handshakes mattered beyond overload. Calls take one connection each, and a node with over 32 under way to one peer closed the rest after use. A queue
 of a quarter of a second was tried too, and dropped: a steady load that is still earning its turns overflowed it, and it gained nothing here.
 
+## A flood's backlog
+
+Offered ten times their capacity in large holdings, five nodes of 0.4.0 answered only 7% of that capacity within 2 s. We had counted answers, and not their age.
+With five nodes on one core, `harness overload` showed 101% and 122% of the capacity answered. Yet in the second flood, no question of the last four seconds got an answer.
+
+The cause was the allowance for bursts. In its first 2 s a flood queued up to 2,048 questions on each node, which is 20 s of work. They were served in order, so for the
+next 8 s every answer was stale and every new question refused. With many users it never ended: each one's queue emptied now and then, and so earned a new allowance.
+
+| Option | Verdict |
+|---|---|
+| A smaller allowance | Not built. A question for each of 1,200 funds at once is ordinary, and must be answered. |
+| Newest first while the queue stands | Not built. The old ones would wait out their 8 s, and their refusals would be late. |
+| Refuse whatever has waited 1 s | Not built. It cuts bursts short, and costly questions wait longer than that as a rule. |
+| Tell a flood by its going on when refused, and then drop its backlog | Built |
+
+The queue's room is now also divided among the users who wait, and may be none if there are hundreds. On virtual time, with a capacity of 3,000 answers in 30 s and ten times as many offered:
+
+| Users | Answers within 2 s, before | After | Replies later than 3 s, before | After |
+|---|---|---|---|---|
+| 1 | 2,292 | 3,037 | 1,684 | 0 |
+| 20 | 2,287 | 3,021 | 1,691 | 0 |
+| 100 | 434 | 3,005 | 5,296 | 0 |
+| 1,000 | 190 | 2,813 | 7,540 | 180 |
+
+The first 2 s of a flood are still refused late, at about 2.2 s. Turns also used to look through every user who had ever asked, at each start and end. Now they look only at those who are active.
+
 ## Work that does not yield
 
 Dropping a task stops it at its next `await`, and planning or a regular expression has none. Each task now has a scope within its

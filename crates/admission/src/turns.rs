@@ -3,6 +3,9 @@
 //! Cost is measured, since little can be told from a request. The turns that a user may hold, and the queue behind
 //! them, follow from how many of that user's turns ended lately. Cheap work so gets many turns and costly work few, and
 //! either has about the same wait. A free turn goes to the user who holds the fewest.
+//!
+//! A burst and a flood begin alike, so both are queued at first. A flood shows by going on when it is refused. Its backlog
+//! is then dropped, oldest first: answering that would make every answer late.
 
 use crate::Busy;
 use parking_lot::Mutex;
@@ -16,6 +19,10 @@ const WINDOW: Duration = Duration::from_secs(2);
 const RUNNING_PART: f64 = 0.25;
 /// The part of them that may wait in a queue that never empties.
 const WAITING_PART: f64 = 0.5;
+/// The same in a flood, which refills the queue at once.
+const FLOOD_WAITING_PART: f64 = 0.125;
+/// A user floods if more are refused than this part of those that end.
+const FLOOD_REFUSED_PART: f64 = 0.5;
 /// A queue that is younger than a window may be a burst, such as a question for every fund, and may be this long.
 const BURST: usize = 2048;
 
@@ -40,26 +47,41 @@ struct Shared {
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     all: Load,
-    users: HashMap<String, Queue>,
+    /// The users who hold turns or wait for them.
+    active: BTreeMap<String, Queue>,
+    idle: HashMap<String, Queue>,
     tickets: u64,
 }
 
+#[derive(Default)]
 struct Load {
     running: usize,
-    /// The turns that ended, each counting less as it ages, as of `counted`.
-    ended: f64,
-    counted: Instant,
+    ended: Recent,
+    refused: Recent,
+    /// Since when someone has always been waiting.
+    queued_since: Option<Instant>,
 }
 
+/// A count in which each event weighs less as it ages.
+#[derive(Default)]
+struct Recent(Option<(f64, Instant)>);
+
+#[derive(Default)]
 struct Queue {
     load: Load,
     /// By ticket.
-    waiting: BTreeMap<u64, oneshot::Sender<()>>,
+    waiting: BTreeMap<u64, Waiter>,
     /// Those that have passed [`Turns::arrive`] and have yet to ask for a turn.
     arriving: usize,
-    last_empty: Instant,
+}
+
+struct Waiter {
+    /// It is refused if this is dropped.
+    start: oneshot::Sender<()>,
+    may_be_refused: bool,
 }
 
 /// Counts against its user's queue until it is dropped, which is just before its request asks for a turn.
@@ -73,75 +95,122 @@ pub struct Turn {
     turns: Turns,
     user: String,
     ticket: u64,
+    /// Until it has been told whether it runs.
+    start: oneshot::Receiver<()>,
+    is_running: bool,
+}
+
+impl Recent {
+    fn count(&self) -> f64 {
+        self.0.map_or(0.0, |(count, at)| count * (-at.elapsed().div_duration_f64(WINDOW)).exp())
+    }
+
+    fn add_one(&mut self) {
+        self.0 = Some((self.count() + 1.0, Instant::now()));
+    }
 }
 
 impl Load {
-    fn new() -> Self {
-        Self { running: 0, ended: 0.0, counted: Instant::now() }
-    }
-
-    fn ended_lately(&self) -> f64 {
-        self.ended * (-self.counted.elapsed().div_duration_f64(WINDOW)).exp()
-    }
-
     fn end_one(&mut self) {
-        *self = Self { running: self.running - 1, ended: self.ended_lately() + 1.0, counted: Instant::now() };
+        self.running -= 1;
+        self.ended.add_one();
     }
 
     fn limit(&self, limits: &Limits) -> usize {
-        ((self.ended_lately() * RUNNING_PART) as usize).clamp(limits.least, limits.most)
+        ((self.ended.count() * RUNNING_PART) as usize).clamp(limits.least, limits.most)
+    }
+
+    fn note_queue(&mut self, is_empty: bool) {
+        self.queued_since = (!is_empty).then(|| self.queued_since.unwrap_or_else(Instant::now));
+    }
+
+    fn has_standing_queue(&self) -> bool {
+        self.queued_since.is_some_and(|since| since.elapsed() >= WINDOW)
     }
 }
 
 impl State {
     fn queue(&mut self, user: &str) -> &mut Queue {
-        let new = || Queue { load: Load::new(), waiting: BTreeMap::new(), arriving: 0, last_empty: Instant::now() };
-        self.users.entry(user.into()).or_insert_with(new)
+        match self.active.get_mut(user) {
+            Some(queue) => queue,
+            None => self.idle.entry(user.into()).or_default(),
+        }
     }
 
-    fn active_users(&self) -> usize {
-        self.users.values().filter(|queue| queue.load.running + queue.waiting.len() > 0).count().max(1)
-    }
-
-    /// Starts all who may start.
-    fn dispatch(&mut self, limits: &Limits) {
+    /// Starts all who may start, after a change to the queue of `user`.
+    fn dispatch(&mut self, user: &str, limits: &Limits) {
+        let queue = self.queue(user);
+        if queue.load.running + queue.waiting.len() > 0 {
+            self.active.extend(self.idle.remove_entry(user));
+        } else {
+            queue.load.note_queue(true);
+            self.idle.extend(self.active.remove_entry(user));
+        }
         let limit = self.all.limit(limits);
-        let equal_share = (limit / self.active_users()).max(1);
+        let equal_share = (limit / self.active.len().max(1)).max(1);
         loop {
             let may_start = |queue: &&mut Queue| {
                 let total = if queue.load.running < equal_share { 2 * limit } else { limit };
                 !queue.waiting.is_empty() && self.all.running < total && queue.load.running < queue.load.limit(limits)
             };
             let place = |queue: &&mut Queue| (queue.load.running, queue.waiting.keys().next().copied());
-            let Some(queue) = self.users.values_mut().filter(may_start).min_by_key(place) else { return };
+            let Some(queue) = self.active.values_mut().filter(may_start).min_by_key(place) else { break };
             queue.load.running += 1;
             self.all.running += 1;
-            queue.waiting.pop_first().into_iter().for_each(|(_, waiter)| _ = waiter.send(()));
+            queue.waiting.pop_first().into_iter().for_each(|(_, waiter)| _ = waiter.start.send(()));
         }
+        self.active.values_mut().for_each(|queue| queue.load.note_queue(queue.waiting.is_empty()));
+        self.all.note_queue(self.active.values().all(|queue| queue.waiting.is_empty()));
     }
 
-    fn is_full(&self, user: &str, limits: &Limits) -> bool {
-        let Some(queue) = self.users.get(user).filter(|queue| !queue.waiting.is_empty()) else { return false };
-        let waiting = queue.waiting.len() + queue.arriving;
-        let least = || if queue.last_empty.elapsed() < WINDOW { BURST } else { limits.queue / self.active_users() };
-        waiting >= (queue.load.ended_lately() * WAITING_PART) as usize && waiting >= least()
+    /// Whether one more of `user` is refused. One that `has_arrived` is not, for the sake of those that came after it.
+    fn refuses(&mut self, user: &str, has_arrived: bool, limits: &Limits) -> bool {
+        let others = self.active.iter().filter(|(name, queue)| !queue.waiting.is_empty() && *name != user).count();
+        let (all_ended, all_refused) = (self.all.ended.count(), self.all.refused.count());
+        // Many users can keep a queue standing, though each has little in it. Costly work is left to wait out its patience.
+        let is_crowded =
+            self.all.has_standing_queue() && 2 * others >= limits.queue && all_ended >= limits.least as f64;
+        let free_turns = self.all.limit(limits).saturating_sub(self.all.running);
+        let Queue { load, waiting, arriving } = self.queue(user);
+        let floods =
+            load.refused.count() > load.ended.count() * FLOOD_REFUSED_PART && all_refused > limits.queue as f64;
+        let room = if floods || is_crowded || load.has_standing_queue() {
+            let part = if floods { FLOOD_WAITING_PART } else { WAITING_PART };
+            let share = (all_ended * part) as usize / (others + 1);
+            let earned = share.min(((load.ended.count() * part) as usize).max(1));
+            earned.max(limits.queue / (others + 1)).max(usize::from(!is_crowded))
+        } else if waiting.is_empty() {
+            return false;
+        } else {
+            BURST
+        };
+        if waiting.len() + if has_arrived { 0 } else { arriving.saturating_sub(free_turns) } < room {
+            return false;
+        }
+        load.refused.add_one();
+        if floods && waiting.len() > room + room / 2 {
+            let backlog = waiting.len() - room;
+            waiting.extract_if(.., |_, waiter| waiter.may_be_refused).take(backlog).for_each(drop);
+            self.dispatch(user, limits);
+        }
+        self.all.refused.add_one();
+        true
     }
 }
 
 impl Turns {
     /// A refusal names `what`, in the plural.
     pub fn new(what: &'static str, limits: Limits) -> Self {
-        let state = State { all: Load::new(), users: HashMap::new(), tickets: 0 };
-        Self(Arc::new(Shared { what, limits, state: Mutex::new(state) }))
+        Self(Arc::new(Shared { what, limits, state: Mutex::default() }))
+    }
+
+    fn too_many(&self) -> Busy {
+        Busy(format!("your {} arrive faster than it can answer them", self.0.what))
     }
 
     /// Refuses as [`Turns::admit`] would, before anything is spent on the request.
     pub fn check(&self, user: &str) -> Result<(), Busy> {
-        let Shared { what, limits, state } = &*self.0;
-        if state.lock().is_full(user, limits) {
-            return Err(Busy(format!("your {what} arrive faster than it can answer them")));
-        }
-        Ok(())
+        if self.0.state.lock().refuses(user, false, &self.0.limits) { Err(self.too_many()) } else { Ok(()) }
     }
 
     /// The same, and keeps a place. Otherwise all who come at once would pass, and be refused after work was done for them.
@@ -153,29 +222,31 @@ impl Turns {
 
     /// Refuses at once if the user's queue is full.
     pub async fn admit(&self, user: &str) -> Result<Turn, Busy> {
-        self.check(user)?;
-        let Shared { what, limits: Limits { patience, .. }, .. } = &*self.0;
+        let Shared { what, limits: limits @ Limits { patience, .. }, state } = &*self.0;
+        if state.lock().refuses(user, true, limits) {
+            return Err(self.too_many());
+        }
         let late = |_| Busy(format!("other {what} have held every turn for {patience:?}"));
-        tokio::time::timeout(*patience, self.wait(user)).await.map_err(late)
+        tokio::time::timeout(*patience, self.enqueue(user, true)).await.map_err(late)?.ok_or_else(|| self.too_many())
     }
 
     /// For a part of work that was admitted already, and so is never refused.
     pub async fn wait(&self, user: &str) -> Turn {
-        let (waiter, started) = oneshot::channel();
-        let turn = {
+        self.enqueue(user, false).await.expect("it leaves its queue only to start")
+    }
+
+    async fn enqueue(&self, user: &str, may_be_refused: bool) -> Option<Turn> {
+        let (start, started) = oneshot::channel();
+        let mut turn = {
             let mut state = self.0.state.lock();
             state.tickets += 1;
-            let (ticket, now) = (state.tickets, Instant::now());
-            let queue = state.queue(user);
-            if queue.waiting.is_empty() {
-                queue.last_empty = now;
-            }
-            queue.waiting.insert(ticket, waiter);
-            state.dispatch(&self.0.limits);
-            Turn { turns: self.clone(), user: user.into(), ticket }
+            let ticket = state.tickets;
+            state.queue(user).waiting.insert(ticket, Waiter { start, may_be_refused });
+            state.dispatch(user, &self.0.limits);
+            Turn { turns: self.clone(), user: user.into(), ticket, start: started, is_running: false }
         };
-        started.await.expect("a waiter leaves its queue only to start, or when its turn is dropped");
-        turn
+        turn.is_running = (&mut turn.start).await.is_ok();
+        turn.is_running.then_some(turn)
     }
 }
 
@@ -198,12 +269,13 @@ impl Drop for Arrival {
 impl Drop for Turn {
     fn drop(&mut self) {
         let mut state = self.turns.0.state.lock();
-        let queue = state.users.get_mut(&self.user).expect("a user's queue is kept");
-        if queue.waiting.remove(&self.ticket).is_none() {
+        let queue = state.queue(&self.user);
+        queue.waiting.remove(&self.ticket);
+        if self.is_running || self.start.try_recv().is_ok() {
             queue.load.end_one();
             state.all.end_one();
-            state.dispatch(&self.turns.0.limits);
         }
+        state.dispatch(&self.user, &self.turns.0.limits);
     }
 }
 
@@ -276,5 +348,20 @@ mod tests {
         assert!(turns.wait("bob").now_or_never().is_some());
         let (_first, second) = first.give_way_during(async { turns.wait("ann").now_or_never().is_some() }).await;
         assert!(second);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_one_user_or_of_many_gets_the_capacity_in_prompt_answers() {
+        for users in [1, 5, 20, 100, 1000] {
+            let (turns, cores) = (Turns::new("questions", LIMITS), Semaphore::new(2));
+            let floods = (0..users).map(async |nth| {
+                sleep(Duration::from_millis(nth.into())).await;
+                ask(&turns, &cores, &nth.to_string(), 1000 / users, 20).await
+            });
+            let replies = join_all(floods).await.concat();
+            let late = replies.iter().filter(|(_, took)| *took > 3 * WINDOW / 2).count();
+            let prompt = replies.iter().filter(|&&(answered, took)| answered && took < WINDOW).count();
+            assert!(prompt >= 2700 && late < 300, "{prompt} prompt answers and {late} late replies for {users} users");
+        }
     }
 }
