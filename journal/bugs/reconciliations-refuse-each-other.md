@@ -5,8 +5,10 @@
 **Cause.** Each takes its memory break by break, so they reach the limit together. A refused one gave back its breaks at once. But its books stayed charged until its work had
 stopped, and the others could be refused meanwhile.
 
-**Fix.** `Account::try_grow` refuses one request at a time. The others may overdraw until that one has gone, so the last is refused only if it does not fit alone.
+**Fix.** With `Account::try_grow`, the first request to meet the limit may overdraw, up to one user's share. So one always finishes. The overdraft is in no account, or
+it would take the quarter that is kept for other users. The backstop still measures it.
 
-Waiting for the memory would not overdraw. But the charge is made on the threads that the refused request needs in order to stop.
+**What failed.** We first refused one request at a time, and let the others overdraw until it had gone. Its unit test passed, and all six were still refused in 3 of 9 runs.
+Uploads and the check before a turn refuse too, and those leavers were not counted. Choosing a winner does not depend on knowing every way to lose.
 
-**Test.** `of_requests_that_fill_the_budget_together_one_is_refused_at_a_time`.
+**Test.** `of_requests_that_fill_the_budget_together_one_can_finish`.

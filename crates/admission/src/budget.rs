@@ -28,8 +28,8 @@ struct Shared {
     begun: AtomicU64,
     /// Those too that have been ended, until their work has stopped.
     requests: AtomicUsize,
-    /// The request that [`Account::try_grow`] last refused, until its work has stopped.
-    leaving: Mutex<Weak<Request>>,
+    /// The one request that may overdraw.
+    favoured: Mutex<Weak<Request>>,
 }
 
 #[derive(Debug)]
@@ -43,6 +43,8 @@ struct Running {
 struct Request {
     user: Account,
     used: AtomicUsize,
+    /// What it has besides, which is in no account.
+    overdraft: AtomicUsize,
 }
 
 impl Drop for Request {
@@ -122,7 +124,7 @@ impl Account {
     pub fn for_request(&self) -> Self {
         self.shared.requests.fetch_add(1, Relaxed);
         let user = Self { request: None, ..self.clone() };
-        Self { request: Some(Arc::new(Request { user: user.clone(), used: 0.into() })), ..user }
+        Self { request: Some(Arc::new(Request { user: user.clone(), used: 0.into(), overdraft: 0.into() })), ..user }
     }
 
     /// Refuses new work while the process is short of memory, whoever is charged for that.
@@ -151,7 +153,7 @@ impl Account {
     }
 
     pub fn used_by_request(&self) -> usize {
-        self.request.as_ref().map_or(0, |request| request.used.load(Relaxed))
+        self.request.as_ref().map_or(0, |request| request.used.load(Relaxed) + request.overdraft.load(Relaxed))
     }
 
     /// The most that one user may have.
@@ -181,18 +183,19 @@ impl Account {
         Ok(())
     }
 
-    /// For a request that takes its amount bit by bit, and ends if it is refused. Several may fill the budget together.
+    /// For a request that takes its amount bit by bit. Several may fill the budget together, and would then all be refused.
     ///
-    /// One is refused at a time. The others may overdraw until it has given back what it has, so the last of them can finish.
+    /// So the first to meet the limit may overdraw, up to what one user may have. Nobody else is charged for that.
     pub fn try_grow(&self, amount: usize) -> Result<(), Busy> {
-        self.try_take(amount).or_else(|_| {
-            let (mut leaving, own) =
-                (self.shared.leaving.lock(), self.request.as_ref().map_or_else(Weak::new, Arc::downgrade));
-            if leaving.strong_count() > 0 && !leaving.ptr_eq(&own) {
-                self.take(amount);
-                return Ok(());
-            }
-            self.try_take(amount).inspect_err(|_| *leaving = own)
+        self.try_take(amount).or_else(|busy| {
+            let mut favoured = self.shared.favoured.lock();
+            let may_overdraw =
+                |own: &&Arc<Request>| favoured.strong_count() == 0 || favoured.as_ptr() == Arc::as_ptr(own);
+            let fits_alone = self.used_by_request() + amount <= self.limit();
+            let request = self.request.as_ref().filter(|own| fits_alone && may_overdraw(own)).ok_or(busy)?;
+            *favoured = Arc::downgrade(request);
+            request.overdraft.fetch_add(amount, Relaxed);
+            Ok(())
         })
     }
 
@@ -203,7 +206,10 @@ impl Account {
         self.request.iter().for_each(|request| _ = request.used.fetch_add(amount, Relaxed));
     }
 
-    pub fn give_back(&self, amount: usize) {
+    pub fn give_back(&self, mut amount: usize) {
+        if let Some(request) = &self.request {
+            amount = amount.saturating_sub(request.overdraft.update(Relaxed, Relaxed, |it| it.saturating_sub(amount)));
+        }
         self.used.fetch_sub(amount, Relaxed);
         self.shared.used.fetch_sub(amount, Relaxed);
         self.request.iter().for_each(|request| _ = request.used.fetch_sub(amount, Relaxed));
@@ -289,14 +295,15 @@ mod tests {
     }
 
     #[test]
-    fn of_requests_that_fill_the_budget_together_one_is_refused_at_a_time() {
-        let ann = Budget::new("memory", 90).account("ann");
-        let [first, second, third] = [(); 3].map(|()| ann.for_request());
+    fn of_requests_that_fill_the_budget_together_one_can_finish() {
+        let budget = Budget::new("memory", 90);
+        let [first, second, third] = [(); 3].map(|()| budget.account("ann").for_request());
         assert!([&first, &second, &third].iter().all(|request| request.try_grow(30).is_ok()));
-        assert_eq!([&first, &second, &third, &first].map(|it| it.try_grow(10).is_ok()), [false, true, true, false]);
+        assert_eq!([&first, &second, &first, &first].map(|it| it.try_grow(30).is_ok()), [true, false, true, false]);
+        assert!(budget.account("bob").try_hold(22).is_ok());
+        first.give_back(90);
+        assert_eq!(third.used_by_all(), 60);
         drop(first);
-        assert_eq!([&second, &third].map(|request| request.try_grow(20).is_ok()), [false, true]);
-        drop(second);
-        assert_eq!([30, 1].map(|amount| third.try_grow(amount).is_ok()), [true, false]);
+        assert!(third.try_grow(60).is_ok());
     }
 }

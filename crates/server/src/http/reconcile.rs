@@ -99,7 +99,7 @@ fn shared_wallets(
     let shared =
         block_in_place(|| holdings::shared_wallets(registry, blocks, is_compared, |fund| caller.user.may_see(fund)));
     // Once as they are, and once as JSON.
-    memory.try_take(2 * shared.iter().map(SharedWallet::bytes).sum::<usize>())?;
+    memory.try_grow(2 * shared.iter().map(SharedWallet::bytes).sum::<usize>())?;
     Ok(shared)
 }
 
