@@ -16,6 +16,9 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// that W waits for. Likewise the tip, if W has waited this long for it. It doubles each time for the same blocks.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// How long W waits for an owner that stores blocks too slowly, and has had [`STRAGGLER_TIMEOUT`] to catch up.
+const SLOW_OWNER_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Time without a commit after which the tip leaves an owner whose writes fail, if another worker's do not.
 const HINDERED_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -40,6 +43,7 @@ pub struct FailureDetector {
 #[derive(Debug)]
 struct Watched {
     lease: Lease,
+    granted: Duration,
     heard: Duration,
     progressed: Duration,
 }
@@ -89,15 +93,21 @@ impl FailureDetector {
         let workers_are_idle = log.fresh_ranges().next().is_none();
         let mut commands = Vec::new();
         for lease in state.leases.iter() {
-            let fresh = || Watched { lease: lease.clone(), heard: now, progressed: now };
+            let fresh = || Watched { lease: lease.clone(), granted: now, heard: now, progressed: now };
             let watched = self.leases.entry(lease.epoch).or_insert_with(fresh);
             if watched.lease != *lease {
-                *watched = fresh();
+                *watched = Watched { granted: watched.granted, ..fresh() };
             }
             let (silence, standstill) = (now - watched.heard, now - watched.progressed);
             let is_over = match lease.task {
                 Task::Tip => {
-                    silence > self.hearing.timeout_for(&lease.holder)
+                    let is_late = |since| now - since > SLOW_OWNER_TIMEOUT && watched.progressed > since;
+                    let is_slow = now - watched.granted > STRAGGLER_TIMEOUT
+                        && self.tip_awaited.is_some_and(|(_, since)| is_late(since))
+                        && log.gaps.range(log.frontier..).next().is_none()
+                        && nodes.iter().any(|node| node.works() && node.info.name != lease.holder);
+                    is_slow
+                        || silence > self.hearing.timeout_for(&lease.holder)
                         || (standstill > HINDERED_TIMEOUT && self.is_worse_placed(&lease.holder, nodes))
                         || self.tip_awaited.is_some_and(|(_, since)| self.takes_over(log.frontier, now - since))
                 }

@@ -74,11 +74,12 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         }
         let Some(grant) = ingest.acquire(Some(Task::Tip)).await else { continue };
         tracing::info!(epoch = %grant.lease().epoch, "this node owns the tip");
+        let can_store = can_commit(&ingest.ledger.view());
         let owner = Owner {
             ingest: ingest.clone(),
             grant,
             is_fallback,
-            can_store: can_commit(&ingest.ledger.view()),
+            can_store,
             checked: Mutex::default(),
             followed: Mutex::default(),
             awaited: Awaited::default(),
@@ -86,6 +87,9 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         };
         if let Some(exit) = ingest.cpu.driven(Class::Tip, owner.run()).await {
             gave_up = Some((Instant::now(), exit));
+        } else if can_store {
+            // It may have lost the tip for being slow, so the others go first.
+            sleep(PAUSE_AFTER_FAILURE).await;
         }
     }
 }

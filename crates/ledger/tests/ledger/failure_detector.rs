@@ -192,6 +192,22 @@ fn the_tip_is_handed_on_if_w_waits_for_it_too_long() {
 }
 
 #[test]
+fn the_tip_leaves_an_owner_that_stores_too_slowly_once_it_has_had_time_to_catch_up() {
+    for (age, is_kept) in [(1.0, true), (60.0, false)] {
+        let mut ledger = Fixture::with_ranges(&[64, 128]);
+        (0..2).for_each(|_| ledger.store_next());
+        let (owner, branch) = (ledger.acquire(Task::Tip), ledger.branch.clone());
+        let mut leader = Leader::new(ledger);
+        leader.pass(age, &NODES);
+        leader.ledger.settle_with_cuts(&[192]);
+        leader.pass(1.0, &NODES);
+        leader.ledger.commit(&owner, owner.tip(&branch, None, &[corvid::Span::new(128, 140)])).unwrap();
+        leader.pass(2.0, &NODES);
+        assert_eq!(leader.tasks() == [Task::Tip], is_kept);
+    }
+}
+
+#[test]
 fn a_straggler_is_relieved_when_no_other_range_waits_and_its_successor_gets_longer() {
     let mut leader = busy();
     leader.pass(60.0, &NODES);
