@@ -93,6 +93,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
     let confirming = consensus.clone().confirm_reads(queue);
     tokio::spawn(vital("confirming reads", async move { thread.run(confirming).await }));
     tokio::spawn(vital("finding the leader", consensus.clone().find_leader()));
+    tokio::spawn(vital("examining late peers", consensus.clone().examine_late_peers()));
     tokio::spawn(vital("heartbeats", consensus.clone().send_heartbeats()));
     // A node that the ledger refuses stays up, and takes no part.
     tokio::spawn(vital("registration", consensus.clone().stay_registered().then(|()| std::future::pending::<()>())));

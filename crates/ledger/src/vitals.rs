@@ -1,5 +1,7 @@
 //! What a node tells the leader about itself, outside the replicated log.
 
+mod slow_peers;
+
 use crate::{Epoch, Incarnation, NodeName, Revision, SourceState, Standstills};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -27,6 +29,7 @@ pub struct Vitals {
     current: Mutex<Current>,
     /// It is given a view at every heartbeat.
     pub standstills: Standstills,
+    pub slow_peers: slow_peers::SlowPeers,
 }
 
 #[derive(Debug, Default)]
@@ -43,7 +46,7 @@ struct Current {
 
 impl Vitals {
     pub fn new(node: NodeName) -> Self {
-        Self { node, current: Mutex::default(), standstills: Standstills::default() }
+        Self { node, current: Mutex::default(), standstills: Standstills::default(), slow_peers: Default::default() }
     }
 
     pub fn node(&self) -> &NodeName {

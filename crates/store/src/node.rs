@@ -212,11 +212,14 @@ impl Local {
 
     pub fn suspect(&self, node: &NodeName) {
         self.suspects.lock().insert(node.clone(), Instant::now());
+        self.ledger.vitals().slow_peers.doubt(node);
     }
 
     pub fn is_suspect(&self, node: &NodeName) -> bool {
         let is_slow = node == self.name() && self.disk.get().is_some_and(|disk| disk.health.is_slow());
-        is_slow || self.suspects.lock().get(node).is_some_and(|since| since.elapsed() < SUSPICION)
+        is_slow
+            || self.ledger.vitals().slow_peers.includes(node)
+            || self.suspects.lock().get(node).is_some_and(|since| since.elapsed() < SUSPICION)
     }
 
     async fn run(self: Arc<Self>) {

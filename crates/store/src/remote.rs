@@ -17,6 +17,9 @@ const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(20), Duration::from_se
 /// A node is not called while a call whose work was begun another way has had no sign from it for this long.
 const STALLED: Duration = PULSE_INTERVAL.saturating_mul(3);
 
+/// A node that is silent for this long has missed a pulse, and is examined.
+const DOUBTFUL: Duration = PULSE_INTERVAL.saturating_add(Duration::from_millis(10));
+
 /// An error in a call's reply.
 pub trait RemoteError: std::fmt::Display {
     /// Whether doing the work another way would give the same.
@@ -139,7 +142,13 @@ impl Remote {
         self.calls.fetch_add(1, Relaxed);
         let (address, limit) = (node.info.callee(), CALL_TIMEOUTS[patience as usize]);
         let mut there = Box::pin(ask(self.peers.clone(), address, call, signs.clone(), limit)).fuse();
+        let doubt_if_silent = || {
+            if signs.pulse.silence() >= DOUBTFUL {
+                self.ledger.vitals().slow_peers.doubt(&node.info.name);
+            }
+        };
         let judged = (&mut there).map(|reply| {
+            doubt_if_silent();
             let cause = match reply {
                 Ok(Err(error)) if !error.is_final() => error.to_string(),
                 Ok(answer) => return Ok(answer),
@@ -152,6 +161,7 @@ impl Remote {
         let mut is_watched = false;
         // From its start, since the other way may lead to the same node.
         let otherwise = async {
+            doubt_if_silent();
             is_watched = self.watch(&node.info.name, signs);
             Ok(otherwise.await)
         };
@@ -171,9 +181,12 @@ impl Remote {
         (watched.strong_count() == 0).then(|| *watched = Arc::downgrade(signs)).is_some()
     }
 
-    /// Whether the node has already been silent for as long as a new call would wait.
+    /// Whether the node has already been silent for as long as a new call would wait, or is too slow for a look-up.
     pub(crate) fn is_stalled(&self, node: &NodeName, patience: Patience) -> bool {
         let least = STALLED.max(self.hedges[patience as usize].least_silence);
+        if matches!(patience, Patience::LookUp) && self.ledger.vitals().slow_peers.includes(node) {
+            return true;
+        }
         self.overtaken.lock().get(node).and_then(Weak::upgrade).is_some_and(|signs| signs.pulse.silence() >= least)
     }
 

@@ -5,6 +5,7 @@ pub mod hail;
 mod inquiry;
 mod reads;
 mod requests;
+mod slow_peers;
 mod stall;
 
 pub use requests::MAX_COMMAND_BYTES;

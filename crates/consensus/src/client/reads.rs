@@ -109,10 +109,12 @@ impl Consensus {
         };
         let by_record = async {
             let view = local.replica.demand(confirmed.revision).await;
-            let are_enough_up = confirmed.is_vouched_for(|name| view.nodes.is_up(name));
+            let slow_peers = &local.vitals.slow_peers;
+            let are_enough_up = confirmed.is_vouched_for(|name| view.nodes.is_up(name) && !slow_peers.includes(name));
             drop(view);
             if are_enough_up {
                 sleep_until(began + VOUCH_PATIENCE).await;
+                confirmed.membership.nodes().for_each(|(_, member)| slow_peers.doubt(&member.name));
             }
             loop {
                 match local.look(confirmed.generation).await {

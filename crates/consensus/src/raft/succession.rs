@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep};
 
+/// The mean pause between probes. Even ones would fall in step with a leader that is throttled, and always find it awake.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The same in the first [`BASE_TIMEOUT`] of a doubt. After that Raft's own timer has run out, or the others disagree.
@@ -100,7 +101,8 @@ impl Watch<'_> {
                 trusted_at = Instant::now();
             }
             let is_doubt_new = trusted_at < asked && trusted_at.elapsed() < BASE_TIMEOUT;
-            sleep(if is_doubt_new { DOUBT_INTERVAL } else { PROBE_INTERVAL }).await;
+            sleep(if is_doubt_new { DOUBT_INTERVAL } else { PROBE_INTERVAL.mul_f64(rand::random_range(0.5..1.5)) })
+                .await;
         }
     }
 

@@ -1,6 +1,7 @@
 //! Work that is sent to another node, and done here if that one stalls.
 
 use crate::cluster::{PATIENCE, info};
+use futures::FutureExt;
 use ledger::{Command, Ledger, LocalLedger};
 use serde::{Deserialize, Serialize};
 use std::{cell::Cell, time::Duration};
@@ -52,6 +53,14 @@ async fn a_stalled_node_is_not_called_again_until_it_answers() {
         }
     };
     tokio::time::timeout(PATIENCE, back).await.unwrap();
+
+    // Its silence has it examined, and if it proves slow it is passed over although it answers.
+    let (slow_peers, before) = (&remote.ledger.vitals().slow_peers, calls.get());
+    assert_eq!(slow_peers.newly_doubted().now_or_never(), Some(vec!["n1".into()]));
+    slow_peers.confirm(&"n1".into(), 3);
+    assert_eq!((&*ask().await, calls.get()), ("here", before));
+    slow_peers.confirm(&"n2".into(), 3);
+    assert!(!slow_peers.includes(&"n1".into()), "most nodes cannot be the slow ones");
 }
 
 #[tokio::test]
