@@ -4,7 +4,7 @@ import csv
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from checker.chain import Chain, between
+from checker.chain import Asset, Chain, between
 from checker.history import Json
 
 FIGURES = ("opening", "in", "out", "joined", "left", "closing", "internal")
@@ -24,7 +24,7 @@ class Movement(NamedTuple):
     tx_index: int
     event_index: int
     kind: str
-    token: str
+    asset: Asset
     amount: int
     tx_hash: str | None = None
     sender: str | None = None
@@ -51,33 +51,33 @@ class Fund:
         holds = self._holds_of.get(wallet, [])
         return any(hold.from_block <= block and (hold.to_block is None or block < hold.to_block) for hold in holds)
 
-    def holdings(self, block: int) -> dict[str, int]:
+    def holdings(self, block: int) -> dict[Asset, int]:
         return self._balances([wallet for wallet in self._holds_of if self.owns(wallet, block)], block)
 
     def by_wallet(self, block: int) -> list[Json]:
         return [
-            {"wallet": wallet, "token": token, "amount": str(amount)}
+            {"wallet": wallet, **asset.fields, "amount": str(amount)}
             for wallet in sorted(self._holds_of)
             if self.owns(wallet, block)
-            for token, amount in self._balances([wallet], block).items()
+            for asset, amount in self._balances([wallet], block).items()
         ]
 
-    def _balances(self, wallets: list[str], block: int) -> dict[str, int]:
-        sums: Counter[str] = Counter()
+    def _balances(self, wallets: list[str], block: int) -> dict[Asset, int]:
+        sums: Counter[Asset] = Counter()
         for wallet in wallets:
-            for transfer in between(self._chain.transfers_of[wallet], 0, block):
-                sums[transfer.token] += transfer.amount * ((transfer.recipient == wallet) - (transfer.sender == wallet))
-        return {token: amount for token, amount in sorted(sums.items()) if amount}
+            for transfer in between(self._chain.moves_of[wallet], 0, block):
+                sums[transfer.asset] += transfer.amount * ((transfer.recipient == wallet) - (transfer.sender == wallet))
+        return {asset: amount for asset, amount in sorted(sums.items()) if amount}
 
     def movements(self, after: int, block: int) -> list[Movement]:
         rows = []
-        for t in {t for wallet in self._holds_of for t in between(self._chain.transfers_of[wallet], after + 1, block)}:
+        for t in {t for wallet in self._holds_of for t in between(self._chain.moves_of[wallet], after + 1, block)}:
             gives, takes = self.owns(t.sender, t.block), self.owns(t.recipient, t.block)
             if gives or takes:
                 kind = "internal" if gives and takes else "out" if gives else "in"
                 rows.append(
                     Movement(
-                        t.block, t.tx_index, t.event_index, kind, t.token, t.amount, t.tx_hash, t.sender, t.recipient
+                        t.block, t.tx_index, t.event_index, kind, t.asset, t.amount, t.tx_hash, t.sender, t.recipient
                     )
                 )
         for edge in {
@@ -91,28 +91,28 @@ class Fund:
         return sorted(rows)
 
     def statement(self, after: int, block: int) -> list[Json]:
-        lines: dict[str, Counter[str]] = defaultdict(Counter)
+        lines: dict[Asset, Counter[str]] = defaultdict(Counter)
         for figure, at in (("opening", after), ("closing", block)):
-            for token, amount in self.holdings(at).items():
-                lines[token][figure] = amount
+            for asset, amount in self.holdings(at).items():
+                lines[asset][figure] = amount
         for row in self.movements(after, block):
-            lines[row.token][row.kind] += row.amount
+            lines[row.asset][row.kind] += row.amount
         return [
-            {"token": token} | {figure: str(line[figure]) for figure in FIGURES}
-            for token, line in sorted(lines.items())
+            asset.fields | {figure: str(line[figure]) for figure in FIGURES}
+            for asset, line in sorted(lines.items())
             if any(line.values())
         ]
 
-    def breaks(self, books: dict[str, int], block: int) -> list[Json]:
+    def breaks(self, books: dict[Asset, int], block: int) -> list[Json]:
         held = self.holdings(block)
         rows = []
-        for token in sorted(books.keys() | held.keys()):
-            booked, amount = books.get(token, 0), held.get(token, 0)
+        for asset in sorted(books.keys() | held.keys()):
+            booked, amount = books.get(asset, 0), held.get(asset, 0)
             if booked != amount:
-                kind = "only_on_chain" if token not in books else "differs" if amount else "only_in_books"
+                kind = "only_on_chain" if asset not in books else "differs" if amount else "only_in_books"
                 rows.append(
                     {
-                        "token": token,
+                        **asset.fields,
                         "kind": kind,
                         "books": str(booked),
                         "chain": str(amount),

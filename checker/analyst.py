@@ -163,14 +163,14 @@ class Analyst(Visitor):
         held = self.ask("holdings", {"fund": fund, "at": self.block()})
         if not held.answered:
             return
-        books = {row["token"]: int(row["amount"]) for row in held.reply["holdings"]}
-        for token in self.random.sample(sorted(books), min(len(books), self.random.randint(0, 3))):
+        books = {f"{row['token']},{row.get('token_id', '')}": int(row["amount"]) for row in held.reply["holdings"]}
+        for asset in self.random.sample(sorted(books), min(len(books), self.random.randint(0, 3))):
             if change := self.random.choice([-1, 0, 1]):
-                books[token] += change
+                books[asset] += change
             else:
-                del books[token]
-        books["0x" + self.random.randbytes(20).hex()] = 1
-        body = "fund,token,amount\n" + "".join(f"{fund},{token},{amount}\n" for token, amount in books.items())
+                del books[asset]
+        books["0x" + self.random.randbytes(20).hex() + self.random.choice([",", ",0"])] = 1
+        body = "fund,token,token_id,amount\n" + "".join(f"{fund},{asset},{amount}\n" for asset, amount in books.items())
         # A planted break can end in zeros, which would be refused as a spreadsheet's rounding.
         self.ask("reconcile", {"fund": fund, "at": held.reply["block"], "exact_digits": True, "body": body})
 

@@ -14,6 +14,10 @@ TRANSFER = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef"
 DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c"
 """Deposit(address,uint256), which Corvid has no ABI for."""
 APPROVAL = "0x8c5be1e5ebec7d5bd14f71427d1e84f3dd0314c0f7b2291e5b200ac8c7c3b925"
+TRANSFER_SINGLE = "0xc3d58168c5ae7397731d063d5bbf3d657854427343f4c083240f7aacaa2d0f62"
+TRANSFER_BATCH = "0x4a39dc06d4c0dbc64b70af90fd698a233a518aa5d07e595d983b8c0526c8f7fb"
+FUNGIBLE = -1
+"""Stands for no ID, and sorts before them all."""
 PADDING = "0x" + "0" * 24
 BLOCKS_PER_CALL = 64
 """Keeps a reply of the densest blocks under Corvid's limit."""
@@ -42,7 +46,34 @@ class Transfer(NamedTuple):
     amount: int
 
 
-Row = TypeVar("Row", Event, Transfer)
+class Asset(NamedTuple):
+    token: str
+    token_id: int = FUNGIBLE
+
+    @classmethod
+    def of(cls, row: Json) -> "Asset":
+        return cls(row["token"], int(row.get("token_id") or FUNGIBLE))
+
+    @property
+    def fields(self) -> dict[str, str | None]:
+        return {"token": self.token, "token_id": None if self.token_id == FUNGIBLE else str(self.token_id)}
+
+
+class Move(NamedTuple):
+    """An ERC-20 transfer, or one item of an ERC-721 or ERC-1155 one. `nth` is its place in a batch."""
+
+    block: int
+    tx_index: int
+    event_index: int
+    tx_hash: str
+    nth: int
+    asset: Asset
+    sender: str
+    recipient: str
+    amount: int
+
+
+Row = TypeVar("Row", Event, Transfer, Move)
 
 
 def between(rows: list[Row], first: int, last: int) -> list[Row]:
@@ -55,6 +86,31 @@ def address_in(topic: str) -> str | None:
     return "0x" + topic[len(PADDING) :] if topic.startswith(PADDING) else None
 
 
+def moves(event: Event) -> list[Move]:
+    """What an event of a token with no rule moves."""
+    words = [int(event.data[at : at + 64], 16) for at in range(2, len(event.data), 64)]
+    signature, *arguments = event.topics or [""]
+    count = len(words) // 2 - 2
+    ids, amounts = words[3 : 3 + count], words[4 + count : 4 + 2 * count]
+    if (signature, len(arguments), len(words)) == (TRANSFER, 2, 1):
+        moved = [(FUNGIBLE, words[0])]
+    elif (signature, len(arguments), len(words)) == (TRANSFER, 3, 0):
+        moved = [(int(arguments.pop(), 16), 1)]
+    elif (signature, len(arguments), len(words)) == (TRANSFER_SINGLE, 3, 2):
+        moved = [(words[0], words[1])]
+    elif (signature, len(arguments), words) == (TRANSFER_BATCH, 3, [64, 96 + 32 * count, count, *ids, count, *amounts]):
+        moved = list(zip(ids, amounts, strict=True))
+    else:
+        return []
+    parties = [address for topic in arguments if (address := address_in(topic))]
+    if len(parties) < len(arguments) or len(event.data) % 64 != 2:
+        return []
+    return [
+        Move(*event[:4], nth, Asset(event.contract, token_id), parties[-2], parties[-1], amount)
+        for nth, (token_id, amount) in enumerate(moved)
+    ]
+
+
 class Chain:
     """Blocks 0 through `last`, or through the settled tip if that is lower."""
 
@@ -65,6 +121,7 @@ class Chain:
         self.events: list[Event] = []
         self.transfers: list[Transfer] = []
         self.transfers_of: dict[str, list[Transfer]] = defaultdict(list)
+        self.moves_of: dict[str, list[Move]] = defaultdict(list)
         self.events_of: dict[str, list[Event]] = defaultdict(list)
         """By transaction hash."""
         end = min(last, settled_tip(url)) + 1
@@ -91,15 +148,13 @@ class Chain:
         event = Event(*place, index, log["transactionHash"], log["address"], log["topics"], log["data"])
         self.events.append(event)
         self.events_of[event.tx_hash].append(event)
-        if len(event.topics) == 3 and event.topics[0] == TRANSFER and len(event.data) == 66:
-            sender, recipient = address_in(event.topics[1]), address_in(event.topics[2])
-            if sender and recipient:
-                transfer = Transfer(
-                    *place, index, event.tx_hash, event.contract, sender, recipient, int(event.data, 16)
-                )
-                self.transfers.append(transfer)
-                for wallet in {sender, recipient}:
-                    self.transfers_of[wallet].append(transfer)
+        for move in moves(event):
+            transfer = Transfer(*event[:5], move.sender, move.recipient, move.amount)
+            transfers = [transfer] if move.asset.token_id == FUNGIBLE else []
+            self.transfers += transfers
+            for wallet in {move.sender, move.recipient}:
+                self.moves_of[wallet].append(move)
+                self.transfers_of[wallet] += transfers
 
 
 def rpc(url: str, calls: list[tuple[str, Json]]) -> list[Json]:

@@ -12,7 +12,7 @@ from itertools import pairwise
 from checker.accounts import FIGURES, SIGN, Fund, Movement
 from checker.analyst import PINS, moment_ms
 from checker.case import Case, Verdicts, differ
-from checker.chain import between
+from checker.chain import Asset, between
 from checker.history import Entry, Json
 from checker.proofs import is_signed
 from checker.queries import QUERIES, WIDE, Rows, Scope
@@ -61,7 +61,7 @@ def _by_fund(case: Case, kind: str, rows: str, judge: Callable[[Entry, Fund], st
 
 
 def _only(rows: list[Json], *names: str) -> list[Json]:
-    return [{name: row[name] for name in names} for row in rows]
+    return [{name: row.get(name) for name in names} for row in rows]
 
 
 def _rows_fault(entry: Entry, served: list[Json], expected: list[Json]) -> str | None:
@@ -71,15 +71,15 @@ def _rows_fault(entry: Entry, served: list[Json], expected: list[Json]) -> str |
 
 
 def _holdings_fault(entry: Entry, rows: list[Json], fund: Fund, block: int) -> str | None:
-    expected = [{"token": token, "amount": str(amount)} for token, amount in fund.holdings(block).items()]
-    return _rows_fault(entry, _only(rows, "token", "amount"), expected)
+    expected = [asset.fields | {"amount": str(amount)} for asset, amount in fund.holdings(block).items()]
+    return _rows_fault(entry, _only(rows, "token", "token_id", "amount"), expected)
 
 
 def _statement_fault(entry: Entry, rows: list[Json], fund: Fund, after: int, block: int) -> str | None:
     for row in rows:
         if int(row["opening"]) + sum(int(row[kind]) * sign for kind, sign in SIGN.items()) != int(row["closing"]):
             return f"does not foot: {row}"
-    return _rows_fault(entry, _only(rows, "token", *FIGURES), fund.statement(after, block))
+    return _rows_fault(entry, _only(rows, "token", "token_id", *FIGURES), fund.statement(after, block))
 
 
 def holdings(case: Case) -> Verdicts:
@@ -93,7 +93,7 @@ def by_wallet(case: Case) -> Verdicts:
     """Pages have the balances of just the wallets that the fund owns at the block."""
 
     def judge(entry: Entry, fund: Fund) -> str | None:
-        served = _only(entry.reply["holdings"], "wallet", "token", "amount")
+        served = _only(entry.reply["holdings"], "wallet", "token", "token_id", "amount")
         return _rows_fault(entry, served, fund.by_wallet(entry.reply["block"]))
 
     return _by_fund(case, "wallets", "holdings", judge)
@@ -113,11 +113,11 @@ def reconciliations(case: Case) -> Verdicts:
     """Exactly the planted breaks are found."""
 
     def judge(entry: Entry, fund: Fund) -> str | None:
-        books = {row["token"]: int(row["amount"]) for row in csv.DictReader(entry.ask["body"].splitlines())}
+        books = {Asset.of(row): int(row["amount"]) for row in csv.DictReader(entry.ask["body"].splitlines())}
         expected = fund.breaks(books, entry.reply["block"])
-        found = _only(entry.reply["breaks"], "token", "kind", "books", "chain", "difference")
+        found = _only(entry.reply["breaks"], "token", "token_id", "kind", "books", "chain", "difference")
         return differ(found, expected) or differ(
-            entry.reply["matched"], len(books.keys() - {row["token"] for row in expected})
+            entry.reply["matched"], len(books.keys() - {Asset.of(row) for row in expected})
         )
 
     return _by_fund(case, "reconcile", "breaks", judge)
@@ -133,9 +133,9 @@ def movements(case: Case) -> Verdicts:
             return "the rows are not in chain order"
         balances = Counter(fund.holdings(after))
         for row, movement in zip(rows, served, strict=True):
-            balances[movement.token] += SIGN[movement.kind] * movement.amount
-            if str(balances[movement.token]) != row["balance"]:
-                return f"the balance should be {balances[movement.token]} in {row}"
+            balances[movement.asset] += SIGN[movement.kind] * movement.amount
+            if str(balances[movement.asset]) != row["balance"]:
+                return f"the balance should be {balances[movement.asset]} in {row}"
             if moment_ms(row["time"]) != case.chain.times_ms[movement.block]:
                 return f"the time is not the block's in {row}"
         if walk.reply["next"] is not None:
@@ -150,7 +150,7 @@ def movements(case: Case) -> Verdicts:
 def _movement(row: Json) -> Movement:
     tx_index, event_index = (-1 if row.get(name) is None else row[name] for name in ("tx_index", "event_index"))
     parties = (row.get(name) for name in ("tx_hash", "sender", "recipient"))
-    return Movement(row["block"], tx_index, event_index, row["kind"], row["token"], int(row["amount"]), *parties)
+    return Movement(row["block"], tx_index, event_index, row["kind"], Asset.of(row), int(row["amount"]), *parties)
 
 
 def sql(case: Case) -> Verdicts:

@@ -5,15 +5,14 @@ from collections.abc import Callable, Iterable
 
 from checker.accounts import Fund
 from checker.case import Case, Verdicts, differ
-from checker.chain import APPROVAL, DEPOSIT, TRANSFER, Event, address_in, between
+from checker.chain import APPROVAL, DEPOSIT, TRANSFER, TRANSFER_BATCH, TRANSFER_SINGLE, Event, address_in, between
 from checker.history import Entry, Json
 
 SWAP = "0xd78ad95fa46c994b6551d0da85fc275fe613ce37657fb8d5e3d130840159d822"
 SYNC = "0x1c411e9a96e071241c2f21f7726b17ae89e3cab4c78be50e062b03a9fffbbad1"
 HARMLESS = (APPROVAL, SWAP, SYNC)
 """Those of the manual's list that Corvid emits."""
-TRANSFER_BATCH = "0x4a39dc06d4c0dbc64b70af90fd698a233a518aa5d07e595d983b8c0526c8f7fb"
-MOVING = (TRANSFER, DEPOSIT, TRANSFER_BATCH)
+MOVING = (TRANSFER, DEPOSIT, TRANSFER_SINGLE, TRANSFER_BATCH)
 """Likewise, of the standard events that show a contract to be a token."""
 LEAST_ADDRESS = 2**96
 
@@ -43,7 +42,8 @@ class Marks:
     def fault(self, entry: Entry, fund: Fund) -> str | None:
         block, rows = entry.reply["block"], entry.reply["holdings"]
         marks = [self._first.get(row["token"], block + 1) <= block for row in rows]
-        expected = {"wallet_events": len(self.wallet_events(fund, block)), "tokens": sum(marks)}
+        tokens = {row["token"] for row, mark in zip(rows, marks, strict=True) if mark}
+        expected = {"wallet_events": len(self.wallet_events(fund, block)), "tokens": len(tokens)}
         return differ([row.get(self.name, False) for row in rows], marks) or differ(
             {count: entry.reply[self.name][count] for count in expected}, expected
         )
@@ -111,7 +111,7 @@ def _unexplained_marks(case: Case, listed_tokens: list[Json]) -> Marks:
         if event.topics and event.topics[0] in MOVING
     }
     since |= {token: 0 for (token,) in listed_tokens}
-    counted = {transfer[:3] for transfer in case.chain.transfers}
+    counted = {move[:3] for moves in case.chain.moves_of.values() for move in moves}
     events = [
         event
         for event in case.chain.events

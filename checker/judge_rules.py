@@ -1,7 +1,9 @@
 """Judges balances under tokens' rules."""
 
+from collections import Counter
+
 from checker.case import Case, Verdicts, differ
-from checker.chain import DEPOSIT, TRANSFER, Event, address_in, between
+from checker.chain import DEPOSIT, FUNGIBLE, TRANSFER, Asset, Event, address_in, between, moves
 
 WITHDRAWAL = "0x7fcf532c15f0a6db0bd6d0e038bea71d30d808c7d98cb3bf7268a95bf5081b65"
 ONE_WORD = 66
@@ -13,13 +15,19 @@ def tokens_rules(case: Case) -> Verdicts:
     for entry in case.history.answers("ruled"):
         token, rule = entry.ask["token"], entry.ask["note"]["rule"]
         events = (event for event in between(case.chain.events, 0, entry.reply["block"]) if event.contract == token)
-        balance = sum(_change(event, entry.ask["wallet"], rule) for event in events)
-        served = [(row["token"], row["amount"], row.get("rule") or "standard") for row in entry.reply["holdings"]]
-        yield entry, differ(served, [(token, str(balance), rule)] if balance else [])
+        balances, wallet = Counter[Asset](), entry.ask["wallet"]
+        for event in events:
+            balances[Asset(token)] += _change(event, wallet, rule)
+            has_items = rule != "non_fungible" and (rule != "indexed_amount" or event.topics[:1] != [TRANSFER])
+            for move in moves(event) if has_items else []:
+                if move.asset.token_id != FUNGIBLE:
+                    balances[move.asset] += move.amount * ((move.recipient == wallet) - (move.sender == wallet))
+        served = [(Asset.of(row), row["amount"], row.get("rule") or "standard") for row in entry.reply["holdings"]]
+        yield entry, differ(served, [(asset, str(held), rule) for asset, held in sorted(balances.items()) if held])
 
 
 def _change(event: Event, wallet: str, rule: str) -> int:
-    """What an event adds to a wallet's balance."""
+    """What an event adds to a wallet's fungible balance."""
     signature, *arguments = event.topics or [""]
     parties, shape = [address_in(topic) for topic in arguments[:2]], (len(arguments), len(event.data))
     if not all(parties):

@@ -143,11 +143,12 @@ def transaction(scope: Scope) -> Rows:
 
 
 @query(
-    "select token, opening, inflow, outflow, closing, internal from statement('{wallet}', {first}, {last}) order by 1"
+    "select token, token_id, opening, inflow, outflow, closing, internal "
+    "from statement('{wallet}', {first}, {last}) order by 1, 2 nulls first"
 )
 def statement_of_wallet(scope: Scope) -> Rows:
     lines = Fund(scope.chain, [Hold(scope.wallet, 0, None)]).statement(scope.first, scope.last)
-    return [[line[name] for name in ("token", "opening", "in", "out", "closing", "internal")] for line in lines]
+    return [[line[name] for name in ("token", "token_id", "opening", "in", "out", "closing", "internal")] for line in lines]
 
 
 @query(f"select * from (select {POSITION} from transfers where {SPAN} order by token desc limit 50) t order by 1, 2, 3")
@@ -229,7 +230,7 @@ BRANCH = (
 INDEX_AGAINST_EVENTS = (
     "with owned as (select wallet from funds where fund = '{fund}' and from_block <= {at} "
     "and (to_block is null or to_block > {at})) "
-    "select token, sum(amount) from (select token, amount from holdings('{fund}') "
+    "select token, sum(amount) from (select token, amount from holdings('{fund}') where token_id is null "
     "union all select token, -amount from transfers where recipient in (select wallet from owned) "
     "union all select token, amount from transfers where sender in (select wallet from owned)) legs "
     "group by token having sum(amount) <> 0"

@@ -264,10 +264,12 @@ fn read_holdings(body: &[u8]) -> Result<Answer> {
     #[derive(Deserialize)]
     struct Holding<'a> {
         token: &'a str,
+        token_id: Option<&'a str>,
         amount: &'a str,
     }
     let Body { certified, block, block_hash, holdings } = serde_json::from_slice(body)?;
-    let holdings = holdings.iter().map(|row| Ok((hex(row.token)?, row.amount))).collect::<Result<Vec<_>>>()?;
+    let holdings =
+        holdings.iter().map(|row| Ok((hex(row.token)?, row.token_id, row.amount))).collect::<Result<Vec<_>>>()?;
     Ok(Answer { certified, block, block_hash, summary: Digest::of_holdings(holdings.into_iter()).to_string() })
 }
 

@@ -336,6 +336,9 @@ impl State {
         (self.cluster, self.decoders, self.issued, self.chain_kind) = (cluster, decoders, issued, chain_kind);
         (self.log.conflict, self.restored, self.numberings, self.periods) = (conflict, restored, numberings, periods);
         self.skip_versions(restored.map_or(0, |time| time.as_millisecond().try_into().unwrap_or(0)));
+        if self.rules.counts_items() {
+            self.tokens.start_counting_items();
+        }
         if awaits_settled_tip {
             self.await_settled_tip(true);
         }

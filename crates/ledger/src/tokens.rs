@@ -72,7 +72,7 @@ pub struct Tokens {
 
 impl Default for Tokens {
     fn default() -> Self {
-        Self::without_items()
+        Self { items_from: Some(TokensVersion(0)), ..Self::without_items() }
     }
 }
 

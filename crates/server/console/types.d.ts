@@ -7,7 +7,17 @@ type Params = Record<string, string | number | boolean | null | undefined>;
 type Page = (main: HTMLElement, params: URLSearchParams, signal: AbortSignal) => void;
 
 /** What every tab of the page of a fund or an address is asked. */
-type Question = { fund?: string; wallet?: string; at?: string; after?: string; token?: string; provisional?: boolean };
+type Question = {
+  fund?: string;
+  wallet?: string;
+  at?: string;
+  after?: string;
+  period?: string;
+  every?: string;
+  token?: string;
+  token_id?: string;
+  provisional?: boolean;
+};
 type Tab = (panel: HTMLElement, question: Question, signal: AbortSignal) => void;
 
 interface Window {
@@ -38,6 +48,7 @@ interface Stamp {
   tokens_digest: string;
   decoder_digest: string;
   decoder_version: number;
+  lacks_native_coin?: boolean;
 }
 
 interface Watermark {
@@ -118,6 +129,7 @@ interface Gap {
 
 type Token = {
   token: string;
+  token_id?: string;
   symbol?: string;
   decimals?: number;
   rule?: string;
@@ -125,12 +137,14 @@ type Token = {
   unexplained?: boolean;
 };
 type Answer = Stamp & Record<"undecoded" | "unexplained", { wallet_events: number; tokens: number }>;
-type Holding = Token & { amount: string };
+/** A row of one interval. */
+type Dated = { as_of?: string; from_block?: number; block?: number };
+type Holding = Token & Dated & { amount: string };
 type Holdings = Answer & { holdings: Holding[]; next?: string | null };
 type Point = { block: number; time: number; amount: string };
 
 type LineField = "opening" | "in" | "out" | "joined" | "left" | "closing" | "internal";
-type Line = Token & Record<LineField, string>;
+type Line = Token & Dated & Record<LineField, string>;
 
 interface Movement extends Token {
   block: number;
@@ -143,7 +157,6 @@ interface Movement extends Token {
   recipient: string | null;
   amount: string;
   balance: string;
-  token_id?: string;
 }
 
 interface UnexplainedEvent {
@@ -193,6 +206,29 @@ interface Break extends Token, Assessed {
   chain: string;
   difference: string;
 }
+
+interface Diagnosis {
+  event: string | null;
+  topic0: string | null;
+  cause: "needs_rule" | "earlier_version" | "conflicting_rule" | "malformed" | "other_standard" | "own_event";
+  rule: string | null;
+  events: number;
+}
+
+type EventGroup = Diagnosis & { contracts: number };
+type ContractGroup = Diagnosis & { token: string; symbol: string | null; first_block: number; last_block: number };
+
+interface Period extends Pick<Stamp, "funds_version" | "tokens_version" | "decoder_version"> {
+  name: string;
+  from_block: number;
+  block: number;
+  time: string;
+  closed_by: string;
+  closed_at: string;
+}
+
+type Restatement = Token & Record<"fund" | "figure" | "closed" | "restated" | "difference", string>;
+type Correction = Record<"fund" | "wallet" | "token", string | null> & Record<"was" | "now", string>;
 
 interface SharedWallet {
   wallet: string;

@@ -49,7 +49,12 @@ pub async fn run(binary: &Path, cluster: &Cluster, oracle: &Oracle) -> Result<()
 fn tasks(oracle: &Oracle) -> Result<Vec<(String, Task)>> {
     let (block, funds) = (oracle.grid().through, oracle.owners());
     let largest = oracle.largest_owner().context("the chain has no funds")?;
-    let token = oracle.holdings(largest, block).and_then(|mut held| held.next()).context("no fund holds a token")?.0;
+    let token = oracle
+        .holdings(largest, block)
+        .and_then(|mut held| held.find(|(asset, _)| asset.id.is_none()))
+        .context("no fund holds a token")?
+        .0
+        .token;
     let mut tasks = Vec::new();
     for (size, fund) in [("a typical", funds[funds.len() / 2].as_str()), ("the largest", largest)] {
         tasks.extend([

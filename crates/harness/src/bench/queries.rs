@@ -5,7 +5,7 @@ use crate::chain::Site;
 use crate::check::{Latency, check};
 use crate::client::Client;
 use crate::load::{Kind, Plan, Target};
-use crate::oracle::Oracle;
+use crate::oracle::{Asset, Oracle};
 use crate::question::{Question, Subject};
 use crate::record::{Exchange, Recorder, exchanges, now};
 use anyhow::{Context, Result, ensure};
@@ -93,7 +93,11 @@ pub async fn run_against(options: &Options, clients: &[Client], oracle: &Oracle)
     let tokens = oracle.holdings(largest, block).map_or(0, Iterator::count);
     one_at_a_time(clients, oracle, largest).await?;
     bench
-        .phase(&format!("the largest fund, {largest}, of {tokens} tokens"), LARGEST_FUND_RATE, vec![largest.into()])
+        .phase(
+            &format!("the largest fund, {largest}, of {tokens} tokens and items"),
+            LARGEST_FUND_RATE,
+            vec![largest.into()],
+        )
         .await?;
     reconcile(&clients[0], oracle).await?;
     month_ends(&clients[clients.len() - 1], oracle).await?;
@@ -164,8 +168,8 @@ async fn one_at_a_time(clients: &[Client], oracle: &Oracle, fund: &str) -> Resul
         let page = client.get_unread("/v1/holdings", &query).await?;
         let (first_page, page) = (started.elapsed(), page.read().ok()?);
         let rows = page["holdings"].as_array().context("a page has no `holdings`")?;
-        let rows = rows.iter().map(|row| (text(&row["token"]), text(&row["amount"])));
-        let first = expected().take(PAGE_ROWS).map(|(token, it)| (const_hex::encode_prefixed(token), it.to_string()));
+        let rows = rows.iter().map(|row| (Asset::cells_of(row), text(&row["amount"])));
+        let first = expected().take(PAGE_ROWS).map(|(asset, it)| (asset.to_string(), it.to_string()));
         ensure!(rows.eq(first), "the run is void: the first page of {fund} at block {block} is wrong");
 
         let recorder = Recorder::default();
@@ -216,12 +220,12 @@ async fn month_ends(client: &Client, oracle: &Oracle) -> Result<()> {
 /// Reconciles every fund against books with known breaks, which must all be found, and no others.
 pub async fn reconcile(client: &Client, oracle: &Oracle) -> Result<()> {
     let block = oracle.grid().through;
-    let (mut books, mut planted, mut lines) = (String::from("fund,token,amount\n"), BTreeSet::new(), 0);
+    let (mut books, mut planted, mut lines) = (String::from("fund,token,token_id,amount\n"), BTreeSet::new(), 0);
     for fund in oracle.owners() {
-        for (token, balance) in oracle.holdings(&fund, block).into_iter().flatten() {
-            let (token, is_break) = (const_hex::encode_prefixed(token), lines % LINES_PER_BREAK == 0);
-            writeln!(books, "{fund},{token},{}", balance + IBig::from(u8::from(is_break)))?;
-            planted.extend(is_break.then(|| (fund.clone(), token)));
+        for (asset, balance) in oracle.holdings(&fund, block).into_iter().flatten() {
+            let is_break = lines % LINES_PER_BREAK == 0;
+            writeln!(books, "{fund},{asset},{}", balance + IBig::from(u8::from(is_break)))?;
+            planted.extend(is_break.then(|| (fund.clone(), asset.to_string())));
             lines += 1;
         }
     }
@@ -229,7 +233,7 @@ pub async fn reconcile(client: &Client, oracle: &Oracle) -> Result<()> {
     let (reply, sent) = client.upload_timed("/v1/reconcile", &[("at", block.to_string())], books.as_bytes()).await?;
     let (in_all, after_upload, reply) = (started.elapsed(), sent.elapsed(), reply.read().ok()?);
     let breaks = reply["breaks"].as_array().context("the reconciliation has no `breaks`")?;
-    let found: BTreeSet<_> = breaks.iter().map(|each| (text(&each["fund"]), text(&each["token"]))).collect();
+    let found: BTreeSet<_> = breaks.iter().map(|each| (text(&each["fund"]), Asset::cells_of(each))).collect();
     ensure!(
         found == planted && breaks.len() == planted.len(),
         "{} breaks found, {} planted",

@@ -6,7 +6,7 @@ use crate::check::{Latency, check};
 use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::load::{Kind, Plan, Target};
-use crate::oracle::Oracle;
+use crate::oracle::{Asset, Oracle};
 use crate::question::{Question, Subject};
 use crate::record::{Recorder, exchanges};
 use anyhow::{Context, Result, ensure};
@@ -143,14 +143,14 @@ async fn movements(client: &Client, oracle: &Oracle) -> Result<()> {
         let rows = page["movements"].as_array().context("a page has no `movements`")?;
         pages.push((started.elapsed(), rows.len()));
         let text = |value: &serde_json::Value| value.as_str().unwrap_or_default().to_owned();
-        balances.extend(rows.iter().map(|row| (text(&row["token"]), text(&row["balance"]))));
+        balances.extend(rows.iter().map(|row| (Asset::cells_of(row), text(&row["balance"]))));
         let Some(next) = page["next"].as_str() else { break };
         query = vec![("cursor", next.to_owned())];
     }
     balances.retain(|_, balance| balance != "0");
     let expected = oracle.holdings(fund, block).into_iter().flatten();
-    let expected = expected.map(|(token, balance)| (const_hex::encode_prefixed(token), balance.to_string()));
-    ensure!(balances.into_iter().eq(expected), "the run is void: the movements of {fund} do not end at its holdings");
+    let expected = expected.map(|(asset, balance)| (asset.to_string(), balance.to_string()));
+    ensure!(balances == expected.collect(), "the run is void: the movements of {fund} do not end at its holdings");
     pages.sort_unstable();
     let ((median, rows), (worst, _)) = (pages[pages.len() / 2], pages[pages.len() - 1]);
     println!("movements of {fund}: {} pages, median {median:.1?} for {rows} rows, worst {worst:.1?}", pages.len());

@@ -1,11 +1,13 @@
 //! The right answers, worked out from the chain alone with none of the product's decoding, storage or query code.
 
 mod funds;
+mod items;
 mod read;
 mod sample;
 mod tally;
 
 pub use funds::Funds;
+pub use items::Asset;
 pub use sample::LAST_TRANSFERS;
 pub use tally::TRANSFER_TOPIC;
 
@@ -13,13 +15,12 @@ use crate::digest::Digest;
 use crate::question::{Answer, Subject, describe_sum};
 use anyhow::{Context, Result};
 use dashu_int::{IBig, UBig};
-use funds::Address;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::Path;
 
 /// The first bytes of a saved oracle.
-const FILE_VERSION: &[u8] = b"ledgerproof oracle 2\n";
+const FILE_VERSION: &[u8] = b"ledgerproof oracle 3\n";
 
 /// The blocks at which an oracle knows the answers: the last of each `every` blocks, and `through`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +59,8 @@ impl Mark {
     }
 }
 
-/// For each token, the balance from each mark at which it changed.
-type Balances = BTreeMap<Address, Vec<(u64, IBig)>>;
+/// For each asset, the balance from each mark at which it changed.
+type Balances = BTreeMap<Asset, Vec<(u64, IBig)>>;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Oracle {
@@ -97,17 +98,17 @@ impl Oracle {
         self.sample.transactions.keys().cloned().collect()
     }
 
-    /// The owner that has held the most tokens.
+    /// The owner that has held the most assets.
     pub fn largest_owner(&self) -> Option<&str> {
         self.owners.iter().max_by_key(|(_, balances)| balances.len()).map(|(name, _)| name.as_str())
     }
 
-    /// The balances that are not zero, by token.
-    pub fn holdings(&self, owner: &str, block: u64) -> Option<impl Iterator<Item = (&Address, &IBig)>> {
+    /// The balances that are not zero, by asset.
+    pub fn holdings(&self, owner: &str, block: u64) -> Option<impl Iterator<Item = (&Asset, &IBig)>> {
         let balances = self.owners.get(owner).filter(|_| self.marks.contains_key(&block))?;
-        Some(balances.iter().filter_map(move |(token, history)| {
+        Some(balances.iter().filter_map(move |(asset, history)| {
             let (_, balance) = history[..history.partition_point(|(mark, _)| *mark <= block)].last()?;
-            (!balance.is_zero()).then_some((token, balance))
+            (!balance.is_zero()).then_some((asset, balance))
         }))
     }
 
@@ -123,10 +124,7 @@ impl Oracle {
             Subject::Wallet { ref wallet } => sample?.wallets.get(wallet)?.0.to_string(),
             Subject::LastTransfers { ref wallet } => sample?.wallets.get(wallet)?.1.to_string(),
             Subject::Transaction { ref hash } => sample?.transactions.get(hash)?.to_string(),
-            Subject::Holdings { ref owner } => {
-                let holdings = self.holdings(owner, block)?.map(|(token, balance)| (token, balance.to_string()));
-                Digest::of_holdings(holdings).to_string()
-            }
+            Subject::Holdings { ref owner } => digest_of(self.holdings(owner, block)?).to_string(),
             Subject::Events { from } => last.events.minus(before(from)?.events).to_string(),
             Subject::Transfers { from } => last.transfers.minus(before(from)?.transfers).to_string(),
             Subject::Blocks { from } => last.blocks.minus(before(from)?.blocks).to_string(),
@@ -152,6 +150,11 @@ impl Oracle {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(postcard::from_bytes(bytes.strip_prefix(FILE_VERSION).context("not an oracle file of this version")?)?)
     }
+}
+
+fn digest_of<'a>(balances: impl Iterator<Item = (&'a Asset, &'a IBig)>) -> Digest {
+    let id = |asset: &Asset| asset.id.as_ref().map(UBig::to_string);
+    Digest::of_holdings(balances.map(|(asset, balance)| (asset.token, id(asset), balance.to_string())))
 }
 
 #[cfg(test)]

@@ -1,7 +1,9 @@
 //! Wallets of no fund and transactions, drawn at random from history, with their answers at its end.
 
 use super::funds::{Address, Funds};
+use super::items::ItemTransfer;
 use super::tally::Event;
+use super::{Asset, digest_of};
 use crate::digest::Digest;
 use crate::rpc::Position;
 use dashu_int::{IBig, UBig};
@@ -24,12 +26,16 @@ pub(super) struct Sample {
     pub transactions: BTreeMap<String, Digest>,
 }
 
-/// A transfer's position, its row's digest, its token, and what it adds to the balance.
-type Leg = (Position, Digest, Address, IBig);
+#[derive(Default)]
+struct Followed {
+    /// Each ERC-20 transfer's position, and its row's digest.
+    transfers: Vec<(Position, Digest)>,
+    balances: BTreeMap<Asset, IBig>,
+}
 
 #[derive(Default)]
 pub(super) struct Sampler {
-    wallets: HashMap<Address, Mutex<Vec<Leg>>>,
+    wallets: HashMap<Address, Mutex<Followed>>,
     transactions: HashMap<[u8; 32], Mutex<Digest>>,
 }
 
@@ -48,31 +54,45 @@ impl Sampler {
     }
 
     pub fn add_transfer(&self, event: &Event<'_>, sender: &Address, recipient: &Address, row: Digest) {
+        self.each_party(sender, recipient, |wallet, sign| {
+            wallet.transfers.push((event.position, row));
+            let balance = wallet.balances.entry(Asset { token: *event.contract, id: None }).or_default();
+            *balance += IBig::from(UBig::from_be_bytes(event.data)) * sign;
+        });
+    }
+
+    pub fn add_items(&self, moved: &ItemTransfer<'_>) {
+        self.each_party(moved.sender, moved.recipient, |wallet, sign| {
+            for (asset, amount) in &moved.items {
+                *wallet.balances.entry(asset.clone()).or_default() += IBig::from(amount.clone()) * sign;
+            }
+        });
+    }
+
+    /// Gives each party that is followed and not yet too busy, with the sign of what it gains.
+    fn each_party(&self, sender: &Address, recipient: &Address, each: impl Fn(&mut Followed, i8)) {
         for wallet in [Some(sender), Some(recipient).filter(|&it| it != sender)].into_iter().flatten() {
-            if let Some(mut legs) = self.wallets.get(wallet).map(Mutex::lock).filter(|it| it.len() <= *TRANSFERS.end())
-            {
-                let sign = i8::from(wallet == recipient) - i8::from(wallet == sender);
-                legs.push((event.position, row, *event.contract, IBig::from(UBig::from_be_bytes(event.data)) * sign));
+            let followed = self.wallets.get(wallet).map(Mutex::lock);
+            if let Some(mut followed) = followed.filter(|it| it.transfers.len() <= *TRANSFERS.end()) {
+                each(&mut followed, i8::from(wallet == recipient) - i8::from(wallet == sender));
             }
         }
     }
 
     pub fn finish(self) -> Sample {
-        let wallets = self.wallets.into_iter().map(|(wallet, legs)| (wallet, legs.into_inner()));
-        let wallets = wallets.filter(|(_, legs)| TRANSFERS.contains(&legs.len()));
+        let wallets = self.wallets.into_iter().map(|(wallet, followed)| (wallet, followed.into_inner()));
+        let wallets = wallets.filter(|(_, followed)| TRANSFERS.contains(&followed.transfers.len()));
         let hex = const_hex::encode_prefixed::<&[u8]>;
         Sample {
-            wallets: wallets.map(|(wallet, legs)| (const_hex::encode_prefixed(wallet), answers(legs))).collect(),
+            wallets: wallets.map(|(wallet, it)| (const_hex::encode_prefixed(wallet), answers(it))).collect(),
             transactions: self.transactions.iter().map(|(hash, digest)| (hex(hash), *digest.lock())).collect(),
         }
     }
 }
 
-fn answers(mut legs: Vec<Leg>) -> (Digest, Digest) {
-    legs.sort_unstable_by_key(|(position, ..)| *position);
-    let (mut balances, mut last) = (BTreeMap::<_, IBig>::new(), Digest::default());
-    legs.iter().for_each(|(.., token, change)| *balances.entry(token).or_default() += change);
-    legs.iter().rev().take(LAST_TRANSFERS).for_each(|(_, row, ..)| last.add(*row));
-    let balances = balances.into_iter().filter(|(_, balance)| !balance.is_zero());
-    (Digest::of_holdings(balances.map(|(token, balance)| (token, balance.to_string()))), last)
+fn answers(Followed { mut transfers, balances }: Followed) -> (Digest, Digest) {
+    transfers.sort_unstable_by_key(|(position, _)| *position);
+    let mut last = Digest::default();
+    transfers.iter().rev().take(LAST_TRANSFERS).for_each(|(_, row)| last.add(*row));
+    (digest_of(balances.iter().filter(|(_, balance)| !balance.is_zero())), last)
 }

@@ -2,7 +2,7 @@
 
 use super::funds::{Address, Funds};
 use super::sample::Sampler;
-use super::{Grid, Mark, Oracle};
+use super::{Asset, Grid, Mark, Oracle};
 use crate::digest::Row;
 use crate::rpc::Position;
 use dashu_int::{IBig, UBig};
@@ -13,10 +13,18 @@ use std::collections::{BTreeMap, HashMap};
 /// The Keccak-256 hash of `Transfer(address,address,uint256)`.
 pub const TRANSFER_TOPIC: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
 
-const TRANSFER: [u8; 32] = match const_hex::const_decode_to_array(TRANSFER_TOPIC.as_bytes()) {
-    Ok(topic) => topic,
-    Err(_) => panic!("the topic is not hex"),
-};
+pub(super) const TRANSFER: [u8; 32] = topic(TRANSFER_TOPIC);
+
+pub(super) const fn topic(hex: &str) -> [u8; 32] {
+    match const_hex::const_decode_to_array(hex.as_bytes()) {
+        Ok(topic) => topic,
+        Err(_) => panic!("the topic is not hex"),
+    }
+}
+
+pub(super) fn address(word: &[u8; 32]) -> Option<&Address> {
+    word.split_last_chunk().and_then(|(padding, address)| (padding == [0; 12]).then_some(address))
+}
 
 pub(super) struct Event<'a> {
     pub position: Position,
@@ -29,9 +37,6 @@ pub(super) struct Event<'a> {
 impl Event<'_> {
     /// The sender and recipient, if this is a well-formed ERC-20 transfer. Its data is then the amount.
     pub fn parties(&self) -> Option<(&Address, &Address)> {
-        fn address(word: &[u8; 32]) -> Option<&Address> {
-            word.split_last_chunk().and_then(|(padding, address)| (padding == [0; 12]).then_some(address))
-        }
         match self.topics {
             [TRANSFER, sender, recipient] if self.data.len() == 32 => address(sender).zip(address(recipient)),
             _ => None,
@@ -45,8 +50,8 @@ impl Event<'_> {
     }
 }
 
-/// One owner's balance changes, by token and by the mark at which they take effect.
-type Changes = HashMap<(Address, u64), IBig>;
+/// One owner's balance changes, by asset and by the mark at which they take effect.
+type Changes = HashMap<(Asset, u64), IBig>;
 
 /// Adds up blocks, which may come in any order and from many threads.
 pub(super) struct Tally {
@@ -83,9 +88,13 @@ impl Tally {
                 let row = event.start_row(&mut row).bytes(sender).bytes(recipient).number(event.data);
                 self.sampler.add_transfer(&event, sender, recipient, block.transfers.push(row));
                 let amount = UBig::from_be_bytes(event.data);
-                self.credit(recipient, event.contract, height, || IBig::from(amount.clone()));
-                self.credit(sender, event.contract, height, || -IBig::from(amount.clone()));
+                self.transfer([sender, recipient], &Asset { token: *event.contract, id: None }, height, &amount);
                 block.amount += amount;
+            } else if let Some(moved) = event.item_transfer() {
+                self.sampler.add_items(&moved);
+                for (asset, amount) in &moved.items {
+                    self.transfer([moved.sender, moved.recipient], asset, height, amount);
+                }
             }
         }
         let count = block.events.rows.to_be_bytes();
@@ -99,19 +108,24 @@ impl Tally {
         }
     }
 
+    fn transfer(&self, [sender, recipient]: [&Address; 2], asset: &Asset, height: u64, amount: &UBig) {
+        self.credit(recipient, asset, height, || IBig::from(amount.clone()));
+        self.credit(sender, asset, height, || -IBig::from(amount.clone()));
+    }
+
     /// A wallet brings its whole balance when it joins a fund and takes it along when it leaves, so each transfer
     /// counts for an owner from the later of its block and the joining, until the leaving.
-    fn credit(&self, wallet: &Address, token: &Address, height: u64, amount: impl Fn() -> IBig) {
+    fn credit(&self, wallet: &Address, asset: &Asset, height: u64, amount: impl Fn() -> IBig) {
         for ownership in self.funds.wallets.get(wallet).into_iter().flatten() {
             if ownership.to.is_some_and(|to| to <= height) {
                 continue;
             }
             let mut changes = self.changes[ownership.owner].lock();
             if let Some(mark) = self.grid.mark_from(height.max(ownership.from)) {
-                *changes.entry((*token, mark)).or_default() += amount();
+                *changes.entry((asset.clone(), mark)).or_default() += amount();
             }
             if let Some(mark) = ownership.to.and_then(|to| self.grid.mark_from(to)) {
-                *changes.entry((*token, mark)).or_default() -= amount();
+                *changes.entry((asset.clone(), mark)).or_default() -= amount();
             }
         }
     }
@@ -131,10 +145,10 @@ impl Tally {
 
 fn accumulate(changes: Changes) -> super::Balances {
     let mut changes: Vec<_> = changes.into_iter().collect();
-    changes.par_sort_unstable_by_key(|(key, _)| *key);
+    changes.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
     let mut balances = super::Balances::new();
-    for ((token, mark), change) in changes {
-        let history = balances.entry(token).or_default();
+    for ((asset, mark), change) in changes {
+        let history = balances.entry(asset).or_insert_with(|| Vec::with_capacity(1));
         let balance = change + history.last().map_or(&IBig::ZERO, |(_, balance)| balance);
         history.push((mark, balance));
     }

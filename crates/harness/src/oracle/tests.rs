@@ -1,3 +1,5 @@
+use super::funds::Address;
+use super::items::TRANSFER_BATCH;
 use super::tally::{Event, Tally};
 use super::*;
 use crate::rpc::Position;
@@ -12,7 +14,7 @@ fn word(wallet: u8) -> [u8; 32] {
     std::array::from_fn(|index| if index < 12 { 0 } else { wallet })
 }
 
-/// A chain of 256 blocks. In each, wallet 1 is minted 10 and passes 3 to wallet 2, beside three look-alikes.
+/// A chain of 256 blocks. In each, wallet 1 is minted 10 and passes 3 to wallet 2, beside item 9 and two look-alikes.
 /// Fund `alpha` owns wallet 1 throughout, and `beta` owns wallet 2 in blocks 10 to 19.
 pub(crate) fn small_oracle(every: u64) -> Oracle {
     let mut funds = Funds::default();
@@ -39,7 +41,12 @@ pub(crate) fn small_oracle(every: u64) -> Oracle {
 }
 
 fn balances(oracle: &Oracle, owner: &str, block: u64) -> Vec<String> {
-    oracle.holdings(owner, block).unwrap().map(|(_, balance)| balance.to_string()).collect()
+    oracle
+        .holdings(owner, block)
+        .unwrap()
+        .filter(|(asset, _)| asset.id.is_none())
+        .map(|(_, balance)| balance.to_string())
+        .collect()
 }
 
 #[test]
@@ -48,6 +55,23 @@ fn only_well_formed_erc20_transfers_move_balances() {
     assert_eq!(balances(&oracle, "alpha", 4), ["35"]);
     assert_eq!(oracle.expect(&Subject::EventCount { from: 3 }, 4).unwrap(), "10");
     assert_eq!(oracle.expect(&Subject::TransferSum { from: 3 }, 4).unwrap(), "4 transfers of 26 in all");
+}
+
+#[test]
+fn items_have_balances_of_their_own_and_only_a_well_formed_batch_moves_them() {
+    let oracle = small_oracle(1);
+    let (item, balance) = oracle.holdings("alpha", 4).unwrap().last().unwrap();
+    assert_eq!((item, balance), (&Asset { token: TOKEN, id: Some(9u8.into()) }, &5.into()));
+    let moved = |numbers: &[u8]| {
+        let data = Vec::from_iter(numbers.iter().flat_map(|&number| [vec![0; 31], vec![number]].concat()));
+        let (position, topics) =
+            (Position { block: 0, tx_index: 0, event_index: 0 }, [TRANSFER_BATCH, word(3), word(1), word(2)]);
+        let event = Event { position, tx_hash: &[0; 32], contract: &TOKEN, topics: &topics, data: &data };
+        let numbers = event.item_transfer()?.items.into_iter().flat_map(|(item, amount)| [item.id.unwrap(), amount]);
+        Some(Vec::from_iter(numbers.map(|number| u8::try_from(number).unwrap())))
+    };
+    assert_eq!(moved(&[64, 160, 2, 7, 8, 2, 3, 4]), Some(vec![7, 3, 8, 4]));
+    assert_eq!([moved(&[64, 64, 1, 7, 1, 3]), moved(&[64, 128, 1, 7, 1, 3, 4]), moved(&[64])], [None, None, None]);
 }
 
 #[test]

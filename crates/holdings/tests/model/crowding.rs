@@ -48,11 +48,7 @@ async fn only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answer
 
     // A batch of these alone is too much to sum at once.
     let held = Vec::from_iter(Naive::new(&stakes(BUSY), &transfers).holdings(as_of.block));
-    let books = Books {
-        funds: (0..24)
-            .map(|nth| (format!("busy-{nth}"), held.iter().map(|&(asset, amount)| (asset.token, amount)).collect()))
-            .collect(),
-    };
+    let books = Books { funds: (0..24).map(|nth| (format!("busy-{nth}"), held.iter().copied().collect())).collect() };
     let report = ready(async || trial.world.nodes[1].reconcile(&as_of, books.clone(), &crate::memory()).await).await;
     assert_eq!((report.matched, report.breaks), (24 * 4, Vec::new()));
 }
@@ -73,11 +69,7 @@ async fn books_of_left_out_funds_at_a_later_block_build_on_the_long_scan_before(
     let (transfers, early) = (naive::transfers(&world.blocks), view.log.segment_at(70).unwrap().events);
     let check = async |block, tokens: u64| {
         let held = Vec::from_iter(Naive::new(&stakes(BUSY), &transfers).holdings(block));
-        let books = Books {
-            funds: names()
-                .map(|name| (name, held.iter().map(|&(asset, amount)| (asset.token, amount)).collect()))
-                .collect(),
-        };
+        let books = Books { funds: names().map(|name| (name, held.iter().copied().collect())).collect() };
         let as_of = world.as_of(block, FundsVersion(1));
         let report = ready(async || world.nodes[0].reconcile(&as_of, books.clone(), &crate::memory()).await).await;
         assert_eq!((report.matched, report.breaks), (24 * tokens, Vec::new()), "at block {block}");
@@ -104,11 +96,7 @@ async fn books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_
     let (world, transfers) = (&trial.world, naive::transfers(&trial.world.blocks));
     let check = async |block| {
         let held = Vec::from_iter(Naive::new(&stakes, &transfers).holdings(block));
-        let books = Books {
-            funds: names()
-                .map(|name| (name, held.iter().map(|&(asset, amount)| (asset.token, amount)).collect()))
-                .collect(),
-        };
+        let books = Books { funds: names().map(|name| (name, held.iter().copied().collect())).collect() };
         let as_of = AsOf { decoder: DecoderVersion(0), ..world.as_of(block, FundsVersion(1)) };
         let report = ready(async || world.nodes[0].reconcile(&as_of, books.clone(), &crate::memory()).await).await;
         assert_eq!((report.matched, report.breaks), (2 * held.len() as u64, Vec::new()), "at block {block}");

@@ -299,14 +299,7 @@ impl Trial {
 
     async fn check_reconciliation(&self, as_of: &AsOf, transfers: &[Transfer]) {
         let true_books = |(name, stakes): (&str, Arc<[Ownership]>)| {
-            (
-                name.to_owned(),
-                Naive::new(&stakes, transfers)
-                    .holdings(as_of.block)
-                    .into_iter()
-                    .map(|(asset, amount)| (asset.token, amount))
-                    .collect(),
-            )
+            (name.to_owned(), Naive::new(&stakes, transfers).holdings(as_of.block).into_iter().collect())
         };
         let books = Books { funds: as_of.view.funds.iter(as_of.funds).map(true_books).collect() };
         let report = ready(async || self.world.nodes[0].reconcile(as_of, books.clone(), &memory()).await).await;

@@ -25,7 +25,7 @@ pub type Row = (Height, Option<(u32, u32, B256)>, MovementKind, Asset, Amount, A
 pub fn transfers<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Vec<Transfer> {
     let of_block =
         |block: &'a Block| block.events().flat_map(|event| standard_transfers(block.header.height, &event.unwrap()));
-    blocks.into_iter().flat_map(of_block).filter(|it| it.asset.token_id.is_none()).collect()
+    blocks.into_iter().flat_map(of_block).collect()
 }
 
 /// What an ERC-20, ERC-721 or ERC-1155 event moves.

@@ -53,6 +53,11 @@ impl Rules {
         self >= Self::V0_4
     }
 
+    /// The newest version of the token list counts items.
+    pub(crate) fn counts_items(self) -> bool {
+        self >= Self::Current
+    }
+
     /// A file's copies must be in two zones.
     pub(crate) fn spreads_over_zones(self) -> bool {
         self >= Self::Current
@@ -136,6 +141,7 @@ impl State {
         let last = std::mem::replace(&mut self.rules, rules);
         if last < rules && rules == Rules::Current {
             self.log.released_until = Some(self.leases.last_epoch).filter(|epoch| epoch.0 > 0);
+            self.tokens.start_counting_items();
         }
         let result = guarded(|| self.apply(request));
         if last < rules {

@@ -1,6 +1,7 @@
 //! `demo --rpc` against a real anvil, which must be on the path, as must the Python verifier's packages.
 
 mod node;
+mod year_end;
 
 use anyhow::{Context, Result, ensure};
 use harness::chain::Site;

@@ -30,4 +30,5 @@ mod tokens;
 mod transactions;
 mod uploads;
 mod world;
+mod year_end;
 mod zones;

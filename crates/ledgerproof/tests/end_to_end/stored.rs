@@ -115,10 +115,16 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         let then: Value = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
         let token = then["token"].as_str().context("a token")?;
         manifest.clients()?[0].with_token(token).certified(1151).await?;
+        let upgraded = cli_as(&manifest, token, &["holdings", "fund-0001"]).await?["tokens_version"].as_u64();
+        let tokens_then = upgraded.and_then(|version| version.checked_sub(1)).context("no version counts items")?;
         let ask = async || {
             let mut counts = Vec::new();
             for pair in then["answers"].as_array().context("answers")? {
-                let question: Vec<&str> = pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+                let mut question: Vec<&str> =
+                    pair[0].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+                // The upgrade adds a version of the token list, which counts items.
+                let pin = format!("--tokens-version={tokens_then}");
+                question.extend((question[0] != "keys").then_some(&*pin));
                 let (now, mut then) = (cli_as(&manifest, token, &question).await?, pair[1].clone());
                 counts.push(now["unexplained"]["wallet_events"].as_u64());
                 if let Some(earlier) = then.get_mut("unexplained").filter(|it| it["harmless_version"] == 1) {
@@ -159,6 +165,9 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
                 cluster,
             ]))?;
         }
+        if !is_first_format {
+            assert_certified_as_then(site, &manifest, token, tokens_then).await?;
+        }
         let log = cli_as(&manifest, token, WHOLE_LOG).await?;
         crate::query_log_faults::assert_has_all(&log, &site.dir.join("backup.json"))?;
         // Two spools of 0.3.0 had lines that were not synced, and the machine has been booted since.
@@ -167,6 +176,19 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         assert_eq!(named, doubted, "{}", archive.display());
         let first = &then["first_log_entry"];
         assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
+    }
+    Ok(())
+}
+
+/// The release's certificate, when made again under its versions, has its format and all that it said.
+async fn assert_certified_as_then(site: &Site, manifest: &Manifest, token: &str, tokens_version: u64) -> Result<()> {
+    let (again, pin) = (site.dir.join("again.json"), format!("--tokens-version={tokens_version}"));
+    cli_as(manifest, token, &["certify", "fund-0001", "--at=2025-12-31T23:59:50Z", &pin, "--out", text(&again)])
+        .await?;
+    let read = |path: PathBuf| anyhow::Ok(serde_json::from_slice::<Value>(&fs::read(path)?)?);
+    let (then, now) = (read(site.dir.join("certificate.json"))?, read(again)?);
+    for member in ["/format", "/report/answer", "/report/tokens_version", "/report/tokens_digest"] {
+        assert_eq!(now.pointer(member), then.pointer(member), "{member}");
     }
     Ok(())
 }

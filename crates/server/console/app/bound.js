@@ -1,8 +1,9 @@
 // Asking for a bound, and the frame that names it around every answer.
 
+import { get } from "./api.js";
 import { field, form, h, submitButton } from "./dom.js";
 import { count, moment, plural } from "./format.js";
-import { askedParams, current, go, isEdited, remember } from "./route.js";
+import { askedParams, current, go, href, isEdited, remember } from "./route.js";
 import { listsOf, subjectHref } from "./links.js";
 import { notice } from "./states.js";
 import { shortHex } from "./values.js";
@@ -20,21 +21,24 @@ export function boundFields(params, hasPeriod = false) {
   const options = [...zones].map((name) => h("option", { selected: name === params.get("zone") }, name));
   const zone = h("select", {}, ...options);
   const provisional = h("input", { type: "checkbox", checked: params.has("provisional") });
-  const elements = [
+  const period = periodField(params.get("period"));
+  const ends = [
     hasPeriod && field("After block or YYYY-MM-DD", after),
     field("At block or YYYY-MM-DD", at),
     field("Dates end at midnight in", zone),
-    h("label", { class: "check" }, provisional, "Include provisional blocks"),
   ];
+  const elements = [period.element, ...ends, h("label", { class: "check" }, provisional, "Include provisional blocks")];
 
   const typed = () => ({
     after: after.value.trim(),
     at: at.value.trim(),
     zone: zone.value === "UTC" ? "" : zone.value,
     provisional: provisional.checked,
+    period: period.choice.value,
   });
 
-  for (const control of [after, at, zone, provisional]) control.addEventListener("input", () => remember(typed()));
+  for (const control of [after, at, zone, provisional, period.choice])
+    control.addEventListener("input", () => remember(typed()));
 
   /** @type {(text: string) => string | undefined} Blocks may be typed as they are shown, with commas. */
   function exact(text) {
@@ -42,8 +46,27 @@ export function boundFields(params, hasPeriod = false) {
     return /^\d{4}-\d\d-\d\d$/.test(text) ? `${text} ${zone.value}` : text || undefined;
   }
 
-  const asked = () => ({ after: exact(typed().after), at: exact(typed().at), provisional: provisional.checked });
-  return { elements, typed, asked };
+  const asked = () => ({
+    after: exact(typed().after),
+    at: exact(typed().at),
+    provisional: provisional.checked,
+    period: period.choice.value || undefined,
+  });
+  return { elements, ends, typed, asked };
+}
+
+/** The choice of a closed period. It shows once there is one to choose. */
+function periodField(/** @type {string | null} */ chosen) {
+  const choice = h("select", {}, new Option("None", ""), chosen && new Option(chosen, chosen, true, true));
+  const element = field("Closed period", choice);
+  element.hidden = !chosen;
+  const offer = (/** @type {{ periods: Period[] }} */ { periods }) => {
+    choice.append(...periods.filter(({ name }) => name !== chosen).map(({ name }) => new Option(name, name)));
+    element.hidden = choice.length === 1;
+  };
+  // If the node cannot answer, the question below says why.
+  get("periods", {}).then(offer, () => {});
+  return { element, choice };
 }
 
 /**
@@ -101,6 +124,8 @@ export const pinned = (stamp) => ({
   decoder_version: `${stamp.decoder_version}:${stamp.decoder_digest}`,
 });
 
+const LACKS_NATIVE_COIN = "This leaves out the native coin, which has no events. “ledgerproof balances” shows it.";
+
 /** Asking again by its number gave another block than the one on the screen. */
 export const FORKED = "a fork has replaced this block";
 
@@ -129,6 +154,7 @@ export function bounded(stamp, ...content) {
       kind === "provisional" && h("p", { class: "caution" }, warning),
     ),
     listsWarning(stamp),
+    stamp.lacks_native_coin && h("p", { class: "remark" }, LACKS_NATIVE_COIN),
     "unexplained" in stamp && unexplainedWarning(stamp),
     "undecoded" in stamp && undecodedRemark(stamp.undecoded),
     ...content,
@@ -147,11 +173,12 @@ function listsWarning(stamp) {
 function unexplainedWarning(answer) {
   const { wallet_events: events, tokens } = answer.unexplained;
   if (!events && !tokens) return null;
-  const { fund, wallet, tab, token: asked } = askedParams();
+  const { fund, wallet, tab, period, token: asked } = askedParams();
   // The chart's answer is of every token, whichever is drawn.
   const token = tab === "chart" || tab === "reconcile" ? undefined : asked;
   const [at, provisional, lists] = [answer.block, !answer.certified, listsOf(answer)];
-  const list = subjectHref({ fund, wallet, token, tab: "unexplained", at, provisional, lists });
+  const list = subjectHref({ fund, wallet, token, tab: "unexplained", at, period, provisional, lists });
+  const summary = { fund, wallet, token, at, period, provisional, lists };
   return notice(
     "warning",
     "Events that are in no balance may have moved one",
@@ -161,6 +188,12 @@ function unexplainedWarning(answer) {
         {},
         `These wallets are named in ${plural(events, "unexplained event")}${token ? " of this token" : ""}. `,
         fund || wallet ? h("a", { href: list }, "List them") : "Each fund’s page lists its own.",
+        " · ",
+        h(
+          "a",
+          { href: fund || wallet ? subjectHref({ ...summary, tab: "warnings" }) : href("warnings", summary) },
+          "See what would explain them",
+        ),
       ),
     tokens > 0 && `‡ marks ${plural(tokens, "token")} with unexplained events, and leads to them.`,
   );

@@ -15,10 +15,10 @@ const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [1080, 320, 84, 1040, 16, 270]
 const QUARTERS = [0, 1, 2, 3, 4];
 
 /** @type {Tab} */
-export function chartTab(panel, { fund, wallet, at, after, token, provisional }, page) {
+export function chartTab(panel, { fund, wallet, at, after, period, token, token_id, provisional }, page) {
   /** @type {(stamp: Stamp, signal: AbortSignal) => Promise<Token[]>} Those that were held at some time in the period. */
   async function earlierTokens(stamp, signal) {
-    const params = { fund, wallet, after, provisional, limit: MOST_TOKENS, ...pinned(stamp) };
+    const params = { fund, wallet, after, period, provisional, limit: MOST_TOKENS, ...pinned(stamp) };
     /** @type {{ lines: Line[] }} */
     const { lines } = await get("statement", { params, signal });
     return lines;
@@ -26,20 +26,24 @@ export function chartTab(panel, { fund, wallet, at, after, token, provisional },
 
   load(panel, page, async (signal) => {
     /** @type {Holdings} */
-    const answer = await get("holdings", { params: { fund, wallet, at, provisional, limit: MOST_TOKENS }, signal });
+    const answer = await get("holdings", {
+      params: { fund, wallet, at, period, provisional, limit: MOST_TOKENS },
+      signal,
+    });
     /** @type {Token[]} */
     const tokens = bySymbol(answer.holdings.length ? answer.holdings : await earlierTokens(answer, signal));
-    let first = tokens.find((held) => held.token === token);
+    let first = tokens.find((held) => held.token === token && held.token_id === token_id);
     if (token && !first) {
       // It may be named by its symbol, be past the first page, or not be held at the end.
       /** @type {Holdings} */
       const only = await get("holdings", { params: { fund, wallet, token, provisional, ...pinned(answer) }, signal });
-      const found = only.holdings[0] ?? { token };
-      first = tokens.find((held) => held.token === found.token);
+      const found = only.holdings.find((held) => held.token_id === token_id) ??
+        (token_id ? null : only.holdings[0]) ?? { token, token_id };
+      first = tokens.find((held) => held.token === found.token && held.token_id === found.token_id);
       if (!first) tokens.unshift((first = found));
     }
     const nameOf = (/** @type {Token} */ held) =>
-      `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}`;
+      `${symbolOf(held)}${held.undecoded ? " †" : ""}${held.unexplained ? " ‡" : ""} · ${held.token}${held.token_id ? ` item ${held.token_id}` : ""}`;
     if (!tokens.length) return bounded(answer, empty("Nothing was held in this period."));
     const choice = h("select", { class: "wide", change: () => draw(true) });
     for (const held of tokens)
@@ -56,10 +60,11 @@ export function chartTab(panel, { fund, wallet, at, after, token, provisional },
     /** @param {boolean} isChosen By the user, so that the other tabs keep to it. */
     function draw(isChosen) {
       const [chosen, option] = [tokens[choice.selectedIndex], choice.selectedOptions[0]];
-      if (isChosen) amend({ token: chosen.token });
-      movements.href = tabHref(answer, "movements", { token: chosen.token });
+      const asset = { token: chosen.token, token_id: chosen.token_id };
+      if (isChosen) amend(asset);
+      movements.href = tabHref(answer, "movements", asset);
       load(figure, signal, async (signal) => {
-        const params = { fund, wallet, after, provisional, token: chosen.token, ...pinned(answer) };
+        const params = { fund, wallet, after, period, provisional, ...asset, ...pinned(answer) };
         /** @type {Stamp & Omit<Token, "token"> & { points: Point[] }} */
         const { points, symbol, decimals, block_hash: hash } = await get("console/balances", { params, signal });
         if (hash !== answer.block_hash) throw new Error(`${FORKED}: choose Show again`);

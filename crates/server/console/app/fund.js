@@ -4,6 +4,7 @@ import { boundFields, questionForm } from "./bound.js";
 import { chartTab } from "./chart.js";
 import { field, fill, h } from "./dom.js";
 import { holdingsTab } from "./holdings.js";
+import { everyField } from "./intervals.js";
 import { movementsTab } from "./movements.js";
 import { reconcileTab } from "./reconcile.js";
 import { following, hrefAtBound, hrefWith, remember } from "./route.js";
@@ -11,6 +12,7 @@ import { statementTab } from "./statement.js";
 import { unexplainedTab } from "./unexplained.js";
 import { text } from "./values.js";
 import { walletsTab } from "./wallets.js";
+import { warningsTab } from "./warnings.js";
 
 /** @type {{ name: string, title: string, draw: Tab, hasPeriod?: boolean, needsFund?: boolean }[]} */
 const TABS = [
@@ -20,21 +22,29 @@ const TABS = [
   { name: "statement", title: "Statement", draw: statementTab, hasPeriod: true },
   { name: "movements", title: "Movements", draw: movementsTab, hasPeriod: true },
   { name: "unexplained", title: "Unexplained events", draw: unexplainedTab, hasPeriod: true },
+  { name: "warnings", title: "Warnings", draw: warningsTab, hasPeriod: true },
   { name: "reconcile", title: "Reconciliation", draw: reconcileTab, needsFund: true },
 ];
 
 /** @type {Page} */
 export function fundPage(main, params, signal) {
-  const { fund, wallet, token } = Object.fromEntries(params);
+  const { fund, wallet, token, token_id } = Object.fromEntries(params);
   const tabs = TABS.filter(({ needsFund }) => !(needsFund && wallet));
   const tab = tabs.find(({ name }) => name === params.get("tab")) ?? tabs[0];
   const links = tabs.map(({ name, title }) =>
     following(h("a", { "aria-current": name === tab.name && "page" }, title), () => hrefWith({ tab: name })),
   );
   const only = h("input", { value: token, placeholder: "Symbol or address", autocomplete: "off" });
-  only.addEventListener("input", () => remember({ token: only.value.trim() }));
-  const bound = boundFields(params, tab.hasPeriod);
-  const [controls, panel] = questionForm(tab.draw !== chartTab && field("Only this token", only), ...bound.elements);
+  only.addEventListener("input", () => remember({ token: only.value.trim(), token_id: null }));
+  const hasIntervals = tab.draw === holdingsTab || tab.draw === statementTab;
+  const every = (hasIntervals && params.get("every")) || undefined;
+  const hasPeriod = tab.hasPeriod || Boolean(every);
+  const bound = boundFields(params, hasPeriod);
+  const [controls, panel] = questionForm(
+    tab.draw !== chartTab && field("Only this token", only),
+    hasIntervals && everyField(params),
+    ...bound.elements,
+  );
   const heading = wallet
     ? [h("span", { class: "crumb" }, "Address"), h("h1", { class: "of-hex" }, text(wallet))]
     : [following(h("a", { class: "crumb" }, "Funds"), () => hrefAtBound("funds")), h("h1", {}, text(fund ?? ""))];
@@ -46,5 +56,5 @@ export function fundPage(main, params, signal) {
     panel,
   );
   const { after, ...rest } = bound.asked();
-  tab.draw(panel, { fund, wallet, token, ...rest, after: tab.hasPeriod ? after : undefined }, signal);
+  tab.draw(panel, { fund, wallet, token, token_id, every, ...rest, after: hasPeriod ? after : undefined }, signal);
 }

@@ -36,7 +36,12 @@ export function fundsPage(main, _params, page) {
         ? "None of your funds is registered."
         : "No fund is registered. An admin adds them with “ledgerproof funds import”.",
       words: ({ fund }) => fund,
-      tools: h("div", { class: "spread" }, h("span", { class: "muted" }, extent), importing),
+      tools: h(
+        "div",
+        { class: "spread" },
+        h("span", { class: "muted" }, `${extent} · `, h("a", { href: hrefAtBound("warnings") }, "Their warnings")),
+        importing,
+      ),
     }).element;
   });
 }

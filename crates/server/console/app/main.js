@@ -13,12 +13,15 @@ import { gapsPage } from "./gaps.js";
 import { importPage } from "./import.js";
 import { finishSignIn, loginPage } from "./login.js";
 import { overviewPage } from "./overview.js";
+import { periodPage } from "./period.js";
+import { periodsPage } from "./periods.js";
 import { reconcileAllPage } from "./reconcile.js";
 import { current, following, href, hrefAtBound, markAsked } from "./route.js";
 import { sqlPage } from "./sql.js";
 import { empty } from "./states.js";
 import { transactionPage } from "./transaction.js";
 import { unexplainedPage } from "./unexplained.js";
+import { warningsPage } from "./warnings.js";
 
 /** @type {{ path: string, title: string, draw: Page, under?: string }[]} */
 const PAGES = [
@@ -29,7 +32,10 @@ const PAGES = [
   { path: "wallet", title: "Address", draw: fundPage, under: "funds" },
   { path: "transaction", title: "Transaction", draw: transactionPage, under: "funds" },
   { path: "unexplained", title: "Unexplained events", draw: unexplainedPage, under: "funds" },
+  { path: "warnings", title: "Warnings", draw: warningsPage, under: "funds" },
   { path: "reconcile", title: "Reconcile", draw: reconcileAllPage },
+  { path: "periods", title: "Periods", draw: periodsPage },
+  { path: "period", title: "Period", draw: periodPage, under: "periods" },
   { path: "sql", title: "SQL", draw: sqlPage },
   { path: "cluster", title: "Cluster", draw: clusterPage },
   { path: "import", title: "Import funds", draw: importPage, under: "funds" },

@@ -11,10 +11,7 @@ const columns = (stamp) => [
   POSITION_COLUMN,
   { title: "Transaction", cell: (row) => transactionLink(row.tx_hash) },
   { title: "Time", cell: (row) => stack(h("span", {}, day(row.time)), h("small", {}, clock(row.time))) },
-  {
-    title: "Kind",
-    cell: (row) => stack(h("span", {}, capital(row.kind)), row.token_id && h("small", {}, `item ${row.token_id}`)),
-  },
+  { title: "Kind", cell: (row) => capital(row.kind) },
   tokenColumn(stamp),
   { title: "From, to", cell: (row) => stack(addressLink(row.sender), addressLink(row.recipient)) },
   { title: "Amount", numeric: true, cell: (row) => amount(row.amount, row) },

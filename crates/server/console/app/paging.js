@@ -93,7 +93,7 @@ function inPages(panel, { call, name, limit, labels, addsUp }, question, page, d
 }
 
 /** @type {(stamp: Stamp, question: Question) => Child} Says which token a list is narrowed to, and leads on from it. */
-function onlyToken(stamp, { fund, wallet, token }) {
+function onlyToken(stamp, { fund, wallet, token, token_id: id }) {
   if (!token) return null;
   const link = (/** @type {string} */ tab, /** @type {string} */ label) =>
     h("a", { href: tabHref(stamp, tab, {}) }, label);
@@ -105,9 +105,18 @@ function onlyToken(stamp, { fund, wallet, token }) {
   ];
   const others =
     fund || wallet
-      ? [h("span", {}, "See its"), ...views, h("a", { href: hrefWith({ token: null }) }, "Show all tokens")]
+      ? [
+          h("span", {}, "See its"),
+          ...views,
+          h("a", { href: hrefWith({ token: null, token_id: null }) }, "Show all tokens"),
+        ]
       : [];
-  return h("p", { class: "remark links" }, h("span", {}, "Only ", text(token), "."), ...others);
+  return h(
+    "p",
+    { class: "remark links" },
+    h("span", {}, id ? `Only item ${id} of ` : "Only ", text(token), "."),
+    ...others,
+  );
 }
 
 /**
@@ -125,8 +134,8 @@ export function cursorPages(panel, { call, name, columns, none, noneOfToken, fil
     const outcome = h("div", { class: "outcome" });
     async function exportAll(/** @type {AbortSignal} */ signal) {
       const whole = await getFile(`console/${file}`, { params: { ...question, ...pinned(answer) }, signal });
-      const { fund, wallet, token, after } = question;
-      const parts = [fund ?? wallet, token, after && `after-${after}`, String(answer.block), file];
+      const { fund, wallet, token, token_id: id, after } = question;
+      const parts = [fund ?? wallet, token, id, after && `after-${after}`, String(answer.block), file];
       return saveExport(whole, parts.filter(Boolean).join("-"), answer);
     }
     const position = h("span", {}, rows.length > 0 && `${capital(name)} ${span(before + 1, before + rows.length)}`);
@@ -154,7 +163,10 @@ export function cursorPages(panel, { call, name, columns, none, noneOfToken, fil
  * @param {(fetched: Fetched & { extent: Child }, signal: AbortSignal) => Child} draw
  */
 export function tokenPages(panel, list, question, page, draw) {
-  const [limit, labels] = [question.token ? undefined : MOST_TOKENS, ["Earlier tokens", "Later tokens"]];
+  const [limit, labels] = [
+    question.token || question.every ? undefined : MOST_TOKENS,
+    ["Earlier tokens", "Later tokens"],
+  ];
   inPages(panel, { ...list, limit, labels }, question, page, ({ answer, rows, before, turns }, signal) => {
     const extent =
       turns.some((turn) => !turn.disabled) &&

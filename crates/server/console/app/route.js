@@ -59,10 +59,10 @@ export function amend(changes) {
   remember(changes);
 }
 
-/** @type {(page: string, params?: Params) => string} Another page, at the date or block of this one. */
+/** @type {(page: string, params?: Params) => string} Another page, at the date, block or closed period of this one. */
 export function hrefAtBound(page, params = {}) {
-  const { at, zone } = Object.fromEntries(current().params);
-  return href(page, { ...params, at, zone });
+  const { at, zone, period } = Object.fromEntries(current().params);
+  return href(page, { ...params, at, zone, period });
 }
 
 /**

@@ -4,6 +4,7 @@ import { bounded } from "./bound.js";
 import { certificateTools } from "./certificate.js";
 import { h } from "./dom.js";
 import { capital, span } from "./format.js";
+import { intervalColumns } from "./intervals.js";
 import { tabHref } from "./links.js";
 import { tokenPages } from "./paging.js";
 import { pagedTable } from "./table.js";
@@ -21,10 +22,10 @@ const FOOTING =
 
 /** @type {Tab} */
 export function statementTab(panel, question, page) {
-  const { fund, wallet, at, after, token } = question;
+  const { fund, wallet, at, after, period, token } = question;
   tokenPages(panel, { call: "statement", name: "lines" }, question, page, ({ answer, rows: lines, extent }, signal) => {
     const first = answer.from_block;
-    const params = { fund, wallet, kind: "statement", at, after };
+    const params = { fund, wallet, kind: "statement", at, after, period };
     const { buttons, outcome } = certificateTools(answer, "statement", { params, signal, token });
     /** @type {Column<Line>[]} */
     const amounts = FIELDS.filter((name) => !RARE.includes(name) || lines.some((line) => line[name] !== "0")).map(
@@ -36,17 +37,21 @@ export function statementTab(panel, question, page) {
     );
     const { element } = pagedTable({
       name: "statement",
-      columns: [tokenColumn(answer, ({ token }) => tabHref(answer, "movements", { token })), ...amounts],
+      columns: [
+        ...intervalColumns(question),
+        tokenColumn(answer, ({ token, token_id }) => tabHref(answer, "movements", { token, token_id })),
+        ...amounts,
+      ],
       rows: lines,
       none: `${token ? "This token had" : "There was"} no balance and no movement in this period.`,
       words: tokenWords,
-      tools: buttons,
+      tools: !question.every && buttons,
     });
     element.classList.add("many-amounts");
-    const period = first > (answer.block ?? 0) ? "No blocks" : `Blocks ${span(first, answer.block ?? 0)}`;
+    const blocks = first > (answer.block ?? 0) ? "No blocks" : `Blocks ${span(first, answer.block ?? 0)}`;
     return bounded(
       answer,
-      h("p", { class: "remark" }, h("strong", {}, `${period}. `), FOOTING),
+      h("p", { class: "remark" }, h("strong", {}, `${blocks}. `), FOOTING),
       extent,
       outcome,
       element,

@@ -24,7 +24,8 @@ const LIST = {
 };
 
 /** @type {Tab} */
-export const unexplainedTab = (panel, question, page) => cursorPages(panel, LIST, question, page);
+export const unexplainedTab = (panel, question, page) =>
+  cursorPages(panel, LIST, { ...question, token_id: undefined }, page);
 
 /** @type {Page} */
 export function unexplainedPage(main, params, signal) {

@@ -43,7 +43,8 @@ export function amount(value, { decimals }) {
 }
 
 /** @type {(token: Token) => string} */
-export const symbolOf = ({ symbol }) => (symbol === undefined ? "Unlisted, in smallest units" : visible(symbol));
+export const symbolOf = ({ symbol, decimals }) =>
+  visible(symbol ?? (decimals === 0 ? "Unlisted" : "Unlisted, in smallest units"));
 
 /** @type {(token: Token, stamp: Stamp, link?: string) => HTMLElement} */
 export function tokenName(token, stamp, link) {
@@ -51,16 +52,21 @@ export function tokenName(token, stamp, link) {
   const mark = h("abbr", { title: "This token has emitted events that no ABI explains" }, "†");
   const rule = token.rule && h("small", {}, ` ${token.rule.replace("_", " ")}`);
   const name = link ? h("a", { href: link }, symbol) : symbol;
-  return h("span", {}, name, token.undecoded && mark, token.unexplained && unexplainedMark(token.token, stamp), rule);
+  const marks = [token.undecoded && mark, token.unexplained && unexplainedMark(token.token, stamp)];
+  return h("span", {}, name, ...marks, rule, token.token_id && h("span", { class: "item" }, ` item ${token.token_id}`));
 }
 
 /** @type {(token: string, stamp: Stamp) => HTMLElement} */
 function unexplainedMark(token, stamp) {
-  const { at = stamp.block, zone, provisional } = askedParams();
+  const { at = stamp.block, zone, period, provisional } = askedParams();
   const title = "List this token’s unexplained events";
   return h(
     "a",
-    { href: href("unexplained", { token, at, zone, provisional, lists: listsOf(stamp) }), title, "aria-label": title },
+    {
+      href: href("unexplained", { token, at, zone, period, provisional, lists: listsOf(stamp) }),
+      title,
+      "aria-label": title,
+    },
     "‡",
   );
 }
@@ -79,8 +85,15 @@ export const BALANCE_COLUMN = {
 };
 
 /** @type {(token: Token) => string} */
-export const tokenWords = ({ token, symbol }) => `${token} ${symbol ?? ""}`;
+export const tokenWords = ({ token, symbol, token_id: id }) => `${token} ${symbol ?? ""} ${id ? `item ${id}` : ""}`;
 
-/** @type {<T extends Token>(tokens: T[]) => T[]} Unlisted tokens come last. */
+/** @type {<T extends Token & Dated>(tokens: T[]) => T[]} Within an interval. Unlisted tokens come last, and their items after all. */
 export const bySymbol = (tokens) =>
-  tokens.toSorted((a, b) => Number(!a.symbol) - Number(!b.symbol) || byName(a.symbol ?? "", b.symbol ?? ""));
+  tokens.toSorted(
+    (a, b) =>
+      (a.from_block ?? 0) - (b.from_block ?? 0) ||
+      byName(a.as_of ?? "", b.as_of ?? "") ||
+      Number(!a.symbol) - Number(!b.symbol) ||
+      byName(a.symbol ?? "", b.symbol ?? "") ||
+      Number(!b.token_id) - Number(!a.token_id),
+  );

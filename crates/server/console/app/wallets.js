@@ -16,8 +16,12 @@ const columns = (stamp) => [
   BALANCE_COLUMN,
   {
     title: "Behind it",
-    cell: ({ wallet, token }) =>
-      h("a", { href: tabHref(stamp, "movements", { fund: null, wallet, token, after: null }) }, "Its movements"),
+    cell: ({ wallet, token, token_id }) =>
+      h(
+        "a",
+        { href: tabHref(stamp, "movements", { fund: null, wallet, token, token_id, after: null }) },
+        "Its movements",
+      ),
   },
 ];
 

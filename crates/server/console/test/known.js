@@ -12,6 +12,8 @@ export const [KEPT, SOLD, WALLET, OTHER] = ["01", "02", "a1", "a2"].map((byte) =
 export const [BIG, DUST, STAYS, JOINS, LEAVES] = ["03", "04", "b1", "b2", "b3"].map((byte) => `0x${byte.repeat(20)}`);
 /** Billions, with 18 decimal places. */
 export const LARGE = 8_888_888_888_888888888888888888n;
+export const [ART, COLLECTOR] = ["05", "c1"].map((byte) => `0x${byte.repeat(20)}`);
+const SINGLE = "0xc3d58168c5ae7397731d063d5bbf3d657854427343f4c083240f7aacaa2d0f62";
 const DEPOSIT = "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c";
 const TRANSFER = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
 
@@ -33,6 +35,14 @@ const EVENTS = [
   event(40, BIG, [TRANSFER, OTHER, STAYS], LARGE),
   event(41, BIG, [TRANSFER, STAYS, OTHER], LARGE),
   event(42, BIG, [TRANSFER, STAYS, JOINS], LARGE),
+  ...[7n, 2n ** 256n - 1n].map((id) =>
+    JSON.stringify({
+      block: 60,
+      address: ART,
+      topics: [SINGLE, 0, 0, COLLECTOR].map(word),
+      data: word(id) + word(530).slice(2),
+    }),
+  ),
 ];
 const PROFILE = `history_blocks = 256
 history_events = 1000

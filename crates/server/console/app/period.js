@@ -1,0 +1,123 @@
+// One closed period: its package, and what later corrections have restated.
+
+import { get, getFile } from "./api.js";
+import { bounded } from "./bound.js";
+import { card, field, fill, form, h, save, submitButton } from "./dom.js";
+import { fileName } from "./export.js";
+import { capital, moment, plural, span, visible } from "./format.js";
+import { versionsOf } from "./periods.js";
+import { href } from "./route.js";
+import { load, notice } from "./states.js";
+import { pagedTable } from "./table.js";
+import { amount, hex, text, tokenColumn, tokenWords } from "./values.js";
+
+/** @type {Column<Correction>[]} */
+const CORRECTION_COLUMNS = [
+  { title: "Fund", cell: ({ fund }) => fund !== null && text(fund) },
+  { title: "Wallet or token", cell: ({ wallet, token }) => hex(wallet ?? token ?? "") },
+  { title: "At the close", cell: ({ was }) => text(was) },
+  { title: "Now", cell: ({ now }) => text(now) },
+];
+
+/** @type {(stamp: Stamp) => Column<Restatement>[]} */
+const restatementColumns = (stamp) => [
+  { title: "Fund", cell: ({ fund }) => text(fund) },
+  tokenColumn(stamp),
+  { title: "Figure", cell: ({ figure }) => capital(figure) },
+  { title: "At the close", numeric: true, cell: (row) => amount(row.closed, row) },
+  { title: "Restated", numeric: true, cell: (row) => amount(row.restated, row) },
+  { title: "Difference", numeric: true, cell: (row) => amount(row.difference, row) },
+];
+
+/** @type {(period: string, page: AbortSignal) => HTMLElement} */
+function packaging(period, page) {
+  const kind = h("select", {}, new Option("Holdings", "holdings"), new Option("Statements", "statement"));
+  const funds = h("textarea", { rows: 2, placeholder: "All that you may see" });
+  const [preparer, included] = [h("input"), h("input", { type: "file", multiple: true, accept: ".json" })];
+  const outcome = h("div", { class: "outcome" });
+
+  async function download(/** @type {AbortSignal} */ signal) {
+    const names = funds.value.split("\n").flatMap((line) => line.trim() || []);
+    const include = await Promise.all([...(included.files ?? [])].map((file) => file.text()));
+    const order = { period, kind: kind.value, funds: names.length ? names : null, include };
+    const body = JSON.stringify({ ...order, preparer: preparer.value.trim() || null });
+    const [file, folder] = [await getFile("package", { body, signal }), fileName(`${period}-${order.kind}`)];
+    /** @type {{ chain_key: string, cluster_keys: string[] }} */
+    const keys = await get("keys", { signal });
+    save(file, `${folder}.zip`);
+    const command = `ledgerproof verify ${folder} --chain-key ${keys.chain_key} --cluster-key ${keys.cluster_keys}`;
+    const advice = "Unpack it into a folder of its own. Anyone who has the keys can then check it with no cluster.";
+    return notice("good", `Saved as ${folder}.zip`, advice, h("pre", {}, command));
+  }
+
+  const fields = [
+    field("Funds, one on each line", funds),
+    field("Certificates of", kind),
+    field("Prepared by", preparer),
+    field("More certificates to include", included),
+    submitButton("Download package"),
+  ];
+  return card(
+    "Package",
+    form("controls", () => load(outcome, page, download), ...fields),
+    outcome,
+  );
+}
+
+/** @type {(period: string, page: AbortSignal) => HTMLElement} */
+function restating(period, page) {
+  const panel = h("div");
+  const statement = h("input", { type: "checkbox" });
+  statement.addEventListener("change", () => load(panel, page, compare));
+
+  async function compare(/** @type {AbortSignal} */ signal) {
+    /** @type {Stamp & { restatements: Restatement[], corrections: Correction[], new_funds: string[] }} */
+    const answer = await get("restatements", { params: { period, statement: statement.checked }, signal });
+    const { restatements: rows, corrections, new_funds: newFunds } = answer;
+    const since = `The lists have had ${plural(corrections.length, "correction")} that concern these blocks.`;
+    const words = (/** @type {Restatement} */ row) => `${row.fund} ${tokenWords(row)}`;
+    const figures = pagedTable({ name: "restatements", columns: restatementColumns(answer), rows, none: "", words });
+    figures.element.classList.add("many-amounts");
+    return bounded(
+      answer,
+      rows.length
+        ? notice(
+            "warning",
+            plural(rows.length, "restated figure"),
+            `${since} The period’s own answers stay as they were.`,
+          )
+        : notice("good", statement.checked ? "No figure is restated" : "No closing balance is restated", since),
+      newFunds.length > 0 &&
+        h("p", { class: "remark" }, `Registered since, and not in the period: ${newFunds.map(visible).join(", ")}.`),
+      rows.length > 0 && figures.element,
+      corrections.length > 0 &&
+        pagedTable({ name: "corrections", columns: CORRECTION_COLUMNS, rows: corrections, none: "" }).element,
+    );
+  }
+
+  load(panel, page, compare);
+  const label = "Compare every figure of the statements, not only the closing balances";
+  return card("Restatements", h("label", { class: "check" }, statement, label), panel);
+}
+
+/** @type {Page} */
+export function periodPage(main, params, page) {
+  const [name, terms] = [params.get("period") ?? "", h("div")];
+  const heading = h("div", {}, h("a", { class: "crumb", href: href("periods") }, "Periods"), h("h1", {}, text(name)));
+  fill(main, heading, terms, packaging(name, page), restating(name, page));
+  load(terms, page, async (signal) => {
+    /** @type {{ periods: Period[] }} */
+    const { periods } = await get("periods", { signal });
+    const period = periods.find((period) => period.name.toLowerCase() === name.toLowerCase());
+    if (!period) return null;
+    const blocks = `Blocks ${span(period.from_block, period.block)}, the last of ${moment(period.time)}`;
+    /** @type {(path: string, label: string) => HTMLElement} */
+    const link = (path, label) => h("a", { href: href(path, { period: period.name }) }, label);
+    const links = [
+      link("funds", "Its funds"),
+      link("reconcile", "Its reconciliation"),
+      link("warnings", "Its warnings"),
+    ];
+    return h("p", { class: "links" }, h("span", {}, `${blocks} · ${versionsOf(period)}`), ...links);
+  });
+}
