@@ -121,7 +121,8 @@ QUESTIONS = [
     Question(
         "fund_month_ends",
         Kind.ONE,
-        "select as_of, fund, count(*), sum(amount) from fund_balances({fund}, {month_ends}) group by 1, 2",
+        "select as_of, fund, count(*), sum(amount) from fund_balances({fund}, {month_ends}) "
+        "where token_id is null group by 1, 2",
         month_ends("fund = {fund}"),
     ),
     Question("rare_token_holders", Kind.ONE, top_holders("{rare_token}")),
@@ -229,7 +230,8 @@ QUESTIONS = [
     Question(
         "funds_month_ends",
         Kind.MONTHS,
-        "select as_of, fund, count(*), sum(amount) from fund_balances(null, {month_ends}) group by 1, 2",
+        "select as_of, fund, count(*), sum(amount) from fund_balances(null, {month_ends}) "
+        "where token_id is null group by 1, 2",
         month_ends("true"),
     ),
 ]

@@ -1,10 +1,13 @@
 //! The unexplained events in groups, each with what would explain it.
 
-use crate::{AsOf, Cursor, Holdings, HoldingsError, MAX_PAGE_ROWS, Rules, Subject, UnexplainedEvent};
+use crate::tokens::Tokens;
+use crate::unexplained::{Place, SEGMENTS_AT_ONCE, is_named};
+use crate::{AsOf, Cursor, Holdings, HoldingsError, MAX_PAGE_ROWS, Rules, Subject};
 use admission::Account;
 use corvid::token::{Form, MOVING, MOVING_TOPICS, TRANSFER, TRANSFER_BATCH, TRANSFER_SINGLE};
-use corvid::{Address, B256, Height, body::Event};
+use corvid::{Address, B256, Height, Position, Span, body::Event};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use holdings_index::definition::Definition;
 use itertools::Itertools;
 use ledger::TokenRule;
 use parking_lot::Mutex;
@@ -18,6 +21,9 @@ const SUBJECTS_AT_ONCE: usize = 8;
 
 /// What a group takes as it is gathered, sorted and written out.
 const GROUP_BYTES: usize = 1 << 10;
+
+/// What it takes to note that a contract is sought in a segment.
+const SOUGHT_BYTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -91,37 +97,75 @@ impl Holdings {
         lists: Vec<Cursor>,
         memory: &Account,
     ) -> Result<Summary, HoldingsError> {
-        let (rules, groups) = (Rules::new(&as_of.view, as_of.tokens, as_of.decoder)?, Mutex::new(BTreeMap::new()));
-        let decoder = holdings_index::scan::decoder(&as_of.view, as_of.decoder)?;
-        let read = async |first: Cursor| {
-            let (is_fund, mut named) = (matches!(first.subject, Some(Subject::Fund(_))), BTreeSet::new());
-            let mut next = Some(first);
-            while let Some(cursor) = next {
-                let page = self.unexplained(as_of, &cursor, MAX_PAGE_ROWS).await?;
-                let groups = &mut *groups.lock();
-                let known = groups.len();
-                for event @ &UnexplainedEvent { token, block, .. } in &page.events {
-                    let key = (token, diagnose(event, &rules, &decoder));
-                    let none = Count { events: 0, funds: 0, first_block: block, last_block: block };
-                    let count: &mut Count = groups.entry(key.clone()).or_insert(none);
-                    count.events += 1;
-                    count.funds += u64::from(is_fund && named.insert(key));
-                    (count.first_block, count.last_block) = (block.min(count.first_block), block.max(count.last_block));
-                }
-                let more = (groups.len() - known) * GROUP_BYTES;
-                memory.try_take(more).map_err(|busy| HoldingsError::Busy(busy.to_string()))?;
-                next = page.next.as_deref().map(str::parse).transpose()?;
-            }
-            Ok::<_, HoldingsError>(())
+        let (tokens, bound) = (self.tokens(as_of).await?, as_of.block);
+        let (definitions, places) = self.all_places(as_of, &tokens, &lists, memory).await?;
+        let wallets =
+            definitions.iter().enumerate().flat_map(|(nth, it)| it.stakes.iter().map(move |stake| (stake.wallet, nth)));
+        let (rules, owners) = (Rules::new(&as_of.view, as_of.tokens, as_of.decoder)?, wallets.into_group_map());
+        let shared = Arc::new((rules, holdings_index::scan::decoder(&as_of.view, as_of.decoder)?, definitions, owners));
+        let pick = move |Position { block, .. }: Position, event: &Event<'_>| {
+            let (rules, decoder, definitions, owners) = &*shared;
+            let owners = event.names().filter_map(|name| owners.get(&Address::from(name))).flatten().copied();
+            let named = BTreeSet::from_iter(owners.filter(|&nth| is_named(&definitions[nth], event, block, bound)));
+            let key = || (Address::from(event.contract), diagnose(event, rules, decoder));
+            (definitions.is_empty() || !named.is_empty()).then(|| (key(), block, named))
         };
-        let reads = lists.into_iter().map(|first| read(first).boxed()).collect_vec();
-        stream::iter(reads).buffer_unordered(SUBJECTS_AT_ONCE).try_collect::<()>().await?;
-        Ok(Summary::of(as_of, groups.into_inner()))
+        let read = |place| self.unexplained_at(as_of, tokens.clone(), place, usize::MAX, pick.clone()).boxed();
+        let mut reads = stream::iter(places.into_iter().map(read).collect_vec()).buffer_unordered(SEGMENTS_AT_ONCE);
+        let are_funds = lists.iter().all(|list| matches!(list.subject, Some(Subject::Fund(_))));
+        let mut groups = BTreeMap::<_, (Count, BTreeSet<usize>)>::new();
+        while let Some(events) = reads.try_next().await? {
+            let known = groups.len();
+            for (key, block, named) in events {
+                let none = Count { events: 0, funds: 0, first_block: block, last_block: block };
+                let (count, funds) = groups.entry(key).or_insert((none, BTreeSet::new()));
+                count.events += named.len().max(1) as u64;
+                funds.extend(named.into_iter().filter(|_| are_funds));
+                count.funds = funds.len() as u64;
+                (count.first_block, count.last_block) = (block.min(count.first_block), block.max(count.last_block));
+            }
+            charge(memory, (groups.len() - known) * GROUP_BYTES)?;
+        }
+        Ok(Summary::of(as_of, groups.into_iter().map(|(key, (count, _))| (key, count))))
+    }
+
+    /// The subjects' definitions, and one place in each segment for all the lists, so that no page is read twice.
+    async fn all_places(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        tokens: &Tokens,
+        lists: &[Cursor],
+        memory: &Account,
+    ) -> Result<(Vec<Arc<Definition>>, Vec<Place>), HoldingsError> {
+        let all = Mutex::new(BTreeMap::<Height, (Span, BTreeSet<Address>)>::new());
+        let follow = async |mut cursor: Cursor| loop {
+            let (definition, places, end) = self.places(as_of, tokens, &cursor, MAX_PAGE_ROWS).await?;
+            let mut all = all.lock();
+            for (span, contracts) in places {
+                let segment = as_of.view.log.segment_at(span.start).map_or(span.start, |it| it.span().start);
+                let (whole, sought) = all.entry(segment).or_insert((span, BTreeSet::new()));
+                *whole = Span::new(whole.start.min(span.start), whole.end.max(span.end));
+                let added = contracts.into_iter().filter(|&contract| sought.insert(contract)).count();
+                charge(memory, added * SOUGHT_BYTES)?;
+            }
+            if end > as_of.block {
+                return Ok::<_, HoldingsError>(definition);
+            }
+            cursor.from_block = end;
+        };
+        let walks = lists.iter().map(|first| follow(first.clone()).boxed()).collect_vec();
+        let found: Vec<_> = stream::iter(walks).buffer_unordered(SUBJECTS_AT_ONCE).try_collect().await?;
+        let places = all.into_inner().into_values().map(|(span, sought)| (span, Vec::from_iter(sought)));
+        Ok((found.into_iter().flatten().collect(), places.collect()))
     }
 }
 
+fn charge(memory: &Account, bytes: usize) -> Result<(), HoldingsError> {
+    memory.try_take(bytes).map_err(|busy| HoldingsError::Busy(busy.to_string()))
+}
+
 impl Summary {
-    fn of(as_of: &AsOf, groups: BTreeMap<(Address, Diagnosis), Count>) -> Self {
+    fn of(as_of: &AsOf, groups: impl Iterator<Item = ((Address, Diagnosis), Count)>) -> Self {
         let (mut by_contract, mut kinds) = (Vec::new(), BTreeMap::<Diagnosis, (u64, u64)>::new());
         for ((token, diagnosis), count) in groups {
             let (events, contracts) = kinds.entry(diagnosis.clone()).or_default();
@@ -137,13 +181,9 @@ impl Summary {
     }
 }
 
-fn diagnose(
-    UnexplainedEvent { token, topics, data, tx_hash, .. }: &UnexplainedEvent,
-    rules: &Rules,
-    decoder: &Decoder,
-) -> Diagnosis {
-    let (topic0, topics) = (topics.first().copied(), topics.iter().map(|topic| topic.0).collect_vec());
-    let event = Event { tx_index: 0, event_index: 0, tx_hash: &tx_hash.0, contract: &token.0.0, topics: &topics, data };
+fn diagnose(event: &Event<'_>, rules: &Rules, decoder: &Decoder) -> Diagnosis {
+    let (token, topics) = (&Address::from(event.contract), event.topics);
+    let topic0 = topics.first().map(B256::from);
     let standard = MOVING_TOPICS.iter().position(|topic| Some(topic) == topics.first()).map(|nth| MOVING[nth]);
     let is_counted_kind = matches!(topics.first(), Some(&(TRANSFER | TRANSFER_SINGLE | TRANSFER_BATCH)));
     let is_contested = || decoder.contested_wrappers().contains(token);
@@ -155,7 +195,7 @@ fn diagnose(
         _ if !rules.counts_items() => (Cause::EarlierVersion, None),
         _ => (Cause::NeedsRule, Some(TokenRule::Standard)),
     };
-    let by_abi = || match decoder.outcome(&event) {
+    let by_abi = || match decoder.outcome(event) {
         Outcome::Decoded(table) => Some(decoder.tables()[table as usize].name.clone()),
         _ => None,
     };

@@ -15,10 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use store::blocking;
 
-const SEGMENTS_AT_ONCE: usize = 32;
+pub(crate) const SEGMENTS_AT_ONCE: usize = 32;
 
 /// Where to look: blocks of one segment, and the tokens whose events are wanted there.
-type Place = (Span, Vec<Address>);
+pub(crate) type Place = (Span, Vec<Address>);
 
 impl Holdings {
     /// Up to `limit` events that name the cursor's subject, or that its token emitted, or both. Pages are as movements'.
@@ -31,33 +31,15 @@ impl Holdings {
         let (ref cursor, wanted) = cursor.rows_wanted(List::Unexplained, as_of, limit)?;
         let tokens = self.tokens(as_of).await?;
         self.check_skip(as_of, cursor).await?;
-        let (definition, (places, end)) = match (&cursor.subject, cursor.only.map(|only| only.token)) {
-            (Some(subject), _) => {
-                let asked = self.asked(as_of, subject).await?;
-                let places = self.places_naming(&asked, &tokens, cursor, wanted).await?;
-                (Some(asked.definition), places)
-            }
-            (None, Some(token)) => (None, self.places_of(as_of, &tokens, token, cursor.from_block).await),
-            (None, None) => return Err(HoldingsError::Invalid("name a fund, a wallet or a token".into())),
-        };
+        let (definition, places, end) = self.places(as_of, &tokens, cursor, wanted).await?;
         let bound = as_of.block;
-        let read = |(span, contracts): Place| {
-            let (tokens, definition) = (tokens.clone(), definition.clone());
-            let (segment, contracts) = (as_of.view.log.segment_at(span.start), Arc::<[_]>::from(contracts));
-            let sought = contracts.clone();
+        let read = |place| {
+            let definition = definition.clone();
             let pick = move |position: Position, event: &Event<'_>| {
-                let token = Address::from(event.contract);
-                let is_unexplained = sought.binary_search(&token).is_ok()
-                    && event.form().is_some_and(|form| form != Form::Transfer && !tokens.rule(&token).explains(form))
-                    && definition.as_ref().is_none_or(|it| is_named(it, event, position.block, bound));
-                is_unexplained.then(|| row(position, event))
+                let is_wanted = definition.as_ref().is_none_or(|it| is_named(it, event, position.block, bound));
+                is_wanted.then(|| row(position, event))
             };
-            async move {
-                let segment = segment.ok_or_else(|| HoldingsError::Unavailable(format!("{span} is not stored")))?;
-                let reader = Reader::new(&*self.store, &as_of.view, segment);
-                Ok::<_, HoldingsError>(reader.events_of(span, &contracts, wanted, pick).await?)
-            }
-            .boxed()
+            self.unexplained_at(as_of, tokens.clone(), place, wanted, pick).boxed()
         };
         let reads: Vec<_> = places.into_iter().map(read).collect();
         let (mut reads, mut rows) = (stream::iter(reads).buffered(SEGMENTS_AT_ONCE), Vec::new());
@@ -68,6 +50,47 @@ impl Holdings {
         }
         let (events, next) = cursor.page(rows, wanted, end, |row| row.block);
         Ok(UnexplainedEvents { events, next })
+    }
+
+    /// The subject's definition, the places of its next events, and the end of the blocks that those account for.
+    pub(crate) async fn places(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        tokens: &Tokens,
+        cursor: &Cursor,
+        wanted: usize,
+    ) -> Result<(Option<Arc<Definition>>, Vec<Place>, Height), HoldingsError> {
+        let (definition, (places, end)) = match (&cursor.subject, cursor.only.map(|only| only.token)) {
+            (Some(subject), _) => {
+                let asked = self.asked(as_of, subject).await?;
+                let places = self.places_naming(&asked, tokens, cursor, wanted).await?;
+                (Some(asked.definition), places)
+            }
+            (None, Some(token)) => (None, self.places_of(as_of, tokens, token, cursor.from_block).await),
+            (None, None) => return Err(HoldingsError::Invalid("name a fund, a wallet or a token".into())),
+        };
+        Ok((definition, places, end))
+    }
+
+    /// What `pick` makes of a place's unexplained events, until it has made `wanted` rows.
+    pub(crate) async fn unexplained_at<T: Send + 'static>(
+        &self,
+        as_of: &AsOf,
+        tokens: Tokens,
+        (span, contracts): Place,
+        wanted: usize,
+        pick: impl Fn(Position, &Event<'_>) -> Option<T> + Clone + Send + Sync + 'static,
+    ) -> Result<Vec<T>, HoldingsError> {
+        let (segment, contracts) = (as_of.view.log.segment_at(span.start), Arc::<[_]>::from(contracts));
+        let segment = segment.ok_or_else(|| HoldingsError::Unavailable(format!("{span} is not stored")))?;
+        let sought = contracts.clone();
+        let pick = move |position: Position, event: &Event<'_>| {
+            let token = Address::from(event.contract);
+            let is_unexplained = sought.binary_search(&token).is_ok()
+                && event.form().is_some_and(|form| form != Form::Transfer && !tokens.rule(&token).explains(form));
+            is_unexplained.then(|| pick(position, event)).flatten()
+        };
+        Ok(Reader::new(&*self.store, &as_of.view, segment).events_of(span, &contracts, wanted, pick).await?)
     }
 
     /// Anyone can write a cursor, and the rows that it skips are read into memory. Earlier pages gave only its first block's.
@@ -141,7 +164,7 @@ impl Holdings {
 }
 
 /// Whether it names a wallet that has joined by `bound`, and had not left by `block`.
-fn is_named(definition: &Definition, event: &Event<'_>, block: Height, bound: Height) -> bool {
+pub(crate) fn is_named(definition: &Definition, event: &Event<'_>, block: Height, bound: Height) -> bool {
     let mut stakes = event.names().flat_map(|name| definition.stakes_on(name.into()));
     stakes.any(|stake| stake.from_block <= bound && block < end_of(stake))
 }

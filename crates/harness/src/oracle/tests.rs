@@ -61,7 +61,10 @@ fn only_well_formed_erc20_transfers_move_balances() {
 fn items_have_balances_of_their_own_and_only_a_well_formed_batch_moves_them() {
     let oracle = small_oracle(1);
     let (item, balance) = oracle.holdings("alpha", 4).unwrap().last().unwrap();
-    assert_eq!((item, balance), (&Asset { token: TOKEN, id: Some(9u8.into()) }, &5.into()));
+    assert_eq!(
+        (item, balance),
+        (&Asset { token: TOKEN, id: Some(dashu_int::UBig::from_be_bytes(&word(9))) }, &5.into())
+    );
     let moved = |numbers: &[u8]| {
         let data = Vec::from_iter(numbers.iter().flat_map(|&number| [vec![0; 31], vec![number]].concat()));
         let (position, topics) =

@@ -141,7 +141,13 @@ impl State {
         let last = std::mem::replace(&mut self.rules, rules);
         if last < rules && rules == Rules::Current {
             self.log.released_until = Some(self.leases.last_epoch).filter(|epoch| epoch.0 > 0);
-            self.tokens.start_counting_items();
+        }
+        if rules.counts_items() && !self.tokens.counts_items(self.tokens.version) {
+            match self.chain {
+                Some(_) => self.tokens.start_counting_items(),
+                // A new cluster's members start from the oldest format too, and have no answers to keep.
+                None => self.tokens = Default::default(),
+            }
         }
         let result = guarded(|| self.apply(request));
         if last < rules {

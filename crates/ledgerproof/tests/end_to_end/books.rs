@@ -178,21 +178,25 @@ async fn pages_filters_and_sql_agree_with_whole_answers() -> Result<()> {
     assert!(rows.len() > 3 && paged == rows);
     let token = rows[2]["token"].as_str().unwrap_or_default();
     let one = cli(admin, &["holdings", fund, "--of-token", token, "--at", &at.to_string()]).await?;
-    assert_eq!(one["holdings"], json!([rows[2]]));
+    assert_eq!(one["holdings"], Value::from_iter(rows.iter().filter(|row| row["token"] == token).cloned()));
 
-    let expected: Value =
-        rows.iter().map(|row| json!([row["token"], row["amount"], row["undecoded"] == true])).collect();
+    let expected: Value = rows
+        .iter()
+        .map(|row| json!([row["token"], row["token_id"], row["amount"], row["undecoded"] == true]))
+        .collect();
     for table in [
         format!("holdings('{fund}')"),
         format!("fund_balances('{fund}', 300, {at}) where block > 300"),
-        format!("(select token, closing as amount, undecoded from statement('{fund}', 300)) s where amount <> 0"),
         format!(
-            "(select token, sum(amount) as amount, bool_or(undecoded) as undecoded from wallet_balances('{fund}') \
-             group by 1) s where amount <> 0"
+            "(select token, token_id, closing as amount, undecoded from statement('{fund}', 300)) s where amount <> 0"
+        ),
+        format!(
+            "(select token, token_id, sum(amount) as amount, bool_or(undecoded) as undecoded \
+             from wallet_balances('{fund}') group by 1, 2) s where amount <> 0"
         ),
     ] {
         assert_eq!(
-            sql(&format!("select token, amount, undecoded from {table} order by 1")).await?,
+            sql(&format!("select token, token_id, amount, undecoded from {table} order by 1, 2 nulls first")).await?,
             expected,
             "{table}"
         );
@@ -243,10 +247,15 @@ async fn a_break_leads_to_its_movements_and_wallets() -> Result<()> {
     cli(admin, &["funds", "import", text(&list)]).await?;
     let whole = cli(admin, &["holdings", "Wide", "--by-wallet", "--at", "1200"]).await?["holdings"].take();
     let rows = whole.as_array().cloned().unwrap_or_default();
-    let found: Value = rows.iter().map(|row| json!([row["wallet"], row["token"], row["amount"]])).collect();
+    let found: Value =
+        rows.iter().map(|row| json!([row["wallet"], row["token"], row["token_id"], row["amount"]])).collect();
     assert_eq!(
         found,
-        client.rows("select wallet, token, amount from wallet_balances('Wide', 1200) order by 1, 2").await?
+        client
+            .rows(
+                "select wallet, token, token_id, amount from wallet_balances('Wide', 1200) order by 1, 2, 3 nulls first"
+            )
+            .await?
     );
     let (mut paged, mut next) = (Vec::new(), Some(vec![("fund", "Wide".to_owned()), ("at", "1200".to_owned())]));
     while let Some(mut query) = next {

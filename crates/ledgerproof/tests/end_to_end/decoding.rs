@@ -128,7 +128,8 @@ async fn ordinary_oddities_give_right_balances(world: &World) -> Result<()> {
 
 async fn malformed_events_credit_nobody(world: &World) -> Result<()> {
     let (client, broken, nft) = (world.client(), address(BROKEN_TOKEN), address(NFT));
-    assert_eq!(holdings(world, MALLORY, 1000).await?, json!([]));
+    let item = json!({"token": nft, "token_id": "7", "amount": "1", "decimals": 0});
+    assert_eq!(holdings(world, MALLORY, 1000).await?, json!([item]), "only one transfer to her is well formed");
     let summed = format!("SELECT count(*) FROM transfers WHERE token IN ('{broken}', '{nft}')");
     assert_eq!(client.rows(&summed).await?, json!([[0]]));
     let undecoded =

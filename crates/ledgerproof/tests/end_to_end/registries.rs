@@ -138,7 +138,8 @@ async fn a_certificate_is_replayed_under_the_rules_that_it_lists() -> Result<()>
         anyhow::Ok((rows, file["report"].clone()))
     };
     let (rows, before) = replayed().await?;
-    assert_eq!((rows, &before["unexplained"]["wallet_events"]), (json!([["-300", true], ["7002", true]]), &json!(4)));
+    assert_eq!(rows, json!([["-300", true], ["7002", null], ["1", null], ["1", null]]));
+    assert_eq!(before["unexplained"]["wallet_events"], 2);
 
     let rules = ["wrapped", "non_fungible", "indexed_amount"].iter().zip(1..);
     let lines: String = rules.map(|(rule, token)| format!("{},T{token},0,{rule}\n", address(token))).collect();

@@ -115,7 +115,7 @@ async fn no_abi_removes_a_mark_and_a_rule_gives_the_true_balance() -> Result<()>
         json!(["7001", "7002", null])
     );
     let earlier = ask(&world, &format!("holdings Odd --tokens-version {}", before["tokens_version"]))?;
-    assert_eq!(column(&earlier, "holdings", "amount"), json!(["14003"]));
+    assert_eq!(column(&earlier, "holdings", "amount"), json!(["14003", "1"]));
     Ok(())
 }
 
@@ -182,10 +182,11 @@ async fn a_standard_event_that_is_in_no_balance_is_flagged_in_every_answer_with_
         {"name": "operator", "type": "address", "indexed": true}, {"name": "from", "type": "address", "indexed": true},
         {"name": "to", "type": "address", "indexed": true}, {"name": "id", "type": "uint256", "indexed": false},
         {"name": "value", "type": "uint256", "indexed": false}]}]"#;
-    // Each event has a contract of its own. The last indexes its amount, and so does not fit the rule `wrapped`.
+    // Each event has a contract of its own, and a word too many for `TransferSingle`.
+    // The last indexes its amount, and so does not fit the rule `wrapped`.
     let mut logs = Vec::from_iter(MOVING_TOPICS[1..].iter().zip(1..).map(|(topic0, token)| {
         let topics = json!([corvid::B256::new(*topic0), party(0), party(0), party(0xa1)]);
-        json!({"block": 100, "address": address(token), "topics": topics, "data": number(7) + &number(530)[2..]})
+        json!({"block": 100, "address": address(token), "topics": topics, "data": number(7) + &number(530)[2..].repeat(2)})
     }));
     logs.push(json!({"block": 100, "address": address(99), "topics": [DEPOSIT, number(7000)], "data": party(0xa1)}));
     let turn = Turn::take().await?;

@@ -21,7 +21,7 @@ const BOND: u64 = 3 << 40;
 const RULED: u64 = 4 << 40;
 
 /// They differ only in what a file's name, a page or a spreadsheet must not take as it is.
-const ODD_NAMES: [&str; 5] = ["../a", "..\\a", "<b>a", "=a", "OAK"];
+const ODD_NAMES: [&str; 5] = ["../a", "..\\a", "<b>a", "=a", "Manifest"];
 
 fn address(number: u64) -> String {
     format!("{number:#042x}")
@@ -137,16 +137,14 @@ async fn items_are_in_every_answer_and_what_is_left_over_is_summed_up() -> Resul
         firm.rows("statement Oak --period Q1", "lines", "token token_id opening in out closing").await?,
         "CASH 1500000 0 0 1500000, DEED 7 1 0 1 0, DEED 10 0 1 0 1, BOND 1 0 100 0 100, BOND 2 0 200 30 170, RULED 0 2 0 2"
     );
-    for (path, list, expected) in
-        [("/v1/holdings", "holdings", at_close), ("/v1/holdings/wallets", "balances", at_close)]
-    {
+    for path in ["/v1/holdings", "/v1/holdings/wallets"] {
         let (mut rows, mut query) = (Vec::new(), "fund=Oak&period=Q1".to_owned());
         while !query.is_empty() {
             let page = firm.0.client().get(&format!("{path}?limit=1&{query}"), &[]).await?.ok()?;
-            rows.extend(page[list].as_array().into_iter().flatten().cloned());
+            rows.extend(page["holdings"].as_array().into_iter().flatten().cloned());
             query = page["next"].as_str().map(|next| format!("cursor={next}")).unwrap_or_default();
         }
-        assert_eq!(in_short(&rows.into(), held), expected, "{path}");
+        assert_eq!(in_short(&rows.into(), held), at_close, "{path}");
     }
     let item = format!("--of-token {} --token-id 2", address(BOND));
     let moved = firm.run(0, &format!("statement Oak --period Q1 --movements {item} --format csv")).await?;

@@ -46,6 +46,7 @@ const EVENTS = [
 ];
 const PROFILE = `history_blocks = 256
 history_events = 1000
+history_days = 16
 tip_events = [1, 3]
 fork_rate = 0.0
 funds = 2

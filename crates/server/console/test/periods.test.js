@@ -40,11 +40,11 @@ test("holdings and statements have rows for each interval", async () => {
     ["statement", "lines"],
   ]) {
     await user.visit(`/fund?fund=known&tab=${tab}&at=127`);
-    await page.getByLabel("Interval").selectOption("quarter");
+    await page.getByLabel("Interval").selectOption("day");
     await user.press("Show");
     await user.sees("As of");
     /** @type {{ as_of: string, block: number }[]} */
-    const rows = (await demo.api(`${tab}?fund=known&at=127&every=quarter`))[list];
+    const rows = (await demo.api(`${tab}?fund=known&at=127&every=day`))[list];
     assert.ok(new Set(rows.map((row) => row.as_of)).size > 1);
     assert.deepEqual(
       await user.column(1),
