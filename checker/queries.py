@@ -148,7 +148,9 @@ def transaction(scope: Scope) -> Rows:
 )
 def statement_of_wallet(scope: Scope) -> Rows:
     lines = Fund(scope.chain, [Hold(scope.wallet, 0, None)]).statement(scope.first, scope.last)
-    return [[line[name] for name in ("token", "token_id", "opening", "in", "out", "closing", "internal")] for line in lines]
+    return [
+        [line[name] for name in ("token", "token_id", "opening", "in", "out", "closing", "internal")] for line in lines
+    ]
 
 
 @query(f"select * from (select {POSITION} from transfers where {SPAN} order by token desc limit 50) t order by 1, 2, 3")
