@@ -74,7 +74,7 @@ pub async fn summary(client: &Client, format: Format, question: impl FnOnce(Call
         let all = rows.len();
         rows.truncate(SHOWN_GROUPS);
         if all > SHOWN_GROUPS {
-            format!(" (the first {SHOWN_GROUPS} of {all}: --format csv has all)")
+            format!(" (the first {SHOWN_GROUPS} of {all}: --format csv lists every contract)")
         } else {
             String::new()
         }

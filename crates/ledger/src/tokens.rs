@@ -67,6 +67,7 @@ pub struct Tokens {
     pub(crate) numbering: Numbering,
     /// The first version that counts items. `None` in a list that 0.4.0 or an earlier release left.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_4")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     items_from: Option<TokensVersion>,
 }
 
