@@ -21,7 +21,7 @@ impl Rounding {
     pub fn agrees(&self, books: &BigInt, chain: &BigInt, terms: usize) -> bool {
         let Some(unit) = self.unit.as_ref().filter(|_| books != chain) else { return books == chain };
         if self.is_truncated && terms <= 1 {
-            return self.apply(chain).as_ref() == Some(books);
+            return chain - chain % unit == *books;
         }
         books % unit == BigInt::ZERO && (books - chain).magnitude() <= self.most_lost(terms).magnitude()
     }
@@ -32,10 +32,16 @@ impl Rounding {
         self.unit.as_ref().map_or(BigInt::ZERO, |unit| each(unit) * terms.max(1))
     }
 
-    /// What the books make of `chain`, if they round at all. A half goes away from zero.
-    pub(crate) fn apply(&self, chain: &BigInt) -> Option<BigInt> {
-        let unit = self.unit.as_ref()?;
-        let half = if self.is_truncated { BigInt::ZERO } else { unit / 2 };
-        Some((if chain.sign() == Sign::Minus { chain - half } else { chain + half }) / unit * unit)
+    /// What the books may have for `chain`: itself, and what it rounds to. A half may go either way.
+    pub(crate) fn forms(&self, chain: BigInt) -> impl Iterator<Item = BigInt> + use<> {
+        let rounded = self.unit.as_ref().map(|unit| {
+            let dropped = &chain % unit;
+            let against_half = (dropped.magnitude() * 2u8).cmp(unit.magnitude());
+            let cut = &chain - dropped;
+            let raised = (!self.is_truncated && against_half.is_ge())
+                .then(|| if chain.sign() == Sign::Minus { &cut - unit } else { &cut + unit });
+            [raised, (self.is_truncated || against_half.is_le()).then_some(cut)]
+        });
+        std::iter::once(chain).chain(rounded.into_iter().flatten().flatten())
     }
 }

@@ -121,9 +121,7 @@ impl Plan {
         let mut rows = Vec::from_iter(self.rows.iter().map(class_of_row));
         let units = self.units(account, unit);
         let mut units = Vec::from_iter(units.iter().filter_map(|legs| {
-            let moved = account.sum_moved(legs);
-            let amount = amounts.get(&moved).copied();
-            let amount = amount.or_else(|| amounts.get(&account.rounding.apply(&moved)?).copied())?;
+            let amount = account.rounding.forms(account.sum_moved(legs)).find_map(|it| amounts.get(&it).copied())?;
             Some(((amount, account.is_inside(legs[0]) != is_across), legs))
         }));
         rows.sort_unstable();
@@ -148,7 +146,7 @@ impl Plan {
         found.into_iter().for_each(|(row, legs)| self.add(&[row], legs));
     }
 
-    /// Matches units with rows of one date that follow one another among those that are free.
+    /// Matches units with rows of one date and sign that follow one another among those that are free.
     fn match_split(&mut self, account: &Account, unit: Unit, is_across: bool) {
         let units = self.units(account, unit);
         let mut free: BTreeSet<(bool, BigInt, Millis, &[usize])> = units
@@ -171,8 +169,11 @@ impl Plan {
         for all in rows.chunk_by(|a, b| day(a) == day(b)) {
             let mut rest = all;
             while rest.len() > 1 {
-                let whole = (rest.len() == all.len() && all.len() > MOST_PARTS).then_some(all.len());
-                let mut lengths = whole.into_iter().chain(2..=rest.len().min(MOST_PARTS));
+                // Rows of both signs could cancel, and an invented receipt and payment would pass for parts.
+                let has_sign = |&&row: &&usize| account.booked(row).sign() == account.booked(rest[0]).sign();
+                let is_whole = rest.len() == all.len() && all.len() > MOST_PARTS && all.iter().all(|it| has_sign(&it));
+                let most = rest.iter().take(MOST_PARTS).take_while(has_sign).count();
+                let mut lengths = is_whole.then_some(all.len()).into_iter().chain(2..=most);
                 let found = lengths.find_map(|length| Some((length, take(&rest[..length])?)));
                 found.inspect(|&(length, legs)| self.add(&rest[..length], legs));
                 rest = &rest[found.map_or(1, |it| it.0)..];

@@ -108,8 +108,7 @@ impl<'a> Equals<'a> {
 
     /// A row that has the movement's amount, as it is or rounded.
     fn find(&self, account: &Account, leg: usize) -> Option<usize> {
-        let of = |amount: &BigInt| self.0.get(amount)?.last().copied();
-        of(account.moved(leg)).or_else(|| of(&account.rounding.apply(account.moved(leg))?))
+        account.rounding.forms(account.moved(leg).clone()).find_map(|amount| self.0.get(&amount)?.last().copied())
     }
 
     fn take(&mut self, account: &Account<'a>, leg: usize) -> Option<usize> {

@@ -25,10 +25,9 @@ pub struct Run {
 
 impl<'a> Rivals<'a> {
     pub fn of(account: &'a Account<'a>) -> Self {
-        let sums = account.findings.iter().flat_map(|it| {
-            let moved = account.sum_moved(&it.legs);
-            account.rounding.apply(&moved).into_iter().chain([moved, account.sum_booked(&it.rows)])
-        });
+        let sums = account.findings.iter();
+        let sums = sums
+            .flat_map(|it| account.rounding.forms(account.sum_moved(&it.legs)).chain([account.sum_booked(&it.rows)]));
         let amounts: foldhash::HashSet<BigInt> = sums.collect();
         let is_rival = |(amount, row, leg): &&Inferred| {
             account.is_booked_inside[*row] && account.is_inside(*leg) && amounts.contains(amount)
@@ -49,8 +48,8 @@ impl<'a> Rivals<'a> {
 
     pub fn of_leg(&self, leg: usize) -> Option<Run> {
         let account = self.account;
-        let of = |amount: &BigInt| self.around(amount, account.legs[leg].time, |it| account.is_near(it.1, leg));
-        of(account.moved(leg)).or_else(|| of(&account.rounding.apply(account.moved(leg))?))
+        let of = |amount: BigInt| self.around(&amount, account.legs[leg].time, |it| account.is_near(it.1, leg));
+        account.rounding.forms(account.moved(leg).clone()).find_map(of)
     }
 
     /// The runs of the matches of `amount` near `time` that `could_take` it.

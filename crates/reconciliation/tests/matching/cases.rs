@@ -143,6 +143,23 @@ fn rounded_rows_match_and_what_was_rounded_off_is_in_the_bridge() {
 }
 
 #[test]
+fn halves_may_be_rounded_to_even() {
+    let legs = [moved(20, 1, 250), moved(20, 2, 350), moved(20, 3, -450), moved(20, 3, -650), moved(60, 4, 300)];
+    for tx in [0, 1] {
+        let entries = [booked(20, 0, 200), booked(20, 0, 400), booked(20, 3 * tx, -400), booked(60, 0, 300)];
+        let result = reconcile_under(TERMS, Policy { places: Some(0), ..Policy::default() }, &entries, &legs);
+        assert_eq!(summary(&result), "Unrecorded [] @20 650");
+    }
+}
+
+#[test]
+fn an_invented_round_trip_is_no_part_of_a_movement() {
+    let legs = [moved(20, 1, 40), moved(20, 1, -40), moved(20, 2, 7)];
+    let entries = [900, -900, 3, 4].map(|amount| booked(20, 0, amount));
+    expect(&entries, &legs, "NotOnChain [1] 900; NotOnChain [2] -900");
+}
+
+#[test]
 fn an_entry_comes_back_from_its_text() {
     let item = Entry { asset: corvid::Asset::item(Address::ZERO, corvid::U256::MAX), ..booked(20, 1, -7) };
     for entry in [booked(20, 0, 7), item] {
