@@ -2,7 +2,7 @@
 
 use crate::HoldingsError;
 use crate::cache::Sections;
-use crate::definition::Key;
+use crate::definition::{Key, LIST_KEYS};
 use crate::plan::Detail;
 use crate::posting::Share;
 use crate::section::{self, Excerpt};
@@ -17,6 +17,9 @@ use store::{Patience, Remote, RemoteTask};
 
 /// Files that are read at once for one caller.
 const READS_AT_ONCE: usize = 32;
+
+/// So much of the lists of emitters is sent as it is. Few of their facts repeat, and a reader takes them in any order.
+const UNMERGED_BYTES: usize = 8 << 20;
 
 pub type Found<T> = Result<Vec<T>, HoldingsError>;
 
@@ -115,6 +118,11 @@ impl Holders {
     }
 
     pub async fn serve(&self, read: &Read) -> Result<Filled, HoldingsError> {
-        read.extent.combine(self.read_here(read).await?).await
+        let filled = self.read_here(read).await?;
+        let bytes: usize = filled.iter().map(|(_, section)| section.len()).sum();
+        if bytes <= UNMERGED_BYTES && read.keys.iter().all(|key| LIST_KEYS.contains(key)) {
+            return Ok(filled);
+        }
+        read.extent.combine(filled).await
     }
 }
