@@ -131,6 +131,7 @@ fn read_page(content: Content, page: &Chunks<'_>, records: &mut Vec<Record>) -> 
     let damage = || bad("records");
     let (times, stored, tx_counts, counts) = (page.fixed(TIME)?, page.numbers(7)?, page.numbers(8)?, page.numbers(9)?);
     let (mut rest, first) = (&counts[..], records.len());
+    records.reserve(tx_counts.len());
     let lists: Option<Vec<_>> = tx_counts.iter().map(|&count| rest.split_off(..count as usize)).collect();
     let read_own = if content == Content::Records { corvid::read } else { ethereum::read };
     read_own(page, &lists.ok_or_else(damage)?, records)?;

@@ -1,7 +1,7 @@
 //! Holds what a segment's files were found to contain against what its chain committed to.
 
 use crate::error::bad;
-use crate::pages::Scope;
+use crate::pages::{Content, File, Scope};
 use crate::seal::each_body;
 use crate::{Record, SealError, records};
 use bytes::Bytes;
@@ -18,14 +18,38 @@ pub fn summarise(
     contracts: &Contracts,
     measured: &[(u32, B256)],
 ) -> Result<Summary, SealError> {
-    let records = records::read_all(records, claimed)?;
+    let file = File::whole(records, Content::Records, claimed)?;
+    // A page of records stays in the cache. Ethereum's receipts roots take one pass over all the events.
+    let pages = file.directory.cuts.len();
+    let at_once = if file.directory.content == Content::Records { 1 } else { pages.max(1) };
+    let mut failure = None;
+    let batches = (0..pages).step_by(at_once).map(|first| {
+        let before = (file.directory.cuts[first].span.start - claimed.span.start) as usize;
+        let records = records::read(&file, first..first + at_once)?;
+        check(claimed, &records, events, contracts, measured.get(before..).unwrap_or_default())
+    });
+    let summary = Summary::of(batches.map_while(|batch| batch.map_err(|error| failure = Some(error)).ok()).flatten());
+    match failure {
+        Some(error) => Err(error),
+        None => Ok(summary.ok_or_else(|| bad("links"))?),
+    }
+}
+
+/// Holds some records against what was `measured` of their blocks.
+fn check(
+    claimed: Scope,
+    records: &[Record],
+    events: &Bytes,
+    contracts: &Contracts,
+    measured: &[(u32, B256)],
+) -> Result<Vec<BlockSummary>, SealError> {
     if let Some([_, later]) =
         records.array_windows().find(|[a, b]| b.header.time < a.header.time && b.header.ethereum().is_some())
     {
         return Err(SealError::TimeFalls(later.header.height));
     }
     let mut blocks = Vec::with_capacity(records.len());
-    for ((record, &stored), found) in records.iter().zip(measured).zip(recompute(claimed, &records, events, contracts)?)
+    for ((record, &stored), found) in records.iter().zip(measured).zip(recompute(claimed, records, events, contracts)?)
     {
         let (header, committed) = (&record.header, (record.event_count(), record.body_hash));
         let due = header.corvid().map_or(*header.commitment(), |it| it.counts_hash);
@@ -47,7 +71,7 @@ pub fn summarise(
             stored: content(stored, found),
         });
     }
-    Ok(Summary::of(blocks).ok_or_else(|| bad("links"))?)
+    Ok(blocks)
 }
 
 /// For each block, the commitment that the hash of its body does not give: Corvid's counts hash, or the receipts root.
