@@ -29,6 +29,8 @@ pub struct Hashes {
     nodes: Nodes,
     /// The chunks of each message that has ended.
     lens: Vec<usize>,
+    /// Room for one level of their trees.
+    level: Vec<Value>,
     /// The open message's chunks, and then the bytes of one more.
     counter: u32,
     filled: usize,
@@ -46,6 +48,13 @@ impl Hashes {
             if self.filled == CHUNK_BYTES {
                 self.nodes.push(CHUNK_BYTES, self.counter, CHUNK_END);
                 (self.counter, self.filled) = (self.counter + 1, 0);
+            }
+            // A message's last chunk has other flags, so a byte must be left.
+            let chunks = bytes[..bytes.len() - 1].as_chunks().0.get(..LANES - self.nodes.waiting);
+            if let (0, Some(chunks)) = (self.filled, chunks) {
+                self.nodes.flush_with(chunks, self.counter);
+                (self.counter, bytes) = (self.counter + chunks.len() as u32, &bytes[size_of_val(chunks)..]);
+                continue;
             }
             let (piece, rest) = bytes.split_at(bytes.len().min(CHUNK_BYTES - self.filled));
             self.nodes.next()[self.filled..][..piece.len()].copy_from_slice(piece);
@@ -74,29 +83,33 @@ impl Hashes {
     /// Takes the hashes of the messages so far, which must all have ended.
     pub fn take(&mut self) -> Vec<B256> {
         assert_eq!(self.filled, 0, "a message is open");
-        let (mut values, mut lens) = (self.nodes.take(), std::mem::take(&mut self.lens));
-        self.nodes.prefetches.clear();
+        let Self { nodes, lens, level, .. } = self;
+        nodes.flush();
+        nodes.prefetches.clear();
+        std::mem::swap(level, &mut nodes.values);
         // Neighbours pair up, level by level, and an odd one rises as it is.
-        while values.len() > lens.len() {
-            let (mut rest, mut odd) = (&values[..], Vec::new());
-            for len in &lens {
-                let (pairs, last) = rest.split_off(..*len).expect("it has them all").as_chunks::<2>();
-                for pair in pairs {
-                    self.nodes.next()[..BLOCK_BYTES].copy_from_slice(pair.as_flattened());
-                    self.nodes.push(BLOCK_BYTES, 0, if *len == 2 { PARENT | ROOT } else { PARENT });
+        while level.len() > lens.len() {
+            let mut rest = &level[..];
+            for &len in &*lens {
+                for pair in rest.split_off(..len).expect("it has them all").as_chunks::<2>().0 {
+                    nodes.next()[..BLOCK_BYTES].copy_from_slice(pair.as_flattened());
+                    nodes.push(BLOCK_BYTES, 0, if len == 2 { PARENT | ROOT } else { PARENT });
                 }
-                odd.extend_from_slice(last);
             }
-            let paired = self.nodes.take();
-            let (mut paired, mut odd) = (&paired[..], odd.into_iter());
-            values.clear();
-            for len in &mut lens {
-                values.extend_from_slice(paired.split_off(..*len / 2).expect("it has them all"));
-                values.extend(odd.by_ref().take(*len % 2));
-                *len = len.div_ceil(2);
+            nodes.flush();
+            let (mut paired, mut from, mut to) = (0, 0, 0);
+            for len in &mut *lens {
+                for nth in 0..len.div_ceil(2) {
+                    level[to + nth] = if nth < *len / 2 { nodes.values[paired + nth] } else { level[from + 2 * nth] };
+                }
+                (paired, from, *len) = (paired + *len / 2, from + *len, len.div_ceil(2));
+                to += *len;
             }
+            level.truncate(to);
+            nodes.values.clear();
         }
-        values.into_iter().map(B256::new).collect()
+        lens.clear();
+        level.drain(..).map(B256::new).collect()
     }
 }
 
@@ -141,24 +154,33 @@ impl Nodes {
         }
     }
 
-    fn take(&mut self) -> Vec<Value> {
-        self.flush();
-        let values = self.values.clone();
-        self.values.clear();
-        values
+    fn flush(&mut self) {
+        self.flush_with(&[], 0);
     }
 
+    /// The free lanes take some `more` whole chunks, from where they are. The first has this `counter`.
     #[inline(never)]
-    fn flush(&mut self) {
-        let count = std::mem::take(&mut self.waiting);
-        dispatch!(Level::new(), simd => self.lanes.hash(simd, count, &mut self.values, &mut self.prefetches));
+    fn flush_with(&mut self, more: &[[u8; CHUNK_BYTES]], counter: u32) {
+        let (lanes, waiting) = (&mut *self.lanes, std::mem::take(&mut self.waiting));
+        for (lane, counter) in (waiting..waiting + more.len()).zip(counter..) {
+            (lanes.lens[lane], lanes.counters[lane], lanes.flags[lane]) = (CHUNK_BYTES as u32, counter, CHUNK_END);
+        }
+        let inputs = std::array::from_fn(|lane| more.get(lane.wrapping_sub(waiting)).unwrap_or(&lanes.inputs[lane]));
+        dispatch!(Level::new(), simd => lanes.hash(simd, &inputs, waiting + more.len(), &mut self.values, &mut self.prefetches));
     }
 }
 
 impl Lanes {
-    /// Appends the values of the first `count`.
+    /// Appends the values of the first `count` of `inputs`, which stand for its own.
     #[inline(always)]
-    fn hash<S: Simd>(&self, simd: S, count: usize, values: &mut Vec<Value>, prefetches: &mut Prefetches) {
+    fn hash<S: Simd>(
+        &self,
+        simd: S,
+        inputs: &[&[u8; CHUNK_BYTES]; LANES],
+        count: usize,
+        values: &mut Vec<Value>,
+        prefetches: &mut Prefetches,
+    ) {
         let (width, zero) = (S::u32s::LEN, S::u32s::splat(simd, 0));
         for first in (0..count).step_by(width) {
             let (lanes, used) = (first..first + width, width.min(count - first));
@@ -166,7 +188,7 @@ impl Lanes {
             let last_flags = S::u32s::from_slice(simd, &self.flags[lanes.clone()]);
             let mut left = S::u32s::from_slice(simd, &self.lens[lanes.clone()]);
             let mut flags = (last_flags & PARENT).simd_eq(0).select(zero + CHUNK_START, zero);
-            let (inputs, longest) = (&self.inputs[lanes], self.lens[first..][..used].iter().fold(1, |a, &b| a.max(b)));
+            let (inputs, longest) = (&inputs[lanes], self.lens[first..][..used].iter().fold(1, |a, &b| a.max(b)));
             let (mut value, mut is_open) = ([zero; 8], zero.simd_eq(0));
             for word in 0..8 {
                 value[word] += IV[word];
@@ -198,7 +220,7 @@ impl Lanes {
 
 /// The nth block of each input, as a vector for each of its words.
 #[inline(always)]
-fn message<S: Simd>(simd: S, inputs: &[[u8; CHUNK_BYTES]], block: usize) -> [S::u32s; 16] {
+fn message<S: Simd>(simd: S, inputs: &[&[u8; CHUNK_BYTES]], block: usize) -> [S::u32s; 16] {
     let width = S::u32s::LEN;
     let mut words = [S::u32s::splat(simd, 0); 16];
     for word in 0..16 {
@@ -296,7 +318,7 @@ mod tests {
                     lanes.inputs[lane] = crate::word::padded(input);
                     (lanes.lens[lane], lanes.counters[lane], lanes.flags[lane]) = (input.len() as u32, counter, flags);
                 }
-                dispatch!(level, simd => lanes.hash(simd, some.len(), &mut values, &mut Prefetches::default()));
+                dispatch!(level, simd => lanes.hash(simd, &lanes.inputs.each_ref(), some.len(), &mut values, &mut Prefetches::default()));
             }
             assert!(values.iter().eq(nodes.iter().map(|node| &node.3)), "{level:?}");
         }

@@ -36,7 +36,7 @@ fn note(ring: &mut [Lanes; RING_WORDS], next: &mut usize, word: Lanes, bytes: us
     *next = next.wrapping_add(usize::from(bytes > REFERENCE_BYTES)) % RING_WORDS;
 }
 
-fn boxed<T: Clone + std::fmt::Debug, const N: usize>(value: T) -> Box<[T; N]> {
+pub(super) fn boxed<T: Clone + std::fmt::Debug, const N: usize>(value: T) -> Box<[T; N]> {
     vec![value; N].try_into().expect("the length is the array's")
 }
 

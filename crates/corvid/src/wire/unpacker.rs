@@ -1,6 +1,6 @@
 //! Finds the frames of a packed chunk, and the words of each block.
 
-use super::packed::{REFERENCE_BYTES, RING_WORDS, SHAPE_SLOTS};
+use super::packed::{REFERENCE_BYTES, RING_WORDS, SHAPE_SLOTS, boxed};
 use super::{BLOCK_KIND, FRAME_HEAD_BYTES, Frame, Literal, PackedEvents, PackedShape};
 use crate::body::{EVENT_HEAD_BYTES, MAX_TOPICS, TX_HEAD_BYTES};
 use crate::token::TRANSFER;
@@ -41,7 +41,7 @@ const UNLISTED: Listed = Listed { place: 0, words: u32::MAX, bytes: 0 };
 
 /// What a chunk's earlier bytes have left for the later ones.
 struct Memory {
-    ring: [Literal; RING_WORDS],
+    ring: Box<[Literal; RING_WORDS]>,
     slots: [PackedShape; SHAPE_SLOTS as usize],
     listed: [Listed; 256],
 }
@@ -67,7 +67,7 @@ impl Unpacker {
         chunk.resize(end + PADDING_BYTES, 0);
         let zero = Literal(end as u32);
         let slots = [PackedShape { topic0: zero, ..PackedShape::default() }; _];
-        let memory = Box::new(Memory { ring: [zero; _], slots, listed: [UNLISTED; _] });
+        let memory = Box::new(Memory { ring: boxed(zero), slots, listed: [UNLISTED; _] });
         Self { memory, next: 0, chunk: chunk.into(), end, at: 0, plain_left: plain_len }
     }
 
@@ -108,7 +108,11 @@ impl Unpacker {
         (count <= (room / EVENT_HEAD_BYTES).min(self.chunk.len() / 2)).then_some(())?;
         let emitting = counts.iter().fold(0u32, |sum, &count| sum.wrapping_add((count > 0).into())) as usize;
         let words_at = count + emitting + 1;
-        let mut lists = vec![0; words_at + 5 * count + 2 * PackedEvents::SPARE_WORDS];
+        let mut lists = Vec::new();
+        // Blocks of about one size then get the same memory, which is still in the cache.
+        let guess = words_at + 5 * count + 2 * PackedEvents::SPARE_WORDS;
+        lists.reserve_exact(guess.max(guess.next_power_of_two().min(1 << 12)));
+        lists.resize(guess, 0);
         // At first, an event's place in the lists has the bytes of a transaction's hash before it.
         counts.iter().fold(0, |first, &count| {
             lists[first] = WORD as u32;
@@ -162,7 +166,7 @@ impl Walk {
     /// It calls nothing, so its state stays in registers. Only the number of an event's words is left to the branch predictor.
     #[inline(never)]
     fn take_listed(self, chunk: &[u8], memory: &mut Memory, count: usize, lists: &mut [u32]) -> Option<Self> {
-        let mut walk = Self { ..self };
+        let (mut walk, ring) = (Self { ..self }, &mut *memory.ring);
         while walk.event < count {
             let hash @ (hash_bytes, _) = (*lists.get(walk.event)?, walk.at);
             let head = walk.at.wrapping_add(hash_bytes);
@@ -171,7 +175,7 @@ impl Walk {
                 break;
             }
             walk.at = head.wrapping_add(1);
-            walk.take_event(chunk, &mut memory.ring, listed, hash, lists)?;
+            walk.take_event(chunk, ring, listed, hash, lists)?;
         }
         Some(walk)
     }

@@ -62,10 +62,10 @@ impl<'a> Numbering<'a, '_> {
             slots.fill(0);
         }
         // In one loop, each load from the table would wait for the comparison before it.
-        for (nth, (address, earlier)) in uses[first..].iter().zip(&mut earlier).enumerate() {
+        for (nth, address) in uses[first..].iter().enumerate() {
             let hash = (part(address, 0) ^ part(address, 12).rotate_left(29) ^ salt).wrapping_mul(MIX);
             let slot = &mut slots[(hash >> (u64::BITS - SLOT_BITS)) as usize];
-            *earlier = std::mem::replace(slot, first.wrapping_add(nth) as u16);
+            earlier[nth % STEP] = std::mem::replace(slot, first.wrapping_add(nth) as u16);
             visit(address);
         }
         if first == 0 {

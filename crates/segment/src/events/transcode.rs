@@ -69,7 +69,9 @@ impl Columns {
         lists.sort_events(events, self.is_transfer.add(events.events().len()));
         dispatch!(Level::new(), simd => lists.sort_words(simd, words));
         let (others, is_address) = (&*lists.others.take(), lists.is_address.take().as_flattened());
-        for (id, &[at, place]) in self.shape_ids.add(others.len()).iter_mut().zip(others) {
+        let ids = self.shape_ids.add(others.len());
+        dispatch!(Level::new(), _ => for (nth, id) in ids.iter_mut().enumerate() {
+            let [at, place] = others[nth];
             let (kind, byte) = (&mut lists.kinds[place as usize], at as usize / 8);
             let bits = u64::from_le_bytes(is_address[byte..byte + 8].try_into().expect("it has that length"));
             let mask = (bits >> (at % 8) >> 1) as u32 & kind.slots;
@@ -80,7 +82,7 @@ impl Columns {
                     kind.last.insert((mask, self.shapes.id(&topic0.word(chunk), topics, data_len, mask))).1
                 }
             };
-        }
+        });
         dispatch!(Level::new(), _ => self.transfers.add_transfers(chunk, words, lists.transfers.take()));
         dispatch!(Level::new(), _ => {
             add_addresses(&mut self.others.contracts, chunk, others.iter().map(move |&[at, _]| words[at as usize]));
@@ -102,7 +104,9 @@ impl Lists {
         let (kinds, roles) = (&self.kinds[..], &mut self.roles[..words.len()]);
         let (transfers, others) = (self.transfers.spare(flags.len()), self.others.spare(flags.len()));
         let (mut at, mut count) = (0u32, 0usize);
-        for (nth, (flag, &place)) in flags.iter_mut().zip(events.events()).enumerate() {
+        let places = &events.events()[..flags.len()];
+        for (nth, flag) in flags.iter_mut().enumerate() {
+            let place = places[nth];
             let (kind, first) = (&kinds[place as usize], at as usize..at as usize + 4);
             let is_transfer = words[first.clone()][1] | words[first.clone()][2] < kind.transfer_below;
             let own = select_unpredictable(is_transfer, u32::from_le_bytes([APART; 4]), kind.roles);
