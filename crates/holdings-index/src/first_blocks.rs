@@ -102,9 +102,16 @@ impl Fact {
     pub(crate) fn keep_earliest(facts: &mut Vec<Self>) {
         let mut table = Table::default();
         table.reserve(facts.len());
-        facts.iter().for_each(|&fact| _ = table.note(fact));
-        // Now only the earliest are not turned away.
-        facts.retain(|&fact| table.note(fact));
+        let mut is_in_order = true;
+        facts.retain(|&fact| {
+            let known = table.slots[table.place(fact)];
+            is_in_order &= known <= fact;
+            table.note(fact)
+        });
+        // If an earlier one came after a later one, the table now turns that away too.
+        if !is_in_order {
+            facts.retain(|&fact| table.note(fact));
+        }
     }
 
     /// `kind` is one that only counts events.
@@ -236,7 +243,13 @@ impl Table {
         let len = self.len + more;
         if len * 3 > self.slots.len() * 2 {
             let old = std::mem::replace(self, Self { slots: vec![NONE; len * 9 / 4 + 1], len: 0 });
-            old.slots.into_iter().filter(|&fact| fact != NONE).for_each(|fact| _ = self.note(fact));
+            // A third of the slots are free, at random, so they are squeezed out with no branch.
+            let (mut facts, mut len) = (old.slots, 0usize);
+            for nth in 0..facts.len() {
+                facts[len] = facts[nth];
+                len = len.wrapping_add((facts[nth] != NONE).into());
+            }
+            facts[..len].iter().for_each(|&fact| _ = self.note(fact));
         }
     }
 
@@ -248,13 +261,20 @@ impl Table {
         prefetch(&self.slots[(home + 3).min(self.slots.len() - 1)]);
     }
 
-    /// Whether no earlier block is known.
+    /// The slot that has a fact's contract and kind, or else is free for them.
     #[inline(always)]
-    fn note(&mut self, fact: Fact) -> bool {
+    fn place(&self, fact: Fact) -> usize {
         let mut at = fact.emitter().home(self.slots.len());
         while self.slots[at] != NONE && (self.slots[at].0 ^ fact.0) >> BLOCK_BITS != 0 {
             at = if at + 1 == self.slots.len() { 0 } else { at + 1 };
         }
+        at
+    }
+
+    /// Whether no earlier block is known.
+    #[inline(always)]
+    fn note(&mut self, fact: Fact) -> bool {
+        let at = self.place(fact);
         let is_new = self.slots[at] == NONE;
         let is_first = is_new || fact <= self.slots[at];
         if is_first {

@@ -79,11 +79,11 @@ pub fn facts(transfers: &Transfers, decoder: DecoderVersion, seen: Option<&SeenE
         let listed = seen.map_or_else(|| listed.clone(), |seen| seen.sift(emissions, decoder));
         let address = |it: &Emission<u32>| contracts.get(it.contract).expect("it was sealed with this dictionary");
         let kinds = |signs: Signs| (signs.is_token(), signs.irregular(), signs.is_undecoded());
+        unlisted.iter().for_each(|it| add(&it.contract, it.block, kinds(it.signs)));
         for (nth, emission) in listed.iter().enumerate() {
             listed.get(nth + PREFETCH_DISTANCE).inspect(|later| corvid::prefetch(address(later)));
             add(address(emission), emission.block, kinds(emission.signs));
         }
-        unlisted.iter().for_each(|it| add(&it.contract, it.block, kinds(it.signs)));
         return all;
     }
     let mut first_rows = vec![Height::MAX; transfers.contracts.len()];
