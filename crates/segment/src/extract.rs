@@ -4,6 +4,7 @@
 
 use crate::decode::{Code, types::address};
 use crate::events::{Addresses, Layout, Page, Unpacked};
+use crate::scratch;
 use crate::transfers::{Emission, Emissions, Signs};
 use crate::{Damage, Key, PageKeys, Shape, Transfers, Watch, lanes};
 use corvid::body::{Event, MAX_TOPICS};
@@ -130,7 +131,7 @@ impl Extract {
                 set_signs_of_items(page, doubtful, &mut signs, &mut self.room)?;
                 signs.iter_mut().zip(outcomes).for_each(|(signs, code)| *signs = signs.with_undecoded(code.is_skip()));
                 add_emissions(self.transfers.emissions.get_or_insert_default(), page, seen, signs);
-                let mut is_watched = vec![false; fingerprints.len()];
+                let mut is_watched = scratch::zeros(fingerprints.len());
                 dispatch!(Level::new(), _ => watch.test_each(&fingerprints, &mut is_watched));
                 let mut is_kept = events_with(page, &is_watched);
                 let mut keep = |number: u32| is_kept[number as usize] = true;
@@ -234,7 +235,7 @@ fn set_signs_of_items(
 
 /// For each event, whether it has an address whose entry is flagged.
 fn events_with(page: &Page, flags: &[bool]) -> Vec<bool> {
-    let (transfers, mut found) = (page.transfers(), vec![false; page.cut.events as usize]);
+    let (transfers, mut found) = (page.transfers(), scratch::zeros(page.cut.events as usize));
     let (parties, later) = page.addresses.ids.split_at(2 * transfers.len());
     for (&number, &[sender, recipient]) in transfers.iter().zip(parties.as_chunks().0) {
         found[number as usize] = flags[sender as usize] | flags[recipient as usize];

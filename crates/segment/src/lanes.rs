@@ -1,5 +1,6 @@
 //! Loops over lists of numbers, sixteen at a time.
 
+use crate::scratch;
 use fearless_simd::{Level, dispatch, mask32x16, prelude::*, u8x16, u8x64, u32x16};
 
 pub const LANES: usize = 16;
@@ -10,7 +11,7 @@ pub const PLACES: [u32; LANES] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 
 /// The places of the flags that are set. It is quickest if they are mapped from slices, with no indexing.
 #[inline(always)]
 pub fn places(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
-    let mut bytes = vec![0; flags.len().next_multiple_of(LANES)];
+    let mut bytes = scratch::zeros(flags.len().next_multiple_of(LANES));
     dispatch!(Level::new(), _ => for (byte, flag) in bytes.iter_mut().zip(flags) {
         *byte = flag.into();
     });
@@ -23,7 +24,7 @@ fn places_of_ones(level: Level, bytes: &[u8]) -> Vec<u32> {
         for &byte in bytes {
             count = count.wrapping_add(byte.into());
         }
-        let (mut found, mut len) = (vec![0; count as usize + LANES], 0u32);
+        let (mut found, mut len) = (scratch::zeros(count as usize + LANES), 0u32);
         let mut places = u32x16::load_array(simd, PLACES);
         for group in bytes.as_chunks().0 {
             let ones = u8x16::load_array_ref(simd, group).simd_eq(1).to_bitmask();
@@ -47,7 +48,7 @@ pub fn look_up(table: &[u32], ids: &[u32]) -> Vec<u32> {
 }
 
 fn look_up_first(level: Level, table: [u32; LANES], ids: &[u32]) -> Vec<u32> {
-    let mut values = ids.to_vec();
+    let mut values = scratch::collect(ids.iter().copied());
     dispatch!(level, simd => for group in values.as_chunks_mut().0 {
         let bytes: u8x64<_> = (u32x16::load_array_ref(simd, group) * 0x0404_0404 + 0x0302_0100).bitcast();
         u32x16::load_array(simd, table).swizzle_dyn(bytes).store_array(group);
@@ -71,7 +72,7 @@ pub fn sums_through<S: Simd>(mut lanes: u32x16<S>) -> u32x16<S> {
 /// For each of `numbers` and then the end, the wrapping sum of those before it. They are best mapped from a slice.
 #[inline(always)]
 pub fn sums_before(numbers: impl ExactSizeIterator<Item = u32>) -> Vec<u32> {
-    let (len, mut sums) = (numbers.len(), vec![0; 1 + numbers.len().next_multiple_of(LANES)]);
+    let (len, mut sums) = (numbers.len(), scratch::zeros(1 + numbers.len().next_multiple_of(LANES)));
     dispatch!(Level::new(), _ => for (sum, number) in sums[1..].iter_mut().zip(numbers) {
         *sum = number;
     });

@@ -19,6 +19,7 @@ mod recheck;
 mod records;
 mod released;
 mod samples;
+mod scratch;
 mod seal;
 mod summary;
 mod table;

@@ -4,6 +4,7 @@ use super::addresses::{CELL_BYTES, INLINE, TAG_BYTES, WINDOW_BYTES};
 use super::numbering::Numbering;
 use super::references::{self, Source};
 use crate::lanes::{self, LANES};
+use crate::scratch;
 use corvid::{PREFETCH_DISTANCE, prefetch};
 use fearless_simd::{Level, dispatch};
 use std::hint::select_unpredictable;
@@ -74,14 +75,14 @@ impl Dictionary {
         let cells = file.as_chunks::<CELL_BYTES>().0;
         // A slot must name a cell of this dictionary's columns. An unused one names cell 0, and a number may not wrap.
         let history = self.history.as_deref().filter(|_| (cells.len() as u32).leading_zeros() >= CHECK_BITS);
-        let mut hashes = vec![0; inline.len()];
+        let mut hashes = scratch::zeros(inline.len());
         self.tags.resize(inline.len(), [0; _]);
         for ((&nth, hash), tag) in inline.iter().zip(&mut hashes).zip(&mut self.tags) {
             let entry = &entries[nth as usize];
             (*hash, *tag) = (hash_of_cell(entry), super::tag(entry).to_le_bytes());
         }
         let mut distances =
-            history.map_or_else(|| vec![0; hashes.len()], |it| guess_distances(it, &hashes, cells.len() as u32));
+            history.map_or_else(|| scratch::zeros(hashes.len()), |it| guess_distances(it, &hashes, cells.len() as u32));
         let likely = lanes::places(distances.iter().map(|&distance| distance > 0));
         let cell = |distance: u32| &cells[cells.len().wrapping_sub(distance as usize)];
         for (turn, &nth) in likely.iter().enumerate() {
@@ -140,7 +141,7 @@ fn hash_of_cell(entry: &[u8; 20]) -> u32 {
 /// For each hash, how far before the cell `end` one with that hash may be, or 0.
 fn guess_distances(history: &[u32; 1 << HISTORY_BITS], hashes: &[u32], end: u32) -> Vec<u32> {
     let reach = (end - 1).min((WINDOW_BYTES / CELL_BYTES as u64) as u32);
-    let mut slots: Vec<u32> = hashes.iter().map(|&hash| history[slot(hash)]).collect();
+    let mut slots: Vec<u32> = scratch::collect(hashes.iter().map(|&hash| history[slot(hash)]));
     dispatch!(Level::new(), _ => for (slot, hash) in slots.iter_mut().zip(hashes) {
         let distance = (end << CHECK_BITS | CHECK).wrapping_sub(*slot) >> CHECK_BITS;
         *slot = if ((*slot ^ hash) & CHECK == 0) & (distance <= reach) { distance } else { 0 };

@@ -5,6 +5,7 @@ use super::positions::Transaction;
 use super::{Addresses, Layout, Needs, Outline, outline};
 use crate::decode::types::Word;
 use crate::pages::{Chunks, Cut};
+use crate::scratch;
 use crate::{Damage, lanes};
 use corvid::{Position, Span, word};
 use ledger::Contracts;
@@ -71,7 +72,7 @@ impl Page {
     /// Those of `numbers` that pass a test. Events of all kinds are mixed at random, so the loop has no branch.
     #[inline(always)]
     pub fn pick(&self, numbers: impl ExactSizeIterator<Item = u32>, passes: impl Fn(u32) -> bool) -> Vec<u32> {
-        let (mut picked, mut len) = (vec![0; numbers.len()], 0usize);
+        let (mut picked, mut len) = (scratch::zeros(numbers.len()), 0usize);
         for number in numbers {
             picked[len] = number;
             len = len.wrapping_add(passes(number).into());

@@ -5,6 +5,7 @@
 
 use crate::lanes::{self, LANES, PLACES};
 use crate::pages::nibbles;
+use crate::scratch;
 use fearless_simd::{Level, dispatch, mask8x64, prelude::*, u8x16, u8x64, u32x16};
 
 /// First uses: of the page's next cell; of an earlier page's, by two or three bytes; of a listed contract, by one to three.
@@ -77,7 +78,7 @@ pub fn put(level: Level, ids: &[u32], sources: &[u32], used: &mut u32, out: &mut
         // Repeats of the last take no bytes.
         let mut last = [ids.last().copied().unwrap_or(0); LANES];
         last[..rest.len()].copy_from_slice(rest);
-        let (mut codes, mut bytes) = (vec![[0; LANES]; ids.len().div_ceil(LANES)], vec![0; 3 * ids.len() + 4 * LANES]);
+        let (mut codes, mut bytes) = (scratch::zeros(ids.len().div_ceil(LANES)), scratch::zeros(3 * ids.len() + 4 * LANES));
         let (mut before, mut next, mut len) = (u32x16::splat(simd, u32::MAX), *used, 0u32);
         for (nth, own_codes) in codes.iter_mut().enumerate() {
             let ids = u32x16::load_array_ref(simd, groups.get(nth).unwrap_or(&last));

@@ -1,6 +1,7 @@
 //! Columns of 4-bit codes: their number as a varint, the codes two to a byte with the low half first, and then the
 //! bytes that some codes call for.
 
+use crate::scratch;
 use corvid::{varint, word::padded};
 use fearless_simd::{Level, dispatch, prelude::*, u8x64};
 
@@ -21,7 +22,7 @@ pub fn put(codes: &[u8], out: &mut Vec<u8>) {
 pub fn take(bytes: &mut &[u8]) -> Option<Vec<u8>> {
     let count = varint::take::<u32>(bytes)? as usize;
     let packed = bytes.split_off(..count.div_ceil(2))?;
-    let mut codes = vec![0; 2 * packed.len()];
+    let mut codes = scratch::zeros(2 * packed.len());
     for (pair, &byte) in codes.as_chunks_mut().0.iter_mut().zip(packed) {
         *pair = ((u16::from(byte) | u16::from(byte) << 4) & 0x0f0f).to_le_bytes();
     }
@@ -46,7 +47,7 @@ pub fn each_escape(simd: impl Simd, codes: &[u8], mut visit: impl FnMut(usize) -
 /// Appends mostly small numbers. One under [`ESCAPE`] is its own code, and any other follows as a varint.
 pub fn put_numbers(numbers: &[u32], out: &mut Vec<u8>) {
     dispatch!(Level::new(), simd => {
-        let mut codes = vec![0; numbers.len()];
+        let mut codes = scratch::zeros(numbers.len());
         for (code, &number) in codes.iter_mut().zip(numbers) {
             *code = number.min(ESCAPE.into()) as u8;
         }
@@ -62,7 +63,7 @@ pub fn put_numbers(numbers: &[u32], out: &mut Vec<u8>) {
 pub fn take_numbers(bytes: &mut &[u8]) -> Option<Vec<u32>> {
     dispatch!(Level::new(), simd => {
         let codes = take(bytes)?;
-        let mut numbers = vec![0; codes.len()];
+        let mut numbers = scratch::zeros(codes.len());
         for (number, &code) in numbers.iter_mut().zip(&codes) {
             *number = code.into();
         }
