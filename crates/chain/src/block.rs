@@ -38,8 +38,8 @@ impl Block {
     /// Whether the header is the chain's is for its links and a checkpoint to show.
     pub fn verify(self) -> Result<VerifiedBlock, (BlockError, Box<Block>)> {
         match &self.header.native {
-            &Native::Corvid(header) => {
-                match (corvid::Block { header, counts: self.counts, body: self.body }).verify() {
+            Native::Corvid(header) => {
+                match (corvid::Block { header: **header, counts: self.counts, body: self.body }).verify() {
                     Ok(block) => Ok(block.into()),
                     Err((error, block)) => Err((error.into(), Box::new((*block).into()))),
                 }

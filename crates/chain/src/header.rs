@@ -1,10 +1,10 @@
 use corvid::{B256, Height, Millis};
 use std::sync::Arc;
 
-/// A header as its chain made it.
+/// A header as its chain made it. It stands apart, as a block is moved dozens of times on its way to being sealed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Native {
-    Corvid(corvid::Header),
+    Corvid(Arc<corvid::Header>),
     Ethereum(Arc<ethereum::Header>),
 }
 
@@ -62,7 +62,7 @@ impl Header {
 
 impl From<corvid::Header> for Header {
     fn from(header: corvid::Header) -> Self {
-        Self { height: header.height, parent: header.parent, time: header.time, native: Native::Corvid(header) }
+        Self { height: header.height, parent: header.parent, time: header.time, native: Native::Corvid(header.into()) }
     }
 }
 
