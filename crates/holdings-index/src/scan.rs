@@ -176,6 +176,8 @@ pub struct Scanner {
     /// For each [`ScanClass`], how many targets are read at once, and last for single pages in the background. It bounds memory,
     /// yet lets some compute while others wait.
     slots: [(usize, Arc<Semaphore>); 5],
+    /// The lists of emitters need every event, and a segment's take about 50 MB. A question's stretches get these slots instead.
+    unfiltered: Arc<Semaphore>,
     rosters: Cache<Vec<Key>, Arc<Wanted>>,
     /// Files never change, so nothing here is ever stale.
     found: Cache<(Key, Target), Bytes>,
@@ -200,7 +202,8 @@ impl Scanner {
             (BYTES_PER_WALLET * stakes(&it.roster.definitions)).min(ROSTERS_BYTES as usize * 2 / 5)
         };
         let rosters = cache(ROSTERS_BYTES, weight);
-        Self { remote, store, slots, rosters, found: cache(cache_bytes, |_, bytes| bytes.len()) }
+        let unfiltered = Arc::new(Semaphore::new(segments / 2));
+        Self { remote, store, slots, unfiltered, rosters, found: cache(cache_bytes, |_, bytes| bytes.len()) }
     }
 }
 
@@ -228,8 +231,13 @@ impl Scanning<'_> {
 
     /// A section for each definition.
     async fn read(&self, reading: &Reading, target: Target) -> Result<Vec<Bytes>, HoldingsError> {
+        let is_unfiltered = reading.wanted.wallets.is_none() && target.pages > FEW_PAGES;
+        let slots = match self.class {
+            ScanClass::LookUp | ScanClass::Medium if is_unfiltered => &self.scanner.unfiltered,
+            _ => &self.slots(target.pages).1,
+        };
         // A thread cannot be stopped, so the slot goes with the work, and outlasts a caller that gives up.
-        let slot = self.slots(target.pages).1.clone().acquire_owned().await;
+        let slot = slots.clone().acquire_owned().await;
         let (store, view, reading) = (self.scanner.store.clone(), self.view.clone(), reading.clone());
         let (is_alone, is_look_up) = (self.definitions.len() == 1, self.class == ScanClass::LookUp);
         let read = async move {
