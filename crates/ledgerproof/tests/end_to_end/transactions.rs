@@ -1,4 +1,4 @@
-//! A period's booked transactions, from the file to a replayed certificate.
+//! A period's transactions and rounded books, from the file to a replayed certificate.
 
 use crate::operations::{assert_refused, cli, cli_as, text, verdict};
 use crate::world::{SMALL_CHAIN, World};
@@ -102,5 +102,29 @@ async fn just_the_planted_errors_in_transactions_are_found_certified_and_replaye
     assert_refused(ask(&rows).await, "may not see the fund");
     let reply = ask(&Vec::from_iter(all.iter().filter(|row| row.0 == *own).cloned())).await?;
     assert!(reply["not_in_books"] == json!([]) && reply["outside_period"] != 0, "{reply}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rounded_books_with_a_spreadsheets_date_are_read_by_the_token_list_of_their_period() -> Result<()> {
+    let world = World::certified(&format!("{SMALL_CHAIN}history_days = 365")).await?;
+    let (admin, site, token) = (&world.cluster.manifest, &world.turn.site, format!("0x{}", "06".repeat(20)));
+    let import =
+        async |list: &str, rows: String| cli(admin, &[list, "import", text(&site.write("list.csv", &rows)?)]).await;
+    import("funds", format!("fund,wallet\nOak,0x{}", "a3".repeat(20))).await?;
+    import("tokens", format!("token,symbol,decimals\n{token},CASH,6")).await?;
+    cli(admin, &["period", "close", "Q1", "--at", "2025-03-31Z"]).await?;
+    import("tokens", format!("token,symbol,decimals\n{token},CASH,9")).await?;
+    let prices = site.write("prices.csv", "token,price\nCASH,2")?;
+    for date in ["45747", "3/31/2025"] {
+        let books = site.write("books.csv", &format!("fund,As Of Date,token,amount\nOak,{date},CASH,0.25"))?;
+        let policy = ["--places", "2", "--prices", text(&prices), "--threshold", "1"];
+        let reply = verdict(admin, &[&["reconcile", text(&books), "--period", "Q1"][..], &policy].concat()).await?;
+        assert_eq!(["books", "value", "class"].map(|it| &reply["set_aside"][0][it]), ["250000", "0.5", "immaterial"]);
+        assert_refused(
+            verdict(admin, &["reconcile", text(&books), "--at", "2025-03-31Z"]).await,
+            "Those are \"fund-0001\"",
+        );
+    }
     Ok(())
 }
