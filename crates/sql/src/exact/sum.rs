@@ -20,7 +20,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 /// Two's complement with 64 bits to spare above a `uint256`, so that no count of rows that fits an `i64` can wrap it.
-type Wide = Uint<320, 5>;
+pub(super) type Wide = Uint<320, 5>;
 
 /// What an amount in whole tokens has. No count of such fractions that fits an `i64` can overflow an `i128`.
 const PLACES: usize = 18;
@@ -231,23 +231,6 @@ impl Total {
             }
         }
         Ok(())
-    }
-
-    /// Adds a whole number that stands for `count` rows. What it allocates is added to `allocated`.
-    #[inline(always)]
-    pub fn add_short(&mut self, value: i128, count: i64, allocated: &mut usize) {
-        self.count += count;
-        match self.short.overflowing_add(value) {
-            (sum, false) => self.short = sum,
-            _ => self.add_long(value < 0, &value.to_be_bytes(), allocated),
-        }
-    }
-
-    /// The same for one in big-endian two's complement, whose rows have been counted.
-    #[cold]
-    pub fn add_long(&mut self, negative: bool, floor: &[u8], allocated: &mut usize) {
-        *allocated += if self.long.is_none() { size_of::<Long>() } else { 0 };
-        self.long.get_or_insert_default().add(Number { negative, floor, fraction: &[] }, false);
     }
 
     #[inline(never)]
