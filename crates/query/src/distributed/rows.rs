@@ -1,31 +1,32 @@
-//! Rows of plain values as bytes, one row after another. To sort such a row into its bucket is one short copy, and a frame
-//! of them needs no header, so even a few can have one to themselves.
+//! Rows of plain values as bytes, one row after another. A frame of them needs no header, so even a few can have one to
+//! themselves, and frames are joined by a copy.
 //!
 //! A value is its length in one byte, and then its bytes. A number of fixed width is little-endian, without its last zeros.
 
 use crate::engine::BATCH_ROWS;
-use datafusion::arrow::array::{ArrayData, ArrayRef, BooleanBufferBuilder, RecordBatch, make_array};
+use datafusion::arrow::array::{ArrayData, ArrayRef, RecordBatch, make_array};
 use datafusion::arrow::buffer::{Buffer, NullBuffer};
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err};
 
 /// In place of a length: there is no value; the length follows in four bytes.
 const NULL: u8 = 255;
 const LONG: u8 = 254;
-/// Values and rows of up to this size are copied in one step of just this size. So each buffer has as much to spare.
-pub(super) const STEP: usize = 64;
+/// Values of up to this size are copied in one step of just this size. So each buffer has as much to spare.
+const STEP: usize = 32;
 
-/// Appends the first `len` of `bytes`. Lengths vary at random, so for most no branch asks which it is.
+/// Starts `to` with the first `len` of `from`, and perhaps more. Lengths vary at random, so for most no branch asks which it is.
 #[inline(always)]
-pub(super) fn append<const N: usize>(bytes: &[u8], len: usize, out: &mut Vec<u8>) {
-    match bytes.first_chunk::<N>() {
-        Some(step) if len <= N => {
-            let end = out.len().wrapping_add(len);
-            out.extend_from_slice(step);
-            out.truncate(end);
-        }
-        _ => out.extend_from_slice(&bytes[..len]),
+fn copy(from: &[u8], len: usize, to: &mut [u8]) {
+    match (from.first_chunk::<STEP>(), to.first_chunk_mut()) {
+        (Some(from), Some(to)) if len <= STEP => *to = *from,
+        _ => copy_exactly(&from[..len], to),
     }
+}
+
+#[cold]
+fn copy_exactly(from: &[u8], to: &mut [u8]) {
+    to[..from.len()].copy_from_slice(from);
 }
 
 #[derive(Clone, Copy)]
@@ -59,37 +60,34 @@ impl Layout {
         self.widths.iter().map(|width| if let Width::Fixed(_) = width { 0 } else { 7 }).sum()
     }
 
-    /// The rows with [`STEP`] bytes after them, and the length of each.
-    pub fn encode(&self, batch: &RecordBatch) -> (Vec<u8>, Vec<u32>) {
+    /// The rows in this `order`, which has each once, and where each of them ends.
+    pub fn encode(&self, batch: &RecordBatch, order: &[u32]) -> (Vec<u8>, Vec<usize>) {
         let columns = Vec::from_iter(batch.columns().iter().map(|column| column.to_data()));
         let sources = Vec::from_iter(columns.iter().zip(&self.widths).map(|(data, &width)| Source::new(data, width)));
-        let most: usize = columns.iter().map(|data| data.get_slice_memory_size().unwrap_or(0) + data.len()).sum();
-        let (mut bytes, mut lengths) = (Vec::with_capacity(most + STEP), vec![0; batch.num_rows()]);
-        for (row, length) in lengths.iter_mut().enumerate() {
-            let start = bytes.len();
-            sources.iter().for_each(|source| source.write(row, &mut bytes));
-            *length = bytes.len().wrapping_sub(start) as u32;
+        let most: usize = sources.iter().map(|source| source.most_bytes(order.len())).sum();
+        let (mut bytes, mut ends, mut end) = (vec![0; most + STEP], vec![0; order.len()], 0usize);
+        for (&row, own_end) in order.iter().zip(&mut ends) {
+            end = sources.iter().fold(end, |at, source| at.wrapping_add(source.write(row as usize, &mut bytes[at..])));
+            *own_end = end;
         }
-        bytes.extend([0; STEP]);
-        (bytes, lengths)
+        bytes.truncate(end);
+        (bytes, ends)
     }
 
+    /// Finds where the values of some rows are, and then copies each column's in a loop of its own.
     pub fn decode(&self, mut bytes: &[u8]) -> Result<Vec<RecordBatch>> {
-        let mut batches = Vec::new();
+        let (columns, mut batches) = (self.widths.len(), Vec::new());
+        let mut room = vec![Value::default(); columns * BATCH_ROWS.min(bytes.len().div_ceil(columns))];
         while !bytes.is_empty() {
-            let least: usize =
-                self.widths.iter().map(|it| if let Width::Fixed(bytes) = it { 1 + bytes } else { 2 }).sum();
-            let expected = BATCH_ROWS.min(bytes.len() / least);
-            let (mut sinks, mut rows) =
-                (Vec::from_iter(self.widths.iter().map(|&width| Sink::new(width, expected))), 0);
-            while !bytes.is_empty() && rows < BATCH_ROWS {
-                let read = sinks.iter_mut().try_for_each(|sink| sink.read(rows, &mut bytes));
-                read.ok_or_else(|| internal_datafusion_err!("a row is cut short"))?;
-                rows += 1;
-            }
-            let columns =
-                sinks.into_iter().zip(self.schema.fields()).map(|(sink, field)| sink.finish(field.data_type(), rows));
-            batches.push(RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?);
+            let (values, end) = locate(bytes, &mut room)
+                .filter(|(values, _)| values.len().is_multiple_of(columns))
+                .ok_or_else(|| internal_datafusion_err!("a row is cut short"))?;
+            let column = |(nth, field): (usize, &FieldRef)| {
+                read(bytes, values.chunks_exact(columns).map(move |row| row[nth]), self.widths[nth], field.data_type())
+            };
+            let arrays = self.schema.fields().iter().enumerate().map(column).collect::<Result<_>>()?;
+            batches.push(RecordBatch::try_new(self.schema.clone(), arrays)?);
+            bytes = &bytes[end..];
         }
         Ok(batches)
     }
@@ -113,10 +111,25 @@ impl<'a> Source<'a> {
         Self { width, values, offsets, nulls: data.nulls() }
     }
 
+    fn most_bytes(&self, rows: usize) -> usize {
+        match self.width {
+            Width::Word => 9 * rows,
+            Width::Fixed(bytes) => (1 + bytes) * rows,
+            Width::Varying => {
+                let bytes = (self.offsets[rows] - self.offsets[0]) as usize;
+                rows + bytes + 4 * (bytes / usize::from(LONG))
+            }
+        }
+    }
+
+    /// Starts `out` with a row's value, and gives the bytes that it takes.
     #[inline(always)]
-    fn write(&self, row: usize, out: &mut Vec<u8>) {
+    fn write(&self, row: usize, out: &mut [u8]) -> usize {
         let (start, len) = match self.width {
-            _ if self.nulls.is_some_and(|nulls| nulls.is_null(row)) => return out.push(NULL),
+            _ if self.nulls.is_some_and(|nulls| nulls.is_null(row)) => {
+                out[0] = NULL;
+                return 1;
+            }
             Width::Word => {
                 let zeros = u64::from_le_bytes(self.values.as_chunks().0[row]).leading_zeros() / 8;
                 (row.wrapping_mul(8), 8 - zeros as usize)
@@ -126,86 +139,90 @@ impl<'a> Source<'a> {
                 (self.offsets[row] as usize, self.offsets[row + 1].wrapping_sub(self.offsets[row]) as usize)
             }
         };
-        if len < LONG.into() {
-            out.push(len as u8);
-        } else {
-            out.push(LONG);
-            out.extend((len as u32).to_le_bytes());
+        if len >= LONG.into() {
+            copy_exactly(&[&[LONG], &(len as u32).to_le_bytes()[..], &self.values[start..][..len]].concat(), out);
+            return 5 + len;
         }
-        append::<32>(&self.values[start..], len, out);
+        out[0] = len as u8;
+        copy(&self.values[start..], len, &mut out[1..]);
+        1 + len
     }
 }
 
-/// A column that is being read.
-struct Sink {
+/// Where a value's bytes are. Only a NULL's start at zero.
+#[derive(Clone, Copy, Default)]
+struct Value {
+    start: u32,
+    len: u32,
+}
+
+/// The first values of `bytes`, as many as there is room for, and where the last ends.
+fn locate<'a>(bytes: &[u8], room: &'a mut [Value]) -> Option<(&'a [Value], usize)> {
+    let (mut at, mut found) = (0usize, 0);
+    while let (Some(&first), Some(value)) = (bytes.get(at), room.get_mut(found)) {
+        (*value, at) = match first {
+            ..LONG => (Value { start: (at + 1) as u32, len: first.into() }, at + 1 + usize::from(first)),
+            LONG => {
+                let len = u32::from_le_bytes(*bytes[at + 1..].first_chunk()?);
+                (Value { start: (at + 5) as u32, len }, at + 5 + len as usize)
+            }
+            NULL => (Value::default(), at + 1),
+        };
+        found += 1;
+    }
+    (at <= bytes.len().min(u32::MAX as usize)).then(|| (&room[..found], at))
+}
+
+fn read(
+    bytes: &[u8],
+    values: impl ExactSizeIterator<Item = Value> + Clone,
     width: Width,
-    values: Vec<u8>,
-    /// The words, or else the offsets of values that vary.
-    words: Vec<u64>,
-    nulls: Vec<usize>,
-}
-
-impl Sink {
-    fn new(width: Width, rows: usize) -> Self {
-        let (bytes, words) = match width {
-            Width::Word => (0, rows),
-            Width::Fixed(bytes) => (bytes * rows + STEP, 0),
-            Width::Varying => (12 * rows + STEP, rows + 1),
-        };
-        let mut words = Vec::with_capacity(words);
-        words.extend(matches!(width, Width::Varying).then_some(0));
-        Self { width, values: Vec::with_capacity(bytes), words, nulls: Vec::new() }
-    }
-
-    #[inline(always)]
-    fn read(&mut self, row: usize, bytes: &mut &[u8]) -> Option<()> {
-        let len = match *bytes.split_off_first()? {
-            len @ ..LONG => len.into(),
-            LONG => u32::from_le_bytes(bytes.split_off(..4)?.try_into().ok()?) as usize,
-            NULL => {
-                self.nulls.push(row);
-                if let Width::Fixed(width) = self.width {
-                    self.values.resize(self.values.len() + width, 0);
+    data_type: &DataType,
+) -> Result<ArrayRef> {
+    let (rows, from) = (values.len(), |value: Value| &bytes[value.start as usize..]);
+    let buffers = match width {
+        Width::Word => {
+            let word = |value: Value| match from(value).first_chunk() {
+                Some(&word) => u64::from_le_bytes(word) & !u64::MAX.unbounded_shl(value.len.wrapping_mul(8)),
+                None => {
+                    from(value)[..value.len as usize].iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
                 }
-                0
-            }
-        };
-        let from = std::mem::replace(bytes, bytes.get(len..)?);
-        match self.width {
-            Width::Word => self.words.push(match from.first_chunk() {
-                Some(&word) => u64::from_le_bytes(word) & !u64::MAX.unbounded_shl((len as u32).wrapping_mul(8)),
-                None => from[..len].iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-            }),
-            Width::Fixed(_) => append::<32>(from, len, &mut self.values),
-            Width::Varying => {
-                append::<32>(from, len, &mut self.values);
-                self.words.push(self.values.len() as u64);
-            }
+            };
+            vec![Buffer::from_vec(Vec::from_iter(values.clone().map(word)))]
         }
-        Some(())
-    }
-
-    fn finish(self, data_type: &DataType, rows: usize) -> Result<ArrayRef> {
-        let (values, words) = (Buffer::from_vec(self.values), Buffer::from_vec(self.words));
-        let buffers = match self.width {
-            Width::Word => vec![words],
-            Width::Fixed(_) => vec![values],
-            Width::Varying => vec![words, values],
-        };
-        let mut present = BooleanBufferBuilder::new(rows);
-        present.append_n(rows, true);
-        self.nulls.iter().for_each(|&row| present.set_bit(row, false));
-        let data =
-            ArrayData::builder(data_type.clone()).len(rows).buffers(buffers).nulls(Some(present.finish().into()));
-        Ok(make_array(data.align_buffers(true).build()?))
-    }
+        Width::Fixed(width) => {
+            let mut all = vec![0; width * rows + STEP];
+            for (row, value) in values.clone().enumerate() {
+                copy(from(value), value.len as usize, &mut all[row.wrapping_mul(width)..]);
+            }
+            all.truncate(width * rows);
+            vec![Buffer::from_vec(all)]
+        }
+        Width::Varying => {
+            let (mut offsets, mut end) = (vec![0; rows + 1], 0i64);
+            for (offset, value) in offsets[1..].iter_mut().zip(values.clone()) {
+                end = end.wrapping_add(value.len.into());
+                *offset = end;
+            }
+            let mut all = vec![0; end as usize + STEP];
+            for (&offset, value) in offsets.iter().zip(values.clone()) {
+                copy(from(value), value.len as usize, &mut all[offset as usize..]);
+            }
+            all.truncate(end as usize);
+            vec![Buffer::from_vec(offsets), Buffer::from_vec(all)]
+        }
+    };
+    let present = values.map(|value| value.start > 0);
+    let nulls = present.clone().any(|it| !it).then(|| NullBuffer::from_iter(present));
+    let data = ArrayData::builder(data_type.clone()).len(rows).buffers(buffers).nulls(nulls);
+    Ok(make_array(data.align_buffers(true).build()?))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use datafusion::arrow::array::{Date32Array, Decimal128Array, FixedSizeBinaryArray, Int64Array, LargeBinaryArray};
-    use datafusion::arrow::compute::concat_batches;
+    use datafusion::arrow::{array::UInt32Array, compute::concat_batches, compute::take_record_batch};
     use rand::{Rng, SeedableRng, rngs::StdRng};
     use std::sync::Arc;
 
@@ -231,8 +248,8 @@ mod tests {
         .unwrap();
         let layout = Layout::of(&all.schema()).unwrap();
         for batch in (0..50).map(|start| all.slice(start, 1 + start % 4)).chain([all.clone()]) {
-            let (bytes, lengths) = layout.encode(&batch);
-            let rows = &bytes[..lengths.iter().sum::<u32>() as usize];
+            let order = UInt32Array::from_iter_values((0..batch.num_rows() as u32).rev());
+            let (rows, batch) = (&layout.encode(&batch, order.values()).0, take_record_batch(&batch, &order).unwrap());
             assert_eq!(concat_batches(&all.schema(), &layout.decode(rows).unwrap()).unwrap(), batch);
             assert!(layout.decode(&rows[..rows.len() - 1]).is_err());
         }

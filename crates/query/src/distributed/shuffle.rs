@@ -1,7 +1,7 @@
 //! A node's side of an exchange: it sorts rows by the hash of their keys, keeps them, and serves any range of hashes.
 
 use super::frames::{bytes_of, compacted, encode, map_columns};
-use super::rows::{self, Layout};
+use super::rows::Layout;
 use super::{Cluster, output_buffer::OutputBuffer, packing::plain_bytes};
 use crate::QueryError;
 use crate::engine::BATCH_ROWS;
@@ -31,6 +31,8 @@ const RUN_SHARE: usize = 32;
 const LEAST_FRAME_ROWS: usize = 256;
 const LEAST_FRAME_BYTES: usize = 8 << 10;
 const MOST_FRAME_BYTES: usize = 512 << 10;
+/// The most rows that are copied to a frame at once.
+const PIECE_ROWS: usize = 16;
 
 fn hashes(batch: &RecordBatch, keys: &[usize]) -> Result<impl Iterator<Item = u64> + use<>> {
     let mut hashes = vec![0; batch.num_rows()];
@@ -87,11 +89,46 @@ struct Run {
     batches: Vec<RecordBatch>,
 }
 
+/// A batch's rows, sorted by bucket while they were still in the cache.
 struct Encoded {
     bytes: Vec<u8>,
-    /// Of each row.
-    lengths: Vec<u32>,
-    buckets: Vec<u16>,
+    /// Each with its bucket.
+    pieces: Vec<(u16, Piece)>,
+}
+
+/// Some rows of one bucket that follow one another.
+#[derive(Clone, Copy, Default)]
+struct Piece {
+    rows: u16,
+    bytes: u32,
+}
+
+impl Encoded {
+    fn new(layout: &Layout, batch: &RecordBatch, keys: &[usize]) -> Result<Self> {
+        let buckets = Vec::from_iter(hashes(batch, keys)?.map(|hash| (hash / BUCKET_HASHES) as usize));
+        let (mut places, mut order) = ([0u32; BUCKETS], vec![0; buckets.len()]);
+        buckets.iter().for_each(|&bucket| places[bucket] += 1);
+        sum_up(&mut places);
+        for (row, &bucket) in (0..).zip(&buckets) {
+            order[places[bucket] as usize] = row;
+            places[bucket] += 1;
+        }
+        let ((bytes, ends), mut pieces) = (layout.encode(batch, &order), Vec::with_capacity(BUCKETS.min(order.len())));
+        let (mut row, mut start) = (0, 0);
+        for (bucket, &end) in (0..).zip(&places) {
+            while row < end as usize {
+                let next = (end as usize).min(row + PIECE_ROWS);
+                pieces.push((bucket, Piece { rows: (next - row) as u16, bytes: (ends[next - 1] - start) as u32 }));
+                (row, start) = (next, ends[next - 1]);
+            }
+        }
+        Ok(Self { bytes, pieces })
+    }
+}
+
+/// Replaces each count by the sum of those before it.
+fn sum_up(counts: &mut [u32]) {
+    counts.iter_mut().fold(0, |sum, count| sum + std::mem::replace(count, sum));
 }
 
 /// Takes the rows of all of a task's parts, on any number of threads.
@@ -118,17 +155,15 @@ impl Writer {
 
     pub fn push(&self, batch: RecordBatch) -> Result<(), QueryError> {
         let batch = map_columns(&batch, self.schema.clone(), batch.num_rows(), compacted)?;
-        let (mut bytes, mut waiting);
+        let (bytes, mut waiting);
         if let Some(layout) = &self.layout {
-            let buckets = Vec::from_iter(hashes(&batch, &self.keys)?.map(|hash| (hash / BUCKET_HASHES) as u16));
-            let (rows, lengths) = layout.encode(&batch);
-            (bytes, waiting) = (rows.capacity(), self.waiting.lock());
-            waiting.0.encoded.push(Encoded { bytes: rows, lengths, buckets });
+            let encoded = Encoded::new(layout, &batch, &self.keys)?;
+            (bytes, waiting) = (encoded.bytes.capacity() + 2 * size_of_val(&encoded.pieces[..]), self.waiting.lock());
+            waiting.0.encoded.push(encoded);
         } else {
-            (bytes, waiting) = (bytes_of(&batch)?, self.waiting.lock());
+            (bytes, waiting) = (bytes_of(&batch)? + batch.num_rows() * size_of::<u64>(), self.waiting.lock());
             waiting.0.batches.push(batch.clone());
         }
-        bytes += batch.num_rows() * size_of::<u64>();
         if waiting.1.try_grow(bytes).is_ok() && waiting.1.size() < self.run_bytes {
             return Ok(());
         }
@@ -144,32 +179,36 @@ impl Writer {
         }
     }
 
-    /// Copies each row once, into a frame that has only rows of its bucket.
+    /// Merges the batches into frames that each have rows of one bucket. Writing to all buckets' frames by turns would wait for
+    /// memory at every other row.
     fn write_encoded(&self, run: Vec<Encoded>, growth: usize) -> Result<(), QueryError> {
-        let mut totals = vec![0usize; BUCKETS];
-        for Encoded { lengths, buckets, .. } in &run {
-            buckets.iter().zip(lengths).for_each(|(&bucket, &length)| totals[usize::from(bucket)] += length as usize);
-        }
-        let room =
-            |bytes: usize| Vec::with_capacity(if bytes == 0 { 0 } else { bytes.min(MOST_FRAME_BYTES) + rows::STEP });
-        let write = |bucket: u16, (frame, count): (Vec<u8>, usize)| {
-            self.keep_frame(frame.len() + count * growth, frame.into(), &[(bucket, count)])
-        };
-        let mut frames = Vec::from_iter(totals.iter().map(|&bytes| (room(bytes), 0)));
-        for Encoded { bytes, lengths, buckets } in run {
-            let mut rest = &bytes[..];
-            for (bucket, length) in buckets.into_iter().zip(lengths) {
-                let (nth, length) = (usize::from(bucket), length as usize);
-                let frame = &mut frames[nth];
-                rows::append::<{ rows::STEP }>(rest, length, &mut frame.0);
-                (rest, frame.1) = (&rest[length..], frame.1 + 1);
-                if frame.0.len() >= MOST_FRAME_BYTES {
-                    totals[nth] -= frame.0.len();
-                    write(bucket, std::mem::replace(frame, (room(totals[nth]), 0)))?;
+        let all = || (0u32..).zip(&run).flat_map(|(nth, batch)| batch.pieces.iter().map(move |&piece| (nth, piece)));
+        let mut places = [0; BUCKETS + 1];
+        all().for_each(|(_, (bucket, _))| places[usize::from(bucket)] += 1);
+        sum_up(&mut places);
+        let (starts, mut sorted) = (places, vec![(0, Piece::default()); places[BUCKETS] as usize]);
+        all().for_each(|(nth, (bucket, piece))| {
+            sorted[places[usize::from(bucket)] as usize] = (nth, piece);
+            places[usize::from(bucket)] += 1;
+        });
+        let mut rests = Vec::from_iter(run.iter().map(|batch| &batch.bytes[..]));
+        for (bucket, &[start, end]) in (0..).zip(starts.array_windows()) {
+            let mut pieces = &sorted[start as usize..end as usize];
+            while !pieces.is_empty() {
+                let (mut taken, mut rows, mut bytes) = (0, 0, 0);
+                while let Some((_, piece)) = pieces.get(taken).filter(|_| bytes < MOST_FRAME_BYTES) {
+                    (taken, rows, bytes) = (taken + 1, rows + usize::from(piece.rows), bytes + piece.bytes as usize);
                 }
+                let mut frame = Vec::with_capacity(bytes);
+                for (nth, piece) in &pieces[..taken] {
+                    let own = rests[*nth as usize].split_off(..piece.bytes as usize);
+                    frame.extend_from_slice(own.expect("a batch has its pieces"));
+                }
+                self.keep_frame(bytes + rows * growth, frame.into(), &[(bucket, rows)])?;
+                pieces = &pieces[taken..];
             }
         }
-        (0..).zip(frames).filter(|(_, frame)| frame.1 > 0).try_for_each(|(bucket, frame)| write(bucket, frame))
+        Ok(())
     }
 
     fn write_batches(&self, batches: Vec<RecordBatch>) -> Result<(), QueryError> {
