@@ -119,6 +119,7 @@ pub(crate) struct Share {
     pub state: SessionState,
     pub cluster: Arc<Cluster>,
     pub memory: Account,
+    pub wide: crate::session::Company,
 }
 
 pub struct Engine {
@@ -196,7 +197,8 @@ impl Engine {
         let runtime = RuntimeEnv { memory_pool: Arc::new(Pool(memory.clone())), ..self.runtime.clone() };
         let plain = plain_state(runtime, &self.config);
         let cluster = self.scattering.for_user(user, plain.task_ctx());
-        let share = Arc::new(Share { state: exact_state(plain, &self.config), cluster, memory });
+        let share =
+            Arc::new(Share { state: exact_state(plain, &self.config), cluster, memory, wide: Default::default() });
         self.shares.lock().insert(user.into(), share.clone());
         share
     }

@@ -1,10 +1,11 @@
 //! Plans and runs one user's statements at one bound.
 
+mod company;
 mod plan_cache;
 mod planning;
 mod running;
 
-pub(crate) use plan_cache::PlanCache;
+pub(crate) use {company::Company, plan_cache::PlanCache};
 
 use crate::engine::{QueryClass, Share};
 use crate::supervision::Supervisor;

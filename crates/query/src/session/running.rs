@@ -1,5 +1,6 @@
 //! Runs a statement by its plan for one thread, by its plan for all nodes, or by one after the other.
 
+use super::company::{Alone, Member};
 use super::{Session, Sql, planning::Planned};
 use crate::distributed::{Scattering, dynamic_filters::with_dynamic_filters};
 use crate::exec::{bare_context, barriers, finished};
@@ -13,7 +14,7 @@ use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, displayable};
-use futures::{StreamExt, stream, stream::BoxStream};
+use futures::{FutureExt, StreamExt, future::Either, stream, stream::BoxStream};
 use sql::bind::names;
 use std::sync::Arc;
 use tokio::sync::{mpsc::Sender, watch};
@@ -21,6 +22,8 @@ use tokio::time::{Instant, timeout_at};
 
 type Batches = BoxStream<'static, Result<RecordBatch, QueryError>>;
 type Plan = Arc<dyn ExecutionPlan>;
+type Started = Result<(Turn, Batches), QueryError>;
+type Place = Either<Member, Alone>;
 
 impl Session {
     pub async fn run(&self, sql: impl Into<Sql>, params: Vec<Param>) -> Result<Answer, QueryError> {
@@ -33,9 +36,11 @@ impl Session {
         let run = Arc::new(Run { session, supervisor: supervisor.clone(), logical, columns: columns.clone(), parts });
         let is_wide = work(&physical) >= engine.config.wide_rows;
         let class = if is_wide { &engine.wide } else { &engine.quick };
+        let mut place = None;
         if is_wide {
             drop(turn);
-            (turn, physical) = run.spread(is_explained).await?;
+            let spread = run.spread_somehow(is_explained).await?;
+            (place, (turn, physical)) = (Some(spread.0), spread.1);
         }
         if is_explained {
             physical = explanation(&*physical)?;
@@ -45,9 +50,10 @@ impl Session {
             let threads = threads.clone();
             let work = Box::pin(async move {
                 let (_memory, batches) = (memory, run.execute(physical)?);
-                match is_wide || is_explained {
-                    true => run.settled(running.forward(batches, sender).await).await,
-                    false => run.settled(run.while_quick(running, batches, sender).await).await,
+                match place {
+                    Some(place) => run.settled(run.while_wide(place, running, batches, sender).await).await,
+                    None if is_explained => running.forward(batches, sender).await,
+                    None => run.settled(run.while_quick(running, batches, sender).await).await,
                 }
             });
             supervisor.watch(async move {
@@ -110,6 +116,42 @@ impl Run {
         self.supervisor.clone().watch(self.settled(planned)).await
     }
 
+    /// Spreads it beside the user's other wide queries, or else by itself.
+    async fn spread_somehow(&self, is_explained: bool) -> Result<(Place, (Turn, Plan)), QueryError> {
+        let (company, supervisor) = (&self.session.share.wide, || self.supervisor.clone());
+        let member = supervisor().watch(company.join().map(Ok)).await?;
+        match self.spread(is_explained).await {
+            Err(error) if error.lacks_room() && member.has_met_others() => drop(member),
+            spread => return Ok((Either::Left(member), spread?)),
+        }
+        let alone = supervisor().watch(company.alone().map(Ok)).await?;
+        Ok((Either::Right(alone), self.spread(is_explained).await?))
+    }
+
+    async fn while_wide(
+        &self,
+        place: Place,
+        running: Running,
+        batches: Batches,
+        sender: Sender<RecordBatch>,
+    ) -> Result<(), QueryError> {
+        let started = begun(batches).await.map(|batches| (running.turn, batches));
+        let (turn, batches) = self.or_else_alone(started, place).await?;
+        self.running(&self.session.engine.wide, turn).forward(batches, sender).await
+    }
+
+    /// Starts it again by itself, if it has lacked room beside the user's other wide queries.
+    async fn or_else_alone(&self, started: Started, place: Place) -> Started {
+        let started = self.settled(started).await;
+        let has_met_others = matches!(&place, Either::Left(member) if member.has_met_others());
+        drop(place);
+        if !has_met_others || !started.as_ref().is_err_and(QueryError::lacks_room) {
+            return started;
+        }
+        let _alone = self.session.share.wide.alone().await;
+        self.settled(self.until_first_batch().await).await
+    }
+
     /// Joins, series and recursion can make much work of few rows. Such a query ends on the low-priority threads. If it
     /// has given no row yet, it waits for a turn there and starts again, so that the tasks it spawned move too.
     ///
@@ -149,7 +191,8 @@ impl Run {
 
     /// On all nodes, or else on one thread after all, if it `may_fit` there.
     async fn again(self: Arc<Self>, may_fit: bool, sender: Sender<RecordBatch>) -> Result<(), QueryError> {
-        let (turn, batches) = match self.settled(self.until_first_batch().await).await {
+        let member = Either::Left(self.session.share.wide.join().await);
+        let (turn, batches) = match self.or_else_alone(self.until_first_batch().await, member).await {
             Err(error) if error.lacks_room() && may_fit => {
                 let (session, logical) = (self.session.clone(), self.logical.clone());
                 let planning = preemptible(async move {
@@ -167,12 +210,16 @@ impl Run {
         self.running(&self.session.engine.wide, turn).forward(batches, sender).await
     }
 
-    async fn until_first_batch(&self) -> Result<(Turn, Batches), QueryError> {
+    async fn until_first_batch(&self) -> Started {
         let (turn, plan) = self.spread(false).await?;
-        let mut batches = self.execute(plan)?;
-        let first = batches.next().await.transpose()?;
-        Ok((turn, stream::iter(first.map(Ok)).chain(batches).boxed()))
+        Ok((turn, begun(self.execute(plan)?).await?))
     }
+}
+
+/// `batches`, once the first has come.
+async fn begun(mut batches: Batches) -> Result<Batches, QueryError> {
+    let first = batches.next().await.transpose()?;
+    Ok(stream::iter(first.map(Ok)).chain(batches).boxed())
 }
 
 /// A row for each line of the plan.

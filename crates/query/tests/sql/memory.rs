@@ -158,3 +158,26 @@ async fn a_part_of_a_join_is_not_charged_for_the_rows_of_other_parts() {
     let sql = format!("select count(*), max(length(x || value)) from {rows}");
     Cluster::empty(None, small).await.filled().await.expect(&[(sql, "30720 4002")]).await;
 }
+
+#[tokio::test]
+async fn a_wide_query_that_lacks_memory_beside_another_is_run_again_after_it() {
+    let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (64 * MIB, 0);
+    let cluster = Cluster::empty(None, small).await.filled().await;
+    let hungry = "select length(string_agg(lpad(n::text, 1000), '' order by n)) from generate_series(1, 6000) s(n)";
+    let (answer, disks) = (cluster.rows(hungry).await, || cluster.nodes.iter().map(|node| &node.disk));
+    let taken = cluster.engine().memory("analyst").hold(60 * MIB);
+    assert_eq!(cluster.outcome(hungry, Ask::default()).await, "limit");
+    let reads = || disks().map(|disk| disk.reads.load(Relaxed)).sum::<usize>();
+    let (stalled, before) = (futures::future::join_all(disks().map(|disk| disk.stall.write())).await, reads());
+    let second = async {
+        while reads() == before {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let mut asking = std::pin::pin!(cluster.rows(hungry));
+        // It can get no answer yet, and a refusal would panic.
+        timeout(Duration::from_secs(1), &mut asking).await.unwrap_err();
+        drop((taken, stalled));
+        asking.await
+    };
+    assert_eq!(tokio::join!(cluster.rows("select sum(amount) from transfers"), second).1, answer);
+}
