@@ -14,6 +14,7 @@ use corvid::wire::{self, Compression, Frame};
 use corvid::{Address, Span, VerifiedBlock};
 use corvid_sim::{Profile, Simulator};
 use cpu_time::ProcessTime;
+use futures::TryStreamExt;
 use ledger::{Abi, Contracts, CopyName, DecoderVersion, File};
 use segment::{AnyOf, Decoder, SEGMENT_EVENTS, Scan, Sealed, Sealer, Watch};
 use std::ops::Range;
@@ -201,6 +202,13 @@ async fn read(sealed: &Sealed, decoder: &Arc<Decoder>, contracts: &Contracts) ->
         ("scan events of one block", Scan { span: middle, ..whole(decoder, "events") }),
     ] {
         time(name, events, async || stored.count(scan.clone()).await).await?;
+    }
+    for (name, contracts) in [("scan encoded: amount", false), ("scan encoded: token, amount", true)] {
+        let (scan, encodings) = (Arc::new(only(&[])), segment::Encodings { runs: None, contracts, amounts: true });
+        let Stored { store, view, segment } = &stored;
+        let rows =
+            || segment::scan_encoded(store.clone(), view.clone(), segment.clone(), scan.clone(), encodings.clone());
+        time(name, events, async || rows().try_for_each(async |_| Ok(())).await).await?;
     }
     let step = (transfers.rows.len() / 100).max(1);
     let party = |row: &segment::Transfer| transfers.accounts[row.recipient as usize];

@@ -4,7 +4,7 @@ use super::input::{InputExec, Origin, guessed_bytes};
 use super::shuffle::{ALL_HASHES, Fetch, Hashes, is_served_exactly, within};
 use super::{Batches, Cluster, Plan, codec, frames::Header, shares::Part, stage::MOST_PATIENCE, task::Location};
 use crate::QueryError;
-use crate::exec::barriers;
+use crate::exec::{Combiner, barriers};
 use crate::tables::scan::{Reading, ScanExec, Source};
 use crate::threads::{forward, produce_on};
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DataFusionError, Result, config::ConfigOptions};
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
-use datafusion::physical_plan::spill::get_record_batch_memory_size;
+use datafusion::physical_plan::{execute_stream, spill::get_record_batch_memory_size};
 use futures::{StreamExt, TryStreamExt, future::Either, future::ready, stream};
 use ledger::NodeName;
 use serde::{Deserialize, Serialize};
@@ -56,8 +56,6 @@ pub(super) struct Runnable {
     /// The inputs that differ between parts are still [`Origin::Nth`].
     plan: Plan,
     may_halve: bool,
-    /// Each part reads it while it runs, and one that must run alone writes it.
-    running: tokio::sync::RwLock<()>,
 }
 
 struct Fetcher {
@@ -135,31 +133,36 @@ impl Runnable {
             plan = rules.iter().try_fold(plan, |plan, rule| rule.optimize(plan, &config))?;
         }
         // Only a fragment that was optimised elsewhere can promise an order.
-        Ok(Self { fetcher, source, inputs, plan, may_halve: !is_optimized, running: Default::default() })
+        Ok(Self { fetcher, source, inputs, plan, may_halve: !is_optimized })
     }
 
     pub fn schema(&self) -> SchemaRef {
         self.plan.schema()
     }
 
-    /// Hands each of a part's batches to `take`, in one of the user's turns. A part that runs out of room before its
-    /// first row, as a join does, is run in halves. The least of those is tried once more with no other part beside it,
+    /// Hands a part's rows to `take` or `combiner`, in one of the user's turns. A part that runs out of room before its
+    /// first row, as a join does, is run in halves. The least of those is tried once more with none of the user's other parts beside it,
     /// so that it does not fail for what the others happen to hold.
     pub async fn run(
         &self,
         part: Part,
+        combiner: Option<&Combiner>,
         mut take: impl FnMut(RecordBatch) -> Result<(), QueryError>,
     ) -> Result<(), QueryError> {
         let cluster = &self.fetcher.cluster;
         let mut left = vec![(part, if self.may_halve { MAX_HALVINGS } else { 0 }, false)];
         while let Some((part, halvings, is_alone)) = left.pop() {
             let _running = if is_alone {
-                Either::Left(self.running.write().await)
+                Either::Left(cluster.parts.write().await)
             } else {
-                Either::Right(self.running.read().await)
+                Either::Right(cluster.parts.read().await)
             };
             let _turn = cluster.node.turns.wait(&cluster.user).await;
-            let batches = barriers::execute(self.for_part(&self.plan, &part)?, cluster.context.clone())?;
+            let mut plan = barriers::ready(self.for_part(&self.plan, &part)?, &cluster.context)?;
+            if let Some(combiner) = combiner {
+                plan = combiner.below(plan)?;
+            }
+            let batches = execute_stream(plan, cluster.context.clone())?;
             let mut batches = batches.try_filter(|batch| ready(batch.num_rows() > 0));
             let mut next = batches.next().await;
             if let Some(Err(error)) = &next

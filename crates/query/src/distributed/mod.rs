@@ -86,6 +86,8 @@ pub(crate) struct Cluster {
     user: String,
     /// The functions that a fragment may name, and the memory that it may use.
     context: Arc<TaskContext>,
+    /// Each part reads it while it runs, and one that must run alone writes it.
+    parts: Arc<tokio::sync::RwLock<()>>,
     /// Lets a statement that was asked here wait until its parts have stopped.
     _statement: Option<watch::Receiver<()>>,
 }
@@ -172,7 +174,7 @@ impl Node {
     }
 
     pub fn for_user(&self, user: &str, context: Arc<TaskContext>) -> Arc<Cluster> {
-        Arc::new(Cluster { node: self.clone(), user: user.into(), context, _statement: None })
+        Arc::new(Cluster { node: self.clone(), user: user.into(), context, parts: Arc::default(), _statement: None })
     }
 }
 

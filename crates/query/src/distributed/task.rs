@@ -2,9 +2,9 @@
 
 use super::shuffle::{Packed, Sizes, Writer};
 use super::{Cluster, TASKS_PER_THREAD, fragment::Runnable, frames, output_buffer::OutputBuffer, shares::Part};
-use crate::QueryError;
 use crate::tables::scan::Source;
 use crate::threads::{produce_on, run_on};
+use crate::{QueryError, exec::Combiner};
 use admission::Account;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
@@ -121,7 +121,7 @@ impl Cluster {
         let start = |(nth, part)| {
             let (fragment, mut buffer) = (fragment.clone(), OutputBuffer::new(self));
             run_on(&self.node.workers, async move {
-                fragment.run(part, |batch| buffer.push(frames::encode(&batch)?)).await?;
+                fragment.run(part, None, |batch| buffer.push(frames::encode(&batch)?)).await?;
                 Ok((nth, buffer))
             })
         };
@@ -146,15 +146,22 @@ impl Cluster {
         sender: Sender<Progress>,
     ) -> Result<(), QueryError> {
         let writer = Arc::new(Writer::new(self, fragment.schema(), keys));
+        let combiner = Combiner::default();
         let start = |part| {
-            let (fragment, writer) = (fragment.clone(), writer.clone());
-            run_on(&self.node.workers, async move { fragment.run(part, move |batch| writer.push(batch)).await })
+            let (fragment, writer, combiner) = (fragment.clone(), writer.clone(), combiner.clone());
+            run_on(&self.node.workers, async move {
+                fragment.run(part, Some(&combiner), move |batch| writer.push(batch)).await
+            })
         };
         let at_once = TASKS_PER_THREAD * self.node.threads;
         stream::iter(parts).map(start).buffer_unordered(at_once).try_collect::<()>().await?;
         drop(fragment);
         let (outputs, most_packed) = (self.node.outputs.clone(), self.node.gathered_bytes / PACKED_SHARE);
         let finishing = async move {
+            let mut combined = combiner.finish()?;
+            while let Some(batch) = combined.try_next().await? {
+                writer.push(batch)?;
+            }
             let (output, sizes) = Arc::into_inner(writer).expect("every part has ended").finish()?;
             if sizes.total() <= most_packed {
                 return Ok((Progress::Written(sizes, Written::Packed(output.pack()?)), None));

@@ -5,6 +5,8 @@ mod groups;
 mod recursion;
 pub(crate) mod rules;
 
+pub(crate) use groups::Combiner;
+
 use crate::tables::legs::with_shared_scans;
 use datafusion::execution::{TaskContext, config::SessionConfig, runtime_env::RuntimeEnv};
 use datafusion::{common::Result, logical_expr::LogicalPlan};

@@ -2,12 +2,13 @@
 
 use super::scan::{Morsel, Reading, ScanExec, Source};
 use crate::QueryError;
+use corvid::{Height, Millis};
 use datafusion::arrow::array::{Int64Array, RecordBatch};
-use datafusion::{arrow::datatypes::SchemaRef, common::Result};
+use datafusion::arrow::{compute::partition, datatypes::SchemaRef};
+use datafusion::{common::Result, physical_expr::PhysicalExpr};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use segment::{Encoded, Encodings};
 use std::{collections::BTreeSet, sync::Arc};
-use tokio::sync::OnceCell;
 
 /// How a column can be had without a plain value for each row.
 #[derive(Clone, Copy, PartialEq)]
@@ -22,7 +23,7 @@ pub(crate) enum Encoding {
 pub(crate) struct EncodedRows {
     pub plain: RecordBatch,
     pub encoded: Encoded,
-    /// A row for each run of [`Encoded::blocks`], if any column is wanted so.
+    /// A row for each run of [`Encoded::runs`], if any column is wanted so.
     pub runs: Option<RecordBatch>,
 }
 
@@ -38,6 +39,8 @@ pub(crate) struct EncodedScan {
     plain: ScanExec,
     runs: ScanExec,
     encodings: Encodings,
+    /// All that is made of the runs.
+    keys: Vec<Arc<dyn PhysicalExpr>>,
 }
 
 impl ScanExec {
@@ -62,7 +65,7 @@ impl EncodedScan {
             let reading = Reading { columns, ..Reading::clone(&scan.reading) };
             ScanExec::new(scan.source.clone(), reading, scan.morsels.clone(), 1)
         };
-        Ok(Self { whole: scan.clone(), plain: only(plain)?, runs: only(runs)?, encodings })
+        Ok(Self { whole: scan.clone(), plain: only(plain)?, runs: only(runs)?, encodings, keys: Vec::new() })
     }
 
     /// Those of [`EncodedRows::plain`] and [`EncodedRows::runs`].
@@ -70,29 +73,54 @@ impl EncodedScan {
         [&self.plain.read_schema, &self.runs.read_schema]
     }
 
-    pub fn execute(self, partition: usize) -> BoxStream<'static, Result<EncodedRows>> {
-        let (morsels, this) = (self.whole.morsels_of(partition), Arc::new(self));
-        stream::iter(morsels).flat_map(move |morsel| this.clone().read(morsel)).err_into().boxed()
+    /// `keys` are over [`EncodedRows::runs`]. A run may span any blocks for which they are all equal.
+    pub fn with_keys(self, keys: Vec<Arc<dyn PhysicalExpr>>) -> Self {
+        Self { keys, ..self }
     }
 
-    fn read(self: Arc<Self>, morsel: Morsel) -> BoxStream<'static, Result<EncodedRows, QueryError>> {
+    pub fn execute(self, partition: usize) -> BoxStream<'static, Result<EncodedRows>> {
+        let (morsels, this) = (self.whole.morsels_of(partition), Arc::new(self));
+        stream::iter(morsels).then(move |morsel| this.clone().read(morsel)).try_flatten().err_into().boxed()
+    }
+
+    async fn read(
+        self: Arc<Self>,
+        morsel: Morsel,
+    ) -> Result<BoxStream<'static, Result<EncodedRows, QueryError>>, QueryError> {
         let (Source { store, view }, scan) = (self.whole.source.clone(), Arc::new(self.plain.of_segment(&morsel)));
-        let found = segment::scan_encoded(store, view, morsel.segment.clone(), scan.clone(), self.encodings);
-        let read = Arc::new((self, morsel, scan, OnceCell::new()));
-        let to_sql = move |(batch, encoded): (RecordBatch, Encoded)| {
-            let read = read.clone();
-            async move {
-                let (this, morsel, scan, times) = &*read;
-                let times = times.get_or_try_init(|| this.whole.times(morsel)).await?;
-                let runs = this.encodings.blocks.then(|| {
-                    let blocks = Int64Array::from_iter_values(encoded.blocks.iter().map(|&(block, _)| block as i64));
-                    let blocks = RecordBatch::try_from_iter([("block", Arc::new(blocks) as _)])?;
-                    this.runs.to_sql(&blocks, &[0], morsel, times)
-                });
-                let plain = this.plain.to_sql(&batch, &scan.projection, morsel, times)?;
-                Ok(EncodedRows { plain, runs: runs.transpose()?, encoded })
-            }
+        let times = self.whole.times(&morsel).await?;
+        let runs = self.encodings.runs.as_ref().map(|_| self.borders(&morsel, &times));
+        let encodings = Encodings { runs, ..self.encodings };
+        let found = segment::scan_encoded(store, view, morsel.segment.clone(), scan.clone(), encodings);
+        let to_sql = move |found: Result<(RecordBatch, Encoded), _>| {
+            let (batch, encoded) = found.map_err(QueryError::unavailable)?;
+            let blocks = encoded.runs.iter().map(|&(block, _)| block);
+            let runs = self.encodings.runs.as_ref().map(|_| self.rows_of(blocks, &morsel, &times)).transpose()?;
+            Ok(EncodedRows { plain: self.plain.to_sql(&batch, &scan.projection, &morsel, &times)?, runs, encoded })
         };
-        found.map_err(QueryError::unavailable).and_then(to_sql).boxed()
+        Ok(found.map(to_sql).boxed())
+    }
+
+    /// As [`EncodedRows::runs`] has them.
+    fn rows_of(
+        &self,
+        blocks: impl Iterator<Item = Height>,
+        morsel: &Morsel,
+        times: &[Millis],
+    ) -> Result<RecordBatch, QueryError> {
+        let blocks = Arc::new(Int64Array::from_iter_values(blocks.map(|block| block as i64)));
+        self.runs.to_sql(&RecordBatch::try_from_iter([("block", blocks as _)])?, &[0], morsel, times)
+    }
+
+    /// At least the blocks at which a key changes.
+    fn borders(&self, morsel: &Morsel, times: &[Millis]) -> Vec<Height> {
+        let changes = || {
+            let all = self.rows_of(morsel.span.heights(), morsel, times).ok()?;
+            let keys = self.keys.iter().map(|key| key.evaluate(&all).ok()?.into_array(all.num_rows()).ok());
+            let runs = partition(&keys.collect::<Option<Vec<_>>>()?).ok()?.ranges();
+            Some(runs.iter().map(|run| morsel.span.start + run.start as u64).collect())
+        };
+        // A key may fail for a block that has no row.
+        changes().unwrap_or_else(|| morsel.span.heights().collect())
     }
 }

@@ -26,6 +26,9 @@ async fn groups_and_sums_of_encoded_columns_equal_those_of_their_text() {
         (&["nullif(block % 7, 3)"], sums.into()),
         // The token has no transfer in block 5.
         (&["100 / (block - 5)"], format!("{sums} where token = '{EDGE}'")),
+        (&["block / 32"], sums.into()),
+        (&["(block + 1) / 64", "block / 65"], format!("{sums} where block between 33 and 300")),
+        (&["token"], "count(distinct sender), min(tx_index), sum(tx_index) from transfers".into()),
         (&["tx_index"], sums.into()),
     ];
     let clusters = [Cluster::new().await, Cluster::wide().await];

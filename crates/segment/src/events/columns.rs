@@ -2,8 +2,8 @@
 
 use super::shape::ADDRESS_SLOTS;
 use super::{Page, Shape, numbers::Numbers};
-use crate::decode::types::{WORD, Word};
-use crate::whole;
+use crate::decode::types::WORD;
+use crate::{lanes, whole};
 
 /// So many amounts are written to the stack, where no step asks for room, and then copied out together.
 const ROWS_AT_ONCE: usize = 64;
@@ -27,24 +27,34 @@ pub struct Cells<const N: usize> {
 
 /// Where the events of one shape keep a word.
 #[derive(Clone, Copy)]
-enum Place<'a> {
-    Absent,
-    Shape(&'a Word),
-    /// Counted from the event's first address, or its first form.
-    Address(usize),
-    Form(usize),
+struct Place {
+    kind: Kind,
+    /// Counted from the event's first address, or its first number.
+    nth: usize,
 }
 
-fn place(shape: &Shape, part: Part) -> Place<'_> {
+#[derive(Clone, Copy)]
+enum Kind {
+    Absent,
+    Shape,
+    Address,
+    Number,
+}
+
+fn place(shape: &Shape, part: Part) -> Place {
     let slot = match part {
-        Part::Topic(0) if shape.topics > 0 => return Place::Shape(&shape.topic0),
+        Part::Topic(0) if shape.topics > 0 => return Place { kind: Kind::Shape, nth: 0 },
         Part::Topic(nth) if nth < shape.topics.into() => nth - 1,
         Part::Data(nth) if nth < shape.data_len as usize / WORD => shape.topic_words() + nth,
-        _ => return Place::Absent,
+        _ => return Place { kind: Kind::Absent, nth: 0 },
     };
     let (flags, bit) = (u64::from(shape.addresses), 1 << slot.min(ADDRESS_SLOTS));
     let before = (flags & (bit - 1)).count_ones() as usize;
-    if flags & bit != 0 { Place::Address(before) } else { Place::Form(slot - before) }
+    if flags & bit != 0 {
+        Place { kind: Kind::Address, nth: before }
+    } else {
+        Place { kind: Kind::Number, nth: slot - before }
+    }
 }
 
 impl Page {
@@ -69,15 +79,17 @@ impl Page {
         ends: &mut [i64],
     ) -> Option<()> {
         let places: Vec<_> = self.layouts.iter().map(|layout| place(&layout.shape, part)).collect();
-        if let ([Place::Form(0)], true) = (&places[..], self.needs.numbers) {
+        if let ([Place { kind: Kind::Number, nth: 0 }], true) = (&places[..], self.needs.numbers) {
             self.amounts(is_signed, events, out, ends);
             return Some(());
         }
         let (numbers, shapes, has_numbers) = (self.numbers.view(), &self.shapes[..], self.needs.numbers);
         for (&event, end) in events.iter().zip(ends) {
             match places[shapes[event as usize] as usize] {
-                Place::Form(nth) if has_numbers => numbers.write(self.start(event).1.wrapping_add(nth), is_signed, out),
-                Place::Address(nth) if !self.addresses.ids.is_empty() => {
+                Place { kind: Kind::Number, nth } if has_numbers => {
+                    numbers.write(self.start(event).1.wrapping_add(nth), is_signed, out)
+                }
+                Place { kind: Kind::Address, nth } if !self.addresses.ids.is_empty() => {
                     whole::write_word(&cell(self.addresses.get(self.start(event).0 + nth)), is_signed, out)
                 }
                 _ => return None,
@@ -121,23 +133,26 @@ impl Page {
 
     fn words<const N: usize>(&self, part: Part, events: &[u32]) -> Option<Cells<N>> {
         let places: Vec<_> = self.layouts.iter().map(|layout| place(&layout.shape, part)).collect();
-        if let (&[Place::Address(nth)], false) = (&places[..], self.addresses.ids.is_empty()) {
+        if let (&[Place { kind: Kind::Address, nth }], false) = (&places[..], self.addresses.ids.is_empty()) {
             let (parties, entries) = (self.addresses.ids.as_chunks::<2>().0, &self.addresses.entries[..]);
             let values = events.iter().map(|&event| cell(&entries[parties[event as usize][nth] as usize]));
             return Some(Cells { values: values.collect(), absent: Vec::new() });
         }
-        let mut cells = Cells { values: vec![[0; N]; events.len()], absent: Vec::new() };
-        for ((row, value), &event) in cells.values.iter_mut().enumerate().zip(events) {
-            match places[self.shapes[event as usize] as usize] {
-                Place::Absent => cells.absent.push(row as u32),
-                Place::Shape(topic0) => *value = cell(topic0),
-                Place::Address(_) if self.addresses.ids.is_empty() => return None,
-                Place::Address(nth) => *value = cell(self.addresses.get(self.start(event).0.wrapping_add(nth))),
-                Place::Form(_) if !self.needs.numbers => return None,
-                Place::Form(nth) => *value = cell(&self.number(self.start(event).1.wrapping_add(nth))),
-            }
+        // Shapes are mixed at random, so the rows of each kind of place get a loop of their own.
+        let shapes = Vec::from_iter(events.iter().map(|&event| self.shapes[event as usize]));
+        let kinds = lanes::look_up(&Vec::from_iter(places.iter().map(|place| place.kind as u32)), &shapes);
+        let rows_in = |kind: Kind| lanes::places(kinds.iter().map(move |&own| own == kind as u32));
+        let (nth, mut values) = (|row: usize| places[shapes[row] as usize].nth, vec![[0; N]; events.len()]);
+        let [in_shapes, addresses, numbers] =
+            [Kind::Shape, Kind::Address, Kind::Number].map(|kind| rows_in(kind).into_iter().map(|row| row as usize));
+        if addresses.len() > 0 && self.addresses.ids.is_empty() || numbers.len() > 0 && !self.needs.numbers {
+            return None;
         }
-        Some(cells)
+        in_shapes.for_each(|row| values[row] = cell(&self.layouts[shapes[row] as usize].shape.topic0));
+        addresses
+            .for_each(|row| values[row] = cell(self.addresses.get(self.start(events[row]).0.wrapping_add(nth(row)))));
+        numbers.for_each(|row| values[row] = cell(&self.number(self.start(events[row]).1.wrapping_add(nth(row)))));
+        Some(Cells { values, absent: rows_in(Kind::Absent) })
     }
 }
 

@@ -1,32 +1,29 @@
 //! Some parts of many events, in nearly the form that a page has them in. Grouping and adding need no more.
 
-use super::{INLINE, Page, Part, numbers::Numbers};
+use super::{Addresses, INLINE, Page, Part, numbers::Numbers};
 use crate::decode::types::WORD;
 use crate::lanes;
-use ledger::Contracts;
 use scalars::narrow::Narrow;
 
 /// By a number's form, the bits of sixteen stored bytes that are its own. A wide one has none.
-static OWN_BITS: [[u8; 16]; 256] = {
-    let (mut bits, mut form) = ([[0; 16]; 256], 0);
+static OWN_BITS: [i128; 256] = {
+    let (mut bits, mut form) = ([0; 256], 0);
     while form <= Narrow::BYTES {
-        bits[form] = (!(u128::MAX << (8 * form))).to_le_bytes();
+        bits[form] = !(-1 << (8 * form));
         form += 1;
     }
     bits
 };
 
-/// A column of contracts. One contract may have several codes.
+/// A column of contracts as a dictionary, each of whose entries has some row. One contract may have several entries.
 #[derive(Default)]
 pub struct ContractCodes {
-    /// For each row its contract's ID among the ledger's [`Contracts`], or [`Self::FIRST_UNLISTED`] plus its place in `unlisted`.
-    pub codes: Vec<u32>,
-    /// No row need have each of these.
+    /// For each row, its entry.
+    pub entries: Vec<u32>,
+    /// For each entry, its ID among the ledger's [`ledger::Contracts`], or [`INLINE`].
+    pub ids: Vec<u32>,
+    /// The address of each entry that has no ID.
     pub unlisted: Vec<[u8; 20]>,
-}
-
-impl ContractCodes {
-    pub const FIRST_UNLISTED: u32 = Contracts::MAX_LEN;
 }
 
 /// `events` must rise.
@@ -35,24 +32,28 @@ impl Page {
         events.len() == self.cut.events as usize
     }
 
-    /// Each block that has any of `events`, with the number of those up to its end.
+    /// Each block that has any of `events`, with the number of those up to its end. If blocks were not read, the first
+    /// stands for all.
     pub fn block_runs(&self, events: &[u32]) -> impl Iterator<Item = (u64, usize)> {
         let (is_all, mut last) = (self.is_all(events), 0);
         let before = move |&end: &u32| if is_all { end as usize } else { events.partition_point(|&it| it < end) };
-        let ends = self.cut.span.heights().zip(self.borders[1..].iter().map(before));
+        let borders = self.borders.get(1..).unwrap_or(std::slice::from_ref(&self.cut.events));
+        let ends = self.cut.span.heights().zip(borders.iter().map(before));
         ends.filter(move |&(_, end)| std::mem::replace(&mut last, end) < end)
     }
 
     pub fn add_contracts(&self, events: &[u32], out: &mut ContractCodes) {
-        let (mut codes, ids) = (self.contracts.shared.clone(), &self.contracts.ids[..]);
-        for entry in lanes::places(self.contracts.shared.iter().map(|&id| id == INLINE)) {
-            codes[entry as usize] = ContractCodes::FIRST_UNLISTED + out.unlisted.len() as u32;
-            out.unlisted.push(self.contracts.entries[entry as usize]);
+        let (Addresses { ids: uses, shared, entries, .. }, first) = (&self.contracts, out.ids.len() as u32);
+        if self.is_all(events) {
+            out.entries.extend(uses.iter().map(|&entry| entry.wrapping_add(first)));
+            out.ids.extend_from_slice(shared);
+            let unlisted = lanes::places(shared.iter().map(|&id| id == INLINE));
+            return out.unlisted.extend(unlisted.into_iter().map(|entry| entries[entry as usize]));
         }
-        let codes = &codes[..];
-        match self.is_all(events) {
-            true => out.codes.extend(ids.iter().map(move |&entry| codes[entry as usize])),
-            false => out.codes.extend(events.iter().map(move |&event| codes[ids[event as usize] as usize])),
+        out.entries.extend(first..first + events.len() as u32);
+        for entry in events.iter().map(|&event| uses[event as usize] as usize) {
+            out.ids.push(shared[entry]);
+            out.unlisted.extend((shared[entry] == INLINE).then(|| entries[entry]));
         }
     }
 
@@ -69,7 +70,7 @@ impl Page {
         let bytes = &bytes[..];
         out.values.extend(forms.iter().zip(offsets).map(move |(&form, &at)| {
             let stored: [u8; 16] = bytes[at as usize..at as usize + 16].try_into().expect("they are sixteen");
-            i128::from_le_bytes(stored) & i128::from_le_bytes(OWN_BITS[usize::from(form)])
+            i128::from_le_bytes(stored) & OWN_BITS[usize::from(form)]
         }));
         if forms.iter().fold(0, |most, &form| form.max(most)) > Narrow::BYTES as u8 {
             for nth in lanes::places(forms.iter().map(|&form| form > Narrow::BYTES as u8)) {

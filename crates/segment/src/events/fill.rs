@@ -37,7 +37,7 @@ impl Outline {
         if needs.has_shapes() {
             page.shapes = self.shapes();
         }
-        if needs.has_words() {
+        if needs.has_words() && !needs.only_transfers {
             let (of_transfer, [addresses, numbers]) = (|nth: u32| start(nth << 1, nth), &self.other_starts);
             let of_other = |(&address, &number)| start(address, number).wrapping_add(of_transfer(transfers));
             page.starts = self.by_number(

@@ -5,6 +5,7 @@
 //! ERC-20 transfers have columns of their own.
 
 mod addresses;
+mod amounts;
 mod columns;
 mod dictionary;
 mod encoded;
@@ -27,6 +28,7 @@ mod transcode;
 mod write;
 
 pub use addresses::{Addresses, INLINE, WINDOW_BYTES, tag};
+pub use amounts::{AmountSearch, Amounts};
 pub use columns::{Cells, Part};
 pub use encoded::ContractCodes;
 pub use layout::Layout;

@@ -147,6 +147,13 @@ impl View<'_> {
         word::restore(self.forms[nth], &self.bytes[self.offsets[nth] as usize..])
     }
 
+    /// `None` unless it is stored with just its leading zeros left out.
+    #[inline(always)]
+    pub fn last_byte(&self, nth: usize) -> Option<u8> {
+        let (form, stored) = (self.forms[nth], self.bytes[self.offsets[nth] as usize]);
+        (form <= FULL.1).then_some(std::hint::select_unpredictable(form == 0, 0, stored))
+    }
+
     /// Appends it as [`whole::write_word`] would. Nearly all are copied from their stored bytes.
     #[inline(always)]
     pub fn write(&self, nth: usize, is_signed: bool, out: &mut Vec<u8>) {

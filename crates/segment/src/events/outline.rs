@@ -127,7 +127,7 @@ impl Outline {
         if self.needs.only_transfers { self.transfers_before(stored) } else { stored }
     }
 
-    fn transfers_before(&self, stored: u32) -> u32 {
+    pub(super) fn transfers_before(&self, stored: u32) -> u32 {
         self.order[..self.cut.transfers as usize].partition_point(|&number| number < stored) as u32
     }
 

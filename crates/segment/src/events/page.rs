@@ -40,6 +40,7 @@ pub struct Page {
     pub shapes: Vec<u32>,
     pub addresses: Addresses,
     /// For each event, the number of addresses before its own in the low half, and of numbers in the high.
+    /// A whole page of only transfers needs none.
     pub(super) starts: Vec<u64>,
     /// The words that are no addresses.
     pub numbers: Numbers,
@@ -95,7 +96,10 @@ impl Page {
     /// The places of an event's first address and first form among the page's.
     #[inline(always)]
     pub fn start(&self, event: u32) -> (usize, usize) {
-        let start = self.starts[event as usize];
+        let Some(&start) = self.starts.get(event as usize) else {
+            assert!(self.needs.only_transfers, "the page has no words of this event");
+            return (2 * event as usize, event as usize);
+        };
         (start as u32 as usize, (start >> 32) as usize)
     }
 

@@ -67,6 +67,8 @@ impl Unpacked {
 impl Page {
     /// The events with these numbers.
     pub fn events<'b>(&'b self, numbers: &[u32], room: &'b mut Unpacked) -> Result<Vec<Event<'b>>, Damage> {
+        let most: u64 = numbers.iter().map(|&number| self.layout(number).bytes + TX_HEAD_BYTES as u64).sum();
+        room.bytes.reserve(((most + most / 4).min(u32::MAX.into()) as usize + WORD).saturating_sub(room.bytes.len()));
         self.unpack(numbers.iter().copied(), room)?;
         Ok(numbers.iter().enumerate().map(|(nth, &number)| self.event(room, nth, number)).collect())
     }

@@ -18,9 +18,10 @@ const FEW_BYTES: usize = 4 << 20;
 const FEW_ENCODED_ROWS: usize = 8192;
 
 /// The columns that a scan gives in an encoded form, whether or not its projection has them too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Encodings {
-    pub blocks: bool,
+    /// The blocks at which a new run of rows must begin, rising. A page with none inside it is one run, and costs less.
+    pub runs: Option<Vec<Height>>,
     pub contracts: bool,
     /// Only for a table that has [such a column](crate::Table::amounts).
     pub amounts: bool,
@@ -29,8 +30,8 @@ pub struct Encodings {
 /// Those columns for the rows of one batch. What was not asked for is empty.
 #[derive(Default)]
 pub struct Encoded {
-    /// Runs of rows, each with its block and its end. None is empty.
-    pub blocks: Vec<(Height, usize)>,
+    /// Runs of rows, none empty. Each has its end, and a block that none of [`Encodings::runs`] parts from its rows' own.
+    pub runs: Vec<(Height, usize)>,
     pub contracts: ContractCodes,
     pub amounts: Narrow,
 }
@@ -61,12 +62,13 @@ impl Gathered {
             self.batches.push(batch::of_events(&self.scan, &self.schema, Picked { numbers, ..picked })?);
         }
         let room = if self.rows == 0 { self.least_rows() + 2 * numbers.len() } else { 0 };
-        let Encoded { blocks, contracts, amounts } = &mut self.encoded;
-        if self.encodings.blocks {
-            blocks.extend(page.block_runs(numbers).map(|(block, end)| (block, self.rows + end)));
+        let Encoded { runs, contracts, amounts } = &mut self.encoded;
+        if self.encodings.runs.is_some() {
+            runs.extend(page.block_runs(numbers).map(|(block, end)| (block, self.rows + end)));
         }
         if self.encodings.contracts {
-            contracts.codes.reserve(room);
+            contracts.entries.reserve(room);
+            contracts.ids.reserve(room);
             page.add_contracts(numbers, contracts);
         }
         if self.encodings.amounts {

@@ -1,6 +1,7 @@
 //! Fetches just the parts of a stored file that a read needs.
 
 use crate::error::bad;
+use crate::events::WINDOW_BYTES;
 use crate::pages::{Content, Directory, File, Scope, Tail};
 use crate::{ReadError, Reader};
 use corvid::B256;
@@ -107,7 +108,7 @@ impl<'a> Remote<'a> {
     /// Some columns of some pages.
     pub async fn pages(&self, pages: impl Iterator<Item = usize>, columns: &[usize]) -> Result<File, ReadError> {
         let mut own = Self::new(self.store, self.listed, self.head.clone());
-        own.fetch(&self.ranges(pages, columns)).await?;
+        own.fetch_anyhow(&self.ranges(pages, columns)).await?;
         Ok(own.head)
     }
 
@@ -141,6 +142,27 @@ impl<'a> Remote<'a> {
         let reads = self.lacking(ranges, NEAR_LOCAL_BYTES);
         let parts = join_all(reads.iter().map(|range| self.store.read_local(self.listed, range.clone()))).await;
         reads.into_iter().zip(parts).all(|(range, part)| part.map(|part| self.head.add(range.start, part)).is_some())
+    }
+
+    /// The same from memory if it can, which takes no other thread, and fewer bytes.
+    pub async fn fetch_anyhow(&mut self, ranges: &[Range<u64>]) -> Result<(), ReadError> {
+        if self.fetch_cached(ranges) { Ok(()) } else { self.fetch(ranges).await }
+    }
+
+    pub fn has(&self, ranges: &[Range<u64>]) -> bool {
+        self.lacking(ranges, 0).is_empty()
+    }
+
+    /// A page of events before which `page` uses no cell.
+    pub fn window_start(&self, page: usize) -> usize {
+        let start = |page| self.directory().range(page, 0).start;
+        (0..page).rfind(|&earlier| start(earlier + 1) + WINDOW_BYTES <= start(page)).unwrap_or(0)
+    }
+
+    /// Drops what was read of the pages before this one, but for the cells in `columns` that it may use.
+    pub fn forget_before(&mut self, page: usize, columns: &[usize]) {
+        let cells = self.ranges(self.window_start(page)..page, columns);
+        self.head.forget_before(self.directory().range(page, 0).start, &cells);
     }
 
     fn lacking(&self, ranges: &[Range<u64>], gap: u64) -> Vec<Range<u64>> {

@@ -135,7 +135,7 @@ impl<'a> Reader<'a> {
         let sieved = wallets.iter().filter(|_| decoder.contested_tokens().next().is_none());
         let (needs, sieves) =
             (Needs { tx_hash: false, ..Needs::ALL }, sieved.flat_map(|it| Sieve::of_names(it, &decoder)).collect());
-        let search = Search::start(self, Query { span, keep: None, needs, sieves, is_limited: false }).await?;
+        let search = Search::start(self, Query::new(span, needs, sieves)).await?;
         search
             .fold(
                 Transfers::default(),
@@ -154,13 +154,7 @@ impl<'a> Reader<'a> {
         pick: impl Fn(Position, &Event<'_>) -> Option<T> + Clone + Send + 'static,
     ) -> Result<Vec<T>, ReadError> {
         let wanted = Wanted { sources: vec![Source::Contract], values: Wallets::new(contracts).0 };
-        let query = Query {
-            span,
-            keep: None,
-            needs: Needs::ALL,
-            sieves: Vec::from_iter(Sieve::of(&wanted)),
-            is_limited: false,
-        };
+        let query = Query::new(span, Needs::ALL, Vec::from_iter(Sieve::of(&wanted)));
         let visit = move |found: &mut Vec<T>, Picked { page, numbers, .. }: Picked<'_>| {
             let mut room = Unpacked::default();
             let events = numbers.iter().zip(page.events(numbers, &mut room)?);

@@ -26,8 +26,16 @@ pub struct OldEvents<'a> {
 }
 
 impl<'a> OldEvents<'a> {
+    /// Opens a segment's events, whatever their format.
+    pub async fn or_current(reader: Reader<'a>, span: Span) -> Result<(Remote<'a>, Option<Box<Self>>), ReadError> {
+        match Remote::open_current(reader, reader.segment.events, Content::Events).await? {
+            Some(current) => Ok((current, None)),
+            None => Box::pin(Self::open(reader, span)).await,
+        }
+    }
+
     /// Gives the pages that have any of `span`, with a file that has only their cuts. One of format 1 is converted whole instead.
-    pub async fn open(reader: Reader<'a>, span: Span) -> Result<(Remote<'a>, Option<Box<Self>>), ReadError> {
+    async fn open(reader: Reader<'a>, span: Span) -> Result<(Remote<'a>, Option<Box<Self>>), ReadError> {
         let (Reader { store, segment, .. }, listed) = (reader, reader.listed(reader.segment.events)?);
         let mut start = listed.bytes.saturating_sub(TAIL_BYTES);
         let pages: Arc<Pages> = loop {

@@ -67,7 +67,7 @@ impl Scan {
         Ok(self.filters.iter().map(wanted).collect())
     }
 
-    fn needs(&self, encodings: Encodings) -> Needs {
+    fn needs(&self, encodings: &Encodings) -> Needs {
         let mut needs = Needs::default();
         for &nth in self.projection.iter().chain(self.filters.iter().flat_map(|filter| &filter.columns)) {
             match &self.table.columns[nth].source {
@@ -89,7 +89,6 @@ impl Scan {
             }
         }
         Needs {
-            blocks: needs.blocks || encodings.blocks,
             contract: needs.contract || encodings.contracts,
             numbers: needs.numbers || encodings.amounts,
             skips_shared: !needs.contract,
@@ -130,7 +129,8 @@ pub fn scan_encoded(
         };
         let sieves = wanted.iter().filter_map(Sieve::of).collect();
         let wanted = wanted.iter().filter(|it| !it.is_exact_by_id()).cloned().collect();
-        let query = Query { span, keep, needs: scan.needs(encodings), sieves, is_limited: scan.is_limited };
+        let borders = encodings.runs.clone().unwrap_or_default();
+        let query = Query { span, borders, keep, needs: scan.needs(&encodings), sieves, is_limited: scan.is_limited };
         let (mut search, mut gathered) = (Search::start(reader, query).await?, Gathered::new(scan, wanted, encodings));
         while let Some(mut step) = search.next().await? {
             tokio::task::coop::consume_budget().await;

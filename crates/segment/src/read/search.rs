@@ -9,10 +9,10 @@ use super::sieve::Sieve;
 pub use super::step::Picked;
 use super::step::Step;
 use crate::decode::Code;
-use crate::events::{Needs, WINDOW_BYTES};
+use crate::events::Needs;
 use crate::pages::{Content, File};
 use crate::{Damage, Decoder, Outcome, ReadError, Reader, outcomes};
-use corvid::Span;
+use corvid::{Height, Span};
 use futures::future::{OptionFuture, try_join};
 use ledger::Contracts;
 use std::collections::VecDeque;
@@ -24,6 +24,8 @@ use store::blocking;
 const STEP_PAGES: usize = 16;
 /// Or this many bytes, when events are huge.
 pub const STEP_BYTES: u64 = 4 << 20;
+/// The bytes of the pages that come at once from this node's memory, if there are several.
+const CACHED_STEP_BYTES: u64 = 128 << 10;
 /// Each step may have this many times the pages of the one before, if the first has one, for a query that wants few rows.
 const GROWTH: usize = 4;
 /// The most events that are looked through on the caller's thread, for less than it costs to wake another.
@@ -50,6 +52,8 @@ impl Keep {
 
 pub struct Query {
     pub span: Span,
+    /// Blocks, rising. A page that one of them cuts in two is read with its blocks, whatever `needs` says.
+    pub borders: Vec<Height>,
     /// Unless all events are wanted, those that this decoder gives some outcomes.
     pub keep: Option<(Arc<Decoder>, Keep)>,
     pub needs: Needs,
@@ -57,6 +61,20 @@ pub struct Query {
     pub sieves: Vec<Sieve>,
     /// Whether the reader may well stop after a few rows.
     pub is_limited: bool,
+}
+
+impl Query {
+    /// For all events that pass `sieves`.
+    pub fn new(span: Span, needs: Needs, sieves: Vec<Sieve>) -> Self {
+        Self { span, borders: Vec::new(), keep: None, needs, sieves, is_limited: false }
+    }
+
+    /// What is needed of the page with these blocks.
+    pub fn needs_of(&self, page: Span) -> Needs {
+        let next = self.borders.get(self.borders.partition_point(|&block| block <= page.start));
+        let is_cut = !self.span.covers(page) || next.is_some_and(|&block| block < page.end);
+        Needs { blocks: self.needs.blocks || is_cut, ..self.needs }
+    }
 }
 
 /// Where a search finds the outcomes that it goes by.
@@ -84,7 +102,7 @@ pub struct Search<'a> {
     most_pages: usize,
     /// How many more pages have passed the sieves than not.
     surplus: i32,
-    /// Whether the last page was needed whole, so that the next one's values are best read with its outline.
+    /// Whether much of the last page was needed, so that the next one's values are best read with its outline.
     is_dense: bool,
 }
 
@@ -119,22 +137,18 @@ impl Outcomes {
 
 impl<'a> Search<'a> {
     pub async fn start(reader: Reader<'a>, mut query: Query) -> Result<Self, ReadError> {
-        let (events, old) = match Remote::open_current(reader, reader.segment.events, Content::Events).await? {
-            Some(current) => (current, None),
-            None => Box::pin(OldEvents::open(reader, query.span)).await?,
-        };
+        let (events, old) = OldEvents::or_current(reader, query.span).await?;
         let contracts = &reader.view.contracts;
         events.directory().check_contracts(contracts)?;
         let pages = events.directory().pages_in(query.span);
         let own = &events.directory().cuts[pages.clone()];
         let is_cut = own.first().is_some_and(|first| first.span.start < query.span.start)
             || own.last().is_some_and(|last| last.span.end > query.span.end);
-        query.needs.blocks |= is_cut;
         query.sieves.iter_mut().for_each(|sieve| sieve.prepare(contracts, &mut query.needs));
         let (mut outcomes, mut apart) = (Outcomes::Unneeded, None);
         if !pages.is_empty() {
             (outcomes, apart) = Outcomes::find(reader, &events.head, &mut query).await?;
-            if query.needs.narrow_columns().is_empty() {
+            if query.needs.narrow_columns().is_empty() && !is_cut {
                 // A count reads no page, but must not vouch for events that are lost just because their directory is cached.
                 reader.store.read(events.listed, 0..1).await?;
             }
@@ -155,18 +169,17 @@ impl<'a> Search<'a> {
         })
     }
 
-    /// Leaves out the pages whose blocks are not wanted.
-    pub fn retain(&mut self, is_wanted: impl Fn(Span) -> bool) {
-        self.old.iter_mut().for_each(|old| old.retain(&is_wanted));
-        self.pages.retain(|&page| is_wanted(self.events.directory().cuts[page].span));
-    }
-
     /// The next few pages, in chain order.
     ///
-    /// One that this node has in memory comes alone. It is then read, checked and unpacked within one core's cache.
+    /// Of those that this node has in memory, just so many come as are read, checked and unpacked within one core's cache.
     pub async fn next(&mut self) -> Result<Option<Step>, ReadError> {
-        let first = self.events.ranges(self.pages.front().copied().into_iter(), &self.first_columns());
-        let most_pages = if self.events.fetch_cached(&first) { 1 } else { self.most_pages };
+        let first = self.first_ranges(self.pages.front().copied().as_slice());
+        let bytes: u64 = first.iter().map(|range| range.end - range.start).sum();
+        let fitting = if self.is_dense && !self.is_rare() { CACHED_STEP_BYTES / bytes.max(1) } else { 1 };
+        let fitting = self.most_pages.min(fitting.max(1) as usize);
+        let pages = Vec::from_iter(self.pages.iter().copied().take(fitting));
+        let ranges = if pages.len() > 1 { self.first_ranges(&pages) } else { first };
+        let most_pages = if self.events.fetch_cached(&ranges) { fitting } else { self.most_pages };
         self.step(most_pages).await
     }
 
@@ -175,13 +188,21 @@ impl<'a> Search<'a> {
         !self.query.sieves.is_empty() && self.surplus < COMMON_SURPLUS && self.pages.len() > 1
     }
 
-    fn first_columns(&self) -> Vec<usize> {
-        let of_sieves = self.query.sieves.iter().flat_map(|sieve| sieve.columns(self.query.needs.only_transfers));
-        if self.is_rare() { of_sieves.collect() } else { self.outline_columns() }
+    fn first_ranges(&self, pages: &[usize]) -> Vec<Range<u64>> {
+        if self.is_rare() { self.sieve_ranges(pages) } else { self.outline_ranges(pages) }
     }
 
-    fn outline_columns(&self) -> Vec<usize> {
-        let mut columns = self.query.needs.narrow_columns();
+    fn sieve_ranges(&self, pages: &[usize]) -> Vec<Range<u64>> {
+        let of_sieves = self.query.sieves.iter().flat_map(|sieve| sieve.columns(self.query.needs.only_transfers));
+        self.events.ranges(pages.iter().copied(), &Vec::from_iter(of_sieves))
+    }
+
+    fn outline_ranges(&self, pages: &[usize]) -> Vec<Range<u64>> {
+        pages.iter().flat_map(|&page| self.events.ranges(page..page + 1, &self.outline_columns(page))).collect()
+    }
+
+    fn outline_columns(&self, page: usize) -> Vec<usize> {
+        let mut columns = self.query.needs_of(self.events.directory().cuts[page].span).narrow_columns();
         if let (Outcomes::Stored(column), None) = (self.outcomes, &self.apart) {
             columns.push(column);
         }
@@ -198,12 +219,12 @@ impl<'a> Search<'a> {
         {
             (self.pages, self.events.head) = (file.directory.pages_in(self.query.span).collect(), file);
         }
-        let (query, is_rare, first_columns) = (self.query.clone(), self.is_rare(), self.first_columns());
+        let (query, is_rare) = (self.query.clone(), self.is_rare());
         let mut pages = self.take_pages(most_pages);
         let (Some(&first), offered) = (pages.first(), pages.len()) else { return Ok(None) };
-        self.forget_before(first);
+        self.events.forget_before(first, &query.needs.shared_columns());
         if is_rare {
-            self.fetch(self.events.ranges(pages.iter().copied(), &first_columns), offered).await?;
+            self.fetch(self.sieve_ranges(&pages), offered).await?;
             for sieve in &query.sieves {
                 let may_pass = |page| sieve.may_pass(&self.events.head.page(page), query.needs.only_transfers);
                 let passing = pages.iter().filter_map(|&page| may_pass(page).map(|it| it.then_some(page)).transpose());
@@ -212,9 +233,12 @@ impl<'a> Search<'a> {
         }
         // The last page is always looked at here, to learn whether the next ones will be needed whole.
         let (whole, others) = pages.split_at(if self.is_dense { pages.len().saturating_sub(1) } else { 0 });
-        let mut ranges = self.events.ranges(pages.iter().copied(), &self.outline_columns());
-        if let Some(&last) = whole.last() {
-            ranges.extend(self.events.ranges(self.window_start(first)..last, &query.needs.shared_columns()));
+        let (mut ranges, mut cells) = (self.outline_ranges(&pages), Vec::new());
+        if let Some(&last) = pages.last().filter(|_| self.is_dense) {
+            cells = self.events.ranges(self.events.window_start(first)..last, &query.needs.shared_columns());
+        }
+        if !whole.is_empty() {
+            ranges.append(&mut cells);
         }
         // From the archive or another node, a located page's values cost less whole than in several more reads.
         let is_located = offered == 1 && self.pages.is_empty() && !query.sieves.is_empty();
@@ -232,12 +256,14 @@ impl<'a> Search<'a> {
             whole: whole.iter().copied().collect(),
             picked: VecDeque::new(),
         };
-        let mut ranges = Vec::new();
+        let (mut ranges, has_values) = (Vec::new(), self.is_dense && self.events.has(&cells));
         self.is_dense = false;
         for &nth in others {
-            if let Some((picked, is_whole)) = step.pick(nth)? {
-                picked.page.add_ranges(&step.events.page(nth), &mut ranges);
-                self.is_dense = is_whole;
+            if let Some((picked, is_dense)) = step.pick(nth)? {
+                if !has_values {
+                    picked.page.add_ranges(&step.events.page(nth), &mut ranges);
+                }
+                self.is_dense = is_dense;
                 step.picked.push_back(picked);
             }
         }
@@ -245,18 +271,6 @@ impl<'a> Search<'a> {
         let passed = (step.whole.len() + step.picked.len()) as i32;
         self.surplus = (self.surplus + 2 * passed - offered as i32).clamp(0, 2 * COMMON_SURPLUS);
         Ok(Some(Step { events: self.events.head.clone(), ..step }))
-    }
-
-    /// A page before which `page` uses no cell.
-    fn window_start(&self, page: usize) -> usize {
-        let start = |page| self.events.directory().range(page, 0).start;
-        (0..page).rfind(|&earlier| start(earlier + 1) + WINDOW_BYTES <= start(page)).unwrap_or(0)
-    }
-
-    /// Drops what was read of the pages before this one, but for the cells that it may use.
-    fn forget_before(&mut self, page: usize) {
-        let cells = self.events.ranges(self.window_start(page)..page, &self.query.needs.shared_columns());
-        self.events.head.forget_before(self.events.directory().range(page, 0).start, &cells);
     }
 
     fn take_pages(&mut self, most: usize) -> Vec<usize> {

@@ -10,8 +10,10 @@ use ledger::Contracts;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// All of a page's values are read if one in so many of its events is wanted.
-const DENSE: usize = 12;
+/// All of a page's values are unpacked if one in so many of its events is wanted.
+const WHOLE: usize = 12;
+/// With one in so many, the wanted values already lie in most of the bytes that would be read for all.
+const DENSE: usize = 64;
 
 /// Some pages, with all that the search needs of them.
 pub struct Step {
@@ -21,7 +23,7 @@ pub struct Step {
     /// The outcomes file, if there is one.
     pub(super) apart: Option<File>,
     pub(super) contracts: Contracts,
-    /// Whether the page before these was needed whole.
+    /// Whether much of the page before these was needed.
     pub(super) is_dense: bool,
     /// The first pages, which were fetched whole. Each is unpacked only in its turn, so that it is still in the cache.
     pub(super) whole: VecDeque<usize>,
@@ -48,16 +50,16 @@ pub struct Picked<'a> {
 }
 
 impl Step {
-    /// Gives a page with any events that may be wanted, and whether it has all its events.
+    /// Gives a page with any events that may be wanted, and whether they are so many that pages are best fetched whole.
     pub fn pick(&self, nth: usize) -> Result<Option<(Unfilled, bool)>, Damage> {
         let sieves = &self.query.sieves;
         self.pick_by(nth, !self.is_dense && !sieves.is_empty() && sieves.iter().all(Sieve::is_fine))
     }
 
     fn pick_by(&self, nth: usize, is_sparse: bool) -> Result<Option<(Unfilled, bool)>, Damage> {
-        let Query { span, keep, needs, sieves, .. } = &*self.query;
+        let Query { span, keep, sieves, .. } = &*self.query;
         let (chunks, read) = (self.events.page(nth), if is_sparse { Outline::read_sparse } else { Outline::read });
-        let outline = read(&chunks, *needs)?;
+        let outline = read(&chunks, self.query.needs_of(chunks.cut.span))?;
         let sieved: Option<Vec<_>> = sieves.iter().map(|sieve| sieve.candidates(&chunks, &outline)).collect();
         let (in_span, mut sieved) =
             (outline.events_in(*span), sieved.ok_or_else(|| chunks.damage(PARTIES))?.into_iter());
@@ -88,7 +90,7 @@ impl Step {
         if numbers.is_empty() {
             return Ok(None);
         }
-        if numbers.len() * DENSE >= outline.cut.events as usize {
+        if numbers.len() * WHOLE >= outline.cut.events as usize {
             if is_sparse {
                 return self.pick_by(nth, false);
             }
@@ -96,8 +98,9 @@ impl Step {
         }
         let outcomes =
             outcomes.map(|all| numbers.iter().filter_map(|&number| all.get(number as usize).copied()).collect());
+        let is_dense = numbers.len() * DENSE >= outline.cut.events as usize;
         let page = outline.into_page_of(&chunks, &numbers)?;
-        Ok(Some((Unfilled { nth, numbers: Vec::from_iter(0..page.cut.events), page, outcomes }, false)))
+        Ok(Some((Unfilled { nth, numbers: Vec::from_iter(0..page.cut.events), page, outcomes }, is_dense)))
     }
 
     /// Gives the next page's events to `visit`, still packed, if there are any. It says whether a page was left.

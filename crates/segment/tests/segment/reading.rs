@@ -5,8 +5,8 @@ use crate::stored::{Stored, columns, whole};
 use alloy_primitives::{hex, keccak256};
 use corvid::{Address, B256, Span, U256, VerifiedBlock};
 use futures::TryStreamExt;
-use segment::{AnyOf, Kind, ReadError, Scan, Sealed, Transfers, seal};
-use std::collections::{BTreeMap, BTreeSet};
+use segment::{AnyOf, Kind, ReadError, Scan, Sealed, Transfers, WholeTransfer, seal};
+use std::collections::BTreeSet;
 
 async fn simulated() -> (Sealed, Stored) {
     let (sealed, contracts) = chain::seal_listed(&SIMULATED.blocks, &SIMULATED.checkpoints, &SIMULATED.decoder, 1);
@@ -189,16 +189,57 @@ async fn transfers_of_some_wallets() {
     assert!(reader.transfers(decoder, span, Some(&segment::Wallets::new(&[]))).await.unwrap().rows.is_empty());
 }
 
+/// Asks for every so many of the movements in `blocks`, and compares the answer with a plain reading.
+async fn check_picks(blocks: &[VerifiedBlock], stored: &Stored, steps: &[usize]) {
+    let whole = |(position, event): (_, corvid::body::Event<'_>)| {
+        let (tx_hash, token) = (event.tx_hash.into(), event.contract.into());
+        let one = |form, parties: [&[u8; 20]; 2], amount: &[u8; 32], item: Option<[u8; 32]>| {
+            let ([sender, recipient], amount, item) =
+                (parties.map(Address::from), U256::from_be_bytes(*amount), item.map(U256::from_be_bytes));
+            WholeTransfer { position, tx_hash, token, form, sender, recipient, amount, item }
+        };
+        let mut all =
+            Vec::from_iter(event.movement().map(|it| one(it.form, [it.sender, it.recipient], it.value, None)));
+        if let Some(it) = event.multi_transfer() {
+            let item =
+                |(&id, amount)| one(corvid::token::Form::MultiToken, [it.sender, it.recipient], amount, Some(id));
+            all.extend(it.ids.iter().zip(it.amounts).map(item));
+        }
+        all
+    };
+    let (all, key) = (Vec::from_iter(chain::events(blocks).flat_map(whole)), |it: &WholeTransfer| {
+        (it.position.block, it.item.unwrap_or(it.amount))
+    });
+    for &step in steps {
+        let wanted: BTreeSet<_> = all.iter().step_by(step).map(key).collect();
+        let expected = Vec::from_iter(all.iter().copied().filter(|it| wanted.contains(&key(it))));
+        assert!(expected.len() > 1 && stored.reader().transfers_of(wanted).await.unwrap() == expected, "{step}");
+    }
+}
+
 #[tokio::test]
 async fn transfers_by_block_and_amount_come_with_their_transaction_hashes() {
-    let ((_, stored), decoder) = (simulated().await, &SIMULATED.decoder);
-    let all = stored.reader().transfers(decoder, stored.segment.span(), None).await.unwrap().rows;
-    let wanted: BTreeSet<_> = all.iter().step_by(997).map(|it| (it.position.block, it.amount)).collect();
-    let hashes: BTreeMap<_, _> =
-        chain::events(&SIMULATED.blocks).map(|(at, event)| (at, B256::from(event.tx_hash))).collect();
-    let expected = all.iter().filter(|it| wanted.contains(&(it.position.block, it.amount)));
-    let expected: Vec<_> = expected.map(|it| (it.position, hashes[&it.position])).collect();
-    let found = stored.reader().transfers_of(wanted).await.unwrap();
-    assert!(expected.len() > 1);
-    assert_eq!(found.iter().map(|it| (it.position, it.tx_hash)).collect::<Vec<_>>(), expected);
+    check_picks(&SIMULATED.blocks, &simulated().await.1, &[997, 7, 1]).await;
+}
+
+#[tokio::test]
+async fn an_amount_is_found_however_it_is_stored() {
+    let (parties, decoder) = ([1, 2].map(chain::account), decoder(&[]).unwrap());
+    let block = |bits: usize| {
+        let amount = (U256::MAX >> (256 - bits)).to_be_bytes();
+        vec![vec![
+            chain::log(TRANSFER, &[parties[0], parties[1], amount], &[]),
+            chain::log(
+                "TransferSingle(address,address,address,uint256,uint256)",
+                &[parties[0]; 3],
+                &[amount, chain::word(5)],
+            ),
+            chain::Log::default(),
+            chain::log(TRANSFER, &parties, &[amount]),
+            chain::log("Approval(address,address,uint256)", &parties, &[amount]),
+            chain::log("Deposit(address,uint256)", &parties[..1], &[amount]),
+        ]]
+    };
+    let blocks = chain::blocks(&[0, 1, 128, 129, 160, 161, 256].map(block));
+    check_picks(&blocks, &Stored::new(&seal(&blocks, &[], &[decoder]).unwrap()).await, &[1, 7]).await;
 }

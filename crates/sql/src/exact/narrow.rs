@@ -86,17 +86,31 @@ impl NarrowSums {
     pub fn add_runs(&mut self, amounts: &Narrow, runs: &[(usize, usize)]) {
         let mut start = 0;
         for &(group, end) in runs {
-            let tally = &mut self.tallies[group];
             for values in amounts.values[start..end].chunks(MOST_COUNTED - 1) {
-                if tally.count() + values.len() >= MOST_COUNTED {
-                    self.carried.take_over(group, tally);
-                }
-                tally.add(values.iter().fold(0, |sum, &value| value.wrapping_add(sum)), values.len());
+                let mut more = Tally::default();
+                more.add(values.iter().fold(0, |sum, &value| value.wrapping_add(sum)), values.len());
+                self.add_tally(group, more);
             }
             start = end;
         }
         assert_eq!(amounts.values.len(), start);
         self.add_wide(amounts, |row| runs[runs.partition_point(|&(_, end)| end <= row)].0);
+    }
+
+    /// `groups` has the number here of each group of `other`.
+    pub fn merge(&mut self, other: Self, groups: &[usize]) {
+        assert_eq!(other.tallies.len(), groups.len());
+        groups.iter().zip(other.tallies).for_each(|(&group, more)| self.add_tally(group, more));
+        other.carried.0.into_iter().for_each(|(group, (sum, count))| self.carried.add(groups[group], sum, count));
+    }
+
+    #[inline(always)]
+    fn add_tally(&mut self, group: usize, more: Tally) {
+        let tally = &mut self.tallies[group];
+        if tally.count() + more.count() >= MOST_COUNTED {
+            self.carried.take_over(group, tally);
+        }
+        tally.0 += more.0;
     }
 
     fn add_wide(&mut self, amounts: &Narrow, group_of: impl Fn(usize) -> usize) {
@@ -159,7 +173,10 @@ mod tests {
         sums.resize(3);
         sums.add_runs(&amounts, &runs);
         sums.add_rows(&amounts, &groups);
-        sums.add_runs(&amounts, &runs);
+        let mut other = NarrowSums::default();
+        other.resize(3);
+        other.add_runs(&amounts, &[(0, ends[0]), (1, ends[1]), (2, ends[2])]);
+        sums.merge(other, &runs.map(|(group, _)| group));
         assert_eq!(sums.take().unwrap()[..], partial_state(&totals).unwrap());
     }
 }

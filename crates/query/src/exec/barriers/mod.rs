@@ -23,11 +23,15 @@ use std::{fmt, sync::Arc, task::Poll};
 
 pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 
-/// Runs `plan`, with the steps that no rule knows, and that cannot be sent to another node.
 pub(crate) fn execute(plan: Plan, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    execute_stream(ready(plan, &context)?, context)
+}
+
+/// `plan` as it runs, with the steps that no rule knows, and that cannot be sent to another node.
+pub(crate) fn ready(plan: Plan, context: &TaskContext) -> Result<Plan> {
     let (paced, disk) = (plan.transform_up(pacing::paced)?.data, &context.runtime_env().disk_manager);
     let held = paced.transform_up(|step| loops::never_spilled(step, disk))?.data;
-    execute_stream(with_quick_groups(held.transform_up(with_own_rounds)?.data)?, context)
+    with_quick_groups(held.transform_up(with_own_rounds)?.data)
 }
 
 /// The input of `step`, if that only passes its rows on.

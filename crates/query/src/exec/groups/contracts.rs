@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 /// The array has only the first IDs, which are those of the busiest contracts.
 const MOST_IDS: u32 = 1 << 20;
+/// It has room for so many more, so that it is seldom moved.
+const SOME_OTHERS: usize = 1 << 15;
 
 /// A contract gets two numbers if one page has its ID and another its address.
 pub(super) struct ContractNumbers {
@@ -29,39 +31,61 @@ fn words(address: &[u8; 20]) -> Words<5> {
 impl ContractNumbers {
     pub fn new(listed: Contracts) -> Self {
         let ids = listed.len().min(MOST_IDS);
-        Self { listed, ids, others: Table::default(), places: vec![0; ids as usize], indexes: Vec::new() }
+        Self {
+            listed,
+            ids,
+            others: Table::default(),
+            places: Vec::with_capacity(ids as usize + SOME_OTHERS),
+            indexes: Vec::new(),
+        }
     }
 
-    /// Sets `numbers` to that of each row's contract.
+    /// Appends the number of each row's contract.
     pub fn number(&mut self, column: &ContractCodes, numbers: &mut Vec<usize>) -> Result<()> {
-        let (codes, mut rows) = (&column.codes[..], vec![0; column.codes.len()]);
-        numbers.resize(codes.len(), 0);
-        let others = rows_with(&mut rows, codes.iter().map(|&code| code >= self.ids));
-        let address = |&row: &u32| match codes[row as usize].checked_sub(ContractCodes::FIRST_UNLISTED) {
-            Some(nth) => Ok(words(&column.unlisted[nth as usize])),
-            None => self.listed_words(codes[row as usize]),
-        };
-        let mut addresses = Vec::with_capacity(others.len());
-        others.iter().try_for_each(|row| address(row).map(|it| addresses.push(it)))?;
-        self.others.number(&addresses, &mut numbers[..others.len()])?;
-        let mut indexes = codes.to_vec();
-        others.iter().zip(&*numbers).for_each(|(&row, &other)| indexes[row as usize] = self.ids + other as u32);
-        self.places.resize(self.ids as usize + self.others.len(), 0);
+        let of_entries = &self.number_each(column.ids.clone(), column.unlisted.iter().map(words))?[..];
+        numbers.extend(column.entries.iter().map(move |&entry| of_entries[entry as usize]));
+        Ok(())
+    }
+
+    /// Takes in the contracts of `other`, and gives their numbers here.
+    pub fn merge(&mut self, other: &mut Self) -> Result<Vec<usize>> {
+        let (addresses, indexes) = (other.others.take(), &other.indexes);
+        let ids = indexes.iter().map(|&index| if index < other.ids { index } else { Contracts::UNLISTED });
+        let unlisted = indexes.iter().filter_map(|index| Some(addresses[index.checked_sub(other.ids)? as usize]));
+        self.number_each(ids.collect(), unlisted)
+    }
+
+    /// `unlisted` has the address for each of `ids` that is [`Contracts::UNLISTED`].
+    fn number_each(&mut self, ids: Vec<u32>, unlisted: impl Iterator<Item = Words<5>>) -> Result<Vec<usize>> {
+        let indexes = self.indexes_of(ids, unlisted)?;
         // With no branch in this loop, many places are on their way from memory at once.
         let places = &mut self.places[..];
-        let is_new = indexes.iter().zip(&mut *numbers).map(|(&index, number)| {
-            *number = (places[index as usize] as usize).wrapping_sub(1);
-            *number == usize::MAX
-        });
-        for &row in rows_with(&mut rows, is_new) {
-            let place = &mut places[indexes[row as usize] as usize];
+        let mut numbers =
+            Vec::from_iter(indexes.iter().map(|&index| (places[index as usize] as usize).wrapping_sub(1)));
+        for nth in places_of(numbers.iter().map(|&number| number == usize::MAX)) {
+            let place = &mut places[indexes[nth as usize] as usize];
             if *place == 0 {
-                self.indexes.push(indexes[row as usize]);
+                self.indexes.push(indexes[nth as usize]);
                 *place = self.indexes.len() as u32;
             }
-            numbers[row as usize] = *place as usize - 1;
+            numbers[nth as usize] = *place as usize - 1;
         }
-        Ok(())
+        Ok(numbers)
+    }
+
+    fn indexes_of(&mut self, mut ids: Vec<u32>, mut unlisted: impl Iterator<Item = Words<5>>) -> Result<Vec<u32>> {
+        let others = places_of(ids.iter().map(|&id| id >= self.ids));
+        let (mut addresses, mut numbers) = (Vec::with_capacity(others.len()), vec![0; others.len()]);
+        for &nth in &others {
+            addresses.push(match ids[nth as usize] {
+                Contracts::UNLISTED => unlisted.next().expect("a contract has an ID or an address"),
+                id => self.listed_words(id)?,
+            });
+        }
+        self.others.number(&addresses, &mut numbers)?;
+        others.into_iter().zip(numbers).for_each(|(nth, number)| ids[nth as usize] = self.ids + number as u32);
+        self.places.resize(self.ids as usize + self.others.len(), 0);
+        Ok(ids)
     }
 
     #[inline(always)]
@@ -91,15 +115,16 @@ impl ContractNumbers {
     }
 }
 
-/// The rows whose flags are set, found with no branch. `room` has one for each flag.
+/// The places of the flags that are set, found with no branch.
 #[inline(always)]
-fn rows_with(room: &mut [u32], flags: impl Iterator<Item = bool>) -> &[u32] {
-    let mut found = 0usize;
-    for (row, flag) in flags.enumerate() {
-        room[found] = row as u32;
+fn places_of(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
+    let (mut places, mut found) = (vec![0; flags.len()], 0usize);
+    for (nth, flag) in flags.enumerate() {
+        places[found] = nth as u32;
         found = found.wrapping_add(flag.into());
     }
-    &room[..found]
+    places.truncate(found);
+    places
 }
 
 #[cfg(test)]
@@ -112,18 +137,23 @@ mod tests {
     fn each_row_gets_its_contract_by_a_low_id_a_high_id_or_its_address() {
         let mut listed = Contracts::default();
         listed.extend((0..4).map(Address::repeat_byte));
-        let mut contracts = ContractNumbers { ids: 2, ..ContractNumbers::new(listed) };
-        let unlisted = ContractCodes::FIRST_UNLISTED;
-        for codes in [[3, unlisted + 2, 0, 3, unlisted, 1, 0], [1, 2, unlisted, 2, 1, 3, unlisted + 3]] {
-            let (column, mut numbers) =
-                (ContractCodes { codes: codes.into(), unlisted: vec![[7; 20], [8; 20], [9; 20], [1; 20]] }, Vec::new());
-            contracts.number(&column, &mut numbers).unwrap();
-            let addresses = contracts.take().unwrap();
-            assert_eq!(addresses.len(), 5);
-            for (code, number) in codes.into_iter().zip(numbers) {
-                let wanted = code.checked_sub(unlisted).map_or([code as u8; 20], |nth| column.unlisted[nth as usize]);
-                assert_eq!(addresses.as_fixed_size_binary().value(number), wanted);
-            }
+        let new = || ContractNumbers { ids: 2, ..ContractNumbers::new(listed.clone()) };
+        let column = |ids: [u32; 5], unlisted: [u8; 2]| ContractCodes {
+            entries: vec![0, 1, 0, 2, 3, 4, 1],
+            ids: ids.into(),
+            unlisted: unlisted.map(|byte| [byte; 20]).into(),
+        };
+        let (mut all, none) = (new(), Contracts::UNLISTED);
+        for _round in 0..2 {
+            let (mut other, mut numbers, mut others) = (new(), Vec::new(), Vec::new());
+            all.number(&column([3, none, 0, none, 3], [9, 7]), &mut numbers).unwrap();
+            other.number(&column([none, 1, 2, 0, none], [8, 9]), &mut others).unwrap();
+            let merged = all.merge(&mut other).unwrap();
+            numbers.extend(others.into_iter().map(|number| merged[number]));
+            let addresses = all.take().unwrap();
+            let got = Vec::from_iter(numbers.into_iter().map(|number| addresses.as_fixed_size_binary().value(number)));
+            assert_eq!(got, [3, 9, 3, 0, 7, 3, 9, 8, 1, 8, 2, 0, 9, 1].map(|byte| [byte; 20]));
+            assert_eq!(addresses.len(), 7);
         }
     }
 }

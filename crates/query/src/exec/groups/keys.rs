@@ -7,7 +7,7 @@ use crate::tables::encoded::EncodedRows;
 use datafusion::arrow::array::{ArrayRef, Int32Array, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{take, take_record_batch};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 use ledger::Contracts;
 
 pub(super) enum Key {
@@ -19,6 +19,10 @@ pub(super) enum Key {
 }
 
 impl Key {
+    pub fn of_run(&self) -> Option<&Expr> {
+        if let Self::OfRun(expr) = self { Some(expr) } else { None }
+    }
+
     pub fn contract(listed: Contracts) -> Self {
         Self::Contract(ContractNumbers::new(listed).into())
     }
@@ -90,11 +94,10 @@ impl Keys {
                 1
             }
             (Some(table), keys) => {
-                let exprs = keys.iter().map(|key| if let Key::OfRun(expr) = key { Some(expr) } else { None });
-                if let Some(exprs) = exprs.collect::<Option<Vec<_>>>() {
+                if let Some(exprs) = keys.iter().map(Key::of_run).collect::<Option<Vec<_>>>() {
                     let values = exprs.into_iter().map(|expr| of_runs(expr, rows)).collect::<Result<Vec<_>>>()?;
                     table.number(&values, &mut numbered.rows)?;
-                    numbered.set_ends(rows.encoded.blocks.iter().map(|&(_, end)| end));
+                    numbered.set_ends(rows.encoded.runs.iter().map(|&(_, end)| end));
                 } else if let Some(starts) = self.made_from.and_then(|column| runs::starts(&rows.plain, column)) {
                     table.number(
                         &of_rows(keys, &take_record_batch(&rows.plain, &starts)?.into())?,
@@ -108,6 +111,18 @@ impl Keys {
             }
         };
         Ok(())
+    }
+
+    pub fn is_one_contract(&self) -> bool {
+        matches!(self.keys[..], [Key::Contract(_)])
+    }
+
+    /// Takes in the groups of `other`, and gives their numbers here. Both must be [one contract](Self::is_one_contract).
+    pub fn merge(&mut self, mut other: Self) -> Result<Vec<usize>> {
+        let ([Key::Contract(own)], [Key::Contract(other)]) = (&mut self.keys[..], &mut other.keys[..]) else {
+            return internal_err!("only groups by contract are merged");
+        };
+        own.merge(other).inspect(|_| self.groups = own.len())
     }
 
     /// The keys of each row. No column may be encoded.
@@ -144,7 +159,7 @@ fn of_rows(keys: &mut [Key], rows: &EncodedRows) -> Result<Vec<ArrayRef>> {
         Key::OfRow(expr) => values_of(expr, &rows.plain),
         Key::OfRun(expr) => {
             let mut runs = Vec::with_capacity(rows.plain.num_rows());
-            (0..).zip(&rows.encoded.blocks).for_each(|(nth, &(_, end))| runs.resize(end, nth));
+            (0..).zip(&rows.encoded.runs).for_each(|(nth, &(_, end))| runs.resize(end, nth));
             Ok(take(&of_runs(expr, rows)?, &UInt32Array::from(runs), None)?)
         }
         Key::Contract(contracts) => {

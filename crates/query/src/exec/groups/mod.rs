@@ -2,6 +2,7 @@
 //!
 //! It gives the same rows and states. What does not fit in memory is left to DataFusion's step, which spills.
 
+mod combiner;
 mod contracts;
 mod keys;
 mod numbering;
@@ -9,6 +10,8 @@ mod pushdown;
 mod runs;
 mod table;
 mod totals;
+
+pub(crate) use combiner::Combiner;
 
 use super::barriers::yielding;
 use crate::tables::encoded::EncodedRows;
@@ -24,7 +27,7 @@ use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture, stream, stream::BoxStream};
 use keys::{Key, Keys, Numbered};
 use numbering::numbering;
 use parking_lot::Mutex;
@@ -49,7 +52,9 @@ type Rest = Option<(Groups, Input)>;
 pub(crate) fn with_quick_groups(plan: Plan) -> Result<Plan> {
     let replace = |node: Plan| {
         Ok(match node.downcast_ref::<AggregateExec>().filter(|step| is_taken(step)) {
-            Some(step) => Transformed::yes(Arc::new(GroupsExec(Arc::new(step.clone()))) as Plan),
+            Some(step) => {
+                Transformed::yes(Arc::new(GroupsExec { step: Arc::new(step.clone()), combiner: None }) as Plan)
+            }
             None => Transformed::no(node),
         })
     };
@@ -81,11 +86,14 @@ fn values_of(expr: &Expr, batch: &RecordBatch) -> Result<ArrayRef> {
 }
 
 #[derive(Debug)]
-struct GroupsExec(Arc<AggregateExec>);
+struct GroupsExec {
+    step: Arc<AggregateExec>,
+    combiner: Option<Combiner>,
+}
 
 impl DisplayAs for GroupsExec {
     fn fmt_as(&self, form: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt_as(form, f)
+        self.step.fmt_as(form, f)
     }
 }
 
@@ -95,35 +103,36 @@ impl ExecutionPlan for GroupsExec {
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
-        self.0.properties()
+        self.step.properties()
     }
 
     fn children(&self) -> Vec<&Plan> {
-        self.0.children()
+        self.step.children()
     }
 
     fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        with_quick_groups(replace_children_if_necessary(self.0.clone(), children)?)
+        with_quick_groups(replace_children_if_necessary(self.step.clone(), children)?)
     }
 
     fn apply_expressions(
         &self,
         visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
     ) -> Result<TreeNodeRecursion> {
-        self.0.apply_expressions(visit)
+        self.step.apply_expressions(visit)
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let (step, mut totals) = (self.0.clone(), Totals::new(&self.0)?);
+        let (step, mut totals) = (self.step.clone(), Totals::new(&self.step)?);
         let mut keys = Vec::from_iter(step.group_expr().input_exprs().into_iter().map(Key::OfRow));
         let (may_give_up, input) = match pushdown::push_down(&step, &mut keys, &mut totals.each)? {
             Some(scan) => (false, yielding(scan.execute(partition)).boxed()),
             None if keys.is_empty() => return step.execute(partition, context),
             None => (true, step.input().execute(partition, context.clone())?.map_ok(EncodedRows::from).boxed()),
         };
-        let next = async |rest: Rest| match rest {
-            Some((groups, input)) => groups.round(input).await.map(Some),
-            None => Ok(None),
+        let combiner = self.combiner.clone();
+        let next = move |rest: Rest| {
+            let round = rest.map(|(groups, input)| groups.round(input, combiner.clone()));
+            OptionFuture::from(round).map(Option::transpose)
         };
         let groups = Groups::new(step, keys, totals, may_give_up, context)?;
         let batches = stream::try_unfold(Some((groups, input)), next).try_flatten();
@@ -168,8 +177,12 @@ impl Groups {
         step.mode().output_mode() == AggregateOutputMode::Final
     }
 
+    fn bytes(&self) -> usize {
+        self.keys.bytes() + self.totals.bytes()
+    }
+
     /// Reads until the input ends or memory is full, and gives what is then due.
-    async fn round(mut self, mut input: Input) -> Result<(Batches, Rest)> {
+    async fn round(mut self, mut input: Input, combiner: Option<Combiner>) -> Result<(Batches, Rest)> {
         let (is_last, mut rows, mut numbered) = (Self::is_last(&self.step), 0, Numbered::default());
         while let Some(batch) = input.try_next().await? {
             if batch.plain.num_rows() == 0 {
@@ -178,8 +191,7 @@ impl Groups {
             self.keys.number(&batch, &mut numbered)?;
             self.totals.add(&batch, &mut numbered, self.keys.groups)?;
             rows += batch.plain.num_rows();
-            let bytes = self.keys.bytes() + self.totals.bytes();
-            let (groups, is_full) = (self.keys.groups, self.memory.try_resize(bytes).is_err());
+            let (groups, is_full) = (self.keys.groups, self.memory.try_resize(self.bytes()).is_err());
             let is_useless = groups >= TRIAL_GROUPS && 100 * rows < LEAST_ROWS_PERCENT * groups;
             if !is_last && groups >= TRIAL_GROUPS && 100 * rows < FEW_ROWS_PERCENT * groups {
                 self.most_groups = CACHED_GROUPS;
@@ -192,7 +204,10 @@ impl Groups {
                 return Ok((self.take(false)?, Some((self, input))));
             }
         }
-        Ok((self.take(is_last)?, None))
+        match combiner {
+            Some(combiner) if !is_last => Ok((combiner.offer(self)?, None)),
+            _ => Ok((self.take(is_last)?, None)),
+        }
     }
 
     /// All groups, with their results or their states. Their memory stays reserved until the last has been read.

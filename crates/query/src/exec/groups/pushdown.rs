@@ -50,14 +50,14 @@ pub(super) fn push_down(step: &AggregateExec, keys: &mut [Key], totals: &mut [To
             && columns.iter().all(|&it| encodings[it] == Some(Encoding::Runs))
             && !is_volatile(expr)
         {
-            (wanted.blocks, *key) = (true, Key::OfRun(expr.clone()));
+            (wanted.runs, *key) = (Some(Vec::new()), Key::OfRun(expr.clone()));
         }
     }
     if wanted == Encodings::default() {
         return Ok(None);
     }
     let mut exprs = [Vec::from_iter(totals.iter_mut().flat_map(Total::exprs)), Vec::new()];
-    for key in keys {
+    for key in &mut *keys {
         match key {
             Key::OfRow(expr) => exprs[0].push(expr),
             Key::OfRun(expr) => exprs[1].push(expr),
@@ -71,7 +71,7 @@ pub(super) fn push_down(step: &AggregateExec, keys: &mut [Key], totals: &mut [To
             *expr = reassign_expr_columns(expr.clone(), schema)?;
         }
     }
-    Ok(Some(scan))
+    Ok(Some(scan.with_keys(keys.iter().filter_map(Key::of_run).cloned().collect())))
 }
 
 /// The scan that `step` is the first phase on.

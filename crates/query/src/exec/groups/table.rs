@@ -122,9 +122,7 @@ impl<const N: usize> Table<N> {
     fn hashes(&self, keys: &[Words<N>]) -> [u64; ROWS_AT_ONCE] {
         let (mut hashes, buckets) = ([0; ROWS_AT_ONCE], &self.buckets[..]);
         hashes.iter_mut().zip(keys).for_each(|(hash, key)| *hash = self.hash(key));
-        if buckets.len() > CACHED_BUCKETS {
-            black_box(hashes[..keys.len()].iter().fold(0, |all, &hash| all ^ buckets[home(hash, buckets.len())].tags));
-        }
+        black_box(hashes[..keys.len()].iter().fold(0, |all, &hash| all ^ buckets[home(hash, buckets.len())].tags));
         hashes
     }
 
@@ -149,6 +147,14 @@ impl<const N: usize> Table<N> {
         let (hashes, mut next) = (self.hashes(keys), self.len() as u32);
         self.keys.extend_from_slice(keys);
         let (buckets, known) = (&mut self.buckets[..], &mut self.keys[..]);
+        if buckets.len() > CACHED_BUCKETS {
+            // The keys that will be compared are fetched side by side too.
+            let likely = |&hash: &u64| {
+                let bucket = &buckets[home(hash, buckets.len())];
+                &known[bucket.numbers[bucket.first(tag(hash)).min(SLOTS - 1)] as usize]
+            };
+            black_box(hashes[..keys.len()].iter().map(likely).fold(0, |all, key| all ^ key[0] ^ key[N - 1]));
+        }
         for ((key, &hash), out) in keys.iter().zip(&hashes).zip(numbers) {
             known[next as usize] = *key;
             let bucket = &mut buckets[home(hash, buckets.len())];

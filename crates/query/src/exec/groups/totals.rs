@@ -79,6 +79,20 @@ impl Totals {
         Ok(())
     }
 
+    /// Takes in the totals of `other`, whose groups have these `numbers` here.
+    pub fn merge(&mut self, mut other: Self, numbers: &[usize], groups: usize) -> Result<()> {
+        if self.each.iter().any(|total| matches!(total, Total::SumOfAmounts)) {
+            self.amounts.resize(groups);
+            self.amounts.merge(other.amounts, numbers);
+        }
+        for (own, other) in
+            self.each.iter_mut().filter_map(Total::own).zip(other.each.iter_mut().filter_map(Total::own))
+        {
+            own.accumulator.merge_batch(&other.accumulator.state(EmitTo::All)?, numbers, groups)?;
+        }
+        Ok(())
+    }
+
     pub fn bytes(&self) -> usize {
         let bytes = |total: &Total| if let Total::Own(own) = total { own.accumulator.size() } else { 0 };
         self.amounts.bytes() + self.each.iter().map(bytes).sum::<usize>()
