@@ -51,9 +51,10 @@ impl Emitter {
         Address::right_padding_from(&self.0.to_be_bytes())
     }
 
+    /// By the byte that picks its list, so that reading one list stays within few pages of memory.
     #[inline]
     fn shard(self) -> usize {
-        (self.0 >> CONTRACT_SHIFT) as usize % SHARDS
+        (self.0 >> (CONTRACT_SHIFT + 8)) as usize % SHARDS
     }
 
     /// Not by the top bits: lists come in their order, and would pile up at one end of a table that is still small.
@@ -167,7 +168,9 @@ pub struct FirstBlocks([RwLock<Table>; SHARDS]);
 impl FirstBlocks {
     /// Gives, in no order, those of `facts` that no earlier block was known for when their turn came.
     pub fn note(&self, facts: &[Fact]) -> Vec<Fact> {
-        let mut shares: [Vec<Fact>; SHARDS] = std::array::from_fn(|_| Vec::with_capacity(facts.len() / (SHARDS - 2)));
+        let mut counts = [0; SHARDS];
+        facts.iter().for_each(|fact| counts[fact.emitter().shard()] += 1);
+        let mut shares = counts.map(Vec::with_capacity);
         facts.iter().for_each(|&fact| shares[fact.emitter().shard()].push(fact));
         let mut firsts = Vec::with_capacity(facts.len());
         for (shard, share) in self.0.iter().zip(&shares) {
