@@ -9,7 +9,7 @@ use crate::transfers::{Emission, Emissions, Signs};
 use crate::{Damage, Key, PageKeys, Shape, Transfers, Watch, lanes};
 use corvid::body::{Event, MAX_TOPICS};
 use corvid::token::{Form, TRANSFER_BATCH, TRANSFER_SINGLE, batch_len};
-use corvid::{Address, Prefetches, word};
+use corvid::{Address, Prefetches, prefetch, word};
 use fearless_simd::{Level, dispatch};
 use foldhash::HashMap;
 use ledger::Contracts;
@@ -105,6 +105,7 @@ impl Extract {
         self.fingerprints =
             Vec::with_capacity((addresses.len() + contracts.entries.len() + page.tx_hashes.len()) * 9 / 8);
         self.fingerprints.extend(addresses.iter().map(|it| Key::Address(it.into()).fingerprint()));
+        prefetches.add(self.fingerprints.spare_capacity_mut().iter().step_by(8));
         if let Some(Watching { watch, seen }) = &self.watching {
             let watch = &**watch;
             prefetches.add(contracts.shared.iter().map(|&id| seen.get(id as usize).unwrap_or(&Signs(0))));
@@ -126,6 +127,7 @@ impl Extract {
         let kept = match &mut self.watching {
             None => Vec::from_iter(0..page.cut.events),
             Some(Watching { watch, seen }) => {
+                strays.iter().for_each(|&(name, _)| prefetch(watch.word_of(name)));
                 let mut signs = Vec::from_iter(summaries.iter().map(|&summary| Signs(summary as u8)));
                 let doubtful = page.pick(special.into_iter(), |number| traits_of(number).may_move_items);
                 set_signs_of_items(page, doubtful, &mut signs, &mut self.room)?;
