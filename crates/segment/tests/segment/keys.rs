@@ -138,3 +138,29 @@ fn a_listed_contract_shows_each_sign_once() {
     let listed = sealer.finish(&[]).unwrap().transfers.emissions.unwrap().listed;
     assert!(listed.iter().map(|emission| emission.contract).eq(0..1500));
 }
+
+#[test]
+fn draining_a_sealer_gives_each_kept_event_once() {
+    let names = chain::events(&SIMULATED.blocks).step_by(9).flat_map(|(_, event)| event.names().map(Address::from));
+    let watch = Arc::new(Watch::new(Vec::from_iter(names).into_iter()));
+    let [drained, whole] = [true, false].map(|is_drained| {
+        let mut sealer = Sealer::watching(std::slice::from_ref(&SIMULATED.decoder), 0, watch.clone(), None);
+        let (mut found, mut parts) = ([const { Vec::new() }; 3], 0);
+        let mut take = |some: &Transfers| {
+            found[0].extend(some.rows.iter().map(|it| (it.position, vec![some.accounts[it.sender as usize]])));
+            found[1].extend(some.irregular.iter().map(|it| (it.position, some.names[it.names.clone()].to_vec())));
+            found[2].extend(some.undecoded.iter().map(|it| (it.position, vec![it.contract])));
+            parts += 1;
+        };
+        for block in &SIMULATED.blocks {
+            sealer.push(block).unwrap();
+            if is_drained {
+                sealer.drain_transfers(&mut take);
+            }
+        }
+        let rest = sealer.finish(&[]).unwrap().transfers;
+        take(&rest);
+        (parts, (found, rest.emissions))
+    });
+    assert!(drained.0 > 2 && drained.1 == whole.1);
+}
