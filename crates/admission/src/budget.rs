@@ -45,6 +45,8 @@ struct Request {
     used: AtomicUsize,
     /// What it has besides, which is in no account.
     overdraft: AtomicUsize,
+    /// What all users had when it began.
+    used_before: usize,
 }
 
 impl Drop for Request {
@@ -124,7 +126,15 @@ impl Account {
     pub fn for_request(&self) -> Self {
         self.shared.requests.fetch_add(1, Relaxed);
         let user = Self { request: None, ..self.clone() };
-        Self { request: Some(Arc::new(Request { user: user.clone(), used: 0.into(), overdraft: 0.into() })), ..user }
+        Self {
+            request: Some(Arc::new(Request {
+                user: user.clone(),
+                used: 0.into(),
+                overdraft: 0.into(),
+                used_before: self.used_by_all(),
+            })),
+            ..user
+        }
     }
 
     /// Refuses new work while the process is short of memory, whoever is charged for that.
@@ -185,14 +195,20 @@ impl Account {
 
     /// For a request that takes its amount bit by bit. Several may fill the budget together, and would then all be refused.
     ///
-    /// So the first to meet the limit may overdraw, up to what one user may have. Nobody else is charged for that.
+    /// So the first whose room others have taken since it began may overdraw, up to what one user may have. Nobody else is
+    /// charged for that.
     pub fn try_grow(&self, amount: usize) -> Result<(), Busy> {
         self.try_take(amount).or_else(|busy| {
             let mut favoured = self.shared.favoured.lock();
             let may_overdraw =
                 |own: &&Arc<Request>| favoured.strong_count() == 0 || favoured.as_ptr() == Arc::as_ptr(own);
+            let have_others_grown = |own: &Request| self.used_by_all() > own.used_before + own.used.load(Relaxed);
             let fits_alone = self.used_by_request() + amount <= self.limit();
-            let request = self.request.as_ref().filter(|own| fits_alone && may_overdraw(own)).ok_or(busy)?;
+            let request = self
+                .request
+                .as_ref()
+                .filter(|own| fits_alone && have_others_grown(own) && may_overdraw(own))
+                .ok_or(busy)?;
             *favoured = Arc::downgrade(request);
             request.overdraft.fetch_add(amount, Relaxed);
             Ok(())
@@ -304,6 +320,6 @@ mod tests {
         first.give_back(90);
         assert_eq!(third.used_by_all(), 60);
         drop(first);
-        assert!(third.try_grow(60).is_ok());
+        assert!(budget.account("ann").for_request().try_grow(60).is_err() && third.try_grow(60).is_ok());
     }
 }
