@@ -64,9 +64,10 @@ async fn breaks_are_charged_as_they_are_found() {
         let rows = (1..=lines).map(|nth| (Address::left_padding_from(&nth.to_be_bytes()), U256::ONE.into())).collect();
         world.nodes[0].reconcile(&at(&world, 600), Books { funds: [("yew".into(), rows)].into() }, memory).await
     };
-    let [first, second] = [(); 2].map(|()| budget.account("ann").for_request());
+    let first = budget.account("ann").for_request();
     let breaks = ready(async || reconcile(2000, &first).await).await.breaks;
     assert!(first.used() >= size_of_val(&*breaks) + json!(breaks).to_string().len());
+    let second = budget.account("ann").for_request();
     assert!(matches!(reconcile(2000, &second).await, Err(HoldingsError::Busy(_))));
     drop(first);
     assert_eq!(second.used(), 0);
