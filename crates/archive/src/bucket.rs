@@ -3,7 +3,7 @@
 use crate::storage::{Download, Page, Storage};
 use async_trait::async_trait;
 use bytes::Bytes;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, S3ConditionalPut};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, Checksum, S3ConditionalPut};
 use object_store::client::SpawnedReqwestConnector;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
@@ -35,11 +35,14 @@ pub struct Bucket {
 impl Bucket {
     pub fn new(settings: AmazonS3Builder, name: &str, prefix: &str) -> Result<Self> {
         check(&settings).map_err(io::Error::other)?;
+        // Amazon S3 takes no write without one into a bucket that has a retention lock.
+        let checksum = settings.get_config_value(&Setting::Checksum).unwrap_or(Checksum::CRC64NVME.to_string());
         let store = settings
             .clone()
             .with_http_connector(SpawnedReqwestConnector::new(tokio::runtime::Handle::current()))
             .with_bucket_name(name)
             .with_retry(RETRIES)
+            .with_config(Setting::Checksum, checksum)
             .with_conditional_put(S3ConditionalPut::ETagMatch)
             // The archive's own limits grow with an object's size.
             .with_config(Setting::Client(ClientConfigKey::Timeout), "1h")
@@ -154,5 +157,21 @@ mod tests {
         let settings = settings.with_allow_http(true);
         assert_eq!(check(&settings), Ok(()));
         assert!(check(&settings.with_endpoint("127.0.0.1:1")).unwrap_err().contains("AWS_ENDPOINT_URL"));
+    }
+
+    /// MinIO does not ask for it.
+    #[tokio::test]
+    async fn a_write_has_the_checksum_that_a_retention_lock_needs() {
+        use std::io::BufRead;
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let settings = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
+        let settings = settings.with_allow_http(true).with_access_key_id("id").with_secret_access_key("secret");
+        let bucket = Bucket::new(settings, "books", "").unwrap();
+        tokio::spawn(async move { bucket.create("a", "bytes".into()).await });
+        let has_checksum = tokio::task::spawn_blocking(move || {
+            let lines = io::BufReader::new(listener.accept().unwrap().0).lines().map_while(Result::ok);
+            lines.take_while(|line| !line.is_empty()).any(|line| line.starts_with("x-amz-checksum-"))
+        });
+        assert!(has_checksum.await.unwrap());
     }
 }
