@@ -31,8 +31,11 @@ const FILES_AHEAD: usize = 1024;
 const PACK_BYTES: u64 = 32 << 20;
 const PACK_FILES: usize = 1024;
 
-/// The packs that a node sends at once, of each kind.
-const PACKS_AT_ONCE: usize = 4;
+/// The packs that a node sends at once, of each kind, and their size. Small ones spend their time in round trips.
+const PACKS_AT_ONCE: usize = 32;
+const BYTES_AT_ONCE: u64 = 4 * PACK_BYTES;
+
+const READS_AT_ONCE: usize = 4;
 
 /// How long a holder may get no further before the next stands in: if W waits for it, and otherwise.
 const URGENT_PATIENCE: Duration = Duration::from_secs(2);
@@ -128,7 +131,8 @@ impl Worker for Uploader<'_> {
     type Error = Setback;
 
     fn has_room(&self, pack: &Pack, running: &[Pack]) -> bool {
-        running.iter().filter(|other| other.is_urgent == pack.is_urgent).count() < PACKS_AT_ONCE
+        let sizes = || running.iter().filter(|other| other.is_urgent == pack.is_urgent).map(|other| other.bytes);
+        sizes().count() < PACKS_AT_ONCE && sizes().sum::<u64>() < BYTES_AT_ONCE
     }
 
     async fn perform(&self, pack: Pack) -> Result<(), Setback> {
@@ -159,7 +163,7 @@ impl Uploader<'_> {
         let reads = Vec::from_iter(files.map(|file| async move {
             self.node.read(file, 0..file.bytes).await.map(|bytes| (Stored::named(name, file), bytes))
         }));
-        let reads: Vec<_> = stream::iter(reads).buffered(PACKS_AT_ONCE).collect().await;
+        let reads: Vec<_> = stream::iter(reads).buffered(READS_AT_ONCE).collect().await;
         drop(view);
         let unread = reads.iter().find_map(|read| read.clone().err());
         let with_sums = |(file, bytes): (Stored, Bytes)| {
