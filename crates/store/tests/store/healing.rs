@@ -117,3 +117,23 @@ async fn repair_finds_a_way_around_stores_that_are_listed_as_up_and_cannot_be_re
     cluster.start("a2").await;
     until("it has three copies", || cluster.is_safe(id, &noise(5))).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_waits_for_a_store_that_is_slow_to_open_its_folder() {
+    let (mut cluster, mut incarnation) = (Cluster::of(&["n1", "n2"]).await, Default::default());
+    let unregistered = |ledger: std::sync::Arc<dyn ledger::Ledger>| {
+        incarnation = ledger.vitals().incarnation();
+        ledger.vitals().set_incarnation(Default::default());
+        ledger
+    };
+    cluster.start_behind("n3", ledger::Roles::ALL, unregistered).await;
+    let register = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        cluster.vitals("n3").set_incarnation(incarnation);
+    };
+    let check = async {
+        assert!(store::check(&*cluster.ledger, &cluster.peers()).await.unwrap().is_clean());
+        assert!(cluster.store("n3").strays().is_some(), "its folder is not open");
+    };
+    tokio::join!(check, register);
+}
