@@ -215,6 +215,7 @@ impl Cluster {
     /// Also waits until three spools have the question, and the archive has a mark that says so.
     pub async fn ask_and_mark(&self, nth: usize, question: &str) -> Result<()> {
         self.ask(nth, question).await?;
+        eventually("three copies", async || self.holders(question).len() >= 3).await;
         let bytes = |nth| self.copies(nth).iter().map(|(_, text)| text.len() as u64).max();
         let is_marked = async || {
             let marks = self.marks().await;

@@ -212,12 +212,11 @@ async fn known_issue_a_pack_of_a_lease_that_was_never_recorded_stays() {
     let recorded = CopyName { epoch: cluster.grant("n1").await.lease().epoch, seq: 0 };
     let [recorded, unrecorded] = [recorded.epoch, ledger::Epoch(recorded.epoch.0 + 1000)]
         .map(|epoch| cluster.pack_named(CopyName { epoch, ..recorded }));
+    let (voters, above) = Default::default();
+    cluster.ledger.apply(Command::Record(RecordStep::Begin { entry: 2, generation: 2, voters, above })).unwrap();
     bucket.replace(&recorded, "uncommitted".into());
     bucket.replace(&unrecorded, "of a tail that was lost".into());
-    let (voters, above) = Default::default();
-    for step in [RecordStep::Begin { entry: 2, generation: 2, voters, above }, RecordStep::Mend] {
-        cluster.ledger.apply(Command::Record(step)).unwrap();
-    }
+    cluster.ledger.apply(Command::Record(RecordStep::Mend)).unwrap();
     until("the first is deleted", || {
         cluster.release_readers();
         !bucket.contains(&recorded)
