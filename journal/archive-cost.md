@@ -23,7 +23,7 @@ The look before each write could be dropped, or made beside the write. It is kep
 
 By the code's intervals, each voter looks for a new entry four times a second, and looks at the marker and the roll call once. A look that finds nothing also reads the marker. That is
 about 11 reads a second for each voter, or 140 million a month for five: $57 at S3's list price of $0.40 a million. Half of those are of the marker. A bucket cannot be unmounted, so
-they could be made far less often there. That was not done.
+they could be made far less often there. That was [done later](fewer-requests.md).
 
 ## Backfill, with release builds
 

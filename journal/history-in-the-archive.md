@@ -44,6 +44,19 @@ that time was restored without its history. Uploads now count as missing until t
 One way to break a reader was missed. `holders` gives the home stores of a file that no store has, and the locator looked those up in a table of real copies, and panicked.
 The tests asked only for funds and SQL. The script below found it with its first wallet.
 
+## What a second reading changed
+
+**W waits for earlier files too.** After damage or an upgrade, W had gone on while the archive lacked blocks below it. Holding W gets those blocks there no sooner, so at first that seemed right.
+But a client takes a W that moves for proof that a restore would work. W now waits for every file that a store can still upload. It does not wait for one that no store has,
+or one lost object and a pruned source would stop it for good. The price is that an upgraded cluster's W stands still during its upload. The state keeps a cursor, so no command searches the catalogue.
+
+**A restore keeps the catalogue after a dispute.** It had dropped everything, since stored blocks may be of the wrong branch. An open dispute needs no such care: the new cluster refuses what the old one did.
+A resolved one keeps the segments below the dispute. W can stand only between segments, so the one in which the dispute begins still needs a source.
+
+**What had not been uploaded is work, and no loss.** A restore makes such blocks above W pending, and drops such indexes, so `check` is clean at once.
+
+**Packs that no recorded lease made are still kept.** They are the last seconds before a total loss. But they look just like the history of a record whose end was deleted by mistake, and that may be its only copy.
+
 ## Straight to the archive, or an upload behind
 
 Both are built, since the second is what happens while the archive is slow. `experiments/archive-cost/ways.patch` lets a variable force it. These are `harness backfill`
@@ -75,7 +88,22 @@ no room for a cache. The machine was as busy as above.
 
 These are debug builds. Every answer equalled the old cluster's. Three of the restore's seconds are its roll call. No large catalogue was restored.
 
-**The slowest wallets miss the aim of 2 s at p99.** The cause was not traced. The first suspect is that a scan reads 16 pages at once, which suits a disk and not a bucket.
+The slowest wallets missed the aim of 2 s at p99. A release build took 2.5 s for the worst of them.
+
+`harness cold` then took the script's place, with an oracle, a pruned source and questions at random moments. Its wallets have 20 to 300 transfers, and five are asked a second.
+These are release builds, with three nodes and MinIO on four cores, at a load of 80 to 160. Each row is one run.
+
+| History | Every node answers after | A cold wallet: median, p99 | A warm one |
+|---|---|---|---|
+| 10M events | 8.5 s | 0.27 s, 1.3 s | 25 ms, 117 ms |
+| 20M events | 10.8 s | 0.54 s, **2.3 s** | 40 ms, 366 ms |
+| The same, with priority over the machine's other work | 8.3 s | 0.33 s, 1.6 s | 24 ms, 122 ms |
+| 7,060 thin segments, as many as 11B events have (a debug build) | 10.7 s | 0.12 s, 0.5 s | 37 ms, 99 ms |
+| 70,107 thin segments, as many as 110B have | 14.8 s | 0.62 s, **2.6 s** | 39 ms, 152 ms |
+
+In the last two rows the stores were filling their caches meanwhile. Their dictionaries of contracts are far smaller than real ones. A cold wallet takes about 140 requests.
+
+The thin segments showed that uploads of small files were held to about 90 a second by round trips, with four packs under way on each node. The limit is now on bytes.
 
 ## What it costs
 
@@ -88,7 +116,7 @@ A billion events are 46 GB. At list prices a GB costs $0.023 a month in S3 and $
 | The bucket, and one copy on disk | $4.70 |
 | The bucket, and a fifth of a copy | $1.80 |
 
-Requests come on top, and do not grow with history. The same script counted them for 64 s on three nodes, with four blocks and 5,000 events a second, and no questions.
+[Requests have since been cut](fewer-requests.md). They come on top, and do not grow with history. The same script counted them for 64 s on three nodes, with four blocks and 5,000 events a second, and no questions.
 
 | An hour | For files | For the record, the marker and the roll call |
 |---|---|---|

@@ -20,4 +20,4 @@ unnamed. That was 0.25 s for each node.
 
 **Decision.** Not adopted. It would save about $47 a month on a busy cluster, at S3's list price, by making the window of an unnamed loss twenty times as long.
 Its 64 tests of the crate passed, and it never ran on a cluster. It is `experiments/query-log-witnesses/witnesses.patch`, against 54e25493.
-A busy log's writes remain over the budget.
+[Batches](fewer-requests.md#the-query-logs-marks) later cut the writes with the same window.

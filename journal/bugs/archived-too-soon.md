@@ -1,5 +1,7 @@
 # Status called history archived just after the archive had gone back
 
+Partly reversed: W now [waits for the listing](../history-in-the-archive.md#what-a-second-reading-changed).
+
 Found by an independent test, run by a model.
 
 A cluster was stopped, its archive was put back to an older copy, and it was started again. It mended the record, answered, and
