@@ -18,6 +18,22 @@ pub fn places(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
     places_of_ones(Level::new(), &bytes)
 }
 
+/// The places of a value that few of `all` have.
+pub fn places_of_rare(all: &[[u8; 2]], value: [u8; 2]) -> Vec<u32> {
+    const GROUP: usize = 8 * LANES;
+    let (is_it, mut found) = (|it: &[u8; 2]| u16::from_ne_bytes(*it) == u16::from_ne_bytes(value), Vec::new());
+    dispatch!(Level::new(), _ => for (nth, group) in all.chunks(GROUP).enumerate() {
+        let mut has_it = false;
+        for it in group {
+            has_it |= is_it(it);
+        }
+        if has_it {
+            found.extend(((nth * GROUP) as u32..).zip(group).filter(|(_, it)| is_it(it)).map(|(place, _)| place));
+        }
+    });
+    found
+}
+
 fn places_of_ones(level: Level, bytes: &[u8]) -> Vec<u32> {
     dispatch!(level, simd => {
         let mut count = 0u32;

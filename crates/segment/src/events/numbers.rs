@@ -107,7 +107,7 @@ impl Numbers {
                 ranges.push(start..rest.start);
                 forms.extend_from_slice(&all[run]);
             }
-            if rest.start + length(&all[passed..]) != rest.end {
+            if rest.start > rest.end {
                 return Err(chunks.damage(BYTES[column]));
             }
         }

@@ -41,19 +41,35 @@ pub struct Outline {
 
 impl Outline {
     pub fn read(chunks: &Chunks<'_>, needs: Needs) -> Result<Self, Damage> {
-        Self::read_into(Self { cut: chunks.cut, needs, ..Self::default() }, chunks)
+        let mut outline = Self::with_words(chunks, needs, None)?;
+        if needs.contract {
+            outline.contracts = Addresses::of_contracts(chunks, needs.only_transfers)?;
+        }
+        outline.placed(chunks)
     }
 
-    /// Costs much less, but makes a page only of [some events](Outline::into_page_of).
+    /// Costs much less, but makes a page only of [some events](Outline::into_page_of), and must first be [placed](Self::placed).
     pub fn read_sparse(chunks: &Chunks<'_>, needs: Needs) -> Result<Self, Damage> {
-        Self::read_into(Self { cut: chunks.cut, needs, sparse: Some(References::default()), ..Self::default() }, chunks)
+        Self::with_words(chunks, needs, Some(References::default()))
     }
 
-    fn read_into(mut outline: Self, chunks: &Chunks<'_>) -> Result<Self, Damage> {
-        let needs = outline.needs;
+    fn with_words(chunks: &Chunks<'_>, needs: Needs, sparse: Option<References>) -> Result<Self, Damage> {
+        let mut outline = Self { cut: chunks.cut, needs, sparse, ..Self::default() };
         if needs.only_transfers {
             outline.cut.events = chunks.cut.transfers;
         }
+        if needs.has_shapes() {
+            outline.read_shapes(chunks)?;
+        }
+        if needs.has_words() {
+            outline.read_words(chunks)?;
+        }
+        Ok(outline)
+    }
+
+    /// Adds the events' numbers, blocks and transactions.
+    pub fn placed(self, chunks: &Chunks<'_>) -> Result<Self, Damage> {
+        let (needs, mut outline) = (self.needs, self);
         if needs.has_order() {
             let bits = chunks.blob(IS_TRANSFER)?;
             let order = dispatch!(Level::new(), simd => order(simd, chunks.cut, bits));
@@ -68,15 +84,6 @@ impl Outline {
             if outline.tx_tags.len() != outline.positions.emitting.len() {
                 return Err(chunks.damage(TX_TAGS));
             }
-        }
-        if needs.contract {
-            outline.contracts = Addresses::of_contracts(chunks, needs.only_transfers)?;
-        }
-        if needs.has_shapes() {
-            outline.read_shapes(chunks)?;
-        }
-        if needs.has_words() {
-            outline.read_words(chunks)?;
         }
         Ok(outline)
     }

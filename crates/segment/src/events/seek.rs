@@ -62,7 +62,11 @@ pub struct References {
 impl References {
     /// Reads so many `uses` from the first or both of `columns`.
     pub(super) fn read(chunks: &Chunks<'_>, columns: [usize; 2], uses: &[usize]) -> Result<Self, Damage> {
-        let mut all = Self::default();
+        // A reference takes at least half a byte, whatever a damaged page claims.
+        let bytes = columns[..uses.len()].iter().map(|&column| chunks.range(column).count()).sum::<usize>();
+        let (codes, values) =
+            (Vec::with_capacity(uses.iter().sum::<usize>().min(2 * bytes)), Vec::with_capacity(bytes));
+        let mut all = Self { codes, values, ..Self::default() };
         for (column, &count) in columns.into_iter().zip(uses) {
             chunks.read(column, |bytes| all.take(Level::new(), bytes, count))?;
         }

@@ -38,7 +38,10 @@ impl Tags {
     }
 
     fn places_in_stored(&self, tags: &[[u8; 2]]) -> Vec<u32> {
-        self.places_in(&Vec::from_iter(tags.iter().copied().map(u16::from_le_bytes)))
+        match self.bounds {
+            [only, last] if only == last => lanes::places_of_rare(tags, only.to_le_bytes()),
+            _ => self.places_in(&Vec::from_iter(tags.iter().copied().map(u16::from_le_bytes))),
+        }
     }
 
     /// The uses of the entries that have one of these tags.
@@ -250,25 +253,34 @@ impl Sieve {
         Ok(false)
     }
 
-    /// The numbers of a page's events that may pass, in rising order. `None` if it is damaged.
-    pub fn candidates(&self, chunks: &Chunks<'_>, page: &Outline) -> Option<Vec<u32>> {
-        let mut numbers = Vec::new();
-        for place in &self.places {
-            let ranks = match place {
-                Place::TxHash => {
-                    let transactions = self.values.tags.places_in(&page.tx_tags);
-                    numbers.extend(transactions.into_iter().flat_map(|nth| page.events_of_transaction(nth)));
-                    continue;
-                }
-                Place::Contract => self.contract_tags().uses_in(&page.contracts),
-                Place::Address => self.ranks_by_address(chunks, page)?,
-                Place::Shape => self.ranks_by_shape(chunks, page)?,
-            };
-            numbers.extend(ranks.into_iter().map(|rank| page.number_of(rank)));
+    /// The numbers of a page's events that may pass, in rising order, given their [`Sieve::ranks`].
+    pub fn candidates(&self, page: &Outline, ranks: &[u32]) -> Vec<u32> {
+        let mut numbers = Vec::from_iter(ranks.iter().map(|&rank| page.number_of(rank)));
+        if self.is_by_transaction() {
+            let transactions = self.values.tags.places_in(&page.tx_tags);
+            numbers.extend(transactions.into_iter().flat_map(|nth| page.events_of_transaction(nth)));
         }
         numbers.sort();
         numbers.dedup();
-        Some(numbers)
+        numbers
+    }
+
+    pub fn is_by_transaction(&self) -> bool {
+        self.places.contains(&Place::TxHash)
+    }
+
+    /// The ranks of the events that may pass by anything but their transaction. `None` if the page is damaged.
+    pub fn ranks(&self, chunks: &Chunks<'_>, page: &Outline) -> Option<Vec<u32>> {
+        let mut ranks = Vec::new();
+        for place in &self.places {
+            ranks.extend(match place {
+                Place::TxHash => continue,
+                Place::Contract => self.contract_tags().uses_in(&page.contracts),
+                Place::Address => self.ranks_by_address(chunks, page)?,
+                Place::Shape => self.ranks_by_shape(chunks, page)?,
+            });
+        }
+        Some(ranks)
     }
 
     fn ranks_by_address(&self, chunks: &Chunks<'_>, page: &Outline) -> Option<Vec<u32>> {

@@ -59,10 +59,16 @@ impl Step {
     fn pick_by(&self, nth: usize, is_sparse: bool) -> Result<Option<(Unfilled, bool)>, Damage> {
         let Query { span, keep, sieves, .. } = &*self.query;
         let (chunks, read) = (self.events.page(nth), if is_sparse { Outline::read_sparse } else { Outline::read });
-        let outline = read(&chunks, self.query.needs_of(chunks.cut.span))?;
-        let sieved: Option<Vec<_>> = sieves.iter().map(|sieve| sieve.candidates(&chunks, &outline)).collect();
-        let (in_span, mut sieved) =
-            (outline.events_in(*span), sieved.ok_or_else(|| chunks.damage(PARTIES))?.into_iter());
+        let mut outline = read(&chunks, self.query.needs_of(chunks.cut.span))?;
+        let ranks: Option<Vec<_>> = sieves.iter().map(|sieve| sieve.ranks(&chunks, &outline)).collect();
+        let ranks = ranks.ok_or_else(|| chunks.damage(PARTIES))?;
+        if sieves.iter().zip(&ranks).any(|(sieve, ranks)| ranks.is_empty() && !sieve.is_by_transaction()) {
+            return Ok(None);
+        } else if is_sparse {
+            outline = outline.placed(&chunks)?;
+        }
+        let mut sieved = sieves.iter().zip(&ranks).map(|(sieve, ranks)| sieve.candidates(&outline, ranks));
+        let in_span = outline.events_in(*span);
         let mut numbers = match sieved.next() {
             Some(first) => first.into_iter().filter(|number| in_span.contains(number)).collect(),
             None => Vec::from_iter(in_span),
