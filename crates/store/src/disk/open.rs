@@ -1,20 +1,27 @@
 //! Keeps the descriptors of the copies that were read last. Opening a file costs as much as a small read.
 
-use super::{Disk, cached};
+use super::{Disk, cached, cached::Miss};
+use bytes::Bytes;
 use ledger::CopyName;
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use std::{fs::File, os::unix::fs::MetadataExt, sync::Arc};
+use std::{fs::File, ops::Range, os::unix::fs::MetadataExt, sync::Arc};
 
 /// The most copies that are kept open, and the process's descriptors for each one that is.
 const MOST_COPIES: u64 = 1024;
 const DESCRIPTORS_PER_COPY: u64 = 64;
+
+/// The sums on each side of those wanted that are read with them: those of about a page of events.
+const WINDOW_MARGIN: u64 = 2 << 10;
 
 pub(super) type OpenCopies = quick_cache::sync::Cache<CopyName, Arc<OpenCopy>>;
 
 pub(super) struct OpenCopy {
     pub file: File,
     /// A small copy has none.
-    pub sums: Option<File>,
+    sums: Option<File>,
+    /// The part of that which was read last, under its offset. The next read is mostly of the same page or the next.
+    window: Mutex<(u64, Bytes)>,
 }
 
 pub(super) fn open_copies() -> OpenCopies {
@@ -23,6 +30,18 @@ pub(super) fn open_copies() -> OpenCopies {
 }
 
 impl OpenCopy {
+    /// Part of its saved sums, which end at `end`. It never waits for the disk.
+    pub fn read_sums(&self, range: Range<u64>, end: u64) -> Result<Bytes, Miss> {
+        let (mut start, mut bytes) = self.window.lock().clone();
+        if range.start < start || range.end > start + bytes.len() as u64 {
+            start = range.start.saturating_sub(WINDOW_MARGIN);
+            bytes = cached::read(self.sums.as_ref().ok_or(Miss::Unable)?, start..end.min(range.end + WINDOW_MARGIN))?
+                .into();
+            *self.window.lock() = (start, bytes.clone());
+        }
+        Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize))
+    }
+
     fn is_deleted(&self) -> bool {
         !self.file.metadata().is_ok_and(|file| file.nlink() > 0)
     }
@@ -34,7 +53,7 @@ impl Disk {
         let open = self.open_copies.get(&name).or_else(|| {
             let file = cached::open(&self.path(name))?;
             let sums = has_sums.then(|| cached::open(&self.sums_path(name))).flatten();
-            let open = Arc::new(OpenCopy { file, sums });
+            let open = Arc::new(OpenCopy { file, sums, window: Mutex::default() });
             if open.sums.is_some() == has_sums {
                 self.open_copies.insert(name, open.clone());
             }

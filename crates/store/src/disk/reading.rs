@@ -73,9 +73,10 @@ impl Disk {
         }
         let sums = self.cached_sums.get(&copy.hash)?;
         let open = self.open_cached(copy.name, copy.bytes > SMALL_BYTES)?;
-        let read_saved = |range: Range<u64>| match cached::read(open.sums.as_ref()?, range.clone()) {
+        let end = chunks::list_bytes(copy.bytes) + chunks::leaves_of(&(0..copy.bytes), copy.bytes).end;
+        let read_saved = |range: Range<u64>| match open.read_sums(range.clone(), end) {
             // These vouch for nothing. They have the device load just the leaves meanwhile, and not whole chunks.
-            Err(Miss::Loading(_)) => Some(vec![0; range.count()]),
+            Err(Miss::Loading(_)) => Some(vec![0; range.count()].into()),
             saved => saved.ok(),
         };
         match read_checked(copy, &sums, range, |range| cached::read(&open.file, range), read_saved) {
@@ -92,7 +93,13 @@ impl Disk {
         }
         cached::stop_reading_ahead(file);
         let sums = self.sums_of(copy, file)?;
-        let bytes = read_checked(copy, &sums, range.clone(), |it| read_at(file, it), |it| self.read_saved(copy, it))?;
+        let bytes = read_checked(
+            copy,
+            &sums,
+            range.clone(),
+            |it| read_at(file, it),
+            |it| self.read_saved(copy, it).map(Bytes::from),
+        )?;
         bytes.ok_or_else(|| ReadError::Damaged(format!("bytes {range:?} have changed")))
     }
 
@@ -163,6 +170,7 @@ impl Disk {
     pub(super) fn save_sums(&self, copy: &Stored, sums: &Sums) {
         if copy.bytes > SMALL_BYTES {
             fs::write(self.sums_path(copy.name), [&sums.chunks[..], &sums.leaves].concat()).ok();
+            self.open_copies.remove(&copy.name);
         }
     }
 }
@@ -179,13 +187,13 @@ fn read_checked<E>(
     sums: &Sums,
     range: Range<u64>,
     read: impl Fn(Range<u64>) -> Result<Vec<u8>, E>,
-    read_saved: impl FnOnce(Range<u64>) -> Option<Vec<u8>>,
+    read_saved: impl FnOnce(Range<u64>) -> Option<Bytes>,
 ) -> Result<Option<Bytes>, E> {
     let (least, whole) = (chunks::covering_leaves(&range, copy.bytes), chunks::covering(&range, copy.bytes));
     let (Range { start, end }, list) = (chunks::leaves_of(&least, copy.bytes), sums.chunks.len() as u64);
     let leaves = match sums.leaves.is_empty() {
         _ if least == whole || !is_short(&least) => None,
-        true => read_saved(list + start..list + end).map(Bytes::from),
+        true => read_saved(list + start..list + end),
         false => Some(sums.leaves.slice(start as usize..end as usize)),
     };
     if let Some(leaves) = leaves {

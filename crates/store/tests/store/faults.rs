@@ -108,6 +108,24 @@ async fn a_small_read_takes_only_its_leaves_and_absent_or_wrong_ones_cost_no_cop
     assert_eq!(read().await, Ok(bytes.slice(5..9)));
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn small_reads_that_wait_for_the_disk_together_are_checked_like_any_other() {
+    let cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let bytes = noise(20 * CHUNK_BYTES);
+    let file = cluster.publish("n1", &bytes).await;
+    cluster.store("n2").read(&file, 0..1).await.unwrap();
+    cluster.flip_bit(&file, "n2", 7 * CHUNK_BYTES + 6);
+    let copy = fs::File::open(cluster.path(&"n2".into(), file.id)).unwrap();
+    copy.sync_all().unwrap();
+    rustix::fs::fadvise(copy, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let read = async |start: usize| {
+        let read = cluster.store("n2").read(&file, start as u64 + 5..start as u64 + 9).await;
+        assert_eq!(read, Ok(bytes.slice(start + 5..start + 9)));
+    };
+    futures::future::join_all((0..bytes.len()).step_by(CHUNK_BYTES).map(read)).await;
+}
+
 #[tokio::test]
 async fn a_failing_disk_takes_no_writes_until_it_works_again() {
     let cluster = Cluster::of(&["n1", "n2", "n3", "n4"]).await;
