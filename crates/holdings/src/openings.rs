@@ -29,6 +29,12 @@ const LEVELS_KEPT_OF_SCANS: Range<usize> = 1..2;
 /// How many borders of each level are tried, going back from a question's block, for remembered balances to start from.
 const BORDERS_TRIED: usize = 4;
 
+/// Within a rollup, a fund that is summed in shards is also remembered after every so many segments.
+const SEGMENTS_PER_STOP: usize = 4;
+
+/// The most segments after a rollup's border that have such stops. There are more only while rollups are owed.
+const MOST_SEGMENTS_WITH_STOPS: usize = 256;
+
 /// A fund has another keeper for each stretch of this many blocks, so that a busy one's history is shared out too.
 const ERA_BLOCKS: u64 = 1 << 20;
 
@@ -225,11 +231,16 @@ impl Openings {
         let kept = if cut.is_indexed(view, &only.name) { LEVELS_KEPT } else { LEVELS_KEPT_OF_SCANS };
         let levels = || kept.clone().map(|level| borders(view, level, cut.end));
         let recall = |end| Some(cut.at_border(end).excerpt(self.kept.get(&(only.key, cut.at_border(end)))?));
-        let nearest = levels().flat_map(|borders| borders.take(BORDERS_TRIED)).sorted_unstable().rev().dedup();
+        let in_rollup = Span::new(borders(view, 0, cut.end).next().unwrap_or(0), cut.end);
+        let fine = if cut.shard == Shard::ALL { Vec::new() } else { stops_in(view, in_rollup) };
+        let tried = levels().flat_map(|borders| borders.take(BORDERS_TRIED)).chain(fine.iter().copied());
+        let nearest = tried.sorted_unstable().rev().dedup();
         let mut excerpts: Vec<Excerpt> = nearest.filter_map(recall).take(1).collect();
         let start = excerpts.first().map_or(0, |excerpt| excerpt.sources.end);
 
-        let last_borders = levels().filter_map(|mut borders| borders.next()).filter(|&border| border > start);
+        // The first question in a rollup does not pay for a stop there, since it may be the only one.
+        let fine = fine.last().copied().filter(|_| start >= in_rollup.start);
+        let last_borders = levels().filter_map(|mut it| it.next()).chain(fine).filter(|&border| border > start);
         let stops: Vec<Height> = last_borders.sorted_unstable().dedup().collect();
         let spans = [start].into_iter().chain(stops.iter().copied()).chain([cut.end]).tuple_windows();
         let stage = |(start, end)| self.gather(view, std::slice::from_ref(only), cut, Span::new(start, end));
@@ -277,6 +288,11 @@ async fn remembered<K: Copy + Eq + Hash + Send + Sync + 'static, V: Clone + Send
         return Ok(vec![known]);
     }
     work.await.inspect(|made| cache.insert((only.key, which), made[0].clone()))
+}
+
+fn stops_in(view: &State, span: Span) -> Vec<Height> {
+    let starts = view.log.segments_in(span).take(MOST_SEGMENTS_WITH_STOPS).map(|segment| segment.span().start);
+    starts.step_by(SEGMENTS_PER_STOP).skip(1).collect()
 }
 
 /// Where a level's rollups end, going back from `end`.
