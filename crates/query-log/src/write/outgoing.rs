@@ -145,3 +145,35 @@ impl Outgoing {
         self.is_viable() && self.uncounted.back().is_some_and(|(serial, _)| *serial >= first)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stream::Holder;
+
+    /// Has the holders that are called reply in this `order`, and lists them.
+    fn called(stream: &mut Outgoing, order: [usize; 3], failing: Option<usize>) -> Vec<usize> {
+        let called = Vec::from_iter(order.into_iter().filter(|&nth| stream.next_call(nth, false).is_some()));
+        called.iter().for_each(|&nth| _ = stream.note_reply(nth, (failing == Some(nth)).then(String::new)));
+        called
+    }
+
+    #[test]
+    fn the_slowest_holder_is_called_only_to_catch_up_or_when_another_fails() {
+        let holders = Vec::from_iter((0..3).map(|group| Holder { node: "n".into(), group }));
+        let header = Header { node: "n".into(), opened: Default::default(), holders };
+        let mut stream = Outgoing::new(StreamId { writer: 1, number: 1 }, header);
+        let write = |stream: &mut Outgoing, serial, failing| {
+            stream.push(serial, Bytes::from_static(b"a line"));
+            stream.sync();
+            called(stream, [2, 0, 1], failing)
+        };
+        assert_eq!([write(&mut stream, 0, None), write(&mut stream, 1, None)], [&[2, 0, 1][..], &[2, 0]]);
+        assert!(stream.mark.counted() == stream.length && !stream.is_settled() && !stream.spare_could_help());
+        stream.catch_up();
+        assert_eq!((called(&mut stream, [0, 1, 2], None), stream.is_settled()), (vec![1], true));
+        write(&mut stream, 2, Some(0));
+        assert!(stream.mark.counted() < stream.length);
+        assert_eq!((called(&mut stream, [0, 1, 2], None), stream.mark.counted()), (vec![1], stream.length));
+    }
+}
