@@ -22,15 +22,15 @@ impl Cached {
     }
 
     pub fn arrange(self, cluster: &Cluster) -> io::Result<()> {
-        let mut stores = cluster.nodes.iter().map(|node| node.dir.join("store")).filter(|_| self != Self::AsLeft);
-        stores.try_for_each(|store| self.arrange_under(&store))
+        cluster.nodes.iter().try_for_each(|node| self.arrange_under(&node.dir.join("store")))
     }
 
     fn arrange_under(self, path: &Path) -> io::Result<()> {
         let outcome = match self {
+            Self::AsLeft => Ok(()),
             _ if path.is_dir() => fs::read_dir(path)?.try_for_each(|entry| self.arrange_under(&entry?.path())),
             Self::Everything => fs::File::open(path).and_then(|mut it| io::copy(&mut it, &mut io::sink())).map(drop),
-            _ => fs::File::open(path).and_then(evict),
+            Self::Nothing => fs::File::open(path).and_then(evict),
         };
         // The nodes delete files meanwhile.
         outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })

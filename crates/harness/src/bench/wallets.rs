@@ -14,7 +14,7 @@ use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-/// How long the nodes are watched to learn what they spend unasked: several blocks of the tip.
+/// How long the nodes are left to settle, and are watched to learn what they spend unasked: several blocks of the tip.
 const IDLE_SECONDS: u64 = 6;
 
 /// Questions from disk that are asked before the cache is emptied again.
@@ -57,14 +57,26 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     clients[0].certified(oracle.grid().through).await?;
     let (mut unasked, mut hashes) = (wallets.iter().cloned().cycle(), transactions.into_iter().cycle());
     let states = &[Cached::AsLeft, Cached::Nothing, Cached::Everything][..if cluster.is_some() { 3 } else { 1 }];
+    let mut costs = Vec::new();
     for &cached in states {
-        let singles = Singles { clients, cluster, oracle, cached, idle_cores: idle_cores(cluster, cached).await? };
+        let singles = Singles { clients, cluster, oracle, cached };
+        if let Some(cluster) = cluster.filter(|_| cached != Cached::AsLeft) {
+            cached.arrange(cluster)?;
+            super::sleep(IDLE_SECONDS).await?;
+        }
         let holdings = unasked.by_ref().take(options.singles).map(|wallet| Subject::Wallet { wallet });
-        singles.ask("a wallet's holdings", holdings.collect()).await?;
+        costs.extend(singles.ask("a wallet's holdings", holdings.collect()).await?);
         let transfers = unasked.by_ref().take(options.singles).map(|wallet| Subject::LastTransfers { wallet });
-        singles.ask("its last transfers", transfers.collect()).await?;
+        costs.extend(singles.ask("its last transfers", transfers.collect()).await?);
         let hashes = hashes.by_ref().take(options.singles * TRANSACTIONS_PER_WALLET);
-        singles.ask("a transaction", hashes.map(|hash| Subject::Transaction { hash }).collect()).await?;
+        costs.extend(singles.ask("a transaction", hashes.map(|hash| Subject::Transaction { hash }).collect()).await?);
+    }
+    // Last, since what a backfill leaves to do would make it seem larger, and the questions cheaper.
+    if let Some(idle_cores) = idle_cores(cluster).await? {
+        for Each { name, cpu_ms, wall_ms, megabytes } in costs {
+            let own = cpu_ms - idle_cores * wall_ms;
+            println!("{name}: {cpu_ms:.2} CPU-ms ({own:.2} without the idle work), {megabytes:.2} MB read");
+        }
     }
     let asked = 2 * states.len() * options.singles % wallets.len();
     wallets.rotate_left(asked);
@@ -88,11 +100,10 @@ struct Singles<'a> {
     cluster: Option<&'a Cluster>,
     oracle: &'a Oracle,
     cached: Cached,
-    idle_cores: Option<f64>,
 }
 
 impl Singles<'_> {
-    async fn ask(&self, name: &str, subjects: Vec<Subject>) -> Result<()> {
+    async fn ask(&self, name: &str, subjects: Vec<Subject>) -> Result<Option<Each>> {
         let (recorder, count) = (Recorder::default(), subjects.len() as f64);
         let (before, started) = (cost(self.cluster)?, Instant::now());
         for (nth, (subject, client)) in subjects.into_iter().zip(self.clients.iter().cycle()).enumerate() {
@@ -103,24 +114,31 @@ impl Singles<'_> {
         }
         let (entries, after, seconds) = (recorder.take(), cost(self.cluster)?, started.elapsed().as_secs_f64());
         check(&entries, self.oracle).verdict()?;
-        println!("{name}, {}: {}", self.cached.name(), Latency::of(exchanges(&entries)));
+        let name = format!("{name}, {}", self.cached.name());
+        println!("{name}: {}", Latency::of(exchanges(&entries)));
         breakdown::unanswered(exchanges(&entries));
-        if let Some(((cpu, bytes), (cpu_before, bytes_before))) = after.zip(before) {
-            let each = |idle_cores: f64| (cpu - cpu_before - idle_cores * seconds) * 1e3 / count;
-            let own = self.idle_cores.map(|it| format!(" ({:.2} without the idle work)", each(it))).unwrap_or_default();
-            println!("  each: {:.2} CPU-ms{own}, {:.2} MB read", each(0.0), (bytes - bytes_before) / 1e6 / count);
-        }
-        Ok(())
+        Ok(after.zip(before).map(|((cpu, bytes), (cpu_before, bytes_before))| Each {
+            name,
+            cpu_ms: (cpu - cpu_before) * 1e3 / count,
+            wall_ms: seconds * 1e3 / count,
+            megabytes: (bytes - bytes_before) / 1e6 / count,
+        }))
     }
 }
 
-/// Arranges the cache, and measures the cores that the nodes use unasked. The first questions do not wait for that.
-async fn idle_cores(cluster: Option<&Cluster>, cached: Cached) -> Result<Option<f64>> {
-    let Some(nodes) = cluster.filter(|_| cached != Cached::AsLeft) else { return Ok(None) };
-    cached.arrange(nodes)?;
-    let before = cost(cluster)?;
+/// What one question of a kind costs on average.
+struct Each {
+    name: String,
+    cpu_ms: f64,
+    wall_ms: f64,
+    megabytes: f64,
+}
+
+/// The cores that the nodes use unasked.
+async fn idle_cores(cluster: Option<&Cluster>) -> Result<Option<f64>> {
+    let Some((before, _)) = cost(cluster)? else { return Ok(None) };
     super::sleep(IDLE_SECONDS).await?;
-    Ok(cost(cluster)?.zip(before).map(|((after, _), (before, _))| (after - before) / IDLE_SECONDS as f64))
+    Ok(cost(cluster)?.map(|(after, _)| (after - before) / IDLE_SECONDS as f64))
 }
 
 /// The CPU-seconds of all nodes, and the bytes that they have read from files, cached or not.
