@@ -40,6 +40,29 @@ Each segment is read by its usual holder, so a wallet calls nearly every node. 5
 
 We had expected it to save 2 ms on twelve nodes. It also fills three caches with each page, so it was removed. The locator keeps that rule.
 
-## What is left
+## A question costs by its thread switches
 
-The query log sends two lines to three holders, each by way of a blocking thread. About a quarter of the profile is the kernel switching and waking threads.
+On this virtual machine a switch costs about 55 µs, with its interrupt and its cold caches, and that explains nearly all of `select 1`: 70 switches and 4 ms. No thread spins. A task that is woken from
+outside a runtime of several threads wakes two of them, since the first has a second look for more work.
+
+| Change | Switches for `select 1` or an absent wallet |
+|---|---|
+| The query log has a thread of its own, and a statement whose body comes at once is first logged with its text, in one line and not two | About 36 to 33 in the log |
+| The third holder is a spare, and gets its lines every 50 ms | 33 to 26, or 0.25 ms |
+| Reads are confirmed on a thread of their own | 11 to 9 |
+
+The spare's gain comes from making the third copy later. An answer never waited for that copy. If one of the other two is slow, it now waits 4 ms longer, once.
+
+| CPU-ms, in two alternating runs | 0.4.0 | Now |
+|---|---|---|
+| `select 1` | 5.7, 5.5 | 4.0, 4.6 |
+| An absent wallet | 4.0, 4.3 | 3.1, 3.3 |
+| A transaction, from memory | 7.5, 7.7 | 5.9, 6.4 |
+
+**So a transaction misses its target of half.** Of its 6 ms, the log takes 1.7, SQL 1.6, the handler and the locator 1.4, the ledger 0.9 and HTTP 0.3. About 0.5 of all that is idle work.
+
+| Not kept | Why |
+|---|---|
+| Filling a stream's file with zeros first, so that a sync changes no size | In a trial outside the product, 3.4 switches against 4.0, and no clear gain in time |
+| Holding the first line back for 10 ms, so that a quick question has only one | About 7 switches. But a question that ends its node at once would leave no entry |
+| Syncing on the thread that has the socket | 2 switches for each holder. But a disk that hangs could no longer say so |

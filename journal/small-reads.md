@@ -1,5 +1,7 @@
 # Small reads stay small
 
+**A page on the node's own disk is no longer read whole on a miss. See [where a wallet's CPU goes](cost-of-a-wallet.md).**
+
 ## The problem
 
 The store checked reads by chunks of 64 KiB, and opened the file for each. Format 3 lets a search read one event's cells, a few bytes

@@ -1,7 +1,7 @@
 //! Waits for small reads that the kernel has begun.
 //!
 //! A read that misses the page cache starts the device even though it does not wait. So one thread can wait for all that
-//! are under way, and wake their tasks together. A thread for each would cost more than the reads. See journal/small-reads.md.
+//! are under way, and wake their tasks together. A thread for each would cost more than the reads. See journal/cost-of-a-wallet.md.
 
 use super::open::OpenCopy;
 use std::os::unix::fs::FileExt;
