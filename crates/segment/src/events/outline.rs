@@ -48,8 +48,13 @@ impl Outline {
         outline.placed(chunks)
     }
 
-    /// Costs much less, but makes a page only of [some events](Outline::into_page_of), and must first be [placed](Self::placed).
+    /// Costs much less, but makes a page only of [some events](Outline::into_page_of).
     pub fn read_sparse(chunks: &Chunks<'_>, needs: Needs) -> Result<Self, Damage> {
+        Self::read_unplaced(chunks, needs)?.placed(chunks)
+    }
+
+    /// A sparse outline that knows its events only by their ranks, until it is [placed](Self::placed).
+    pub fn read_unplaced(chunks: &Chunks<'_>, needs: Needs) -> Result<Self, Damage> {
         Self::with_words(chunks, needs, Some(References::default()))
     }
 

@@ -15,6 +15,8 @@ use std::sync::Arc;
 
 /// So few values are sought in a page's references, and for more all those are unpacked.
 const FEW_VALUES: usize = 64;
+/// With more, so many tags match by chance that every page is needed whole.
+const MANY_VALUES: usize = 4096;
 
 /// A set of [tags](tag).
 #[derive(Clone)]
@@ -284,6 +286,9 @@ impl Sieve {
     }
 
     fn ranks_by_address(&self, chunks: &Chunks<'_>, page: &Outline) -> Option<Vec<u32>> {
+        if self.values.words.len() > MANY_VALUES {
+            return Some(Vec::from_iter(0..page.cut.events));
+        }
         let uses = match &page.sparse {
             Some(all) => all.uses_of(&self.values.tags.places_in_stored(chunks.fixed(ADDRESS_TAGS).ok()?))?,
             None => self.values.tags.uses_in(&page.addresses),

@@ -58,7 +58,7 @@ impl Step {
 
     fn pick_by(&self, nth: usize, is_sparse: bool) -> Result<Option<(Unfilled, bool)>, Damage> {
         let Query { span, keep, sieves, .. } = &*self.query;
-        let (chunks, read) = (self.events.page(nth), if is_sparse { Outline::read_sparse } else { Outline::read });
+        let (chunks, read) = (self.events.page(nth), if is_sparse { Outline::read_unplaced } else { Outline::read });
         let mut outline = read(&chunks, self.query.needs_of(chunks.cut.span))?;
         let ranks: Option<Vec<_>> = sieves.iter().map(|sieve| sieve.ranks(&chunks, &outline)).collect();
         let ranks = ranks.ok_or_else(|| chunks.damage(PARTIES))?;

@@ -179,7 +179,9 @@ async fn transfers_of_some_wallets() {
     for step in [1, 50, usize::MAX] {
         let mut wallets: Vec<_> = all.accounts.iter().rev().copied().step_by(step).collect();
         wallets.extend(all.undecoded.iter().rev().flat_map(|it| it.parties).flatten().step_by(step));
-        wallets.push(Address::repeat_byte(7));
+        // With thousands, no tag is looked at.
+        let absent = 0..if step == 1 { 5000u16 } else { 1 };
+        wallets.extend(absent.map(|nth| Address::right_padding_from(&[[7, 7], nth.to_le_bytes()].concat())));
         let found = reader.transfers(decoder, span, Some(&segment::Wallets::new(&wallets))).await.unwrap();
         check_transfers(&blocks[400..630], &found, Some(&wallets));
         let wallets: BTreeSet<_> = wallets.into_iter().collect();
