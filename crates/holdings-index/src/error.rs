@@ -23,8 +23,10 @@ pub enum HoldingsError {
     /// Nothing is wrong but the load. Ask again in a moment.
     #[error("{0}")]
     Busy(String),
-    /// Order fewer blocks or definitions at once. It never leaves the index's own work.
-    #[error("too many funds share a busy wallet")]
+    /// Order fewer blocks or definitions at once. A client gets it only if one fund alone is too much.
+    #[error(
+        "the fund takes and gives up a busy wallet too often: join its rows for that wallet, or ask about the wallet itself"
+    )]
     Crowded,
 }
 

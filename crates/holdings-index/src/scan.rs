@@ -3,7 +3,7 @@
 //! A segment always goes to the same holder, which remembers what it found. So however many ask, it is read once.
 
 use crate::HoldingsError;
-use crate::crowding::{Crowds, MOST_EXCESS};
+use crate::crowding::{Crowds, MOST_EXCESS, MOST_EXCESS_OF_ONE};
 use crate::definition::{Definition, Key, Name};
 use crate::holders::{Extent, Filled, Found, Slot};
 use crate::plan::Detail;
@@ -144,18 +144,17 @@ impl Wanted {
 #[derive(Clone)]
 struct Reading {
     wanted: Arc<Wanted>,
-    /// The [`Crowds::excess`] of the targets so far. It is not counted for a question about one definition, which has no parts.
-    excess: Option<Arc<AtomicUsize>>,
+    /// The [`Crowds::excess`] of the targets so far.
+    excess: Arc<AtomicUsize>,
+    most_excess: usize,
 }
 
 impl Reading {
     fn sections(&self, target: Target, transfers: &Transfers) -> Result<Vec<Bytes>, HoldingsError> {
         let roster = &self.wanted.roster;
-        if let Some(so_far) = &self.excess {
-            let own = Crowds::of(&roster.claims, target.span.start, transfers).excess();
-            if so_far.fetch_add(own, Relaxed) + own > MOST_EXCESS {
-                return Err(HoldingsError::Crowded);
-            }
+        let own = Crowds::of(&roster.claims, target.span.start, transfers).excess();
+        if self.excess.fetch_add(own, Relaxed) + own > self.most_excess {
+            return Err(HoldingsError::Crowded);
         }
         let touches = if target.share == Share::Counts { Touches::default() } else { roster.touches(transfers) };
         let finish = |section| {
@@ -274,11 +273,12 @@ impl Scanning<'_> {
     async fn scan(&self, jobs: Vec<Job>) -> Result<Filled, HoldingsError> {
         let is_patch = self.class == ScanClass::Background && self.extent.detail == Detail::Legs;
         let width = self.slots(jobs.iter().map(|(target, _)| target.pages).min().unwrap_or(0)).0;
-        let excess = (is_patch || self.definitions.len() > 1).then(Arc::default);
-        let reading = Reading { wanted: self.wanted().await, excess };
+        let has_halves = self.definitions.len() > 1;
+        let most_excess = if is_patch || has_halves { MOST_EXCESS } else { MOST_EXCESS_OF_ONE };
+        let reading = Reading { wanted: self.wanted().await, excess: Arc::default(), most_excess };
         let reads = stream::iter(jobs.clone()).map(|job| self.recall_or_read(&reading, job)).buffer_unordered(width);
         match reads.try_concat().boxed().await {
-            Err(HoldingsError::Crowded) if !is_patch => self.scan_in_halves(&jobs).await,
+            Err(HoldingsError::Crowded) if !is_patch && has_halves => self.scan_in_halves(&jobs).await,
             filled => self.extent.combine(filled?).await,
         }
     }

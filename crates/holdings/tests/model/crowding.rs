@@ -106,3 +106,18 @@ async fn books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_
     world.lose(world.view().log.segment_at(84).unwrap().events);
     check(905).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_refused() {
+    let events: String = (1..51).map(|block| pay(block, BUSY, 200)).collect();
+    let mut trial = Trial::of_world(World::new(2, &events, true).await, 2);
+    trial.world.backfill(16).await;
+    let stake = |nth: u64| owns(BUSY, 100 + 2 * nth, Some(101 + 2 * nth));
+    trial.world.ledger.apply(Command::ImportFunds([("often".into(), (0..1000).map(stake).collect())].into())).unwrap();
+    let (as_of, fund) = (trial.world.as_of(1016, FundsVersion(1)), Subject::Fund("often".into()));
+    let code = async || match trial.world.nodes[0].holdings(&as_of, &fund).await {
+        Err(error) if error.code() != "limit" => Err(error),
+        outcome => Ok(outcome.err().map(|error| error.code())),
+    };
+    assert_eq!(ready(code).await, Some("limit"));
+}
