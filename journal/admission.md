@@ -108,6 +108,11 @@ The queue's room is now also divided among the users who wait, and may be none i
 | 100 | 434 | 3,005 | 5,296 | 0 |
 | 1,000 | 190 | 2,813 | 7,540 | 180 |
 
+On real nodes that was not enough: answers still had a median of 1.5 s and 2.8 s in the two floods. A turn ended when its reply began. But a large reply is made in parts while it is sent, by
+the connections' threads, which have the lower priority. So turns came free early, and replies piled up behind them. A reply of over 64 KiB now keeps its turn until it has been sent, for 1 s at most.
+The medians fell to 0.7 s and 0.8 s, and 97% and 80% of the capacity was answered within 2 s. Each is one run on a very busy machine, in which the capacity itself moved between 160 and 480 a second.
+Small replies give their turn up at once, as before. Otherwise a flood that the node cannot even refuse would stop its answers too.
+
 The first 2 s of a flood are still refused late, at about 2.2 s. Turns also used to look through every user who had ever asked, at each start and end. Now they look only at those who are active.
 
 ## Work that does not yield

@@ -15,6 +15,7 @@ use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::FutureExt;
 use http_body::{Frame, SizeHint};
 use ledger::{Ledger, User};
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
+use tokio::task::JoinSet;
 
 /// Questions of one kind that may run at once for each core, however long they take and however short.
 const TURNS: (usize, usize) = (4, 64);
@@ -35,6 +37,10 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const PART_BYTES: usize = 256 << 10;
 /// What a streamed reply is charged, for the parts that are made ahead of its reader.
 const STREAM_BYTES: usize = 8 << 20;
+/// A larger reply costs more to send than a few refusals do.
+const LARGE_BYTES: u64 = 64 << 10;
+/// How long a large reply keeps its turn while it is sent. A slower reader is the client's own affair.
+const SENDING_TIME: Duration = Duration::from_secs(1);
 
 const REVOKED: &str = "the token has been revoked";
 
@@ -166,7 +172,7 @@ pub fn check_queue<B>(
     admitted.inspect_err(|busy| node.admission.turned_away.count(node, name, (request.method(), request.uri()), busy))
 }
 
-/// Waits for the question's turn, which lasts until its reply begins.
+/// Waits for the question's turn, which lasts until its reply begins, or a large one has been sent.
 pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
     let Some(pass) = parts.extensions.get::<Pass>() else { return Ok(()) };
     pass.admit(node, parts, user)?;
@@ -218,14 +224,21 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         Ok(sending) => sending,
         Err(error) => return error.into_response(),
     };
-    let Some(Admitted { user, in_use, open, .. }) = pass.0.lock().take() else { return response };
+    let Some(Admitted { user, in_use, open, turn, .. }) = pass.0.lock().take() else { return response };
     let bytes = response.body().size_hint().exact();
     let unread = node.engine.memory(&user.name).hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
     // The engine ends its own streams. An admin's whole replies stand, since one may bring that admin's new token.
     let is_revocable = is_question || is_other == bytes.is_none();
+    // Much of a large reply's work is still to do. Were the next begun now, such replies would pile up behind the turns.
+    let turn = turn.filter(|_| bytes.is_none_or(|bytes| bytes > LARGE_BYTES)).map(|turn| {
+        let mut keeper = JoinSet::new();
+        keeper.spawn(tokio::time::sleep(SENDING_TIME).map(|()| drop(turn)));
+        keeper
+    });
     let revocable = (is_revocable && response.status().is_success()).then_some((node, user));
-    response
-        .map(|body| Body::new(Reply { body, rest: Bytes::new(), revocable, sending, in_use, _held: [open, unread] }))
+    response.map(|body| {
+        Body::new(Reply { body, rest: Bytes::new(), revocable, sending, in_use, _held: [open, unread], _turn: turn })
+    })
 }
 
 /// A reply's body, with what it holds until the client has read it.
@@ -237,6 +250,7 @@ struct Reply {
     sending: Sending,
     in_use: InUse,
     _held: [Held; 2],
+    _turn: Option<JoinSet<()>>,
 }
 
 type Polled = Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>>;

@@ -22,6 +22,9 @@ use std::time::Duration;
 /// Questions that each node is kept busy with while its capacity is measured.
 const AT_ONCE: usize = 16;
 
+/// A later answer is of little use to someone who waits for it.
+const PROMPT_SECONDS: f64 = 2.0;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     #[command(flatten)]
@@ -137,14 +140,17 @@ fn questions(oracle: &Oracle, kind: Kind) -> Vec<Question> {
 /// the connections are limited, and in the other each question that finds none free opens another.
 async fn flood(options: &Options, cluster: &Cluster, oracle: &Oracle, kind: Kind) -> Result<()> {
     let (seconds, clients) = (options.seconds as f64, &cluster.clients);
-    let rate = |entries: &[Entry], start: f64| {
-        let is_counted = |exchange: &&Exchange| (seconds / 2.0..seconds).contains(&(exchange.received - start));
+    let rate = |entries: &[Entry], start: f64, within: f64| {
+        let is_counted = |exchange: &&Exchange| {
+            (seconds / 2.0..seconds).contains(&(exchange.received - start))
+                && exchange.received - exchange.due <= within
+        };
         exchanges(entries).filter(is_answered).filter(is_counted).count() as f64 / (seconds / 2.0)
     };
     let (questions, start) = (questions(oracle, kind), now());
     let entries = keep_asking(clients, AT_ONCE, &questions, start + seconds).await;
     check(&entries, oracle).verdict()?;
-    let capacity = rate(&entries, start);
+    let capacity = rate(&entries, start, f64::MAX);
     ensure!(capacity > 0.0, "nothing was answered");
 
     for connections in [Some(options.connections), None] {
@@ -159,16 +165,17 @@ async fn flood(options: &Options, cluster: &Cluster, oracle: &Oracle, kind: Kind
         let entries = measure(&plan, &target, oracle, super::sleep(options.seconds)).await?;
         let settled =
             || exchanges(&entries).filter(|exchange| (seconds / 2.0..seconds).contains(&(exchange.sent - start)));
-        let (answered, offered) = (rate(&entries, start), settled().count() as f64 / (seconds / 2.0));
+        let (answered, offered) = (rate(&entries, start, f64::MAX), settled().count() as f64 / (seconds / 2.0));
         let refusals = settled().filter(|exchange| matches!(exchange.outcome, Outcome::Refused { .. }));
         let mut refusals: Vec<_> = refusals.map(|exchange| (exchange.received - exchange.sent) * 1e3).collect();
         refusals.sort_by(f64::total_cmp);
         let quantile = |part: f64| refusals.get((refusals.len() as f64 * part) as usize).copied().unwrap_or(f64::NAN);
         let on = connections.map_or("any number of".into(), |most| most.to_string());
         println!(
-            "{kind:?} on {on} connections: capacity {capacity:.0}/s; offered {offered:.0}/s, right {answered:.0}/s, {:.0}% of the capacity\n  \
+            "{kind:?} on {on} connections: capacity {capacity:.0}/s; offered {offered:.0}/s, right {answered:.0}/s, {:.0}% of the capacity, {:.0}% within {PROMPT_SECONDS} s\n  \
          answers: {}\n  {} refusals: median {:.1} ms, p99 {:.1} ms; {} had no reply",
             100.0 * answered / capacity,
+            100.0 * rate(&entries, start, PROMPT_SECONDS) / capacity,
             Latency::of(settled().filter(is_answered)),
             refusals.len(),
             quantile(0.5),
