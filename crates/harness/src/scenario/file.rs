@@ -234,7 +234,7 @@ impl Scenario {
 }
 
 impl Lane {
-    fn with_inner(&self) -> impl Iterator<Item = &Self> {
+    pub fn with_inner(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |lane| lane.meanwhile.as_deref())
     }
 

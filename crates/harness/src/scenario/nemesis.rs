@@ -108,7 +108,8 @@ impl<'a> Nemesis<'a> {
         let disk = OptionFuture::from((loses_data && outer.is_none()).then(|| self.disk.lock())).await;
         let _wide = OptionFuture::from((is_wide && outer.is_none()).then(|| self.wide.lock())).await;
         let taken = outer.unwrap_or_default();
-        if lane.serves.is_some() {
+        // A cluster that is still starting cannot get ready during an outage of its archive.
+        if lane.with_inner().any(|lane| lane.serves.is_some()) {
             service::await_slack(&self.spared(taken), outer.is_some()).await?;
         }
         let (victims, aim, _held) =
