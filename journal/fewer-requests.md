@@ -18,6 +18,8 @@ a machine that is resumed from an image of its memory answers from the past for 
 A look that found nothing proves the same to everyone, so sharing it needs only its age. A look that failed proves nothing, so each voter then makes its own, as before.
 The shared look skips the marker: a voter vouches after a failed look too, so it never needed to know why nothing was found.
 
+A lone question every 5 s took a median of 75 ms for a fund both before and after, and 80 and 89 ms for a wallet, over 12 to 21 questions each. It already waited for its log's first mark.
+
 ## Checks
 
 The marker, the record's entries, the newest pack and the listing were each checked at a pace that suits a folder. With a bucket each rest is now a quarter of the time for which the
