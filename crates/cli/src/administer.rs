@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Administer {
-    /// Lists or imports funds
+    /// Lists, imports or removes funds
     #[command(subcommand)]
     Funds(Funds),
     /// Imports token symbols, decimals and rules
@@ -76,6 +76,8 @@ pub enum Funds {
         #[command(flatten)]
         options: import::Options,
     },
+    /// Takes a fund off the list, such as a misspelt one. Earlier versions of the list keep it
+    Remove { fund: String },
 }
 
 #[derive(clap::Subcommand)]
@@ -227,6 +229,9 @@ impl Administer {
                     if *dry_run { call.with("dry_run", Some(true)) } else { call.fenced() },
                     Fields("funds_version funds wallets"),
                 )
+            }
+            A::Funds(Funds::Remove { fund }) => {
+                (Call::new(Method::DELETE, &["funds"]).with("fund", Some(fund)).fenced(), Fields("funds_version"))
             }
             A::Tokens(Tokens::Import { file, options }) => {
                 (upload("tokens", file, options)?.fenced(), Fields("tokens_version tokens"))

@@ -124,7 +124,7 @@ struct Coded {
     message: String,
 }
 
-/// The code with which a node has refused a call for good.
+/// The code with which a call was refused for good. It is empty if a proxy refused it.
 pub fn code_of(error: &anyhow::Error) -> Option<&str> {
     Some(error.downcast_ref::<Refused>()?.0.downcast_ref().map_or("", |error: &Coded| &error.code))
 }

@@ -9,7 +9,8 @@ use serde_json::Value;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-const PAUSE: Duration = Duration::from_millis(250);
+/// Each refusal is an entry in the query log.
+const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Wait {
@@ -30,6 +31,7 @@ impl Wait {
         let (started, mut gap_seen, mut has_answered) = (Instant::now(), None::<(String, Instant)>, false);
         let left = || self.timeout.map(|timeout| timeout.unsigned_abs().saturating_sub(started.elapsed()));
         loop {
+            let asked = Instant::now();
             // The first reply shows that the cluster is there. After that, an outage is waited out too.
             let seconds = if has_answered { left().map(|left| left.as_secs()) } else { Some(0) };
             let error = match client.json(&Call::get("wait").with("at", Some(&self.at)).with("seconds", seconds)).await
@@ -51,8 +53,9 @@ impl Wait {
                 None if has_answered && !is_late => {}
                 _ => return Err(error),
             }
-            has_answered = true;
-            tokio::time::sleep(PAUSE).await;
+            if std::mem::replace(&mut has_answered, true) {
+                tokio::time::sleep(PAUSE.saturating_sub(asked.elapsed()).min(left().unwrap_or(PAUSE))).await;
+            }
         }
     }
 }

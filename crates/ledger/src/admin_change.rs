@@ -114,7 +114,10 @@ impl State {
     fn is_in_force(&self, command: &Command) -> bool {
         match command {
             // One that waits for the record may yet change what these are compared with.
-            Command::ImportFunds(_) | Command::ImportStagedFunds(_) | Command::ImportTokens(_)
+            Command::ImportFunds(_)
+            | Command::ImportStagedFunds(_)
+            | Command::RemoveFund(_)
+            | Command::ImportTokens(_)
                 if self.record.last_held().is_some() =>
             {
                 self.record.last_held() == Some(command)
@@ -123,6 +126,7 @@ impl State {
             Command::ImportStagedFunds(import) => {
                 self.clone().import_staged(*import) == Ok(Outcome::Funds(self.funds.version))
             }
+            Command::RemoveFund(name) => self.funds.since(name, self.funds.version).is_none(),
             Command::ImportTokens(tokens) => self.tokens.clone().import(tokens.clone()) == self.tokens.version,
             Command::PutUser(user) => self.access.users.get(&user.name) == Some(user),
             Command::RemoveUser(name) => !self.access.users.contains_key(name),

@@ -124,6 +124,7 @@ pub enum Command {
     ReportArchive(crate::ArchiveReport),
     ClosePeriod(Box<crate::Period>),
     Sessions(crate::SessionChange),
+    RemoveFund(String),
 }
 
 /// What the chain cannot give again. It founds a cluster, new or restored from a backup.

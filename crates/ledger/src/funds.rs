@@ -2,7 +2,7 @@
 
 use crate::{FundsVersion, digest::digest, numbering::Numbering};
 use corvid::{Address, B256, Height};
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -48,11 +48,15 @@ struct Fund {
     digest: B256,
     /// The first is never undone, and so is left empty.
     changes: OrdMap<FundsVersion, Arc<Change>>,
+    /// The changes that took it off the list. They leave its wallets as they were.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_4")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    removals: OrdSet<FundsVersion>,
 }
 
 impl Fund {
     fn since(&self, version: FundsVersion) -> Option<FundsVersion> {
-        self.changes.get_prev(&version).map(|(since, _)| *since)
+        self.changes.get_prev(&version).map(|(since, _)| *since).filter(|since| !self.removals.contains(since))
     }
 
     fn at(&self, version: FundsVersion) -> Option<(FundsVersion, Arc<[Ownership]>)> {
@@ -105,6 +109,11 @@ impl Funds {
         self.by_name.get(name)?.since(version)
     }
 
+    /// Whether any version has the fund.
+    pub fn has_had(&self, name: &str) -> bool {
+        self.by_name.contains_key(name)
+    }
+
     /// Every fund in `version`, by name.
     pub fn iter(&self, version: FundsVersion) -> impl Iterator<Item = (&str, Arc<[Ownership]>)> {
         self.by_name.iter().filter_map(move |(name, fund)| Some((name.as_str(), fund.at(version)?.1)))
@@ -152,7 +161,10 @@ impl Funds {
         let mut again = Self { numbering: self.numbering.clone(), ..Self::default() };
         for (version, funds) in imports {
             let defined = |(name, fund): (&String, &Fund)| Some((name.clone(), fund.at(version)?.1.to_vec()));
-            again.import(funds.into_iter().filter_map(defined).collect());
+            match funds[..] {
+                [(name, fund)] if fund.removals.contains(&version) => again.remove(name),
+                _ => again.import(funds.into_iter().filter_map(defined).collect()),
+            };
         }
         again == *self
     }
@@ -163,24 +175,43 @@ impl Funds {
     }
 
     pub(crate) fn redefine(&mut self, funds: impl IntoIterator<Item = (String, Wallets)>) -> FundsVersion {
-        let after = FundsVersion(self.numbering.number(self.count() + 1));
+        let (after, mut has_changed) = (self.next_version(), false);
         for (name, Wallets(wallets, digest)) in funds {
-            let (change, changes) = match self.by_name.get(&name) {
+            let (change, changes, removals) = match self.by_name.get(&name).cloned() {
                 None => Default::default(),
-                Some(fund) if fund.digest == digest => continue,
-                Some(Fund { wallets: known, changes, .. }) => (
-                    Change { added: rows_without(&wallets, known), removed: rows_without(known, &wallets) },
-                    changes.clone(),
-                ),
+                Some(fund) if fund.digest == digest && fund.since(after).is_some() => continue,
+                Some(Fund { wallets: known, changes, removals, .. }) => {
+                    let (added, removed) = (rows_without(&wallets, &known), rows_without(&known, &wallets));
+                    (Change { added, removed }, changes, removals)
+                }
             };
             let changes = changes.update(after, Arc::new(change));
-            self.by_name.insert(name, Fund { wallets, digest, changes });
-            self.version = after;
+            self.by_name.insert(name, Fund { wallets, digest, changes, removals });
+            has_changed = true;
         }
-        if self.version == after {
-            let funds: Vec<_> = self.by_name.iter().map(|(name, fund)| (name, fund.digest)).collect();
-            self.digests.push_back(digest(&funds));
-        }
-        self.version
+        if has_changed { self.make_version(after) } else { self.version }
+    }
+
+    /// Makes a version without the fund, unless the list lacks it already. Earlier versions keep it.
+    pub fn remove(&mut self, name: &str) -> FundsVersion {
+        let after = self.next_version();
+        let Some(fund) = self.by_name.get_mut(name).filter(|fund| fund.since(after).is_some()) else {
+            return self.version;
+        };
+        fund.changes.insert(after, Arc::default());
+        fund.removals.insert(after);
+        self.make_version(after)
+    }
+
+    fn next_version(&self) -> FundsVersion {
+        FundsVersion(self.numbering.number(self.count() + 1))
+    }
+
+    fn make_version(&mut self, version: FundsVersion) -> FundsVersion {
+        let listed = self.by_name.iter().filter(|(_, fund)| fund.since(version).is_some());
+        let funds = Vec::from_iter(listed.map(|(name, fund)| (name, fund.digest)));
+        self.digests.push_back(if funds.is_empty() { B256::ZERO } else { digest(&funds) });
+        self.version = version;
+        version
     }
 }

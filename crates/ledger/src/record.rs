@@ -105,6 +105,7 @@ impl Command {
             self,
             Self::ImportFunds(_)
                 | Self::ImportStagedFunds(_)
+                | Self::RemoveFund(_)
                 | Self::ImportTokens(_)
                 | Self::AddAbi(_)
                 | Self::ClosePeriod(_)

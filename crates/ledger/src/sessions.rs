@@ -7,12 +7,15 @@ use crate::command::require;
 use crate::{Access, Refusal, Rights, Role, Sealed, SignIn, User};
 use corvid::B256;
 use imbl::OrdMap;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// A person's sessions, and likewise a token's short-lived ones. One more ends the one that would expire first.
 const MOST_EACH: usize = 32;
+
+/// A node that has not renewed a session so long after its claim is taken to have stopped.
+const CLAIM_LASTS: SignedDuration = SignedDuration::from_mins(1);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Session {
@@ -26,6 +29,14 @@ pub struct Session {
     pub expires: Timestamp,
     /// With none, the provider is not asked again.
     pub refresh_token: Option<Sealed>,
+    /// When a node took the refresh token, if it is still asking with it.
+    pub claimed: Option<Timestamp>,
+}
+
+impl Session {
+    pub fn is_claimed(&self, now: Timestamp) -> bool {
+        self.claimed.is_some_and(|claimed| now.duration_since(claimed).abs() < CLAIM_LASTS)
+    }
 }
 
 /// It may ask what its parent may, for as long as its parent may, and change nothing.
@@ -53,6 +64,8 @@ pub enum SessionChange {
         /// The [`SignIn::identity`] under which the person was checked.
         identity: B256,
     },
+    /// Marks those of these sessions with this time that no other node is renewing.
+    Claim(Vec<B256>, Timestamp),
     /// What the provider has said of these sessions. `None` ends one, or a short-lived token. None that has ended comes back.
     Renew(Vec<(B256, Option<Arc<Session>>)>),
     AddShortLived(B256, ShortLived),
@@ -110,10 +123,19 @@ impl Access {
                 sessions.end(surplus(own.map(|(&hash, it)| (it.expires, hash))));
                 sessions.people.insert(token_hash, session);
             }
+            SessionChange::Claim(token_hashes, now) => {
+                for hash in token_hashes {
+                    if let Some(session) = sessions.people.get_mut(&hash).filter(|it| !it.is_claimed(now)) {
+                        Arc::make_mut(session).claimed = Some(now);
+                    }
+                }
+            }
             SessionChange::Renew(renewals) => {
                 sessions.end(renewals.iter().filter(|(_, session)| session.is_none()).map(|(hash, _)| *hash));
                 for (hash, session) in renewals {
-                    sessions.people.get_mut(&hash).into_iter().zip(session).for_each(|(old, new)| *old = new);
+                    if let Some((old, new)) = sessions.people.get_mut(&hash).zip(session) {
+                        *old = new;
+                    }
                 }
             }
             SessionChange::AddShortLived(token_hash, token) => {

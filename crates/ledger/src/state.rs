@@ -251,6 +251,7 @@ impl State {
                 self.files.unlist(dropped, self.revision);
             }
             Command::ImportFunds(funds) => return Ok(Outcome::Funds(self.funds.import(funds))),
+            Command::RemoveFund(name) => return Ok(Outcome::Funds(self.funds.remove(&name))),
             Command::StageFunds(part) => self.staging.add(part, self.revision, self.funds.version)?,
             Command::ImportStagedFunds(import) => return self.import_staged(import),
             Command::ImportTokens(tokens) => return Ok(Outcome::Tokens(self.tokens.import(tokens))),

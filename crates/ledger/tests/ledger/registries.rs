@@ -105,3 +105,28 @@ proptest! {
         assert_names_content(&versions, |nth| tokens.digest(TokensVersion(nth)));
     }
 }
+
+proptest! {
+    #[test]
+    fn a_removed_fund_is_in_the_versions_before_and_in_those_after_its_return(
+        steps in vec(("[ab]", prop::option::of(btree_set(ownership(), 1..3))), 1..12),
+    ) {
+        let (mut funds, mut lists) = (Funds::default(), vec![BTreeMap::new()]);
+        for (name, rows) in steps {
+            let mut list = lists[lists.len() - 1].clone();
+            match rows.map(Vec::from_iter) {
+                Some(rows) => (funds.import([(name.clone(), rows.clone())].into()), list.insert(name, rows)),
+                None => (funds.remove(&name), list.remove(&name)),
+            };
+            lists.push(list);
+        }
+        lists.dedup();
+        prop_assert_eq!(funds.version.0 + 1, lists.len() as u64);
+        for (version, list) in (0..).zip(&lists) {
+            let read = funds.iter(FundsVersion(version)).map(|(name, rows)| (name.to_owned(), rows.to_vec()));
+            prop_assert_eq!(&BTreeMap::from_iter(read), list);
+        }
+        assert_names_content(&lists, |version| funds.digest(FundsVersion(version)));
+        prop_assert_ne!(Genesis { funds, ..Genesis::default() }.damaged_part(), Some("list of funds"));
+    }
+}

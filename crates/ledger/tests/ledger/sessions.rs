@@ -27,7 +27,8 @@ fn configure(sign_in: SignIn) -> SessionChange {
 fn of_ann(groups: &[&str], confirmed: i64, expires: i64) -> Arc<Session> {
     let (groups, [confirmed, expires]) =
         (groups.iter().map(ToString::to_string).collect(), [confirmed, expires].map(hours_from_now));
-    Session { name: "ann".into(), subject: "7".into(), groups, confirmed, expires, refresh_token: None }.into()
+    Session { name: "ann".into(), subject: "7".into(), groups, confirmed, expires, refresh_token: None, claimed: None }
+        .into()
 }
 
 fn open(token: &str, session: Arc<Session>) -> SessionChange {
@@ -109,6 +110,17 @@ fn a_late_renewal_brings_no_ended_session_back() {
         assert_eq!(ledger.state.access.sessions, Default::default());
         assert_eq!(ledger.run(Command::Sessions(open("next", of_ann(&["north"], 0, 8)))).is_ok(), may_return);
     }
+}
+
+#[test]
+fn one_node_at_a_time_has_a_sessions_refresh_token() {
+    let (mut ledger, hash, first) = (signed_in(&["north"]), User::hash_token("ann's"), Timestamp::now());
+    let claims = [0, 1, -1, 59, 61].map(|seconds| {
+        let now = first + SignedDuration::from_secs(seconds);
+        change(&mut ledger, SessionChange::Claim(vec![hash], now));
+        ledger.state.access.sessions.people[&hash].claimed == Some(now)
+    });
+    assert_eq!(claims, [true, false, false, false, true]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-// For admins: shows what a funds file would change, and then imports it.
+// For admins: shows what a funds file would change, and then imports it. A fund can be removed here too.
 
 import { getWithHeaders } from "./api.js";
 import { changesFromNow } from "./changes.js";
@@ -54,7 +54,22 @@ export function importPage(main, _params, page) {
     submitButton("Preview"),
   );
   controls.addEventListener("input", () => (cancel(result), fill(result, empty(HELP))));
-  fill(main, h("h1", {}, "Import funds"), controls, result);
+  fill(main, h("h1", {}, "Import funds"), controls, result, removal(page));
+}
+
+/** @type {(page: AbortSignal) => HTMLElement} */
+function removal(page) {
+  const [name, outcome] = [h("input", { required: true, autocomplete: "off" }), h("div")];
+  async function remove(/** @type {AbortSignal} */ signal) {
+    const [fund, change] = [name.value, await changesFromNow(signal)];
+    return change("funds", { method: "DELETE", params: { fund } }, () => notice("good", `Removed ${visible(fund)}`));
+  }
+  return card(
+    "Remove a fund",
+    h("p", { class: "muted" }, "Earlier versions of the list keep it, and so do the answers that name them."),
+    form("controls", () => load(outcome, page, remove), field("Its exact name", name), h("button", {}, "Remove")),
+    outcome,
+  );
 }
 
 /** @type {(found: Preview, titles: string | null, action: Child) => Child[]} */

@@ -123,3 +123,17 @@ test("an import says which wallets it removes, and can be looked at first", asyn
   await user.sees("Imported 1 fund");
   assert.equal(await wallets(), THREE);
 });
+
+test("a misspelt fund can be removed, and an earlier answer about it stays", async () => {
+  const { funds_version: version } = await demo.api("funds", `fund,wallet\nOka,${ONE}\nElm,${TWO}`);
+  await demo.run("funds", "remove", "Oka");
+  await assert.rejects(demo.run("funds", "remove", "oka"), /unknown_fund/);
+  await user.visit("/import");
+  await page.getByLabel("Its exact name").fill("Elm");
+  await user.press("Remove");
+  await user.sees("Removed Elm");
+  assert.doesNotMatch((await demo.run("funds", "list")).stdout, /Oka|Elm/);
+  await assert.rejects(demo.run("holdings", "Oka"), /unknown_fund/);
+  assert.match((await demo.run("holdings", "Oka", "--funds-version", String(version))).stdout, /Certified/);
+  assert.deepEqual((await demo.api("funds", `fund,wallet\nelm,${TWO}`)).new_funds, ["elm"]);
+});

@@ -13,7 +13,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::Response;
 use corvid::{Height, Span};
-use holdings::SharedWallet;
+use holdings::{HoldingsError, SharedWallet};
 use ledger::{Abi, Command, DecoderVersion, Ledger, Outcome, Subject};
 use segment::Decoder;
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ const MAX_ABI_BYTES: usize = 1 << 20;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
-        .routes(routes!(list_funds, import_funds))
+        .routes(routes!(list_funds, import_funds, remove_fund))
         .routes(routes!(import_tokens))
         .routes(routes!(list_abis, add_abi))
 }
@@ -111,6 +111,36 @@ async fn import_funds(
     });
     let imported = FundsImported { funds_version: current.0, funds, wallets, shared_wallets, dry_run, changes };
     Ok(with_titles(&titles, Json(imported)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct NamedFund {
+    fund: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct FundRemoved {
+    funds_version: u64,
+}
+
+/// Takes a fund off the list. Earlier versions of the list keep it.
+#[utoipa::path(delete, path = "/v1/funds", params(NamedFund), responses((status = OK, body = FundRemoved), ApiError))]
+async fn remove_fund(
+    State(node): App,
+    change: Change,
+    Params(NamedFund { fund }): Params<NamedFund>,
+) -> Result<Json<FundRemoved>> {
+    let registry = &change.view.funds;
+    // One that has been removed is not refused, so that a request whose reply was lost can be repeated.
+    if !registry.has_had(&fund) {
+        return Err(HoldingsError::UnknownFund { name: fund, version: registry.version }.into());
+    }
+    let (request, subjects) = (format!("remove the fund {fund:?}"), vec![Subject::Fund(import::plain_name(&fund))]);
+    let outcome = change.make(&node, request, subjects, Command::RemoveFund(fund)).await?;
+    let Outcome::Funds(version) = outcome else { unreachable!("{outcome:?} is no answer to a removal") };
+    Ok(Json(FundRemoved { funds_version: version.0 }))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -55,7 +55,15 @@ impl Person {
     }
 
     pub fn session(self, confirmed: Timestamp, expires: Timestamp, refresh_token: Option<Sealed>) -> Session {
-        Session { name: self.name, subject: self.subject, groups: self.groups, confirmed, expires, refresh_token }
+        Session {
+            name: self.name,
+            subject: self.subject,
+            groups: self.groups,
+            confirmed,
+            expires,
+            refresh_token,
+            claimed: None,
+        }
     }
 }
 

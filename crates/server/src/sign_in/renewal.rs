@@ -1,7 +1,7 @@
 //! Asks the provider about each person again before their session lapses, and forgets the tokens that have expired.
 //!
-//! A provider may take the second use of a refresh token for theft, so each session is one node's to renew. If that node
-//! stops or cannot reach the provider, the ledger shows it, and the others share its sessions.
+//! The query nodes that are up and reach the provider share the sessions. A provider may take the second use of a refresh
+//! token for theft, and the shares can change at any time, so a node first claims a session in the ledger.
 
 use super::{Failure, RelyingParty, Result};
 use crate::node::Node;
@@ -17,6 +17,8 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const BATCH: usize = 32;
 const PROBLEM: &str = "it cannot renew sign-ins";
 
+type Due = Vec<(B256, Option<Arc<Session>>)>;
+
 pub async fn run(node: Arc<Node>) {
     let mut failed: Option<(Instant, Failure)> = None;
     loop {
@@ -25,8 +27,9 @@ pub async fn run(node: Arc<Node>) {
         // The others take over for that long. If all fail, each keeps trying its own share.
         let (excused, pause) = (limit.unwrap_or_default() / 2, limit.unwrap_or_default() / 20);
         failed.take_if(|(at, _)| at.elapsed() > excused);
-        if failed.as_ref().is_none_or(|(at, _)| at.elapsed() > pause) && !due(&node, &node.ledger.view()).is_empty() {
-            failed = round(&node).await.err().map(|failure| (Instant::now(), failure));
+        let due = due(&node, &node.ledger.view());
+        if failed.as_ref().is_none_or(|(at, _)| at.elapsed() > pause) && !due.is_empty() {
+            failed = round(&node, due).await.err().map(|failure| (Instant::now(), failure));
         }
         let problem = failed.as_ref().map(|(_, failure)| format!("{PROBLEM}: {failure}"));
         node.ledger.vitals().set_problem("sign-in", problem);
@@ -34,10 +37,12 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// This node's tokens that have expired, with `None`, and its sessions whose confirmation is half used up.
-fn due(node: &Node, view: &State) -> Vec<(B256, Option<Arc<Session>>)> {
+fn due(node: &Node, view: &State) -> Due {
     let (sessions, now) = (&view.access.sessions, Timestamp::now());
     let half = view.access.sign_in.as_ref().map(|it| it.revocation_time() / 2).unwrap_or_default();
-    let is_old = |it: &Session| it.refresh_token.is_some() && now.duration_since(it.confirmed).abs() >= half;
+    let is_old = |it: &Session| {
+        it.refresh_token.is_some() && !it.is_claimed(now) && now.duration_since(it.confirmed).abs() >= half
+    };
     let people = sessions.people.iter().filter(|(_, it)| it.expires <= now || is_old(it));
     let people = people.map(|(hash, it)| (*hash, (now < it.expires).then(|| it.clone())));
     let short_lived = sessions.short_lived.iter().filter(|(_, it)| it.expires <= now).map(|(hash, _)| (*hash, None));
@@ -54,18 +59,26 @@ fn due(node: &Node, view: &State) -> Vec<(B256, Option<Arc<Session>>)> {
         .collect()
 }
 
+/// Those of the sessions that this node alone may renew now, each with its latest refresh token.
+async fn claim(node: &Node, hashes: Vec<B256>) -> Result<Vec<(B256, Arc<Session>)>> {
+    let now = Timestamp::now();
+    if !hashes.is_empty() {
+        node.ledger.submit(Command::Sessions(SessionChange::Claim(hashes.clone(), now))).await?;
+    }
+    let people = &node.ledger.view().access.sessions.people;
+    let sessions = hashes.into_iter().filter_map(|hash| Some((hash, people.get(&hash)?.clone())));
+    Ok(sessions.filter(|(_, session)| session.claimed == Some(now)).collect())
+}
+
 /// Fails if the provider says nothing of any session.
-async fn round(node: &Node) -> Result<()> {
-    // This node's own view may have a refresh token that has been used.
-    let view = node.ledger.confirmed_view().await?;
-    let (mut old, mut changes): (Vec<_>, Vec<_>) = due(node, &view).into_iter().partition(|(_, it)| it.is_some());
-    let party = RelyingParty::new(node, &view);
-    drop(view);
+async fn round(node: &Node, due: Due) -> Result<()> {
+    let (mut old, mut changes): (Vec<_>, Vec<_>) = due.into_iter().partition(|(_, session)| session.is_some());
     // So that sessions which keep failing hold up no others.
     old.shuffle(&mut rand::rng());
-    let old = Vec::from_iter(old.into_iter().take(BATCH).filter_map(|(hash, session)| Some((hash, session?))));
+    let old = claim(node, old.into_iter().take(BATCH).map(|(hash, _)| hash).collect()).await?;
+    let party = RelyingParty::new(node, &node.ledger.view());
     let renewals = old.iter().map(async |(_, session)| {
-        let mut renewed = Session::clone(session);
+        let mut renewed = Session { claimed: None, ..Session::clone(session) };
         let outcome = async { party.as_ref().map_err(Clone::clone)?.renew(&mut renewed).await }.await;
         (renewed, outcome)
     });
@@ -75,12 +88,15 @@ async fn round(node: &Node) -> Result<()> {
             node.query_log.request(&session.name, "stay signed in".to_owned()).end(Err(why));
             changes.push((*hash, None));
         } else {
-            changes.extend((renewed != **session).then(|| (*hash, Some(renewed.into()))));
+            changes.push((*hash, Some(renewed.into())));
             failures.extend(outcome.err());
         }
     }
-    if !changes.is_empty() {
-        node.ledger.submit(Command::Sessions(SessionChange::Renew(changes))).await?;
+    // The new refresh tokens are nowhere else.
+    while !changes.is_empty()
+        && node.ledger.submit(Command::Sessions(SessionChange::Renew(changes.clone()))).await.is_err()
+    {
+        tokio::time::sleep(INTERVAL).await;
     }
     let has_failed = failures.len() == old.len();
     failures.pop().filter(|_| has_failed).map_or(Ok(()), Err)
