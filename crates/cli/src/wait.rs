@@ -2,9 +2,9 @@
 
 use super::client::{Call, Client, code_of};
 use super::print::{Format, PROVISIONAL, bound_note};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use api::rows::Rows;
-use jiff::SignedDuration;
+use jiff::{Span, SpanRelativeTo};
 use serde_json::Value;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -18,18 +18,23 @@ pub struct Wait {
     #[arg(long)]
     at: String,
     /// Gives up after this time, such as 90s or 2h, and exits 2 [default: never]
-    #[arg(long, value_name = "TIME")]
-    timeout: Option<SignedDuration>,
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    timeout: Option<Duration>,
     /// How long a gap may stay open. Most close once another source has been asked
-    #[arg(long, value_name = "TIME", default_value = "5s")]
-    allow_gap: SignedDuration,
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = duration)]
+    allow_gap: Duration,
+}
+
+fn duration(text: &str) -> Result<Duration> {
+    let span: Span = text.parse().ok().context("write it as in 90s, 10m, 2h or 1d")?;
+    Ok(span.to_duration(SpanRelativeTo::days_are_24_hours())?.try_into()?)
 }
 
 impl Wait {
     pub async fn run(self, client: &Client, format: Format) -> Result<ExitCode> {
         format.check_printable()?;
         let (started, mut gap_seen, mut has_answered) = (Instant::now(), None::<(String, Instant)>, false);
-        let left = || self.timeout.map(|timeout| timeout.unsigned_abs().saturating_sub(started.elapsed()));
+        let left = || self.timeout.map(|timeout| timeout.saturating_sub(started.elapsed()));
         loop {
             let asked = Instant::now();
             // The first reply shows that the cluster is there. After that, an outage is waited out too.
@@ -44,7 +49,7 @@ impl Wait {
                 Some("gap") => {
                     gap_seen.take_if(|(gap, _)| *gap != error.to_string());
                     let (gap, since) = gap_seen.get_or_insert_with(|| (error.to_string(), Instant::now()));
-                    if is_late || since.elapsed() >= self.allow_gap.unsigned_abs() {
+                    if is_late || since.elapsed() >= self.allow_gap {
                         eprintln!("{gap}");
                         return Ok(ExitCode::FAILURE);
                     }

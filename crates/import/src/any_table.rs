@@ -1,7 +1,7 @@
 //! A user's own table, with any columns. Each has the type that its values show, unless its heading names one.
 
 use crate::cell::{self, Cell, NO_RESULT, Parsed, quoted};
-use crate::header::Shape;
+use crate::header::{Shape, is_unit};
 use crate::number::{Mark, Notation, Number, ROUNDED, is_digits};
 use crate::table::{NOT_CALCULATED, Row, Rows, is_workbook};
 use crate::text::Text;
@@ -153,7 +153,7 @@ impl Written {
     /// That of at least half of its values. The others are then refused, where as text they would sort and join wrongly.
     fn apparent_type(&self) -> ColumnType {
         let mut counts = [0usize; TYPES.len()];
-        for text in self.texts.iter().filter(|text| !text.is_empty()) {
+        for text in self.texts.iter().filter(|text| !cell::is_null(text)) {
             // One code such as 007 shows that the others are no numbers either.
             if text.len() > 1 && text.starts_with('0') && is_digits(text) {
                 return ColumnType::Text;
@@ -181,7 +181,8 @@ impl Written {
         });
         let (mut values, mark) = (StringRecord::new(), std::cell::LazyCell::new(|| self.mark()));
         let exact = |cell: Cell| match kind {
-            _ if cell.text.is_empty() => Ok(String::new()),
+            ColumnType::Text => Ok(cell.text.to_owned()),
+            _ if cell::is_null(cell.text) => Ok(String::new()),
             ColumnType::Address => cell.parse(cell::address).map(|address| format!("{address:#x}")),
             ColumnType::Hash => cell.parse(|text| hash(text).ok_or("is not a hash")),
             ColumnType::Numeric => cell.number().and_then(|it| cell.parse(|_| Ok(it.settled(|| *mark)?.to_string()))),
@@ -191,7 +192,6 @@ impl Written {
             ColumnType::Date => cell.parse(date).map(|date| date.to_string()),
             ColumnType::TimestampTz => cell.parse(moment).map(|time| time.to_string()),
             ColumnType::Timestamp => cell.parse(local_time).map(|time| time.to_string()),
-            ColumnType::Text => Ok(cell.text.to_owned()),
         };
         for (cell, &line) in self.cells().zip(lines) {
             let (name, advice) = (&self.name, "To read the column as text, head it");
@@ -203,7 +203,8 @@ impl Written {
 }
 
 fn looks(text: &str) -> ColumnType {
-    match Number::parse(text) {
+    // `$1.50` is refused as a number, and not left to sort as text.
+    match Number::parse(text.trim_matches(is_unit).trim()) {
         _ if cell::is_address(text) => ColumnType::Address,
         _ if hash(text).is_some() => ColumnType::Hash,
         Ok(_) | Err(ROUNDED) => ColumnType::Numeric,

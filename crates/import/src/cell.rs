@@ -54,14 +54,9 @@ impl<'a> Cell<'a> {
         Ok(number)
     }
 
-    /// Whether it is empty, or has the NULL that a database exports for that.
-    fn is_null(self) -> bool {
-        self.text.is_empty() || self.text.eq_ignore_ascii_case("null") || self.text == "\\N"
-    }
-
-    /// The same, or the dash that accountants write for nothing.
+    /// Whether it is NULL, or the dash that accountants write for nothing.
     pub fn is_nil(self) -> bool {
-        self.is_null() || matches!(self.text, "-" | "\u{2013}" | "\u{2014}")
+        is_null(self.text) || matches!(self.text, "-" | "\u{2013}" | "\u{2014}")
     }
 
     pub fn token_id(self) -> Result<Option<TokenId>, String> {
@@ -78,7 +73,7 @@ impl<'a> Cell<'a> {
 
     /// `None` for an empty cell.
     pub fn block(self) -> Result<Option<Height>, String> {
-        if self.is_null() {
+        if is_null(self.text) {
             return Ok(None);
         }
         let block = self.integer()?.filter(|&block: &Height| i64::try_from(block).is_ok());
@@ -95,6 +90,11 @@ impl<'a> Cell<'a> {
         let integer = self.parse(|_| number.settled(|| None)?.integer())?;
         Ok(integer.and_then(|integer| integer.to_string().parse().ok()))
     }
+}
+
+/// An empty cell, or the NULL that a database exports for one.
+pub fn is_null(text: &str) -> bool {
+    text.is_empty() || text.eq_ignore_ascii_case("null") || text == "\\N"
 }
 
 /// The start of a user's text, for a message.

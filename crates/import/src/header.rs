@@ -55,8 +55,12 @@ pub fn same_words(a: &str, b: &str) -> bool {
 
 /// What [`same_words`] compares.
 pub fn words(text: &str) -> impl Iterator<Item = char> {
-    let is_unit = |c: &char| matches!(c, '%' | '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}');
-    text.chars().filter(move |c| c.is_alphanumeric() || is_unit(c)).flat_map(char::to_lowercase)
+    text.chars().filter(|&c| c.is_alphanumeric() || is_unit(c)).flat_map(char::to_lowercase)
+}
+
+/// A per cent sign, or that of a currency.
+pub fn is_unit(c: char) -> bool {
+    matches!(c, '%' | '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}')
 }
 
 pub struct Header<const N: usize> {

@@ -405,23 +405,6 @@ async fn answers_equal_the_model_with_scattered_files_and_nodes_that_see_the_led
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_fund_that_is_removed_and_comes_back_is_right_in_every_version() {
-    let mut trial = Trial::new(1, true).await;
-    trial.import(&FUNDS[..3]);
-    for name in &FUNDS[..2] {
-        trial.world.backfill(25).await;
-        trial.world.ledger.apply(Command::RemoveFund(name.to_string())).unwrap();
-        trial.world.backfill(25).await;
-        trial.world.until_rolled_up().await;
-        trial.check().await;
-        trial.revert();
-        trial.check().await;
-    }
-    trial.world.until_rolled_up().await;
-    assert_eq!(trial.world.audit_above().await, []);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn answers_do_not_wait_for_rollups() {
     let mut trial = Trial::new(100, false).await;
     trial.world.backfill(20).await;

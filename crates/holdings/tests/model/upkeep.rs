@@ -294,3 +294,20 @@ async fn an_event_that_a_recount_and_a_newer_file_both_have_is_counted_once() {
     let (_, stakes) = view.funds.get("oak", as_of.funds).unwrap();
     assert_eq!(statement.warnings.undecoded.wallet_events, trial.skipped(&as_of).naming(&stakes));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fund_that_is_removed_and_comes_back_is_right_in_every_version() {
+    let mut trial = Trial::new(1, true).await;
+    trial.import(&FUNDS[..3]);
+    for name in &FUNDS[..2] {
+        trial.world.backfill(25).await;
+        trial.world.ledger.apply(Command::RemoveFund(name.to_string())).unwrap();
+        trial.world.backfill(25).await;
+        trial.world.until_rolled_up().await;
+        trial.check().await;
+        trial.revert();
+        trial.check().await;
+    }
+    trial.world.until_rolled_up().await;
+    assert_eq!(trial.world.audit_above().await, []);
+}

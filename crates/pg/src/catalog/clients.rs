@@ -1,7 +1,8 @@
 //! What ADBC and DuckDB ask of the catalogue that its tables cannot answer as they stand.
 
 use super::functions::expand;
-use crate::params::quoted;
+use crate::params::{cast, quoted};
+use datafusion::sql::sqlparser::ast::BinaryOperator::{Gt, GtEq, Lt, LtEq};
 use datafusion::sql::sqlparser::ast::{DataType, Expr, Select, SelectItem};
 use query::walk::Tree;
 
@@ -39,23 +40,22 @@ pub fn hide_numeric_from_duckdb(select: &mut Select) {
 }
 
 /// DuckDB then selects `"amount"::VARCHAR`, and leaves the cast out of the conditions that it sends along, as in
-/// `"amount" > '5' COLLATE "C"`. They must mean what they would in DuckDB.
+/// `"amount" > '5' COLLATE "C"`. They must mean what they would in DuckDB. So must the range of text that it
+/// makes of `sender LIKE '0xa%'`.
 pub fn compare_as_selected(Select { projection, selection, .. }: &mut Select) {
-    let as_text = |column: &Expr| {
-        projection.iter().find_map(|item| match item {
-            SelectItem::UnnamedExpr(cast @ Expr::Cast { expr, data_type: DataType::Varchar(None), .. }) => {
-                (**expr == *column).then(|| cast.clone())
-            }
-            _ => None,
+    let is_text = |column: &Expr| {
+        projection.iter().any(|item| match item {
+            SelectItem::UnnamedExpr(Expr::Cast { expr, data_type: DataType::Varchar(None), .. }) => **expr == *column,
+            _ => false,
         })
     };
     let Some(condition) = selection else { return };
     condition.each_own_expr(|expr| {
-        if let Expr::BinaryOp { left, right, .. } = expr
+        if let Expr::BinaryOp { left, op, right } = expr
             && matches!((&**left, &**right), (Expr::Identifier(name), Expr::Collate { .. }) if name.quote_style.is_some())
-            && let Some(cast) = as_text(left)
+            && (is_text(left) || (matches!(op, Lt | LtEq | Gt | GtEq) && right.to_string().starts_with("'0x")))
         {
-            **left = cast;
+            cast(left, DataType::Text);
         }
     });
 }

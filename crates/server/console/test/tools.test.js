@@ -74,10 +74,10 @@ test("a query from a file reads the user's own tables, with every digit", async 
   const names = writeWorkbook(join(dir, "names.xlsx"), {
     Names: [
       ["token", "name"],
-      [ONE, "<b>Oak</b>"],
+      [ONE, "Öak"],
     ],
   });
-  const row = ["<b>Oak</b>", "300000000000000000000.3", "2001-03-01", "11"];
+  const row = ["Öak", "300000000000000000000.3", "2001-03-01", "11"];
   const tables = ["--table", `prices_2026=${prices}`, "--table", `names=${names}#Names`];
   const { stdout } = await demo.run("sql", "--file", query, ...tables, "--format", "json");
   assert.deepEqual(JSON.parse(stdout).rows.flat().map(String), row);
