@@ -128,6 +128,7 @@ fn of_movements(rows: &[Movement]) -> Vec<Cells> {
         amounts(rows, |row| row.amount),
         Cells::texts(rows.iter().map(|row| row.token_id)),
         amounts(rows, |row| row.balance),
+        Cells::times(rows.iter().map(|row| row.time)),
     ];
     marked(rows, |row| (row.token, &row.label), columns)
 }

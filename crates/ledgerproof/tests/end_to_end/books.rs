@@ -203,10 +203,11 @@ async fn pages_filters_and_sql_agree_with_whole_answers() -> Result<()> {
     }
     let moved = format!(
         "select m.kind, m.balance from movements('{WALLET}') m join transfers t using (block, tx_index, event_index) \
-         where t.amount = m.amount"
+         where t.amount = m.amount and t.block_time = m.block_time"
     );
     assert_eq!(sql(&moved).await?, json!([["in", "2500000000"]]));
     assert_refused(sql("select * from movements('Oak I') where block <= 99999999").await, "past_watermark");
+    assert_refused(sql("select * from movements('Oak I') where block_time < '2999-01-01'").await, "past_watermark");
     assert_eq!(sql("select count(*) from movements('Oak I', 100)").await?, json!([[0]]));
     assert_refused(sql("select * from fund_balances('Oak I', '2999-01-01Z')").await, "past_watermark");
     Ok(())

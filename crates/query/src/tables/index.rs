@@ -1,15 +1,19 @@
 //! The functions that read the holdings index: balances, statements and movements, for the funds that a user may see.
 
-use super::registries::{batch, bytes, integers, lazy, schema, texts};
+mod calls;
+
+use super::registries::{batch, bytes, integers, lazy, texts};
 use crate::threads::{each_on, forward, produce_on, run_on};
 use crate::{Ask, At, Bound, Every, QueryError, Snapshot};
 use admission::{Account, Held};
 use corvid::{Address, Height};
-use datafusion::arrow::array::{ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder};
+use datafusion::arrow::array::{
+    ArrayRef, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringBuilder, TimestampMillisecondArray,
+};
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Int64, Utf8};
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider, streaming::StreamingTable};
+use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider};
 use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::Expr;
@@ -89,6 +93,11 @@ impl Cells {
         Self(integers(values))
     }
 
+    pub fn times(values: impl Iterator<Item = jiff::Timestamp>) -> Self {
+        let times = TimestampMillisecondArray::from_iter_values(values.map(|time| time.as_millisecond()));
+        Self(Arc::new(times.with_data_type(segment::Kind::Time.data_type())))
+    }
+
     pub fn flags(values: impl Iterator<Item = bool>) -> Self {
         Self(Arc::new(values.map(Some).collect::<BooleanArray>()))
     }
@@ -126,7 +135,13 @@ impl List {
             List::Movements { .. } => {
                 let place = [("block", Int64), ("tx_index", Int64), ("event_index", Int64), ("tx_hash", HASH)];
                 let parties = [("kind", Utf8), ("sender", ADDRESS), ("recipient", ADDRESS)];
-                place.into_iter().chain(parties).chain(amounts(&["amount", "token_id", "balance"])).collect()
+                let time = [(super::scan::BLOCK_TIME, segment::Kind::Time.data_type())];
+                place
+                    .into_iter()
+                    .chain(parties)
+                    .chain(amounts(&["amount", "token_id", "balance"]))
+                    .chain(time)
+                    .collect()
             }
         };
         [vec![("token", ADDRESS)], own, vec![("undecoded", Boolean), ("unexplained", Boolean)]].concat()
@@ -208,7 +223,7 @@ struct IndexFunction {
 type Moment = (At, String);
 
 /// One call's arguments.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Call {
     index: Arc<Index>,
     pages: Arc<Semaphore>,
@@ -223,15 +238,11 @@ struct Call {
 
 impl TableFunctionImpl for IndexFunction {
     fn call_with_args(&self, args: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
-        let call = Arc::new(self.call(args.exprs())?);
-        let fields = call.fields();
+        let call = self.call(args.exprs())?;
         if self.function != Function::Holdings {
-            let part = |nth| Arc::new(Partition { call: call.clone(), schema: schema(&fields), nth }) as _;
-            let is_one_list = call.is_one_list();
-            let partitions = (0..if is_one_list { 1 } else { PARTITIONS }).map(part).collect();
-            let kind = Kind::Index { is_one_list, has_own_end: call.has_own_end() };
-            return Ok(kind.table(StreamingTable::try_new(schema(&fields), partitions)?));
+            return Ok(Kind::Index { is_one_list: call.is_one_list(), has_own_end: call.has_own_end() }.table(call));
         }
+        let (fields, call) = (call.fields(), Arc::new(call));
         // It is made while the query is planned, so that its size is known, and it can narrow the scans that it is joined to.
         Ok(lazy(&fields, move || {
             let parts = call.clone().rows(0).try_collect::<Vec<_>>();

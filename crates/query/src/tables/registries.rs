@@ -18,7 +18,7 @@ use sql::tables::Kind;
 use std::{fmt, sync::Arc};
 
 pub(crate) const NAMES: [&str; 3] = ["funds", "tokens", "gaps"];
-const FUND: &str = "fund";
+pub(super) const FUND: &str = "fund";
 
 /// More rows than this are not held in memory at once. `GET /v1/gaps` pages through any number.
 const MAX_GAP_ROWS: usize = 5_000_000;
@@ -77,8 +77,7 @@ impl TableProvider for Lazy {
     }
 
     fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
-        use TableProviderFilterPushDown::{Inexact, Unsupported};
-        Ok(filters.iter().map(|filter| selection::texts(filter, FUND).map_or(Unsupported, |_| Inexact)).collect())
+        Ok(pushdown_by_fund(filters))
     }
 
     async fn scan(
@@ -91,6 +90,12 @@ impl TableProvider for Lazy {
         let rows = batch(self.schema(), (self.columns)(filters).await?)?;
         MemTable::try_new(self.schema(), vec![vec![rows]])?.scan(session, projection, &[], limit).await
     }
+}
+
+/// Takes the filters that name funds.
+pub(super) fn pushdown_by_fund(filters: &[&Expr]) -> Vec<TableProviderFilterPushDown> {
+    use TableProviderFilterPushDown::{Inexact, Unsupported};
+    filters.iter().map(|filter| selection::texts(filter, FUND).map_or(Unsupported, |_| Inexact)).collect()
 }
 
 pub(super) fn texts<T: AsRef<str>>(values: impl Iterator<Item = Option<T>>) -> ArrayRef {

@@ -7,6 +7,7 @@ use ledger::{Command, Ownership};
 use query::{Bound, Cells, Config, HoldingsSource, List, Listed, Owner, QueryError};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 const ROWS_IN_LIST: usize = 6;
@@ -35,6 +36,7 @@ impl Uneven {
             "block" => Cells::integers(rows().map(|row| Some(first + row / 3))),
             "tx_index" | "event_index" => Cells::integers(rows().map(|row| row.checked_sub(1))),
             "tx_hash" | "sender" | "recipient" => Cells::bytes(rows().map(|_| None::<B256>)),
+            "block_time" => Cells::times(rows().map(|_| jiff::Timestamp::UNIX_EPOCH)),
             "undecoded" | "unexplained" => Cells::flags(rows().map(|_| false)),
             _ => Cells::texts(rows().map(|_| Some(first))),
         };
@@ -107,6 +109,33 @@ async fn a_period_that_starts_before_the_chain_has_all_history() {
     }
     cases.push((format!("select * from statement('alpha', null, '{}')", time(0, -1)), "!before the first block"));
     with_balances(|_| {}).await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn a_call_about_all_funds_reads_only_those_that_a_condition_names() {
+    struct Counting(AtomicUsize);
+    impl HoldingsSource for Counting {
+        fn list(
+            &self,
+            _: Bound,
+            _: Owner,
+            _: List,
+            _: admission::Account,
+        ) -> BoxStream<'static, Result<Listed, QueryError>> {
+            self.0.fetch_add(1, Relaxed);
+            stream::empty().boxed()
+        }
+    }
+    let source = Arc::new(Counting(0.into()));
+    let cluster = with_balances(|config| config.holdings = Some(source.clone())).await;
+    let mut read = Vec::new();
+    for condition in
+        ["fund = 'alpha'", "fund in ('alpha', 'beta', 'none')", "fund = 'none'", "fund = 'alpha' or amount > 0"]
+    {
+        cluster.expect(&[(format!("select count(*) from fund_balances(null) where {condition}"), "0")]).await;
+        read.push(source.0.swap(0, Relaxed));
+    }
+    assert!(read[0] > 0 && read == [1, 2, 0, 8].map(|funds| funds * read[0]), "{read:?}");
 }
 
 #[tokio::test]
