@@ -400,10 +400,11 @@ async fn every_call_refuses_a_parameter_that_it_does_not_know() -> Result<()> {
     let calls = Vec::from_iter(paths.flat_map(|(path, it)| it.as_object().unwrap().keys().map(move |it| (it, path))));
     assert!(calls.len() > 25, "{calls:?}");
     for (method, path) in calls {
-        let url = format!("{}{}?dry_run=true", client.url(), path.replace("{name}", "n3"));
+        let unknown = if method == "post" && path == "/v1/funds" { "dryrun" } else { "dry_run" };
+        let url = format!("{}{}?{unknown}=true", client.url(), path.replace("{name}", "n3"));
         let request = http.request(method.to_uppercase().parse()?, url).bearer_auth(&world.cluster.manifest.token);
         let reply = request.send().await?.text().await?;
-        assert!(reply.contains("unknown field `dry_run`"), "{method} {path}: {reply:.200}");
+        assert!(reply.contains(&format!("unknown field `{unknown}`")), "{method} {path}: {reply:.200}");
     }
     Ok(())
 }
