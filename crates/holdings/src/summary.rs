@@ -196,7 +196,7 @@ fn diagnose(event: &Event<'_>, rules: &Rules, decoder: &Decoder) -> Diagnosis {
         _ => (Cause::NeedsRule, Some(TokenRule::Standard)),
     };
     let by_abi = || match decoder.outcome(event) {
-        Outcome::Decoded(table) => Some(decoder.tables()[table as usize].name.clone()),
+        Outcome::Decoded(table) => Some(decoder.table_of(table as usize).name.clone()),
         _ => None,
     };
     Diagnosis { event: standard.map(String::from).or_else(by_abi), topic0, cause, rule }

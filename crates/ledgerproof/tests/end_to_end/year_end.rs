@@ -31,20 +31,24 @@ fn address(number: u64) -> String {
 type Event<'a> = (u64, u64, [u8; 32], &'a [u64], &'a [u64]);
 
 fn logs() -> String {
-    let deposit =
-        "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c".parse::<corvid::B256>().unwrap().0;
-    let events: [Event; 13] = [
+    let [deposit, name_registered] = [
+        "0xe1fffcc4923d04b559f4d29a8bfc6cda04eb5b0d3c460751c2402c5c5cc9109c",
+        "0x69a150972de7d4391a899fecba93238515198c7410adb039faae835bfee2c549",
+    ]
+    .map(|topic| topic.parse::<corvid::B256>().unwrap().0);
+    let events: [Event; 14] = [
         (50, CASH, TRANSFER, &[OTHER, OAK], &[1_500_000]),
         (60, DEED, TRANSFER, &[0, OAK, 7], &[]),
+        (70, CASH, deposit, &[OAK], &[500_000]),
         (150, DEED, TRANSFER, &[0, OAK, 10], &[]),
         (160, BOND, TRANSFER_BATCH, &[OTHER, 0, OAK], &[64, 160, 2, 1, 2, 2, 100, 200]),
         (170, RULED, TRANSFER, &[0, OAK, 1], &[]),
         (171, RULED, TRANSFER, &[0, OAK, 2], &[]),
         (250, DEED, TRANSFER, &[OAK, LONE, 7], &[]),
         (260, BOND, TRANSFER_SINGLE, &[OTHER, OAK, ODD], &[2, 30]),
-        (270, CASH, deposit, &[OAK], &[500_000]),
         (271, CASH, deposit, &[OAK], &[250_000]),
         (280, BOND, TRANSFER_SINGLE, &[OTHER, OTHER, OAK], &[2]),
+        (285, DEED, name_registered, &[1, OAK], &[64, 5, 0]),
         (290, CASH, TRANSFER, &[OTHER, LONE], &[4]),
         (400, DEED, TRANSFER, &[OAK, OTHER, 10], &[]),
     ];
@@ -157,8 +161,13 @@ async fn items_are_in_every_answer_and_what_is_left_over_is_summed_up() -> Resul
     let answer = verdict(&firm.0.cluster.manifest, &["sql", sql, "--period=Q1"]).await?;
     assert_eq!(answer["rows"], json!([["2025-02-28Z", "200"], ["2025-03-31Z", "170"], ["Q1", "1"]]));
 
-    let groups = firm.rows("unexplained Oak --summary --period Q1", "by_contract", "token events cause rule").await?;
-    assert_eq!(groups, "CASH 2 needs_rule wrapped, BOND 1 malformed null");
+    let groups =
+        firm.rows("unexplained Oak --summary --period Q1", "by_contract", "token event events cause rule").await?;
+    assert_eq!(
+        groups,
+        "CASH Deposit(address,uint256) 2 needs_rule wrapped, DEED name_registered 1 own_event null, \
+         BOND TransferSingle(address,address,address,uint256,uint256) 1 malformed null"
+    );
     Ok(())
 }
 

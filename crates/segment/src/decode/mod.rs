@@ -208,7 +208,8 @@ impl Decoder {
         numbered.filter(|(number, known)| *number >= BUILT_IN.len() && known.topic_count() == rule.topic_count())
     }
 
-    fn table_of(&self, rule: usize) -> &Table {
+    /// The event table with this number, as [`Outcome::Decoded`] gives it.
+    pub fn table_of(&self, rule: usize) -> &Table {
         &self.tables[self.tables.len() - self.rules.len() + rule]
     }
 

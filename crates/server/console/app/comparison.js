@@ -88,7 +88,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
   const own = (kept[call] = last?.token === token && last.fund === fund ? last : { token, fund, ...fileControls() });
   const { picker, unit, ignored, skipped, exact, sheet, days, order, policy, compared } = own;
   const bound = boundFields(current().params, hasPeriod);
-  const period = () => ({
+  const matching = () => ({
     after: bound.asked().after,
     zone: bound.typed().zone,
     window: days.value,
@@ -97,7 +97,8 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
   const asked = () => ({
     fund,
     at: bound.asked().at,
-    ...(hasPeriod && period()),
+    period: bound.asked().period,
+    ...(hasPeriod && matching()),
     unit: unit.value,
     ignore_columns: ignored.value,
     ignore_text: skipped.value,

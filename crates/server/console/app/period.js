@@ -74,7 +74,7 @@ function restating(period, page) {
     /** @type {Stamp & { restatements: Restatement[], corrections: Correction[], new_funds: string[] }} */
     const answer = await get("restatements", { params: { period, statement: statement.checked }, signal });
     const { restatements: rows, corrections, new_funds: newFunds } = answer;
-    const since = `The lists have had ${plural(corrections.length, "correction")} that concern these blocks.`;
+    const since = `The lists have had ${plural(corrections.length, "correction")} for these blocks.`;
     const words = (/** @type {Restatement} */ row) => `${row.fund} ${tokenWords(row)}`;
     const figures = pagedTable({ name: "restatements", columns: restatementColumns(answer), rows, none: "", words });
     figures.element.classList.add("many-amounts");

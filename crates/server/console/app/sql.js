@@ -11,7 +11,7 @@ import { cancel, empty, load } from "./states.js";
 import { pagedTable } from "./table.js";
 import { hex, text } from "./values.js";
 
-/** @typedef {{ sql: string, at?: string, provisional: boolean, tables?: object }} SqlRequest */
+/** @typedef {{ sql: string, at?: string, period?: string, provisional: boolean, tables?: object }} SqlRequest */
 
 const EXAMPLE = `select token, count(*) as transfers, sum(amount) as volume
 from transfers
@@ -38,8 +38,8 @@ export function sqlPage(main, params, page) {
     keep();
     markAsSent();
     load(result, page, async (signal) => {
-      const { at, provisional } = bound.asked();
-      return work({ sql: editor.value, at, provisional, tables: await files.tables() }, signal);
+      const { at, provisional, period } = bound.asked();
+      return work({ sql: editor.value, at, provisional, period, tables: await files.tables() }, signal);
     });
   }
 

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
 import { BINARY } from "./demo.js";
-import { COLLECTOR, WALLET, demo, dir, page, plot, user } from "./known.js";
+import { COLLECTOR, WALLET, books, demo, dir, page, plot, reconcile, user } from "./known.js";
 
 const FUND = "=<b>Ann/Bob</b>";
 
@@ -83,6 +83,17 @@ test("a period is closed, packaged and restated, and keeps its own answers", asy
   await page.getByLabel("Closed period").selectOption("None");
   await user.press("Show");
   await user.sees("item 7");
+});
+
+test("a reconciliation and a query are at the period that is chosen", async () => {
+  await reconcile(books(700), "/reconcile?period=FY+1");
+  await user.sees("through block 120");
+  const { bytes } = await user.download("Download certificate");
+  assert.equal(JSON.parse(bytes.toString()).log.size, (await demo.api("periods")).periods[0].log_size);
+  await user.visit("/sql?period=FY+1");
+  await page.getByLabel("Query").fill("select 1");
+  await user.press("Run");
+  await user.sees("through block 120");
 });
 
 test("an answer that lacks Ethereum's native coin says so", async () => {

@@ -373,7 +373,7 @@ async fn unexplained_summary(
     caller: Caller,
     Params(question): Params<Question>,
 ) -> Result<Response> {
-    let (bound, first) = question.page(&node, &caller).await?;
+    let (bound, first) = question.page_of_unexplained(&node, &caller).await?;
     let as_of = as_of(&bound);
     let of_fund = |fund| Cursor::first(&as_of, Some(holdings::Subject::Fund(fund)), first.from_block, None);
     let lists = match (&first.subject, first.only) {
@@ -390,7 +390,7 @@ async fn unexplained_summary(
     ApiError,
 ))]
 async fn unexplained(State(node): App, caller: Caller, Params(question): Params<Question>) -> Result<Response> {
-    let (bound, cursor) = question.page(&node, &caller).await?;
+    let (bound, cursor) = question.page_of_unexplained(&node, &caller).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
     stamped_page(&bound, &cursor, node.holdings.unexplained(&as_of(&bound), &cursor, limit).await?)
 }

@@ -129,6 +129,15 @@ impl Question {
         Ok((bound, cursor))
     }
 
+    /// Like [`Self::page`], for unexplained events. A period's warnings count those before its start too.
+    pub async fn page_of_unexplained(&self, node: &Node, caller: &Caller) -> Result<(Bound, Cursor)> {
+        let (bound, mut cursor) = self.page(node, caller).await?;
+        if self.cursor.is_none() && self.after.is_none() {
+            cursor.from_block = 0;
+        }
+        Ok((bound, cursor))
+    }
+
     /// Like [`Self::page`], for a fund's balances by wallet.
     pub async fn page_by_wallet(&self, node: &Node, caller: &Caller) -> Result<(Bound, Cursor)> {
         let (bound, cursor) = self.page(node, caller).await?;
