@@ -152,7 +152,7 @@ async fn items_are_in_every_answer_and_what_is_left_over_is_summed_up() -> Resul
     }
     let item = format!("--of-token {} --token-id 2", address(BOND));
     let moved = firm.run(0, &format!("statement Oak --period Q1 --movements {item} --format csv")).await?;
-    assert_eq!(moved.lines().skip(1).count(), 2, "{moved}");
+    assert_eq!(moved.matches(&format!(",{},", address(BOND))).count(), 2, "{moved}");
     let monthly =
         firm.rows(&format!("holdings Oak --period Q1 --every month {item}"), "holdings", "as_of amount").await?;
     assert_eq!(monthly, "2025-02-28Z 200, 2025-03-31Z 170");

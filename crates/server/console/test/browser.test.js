@@ -19,7 +19,7 @@ const MARKUP = "<img src=x onerror=alert(1)>";
 const holdings = async () => (await demo.api(`holdings?fund=${FUND}&at=${BLOCK}`)).holdings;
 
 /** @type {(lines: string[], header?: string) => Promise<void>} */
-async function reconcile(lines, header = "fund,token,amount") {
+async function reconcile(lines, header = "fund,token,token_id,amount") {
   const buffer = Buffer.from([header, ...lines].join("\n"));
   await page.getByLabel("Books file").setInputFiles({ name: "books.csv", mimeType: "text/csv", buffer });
   await user.press("Reconcile");
@@ -156,10 +156,10 @@ test("holdings are exact, and their certificate verifies and prints", async () =
   await user.photograph("holdings");
   const [expected, tokens, amounts] = [await holdings(), await user.column(4), await user.column(3)];
   assert.equal(tokens.length, Math.min(50, expected.length));
-  assert.deepEqual(
-    amounts,
-    tokens.map((token) => expected.find((held) => held.token === token)?.amount),
-  );
+  // A token's items keep their order.
+  const amountAt = (/** @type {string} */ token, /** @type {number} */ row) =>
+    expected.filter((held) => held.token === token)[tokens.slice(0, row).filter((it) => it === token).length]?.amount;
+  assert.deepEqual(amounts, tokens.map(amountAt));
   assert.equal((await verifiedCertificate()).bound.block, BLOCK);
   await user.photograph("certificate-saved");
 
@@ -205,7 +205,9 @@ test("pages of movements join up", async () => {
 test("a reconciliation finds a one-unit break, and names the line of a rounded amount", async () => {
   const held = await holdings();
   const books = (/** @type {bigint} */ error) =>
-    held.map(({ token, amount }, nth) => `${FUND},${token},${BigInt(amount) + (nth ? 0n : error)}`);
+    held.map(
+      ({ token, token_id = "", amount }, nth) => `${FUND},${token},${token_id},${BigInt(amount) + (nth ? 0n : error)}`,
+    );
   await user.follow("Reconciliation");
   await reconcile(books(0n));
   await user.sees("The books agree with the chain");
@@ -215,7 +217,7 @@ test("a reconciliation finds a one-unit break, and names the line of a rounded a
   await user.photograph("reconciliation");
   assert.equal((await verifiedCertificate()).bound.block, BLOCK);
   const noted = books(0n).map((line) => `${line},cold`);
-  await reconcile(noted, "fund,token,amount,Custody");
+  await reconcile(noted, "fund,token,token_id,amount,Custody");
   await user.sees(/unknown columns.*Custody/i);
   await page.getByLabel("Columns to ignore").fill("Custody");
   await page.getByLabel("Unit").selectOption("Base units");
@@ -224,7 +226,7 @@ test("a reconciliation finds a one-unit break, and names the line of a rounded a
   assert.equal((await verifiedCertificate()).bound.block, BLOCK);
   await user.follow("Reconcile");
   await user.sees("Reconcile every fund in a file");
-  await reconcile([`${FUND},${held[0].token},1.2E+21`]);
+  await reconcile([`${FUND},${held[0].token},,1.2E+21`]);
   await user.sees(/line 2.*1\.2E\+21/i);
   await user.photograph("books-refused");
 });
@@ -296,7 +298,7 @@ test("the overview claims neither lost blocks nor an unknown lag", async () => {
 test("hostile text stays text", async () => {
   await runSql(`select '${MARKUP}' as "${MARKUP}"`);
   await page.getByRole("cell", { name: MARKUP }).waitFor();
-  const [{ token }] = await holdings();
+  const [{ token }] = (await holdings()).filter((held) => !held.token_id);
   const { rows } = await demo.api(
     "sql",
     JSON.stringify({ sql: `select recipient from transfers where token = '${token}' limit 20` }),

@@ -87,7 +87,7 @@ impl Binder<'_> {
             }
             TableFactor::Table { name, alias, args: Some(ast::TableFunctionArgs { args, .. }), .. }
             | TableFactor::Function { name, alias, args, .. } => {
-                for arg in args {
+                for arg in &mut *args {
                     if let FunctionArg::Unnamed(FunctionArgExpr::Expr(arg)) = arg {
                         self.within(before, |binder| binder.exprs(arg, &[]))?;
                     }
@@ -97,7 +97,7 @@ impl Binder<'_> {
                 if LISTS.contains(&&*function) {
                     return self.list(&function, alias);
                 }
-                (vec![function.clone()], self.function(&function)?, alias)
+                (vec![function.clone()], self.function(&function, args.len())?, alias)
             }
             TableFactor::UNNEST { alias, array_exprs, .. } => {
                 self.within(before, |binder| array_exprs.iter_mut().try_for_each(|list| binder.exprs(list, &[])))?;
@@ -120,12 +120,13 @@ impl Binder<'_> {
         self.aliased(path, outputs, alias)
     }
 
-    /// The columns of a function of the holdings index, which it tells for any parameter.
-    fn function(&self, name: &str) -> Result<Outputs> {
+    /// The columns of a function of the holdings index, which it tells for so many parameters.
+    fn function(&self, name: &str, count: usize) -> Result<Outputs> {
         let Some(function) = self.state.table_functions().get(name) else {
             return invalid!(Statement: "table function '{name}' not found");
         };
-        let rows = function.function().call_with_args(TableFunctionArgs::new(&[placeholder("$1")], self.state))?;
+        let args = vec![placeholder("$1"); count.max(1)];
+        let rows = function.function().call_with_args(TableFunctionArgs::new(&args, self.state))?;
         Ok(Outputs::given(rows.schema().fields().iter().map(|field| field.name().clone())))
     }
 
