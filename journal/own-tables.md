@@ -7,7 +7,7 @@ In a trial audit, 4,000 prices had to be written as `VALUES`, and a query of 247
 ## Where the table lives
 
 A stored table would need an owner, versions, a place in backups and a rule for who sees it. One that comes with its request needs none of those, and any node can answer. The cost is that
-the file is sent and read each time. In a debug build, 200,000 rows of an address and a price took the node 4 CPU-seconds, spread evenly over the code.
+the file is sent and read each time. On three cores of a busy machine, a query with 4,000 prices took 0.05 to 0.07 s, and one with a million 2.9 to 3.2 s, in three runs each.
 
 ## Types
 
