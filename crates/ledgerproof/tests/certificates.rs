@@ -125,11 +125,11 @@ async fn every_kind_of_report_is_verified_and_replayed_with_the_cluster_gone() -
     let token = rows[0]["token"].as_str().unwrap();
     assert!(std::fs::read_to_string(world.site.dir.join("holdings.html"))?.contains(token));
 
-    let line = |row: &Value| format!("fund-0001,{},{}\n", row["token"], row["amount"]);
-    let agreeing: String = rows[2..].iter().map(line).collect();
-    world
-        .site
-        .write("books.csv", &format!("fund,token,amount\nfund-0001,{token},1\n{agreeing}fund-0012,{token},5\n"))?;
+    let asset = |row: &Value| format!("{},{}", row["token"], row["token_id"].as_str().unwrap_or_default());
+    let line = |row: &Value| format!("fund-0001,{},{}\n", asset(row), row["amount"]);
+    let (first, agreeing): (_, String) = (asset(&rows[0]), rows[2..].iter().map(line).collect());
+    let books = format!("fund,token,token_id,amount\nfund-0001,{first},1\n{agreeing}fund-0012,{first},5\n");
+    world.site.write("books.csv", &books)?;
     world.says(0, "certify --books books.csv --at 1200 --out books.json", "Reconciliation of 2 funds")?;
     world.site.write("nothing.csv", &format!("fund,token,amount\nfund-0001,{token},1\nfund-0002,{token},0\n"))?;
     world.run(0, "certify fund-0002 --books nothing.csv --at 63 --out absent.json")?;
