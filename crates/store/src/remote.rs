@@ -191,7 +191,10 @@ impl Remote {
     }
 
     /// Waits up to `limit` for this node to learn what a caller's view already had.
+    ///
+    /// One that is starting does not wait. It is listed as up before it has the ledger, and another node will answer sooner.
     pub async fn view_with(&self, limit: Duration, has: impl Fn(&State) -> bool) -> Result<View, Behind> {
+        let is_starting = self.ledger.vitals().incarnation() == Default::default();
         let caught_up = async {
             let mut view = self.ledger.view();
             while !has(&view) {
@@ -199,7 +202,7 @@ impl Remote {
             }
             view
         };
-        tokio::time::timeout(limit, caught_up).await.map_err(|_| Behind)
+        tokio::time::timeout(if is_starting { Duration::ZERO } else { limit }, caught_up).await.map_err(|_| Behind)
     }
 }
 

@@ -97,3 +97,11 @@ async fn a_scan_outlasts_the_limit_of_a_look_up() {
     let (look_up, scan) = tokio::join!(ask(Patience::LookUp), ask(Patience::Scan));
     assert_eq!([look_up.unwrap(), scan.unwrap()], ["here", "there"]);
 }
+
+#[tokio::test]
+async fn a_node_that_is_starting_keeps_no_caller_waiting_for_its_view() {
+    let ledger = LocalLedger::new(info("w0", String::new()));
+    ledger.vitals().set_incarnation(Default::default());
+    let remote = Remote::new(ledger, net::Peers::new(&net::testing::credentials()).unwrap(), [PATIENCE; 2]);
+    assert!(tokio::time::timeout(PATIENCE, remote.view_with(2 * PATIENCE, |_| false)).await.unwrap().is_err());
+}
