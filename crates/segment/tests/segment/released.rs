@@ -59,8 +59,8 @@ async fn released_files_give_the_same_blocks_rows_and_keys() {
     }
 }
 
-/// Counts the reads of whole files, and ends none of them.
-struct Stalling<'a>(&'a dyn Store, &'a AtomicUsize);
+/// Counts the reads of whole files, none of which ends, and then the other reads.
+struct Stalling<'a>(&'a dyn Store, &'a AtomicUsize, AtomicUsize);
 
 #[async_trait::async_trait]
 impl Store for Stalling<'_> {
@@ -69,6 +69,7 @@ impl Store for Stalling<'_> {
     }
 
     async fn read(&self, file: &File, range: std::ops::Range<u64>) -> Result<Bytes, StoreError> {
+        self.2.fetch_add(1, Relaxed);
         self.0.read(file, range).await
     }
 
@@ -84,7 +85,7 @@ async fn format_2_is_searched_page_by_page_and_gives_what_format_3_does() {
     let new = seal(&blocks, &[], std::slice::from_ref(&decoder)).unwrap();
     let old = Stored::new(&Sealed { events: files!("format-2")[1].clone(), ..new.clone() }).await;
     let (new, all, whole_reads) = (Stored::new(&new).await, old.segment.span(), AtomicUsize::new(0));
-    let store = Stalling(&*old.store, &whole_reads);
+    let store = Stalling(&*old.store, &whole_reads, 0.into());
     let readers = [Reader::new(&store, &old.view, &old.segment), Reader::new(&*new.store, &new.view, &new.segment)];
     let compare = async {
         for span in [all, Span::new(all.start + 1, all.end), Span::single(all.start), Span::single(all.last())] {
@@ -94,6 +95,12 @@ async fn format_2_is_searched_page_by_page_and_gives_what_format_3_does() {
                 assert_eq!(old.await.unwrap(), new.await.unwrap());
             }
         }
+        let reads_for = async |byte| {
+            store.2.store(0, Relaxed);
+            readers[0].transfers(&decoder, all, Some(&Wallets::new(&[Address::repeat_byte(byte)]))).await.unwrap();
+            store.2.load(Relaxed)
+        };
+        assert!(reads_for(6).await > reads_for(9).await, "only a page that may name the wallet is read to its end");
     };
     let watch = async {
         while whole_reads.load(Relaxed) == 0 {
@@ -131,7 +138,8 @@ async fn known_issue_any_number_of_files_of_format_1_are_read_whole_at_once() {
         segments.push(Stored::new(&Sealed { events, ..new.clone() }).await);
     }
     let look_up = async |it: &Stored| {
-        let (store, wanted) = (Stalling(&*it.store, &reads), (it.segment.span().start, corvid::U256::from(5)));
+        let (store, wanted) =
+            (Stalling(&*it.store, &reads, 0.into()), (it.segment.span().start, corvid::U256::from(5)));
         Reader::new(&store, &it.view, &it.segment).transfers_of([wanted].into()).await.is_ok()
     };
     let mut all = Vec::from_iter(segments.iter().map(|it| Box::pin(tokio::task::unconstrained(look_up(it)))));
