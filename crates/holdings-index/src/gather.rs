@@ -32,6 +32,10 @@ const LOOK_UP_PAGES: u64 = 1024;
 /// The same for a fund. Beyond the tip's blocks, it is scanned only when it is new, and hundreds may be at once.
 const FUND_LOOK_UP_PAGES: u64 = 64;
 
+/// A question waits for the index, as after an upgrade, rather than scan more pages for the lists of emitters. That costs as
+/// much as indexing them, and each node would do it for each list.
+const LIST_PAGES: u64 = 256;
+
 /// A definition is not cut into shards while more segments than this are to be scanned, since each shard plans that.
 const MOST_SEGMENTS_SCANNED_IN_SHARDS: usize = 256;
 
@@ -341,6 +345,9 @@ impl Gatherer {
             let blocks = steps.open.iter().map(|&(_, span, _)| span.len()).sum::<u64>();
             let share = (blocks as f64 / order.view.log.watermark_end() as f64).min(1.0);
             long = ((long as f64 * share) as u64).max(self.limits.long_scan_pages);
+        }
+        if lacking.iter().any(|definition| definition.name.lists_emitters()) {
+            long = long.min(LIST_PAGES);
         }
         let (order, most_awaited) = (order.clone(), if may_wait { long } else { u64::MAX });
         let is_short = located
