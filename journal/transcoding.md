@@ -1,5 +1,7 @@
 # Packed blocks straight into columns, and why sealing is no faster
 
+> [Later work](worker-costs.md) tried what is left here.
+
 ## The problem
 
 A packed block was unpacked into a body, split into columns, and put together again to be hashed. A prototype that went straight from packed
