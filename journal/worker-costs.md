@@ -26,6 +26,18 @@ run's total. One under 5 ns is within the noise.
 
 Holders now send small lists of emitters unmerged. Merging took 7 ns in a profile of three nodes, and the change was not timed by itself.
 
+## Whole backfills
+
+These are of `harness backfill` with seed 4711, two versions at once on the same four cores, one run each. `uneven` was cut to 30M events.
+
+| | `million-contracts` | `sparse` | `huge-blocks` | `uneven` |
+|---|---|---|---|---|
+| The backfill threads' ns an event, before and after | 563 and 494; again 616 and 563 | 1,268 and 1,100 | 419 and 382 | Not run |
+| All nodes' CPU-seconds, 0.4.0 and 147d756b | 33.5 and 33.4 | 16.8 and 16.5 | 21.6 and 19.5 | 33.0 and 32.8 |
+| Bytes an event, the same | 67.2 and 50.4 | 80.0 and 62.5 | 54.1 and 41.2 | 62.3 and 45.7 |
+
+**So at these sizes a backfill takes about 0.4.0's CPU.** The backfill threads are level with its own. The copies save about 110 ns, and consensus takes 25 to 45 more.
+
 ## What did not
 
 | Tried | Result |

@@ -1,6 +1,6 @@
 # Look-ups after an upgrade convert all of history
 
-Found by an independent test, run by a model. It is open.
+Found by an independent test, run by a model. It is fixed for segments of 0.3.0 and 0.4.0, and open for earlier ones.
 
 An upgrade from 0.4.0 drops the locator, so a look-up scans every segment until the locator is built again. A segment of the
 old format is read whole and converted in memory before it can be scanned. Each choice is cheap alone. Together they make
@@ -23,6 +23,30 @@ with it, and 3.1 to 3.5 GB without. Neither build found a transaction within 60 
 the files that wait for it or that scans still hold. A permit cannot simply cover the read too: a scan whose client has stopped
 reading is not polled, so it would keep its permit and stall the others.
 
-A real fix would let the old locator serve until the new one covers its blocks, and convert only the located pages.
+## The fix
 
-The test is `known_issue_any_number_of_released_files_are_read_whole_at_once`.
+There were three causes, each of which showed only once the one before was gone.
+
+| Cause | Fix |
+|---|---|
+| A segment was converted whole | Format 2 has a row group and dictionaries for each page. A search reads those dictionaries, and converts only the pages that may have what it wants, 4 MiB at a time |
+| The upgrade also drops the lists of emitters. A question scanned whole segments for them, in the 16 or 64 slots that are meant for single pages | Such reads have two to four slots of their own |
+| Each node did that for each list, while the same segments were being indexed | A question waits for the index if a list lacks over 256 pages |
+
+Most pages have some event that could name a wallet outside the dictionary, so shapes alone rule few out. A wallet's search therefore also tries a page's long numbers.
+
+The same 24M events on three nodes that shared four loaded cores, with one run each. Two questions were asked at once, and then twelve.
+
+| | A node's peak, MiB | The first transaction |
+|---|---|---|
+| 0.4.0 | 620 | 0.1 s |
+| Before | 3,110 | 16.6 s |
+| With the first fix | 2,743 | 12.6 s |
+| And the second | 2,422 | 7.3 s |
+| And the third | 1,860 | 8.7 s |
+
+Every answer that came was 0.4.0's. A transaction's look-up now takes about 0.35 CPU-seconds. It still waited for seconds there, which we put down to its low priority beside the rebuilding of the indexes.
+Holdings got `not_ready` until the index was back, after about 13 s. Letting the old locator serve meanwhile was not built.
+
+The tests are `format_2_is_searched_page_by_page_and_gives_what_format_3_does` and `known_issue_any_number_of_files_of_format_1_are_read_whole_at_once`. Format 1 has one dictionary
+for the whole file. The other two fixes have only the figures above.
