@@ -65,6 +65,8 @@ pub struct Chain {
     pub replicas: Vec<Replica>,
     /// Only a chain in Ethereum's format has one.
     pub signer: Option<Signer>,
+    /// See [`Funds::omits_items`].
+    pub omits_items: bool,
 }
 
 #[derive(Debug)]
@@ -113,7 +115,7 @@ impl Chain {
         let (mut description, is_ethereum) =
             (serde_json::from_str(&description)?, corvid_sim::Profile::load(&profile)?.ethereum);
         let signer = is_ethereum.then(|| Signer::start(site, host, &replicas, &mut description)).transpose()?;
-        Ok(Self { description, profile, state_dir, replicas, signer })
+        Ok(Self { description, profile, state_dir, replicas, signer, omits_items: false })
     }
 
     /// The options that give `init` its endpoints.
@@ -146,7 +148,9 @@ impl Chain {
     }
 
     pub fn funds(&self) -> Result<Funds> {
-        Funds::read(&self.description.funds_csv)
+        let mut funds = Funds::read(&self.description.funds_csv)?;
+        funds.omits_items = self.omits_items;
+        Ok(funds)
     }
 
     /// Makes every replica hold back these events. Those that do not exist are ignored.

@@ -1,7 +1,7 @@
 //! History in a distant bucket: its requests, a restore after a total loss, and questions about files that no store has.
 
 use super::{Setup, breakdown, measure, sleep, start_and_index};
-use crate::chain::{Chain, Site};
+use crate::chain::Site;
 use crate::check::Latency;
 use crate::cluster::{Cluster, NodeSpec};
 use crate::load::{Kind, Plan, Target};
@@ -42,7 +42,7 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
     let minio = Minio::start(&site.family, &site.dir).await?;
     let proxy = Proxy::start(minio.address).await?;
     proxy.set_distance(Duration::from_millis(options.distance_ms));
-    let chain = Chain::prepare(site, setup.profile(site)?, "127.0.0.1", setup.sources)?;
+    let chain = setup.chain(site)?;
     let spec = NodeSpec::on_loopback(&setup.workers.map(|workers| format!("workers={workers}")).unwrap_or_default());
     let mut cluster = Cluster::init_with(site, &chain, &vec![spec; setup.nodes], |init| proxy.name_in(init))?;
     cluster.nodes.iter_mut().for_each(|node| node.process.wrap(minio::wrapper(proxy.address)));

@@ -61,6 +61,9 @@ pub struct Setup {
     /// Corvid replicas.
     #[arg(long, default_value_t = 1)]
     sources: usize,
+    /// Expects no ERC-721 or ERC-1155 items in holdings, for a --binary of 0.4.0 or earlier.
+    #[arg(long)]
+    without_items: bool,
 }
 
 impl Setup {
@@ -80,9 +83,14 @@ impl Setup {
         site.write("profile.toml", &profile.to_string())
     }
 
+    fn chain(&self, site: &Site) -> Result<Chain> {
+        let chain = Chain::prepare(site, self.profile(site)?, "127.0.0.1", self.sources)?;
+        Ok(Chain { omits_items: self.without_items, ..chain })
+    }
+
     /// A chain and a cluster, neither of them started.
     fn prepare(&self, site: &Site) -> Result<(Chain, Cluster)> {
-        let chain = Chain::prepare(site, self.profile(site)?, "127.0.0.1", self.sources)?;
+        let chain = self.chain(site)?;
         let spec = |nth: usize| {
             let workers = self.workers.map(|workers| format!("workers={workers}"));
             let zone = self.zones.map(|zones| format!("zone=z{}", nth % zones));

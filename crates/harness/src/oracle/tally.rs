@@ -90,7 +90,7 @@ impl Tally {
                 let amount = UBig::from_be_bytes(event.data);
                 self.transfer([sender, recipient], &Asset { token: *event.contract, id: None }, height, &amount);
                 block.amount += amount;
-            } else if let Some(moved) = event.item_transfer() {
+            } else if let Some(moved) = event.item_transfer().filter(|_| !self.funds.omits_items) {
                 self.sampler.add_items(&moved);
                 for (asset, amount) in &moved.items {
                     self.transfer([moved.sender, moved.recipient], asset, height, amount);
