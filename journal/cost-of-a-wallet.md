@@ -52,3 +52,21 @@ finding them 35, and the rest has no hot spot. A quarter of 0.4.0 would leave 35
 With [32 segments in a rollup](index-by-contract-id.md#how-many-segments-make-a-rollup), each question at a new block read and merged up to 31 files in each shard: 138 CPU-ms against 92.
 Smaller rollups would cost backfill 30 ns and 0.9 bytes an event. Instead its balances are now also remembered after every fourth segment. At nearby blocks it takes 45 to 56 ms, against
 52 to 61 in 0.4.0. A node's first question in a rollup still merges all those files.
+
+## Mass imports
+
+`harness onboarding --events 20000000 --rate 63`, which is the target's load scaled to these cores. No question failed in any run. **The slowest import is still slower than in 0.4.0.**
+
+| One run each | An import: median; worst | The giant | Other funds' p99 |
+|---|---|---|---|
+| 0.4.0 | 45 ms; 0.6 s and 44 ms; 0.4 s | 1.8 and 2.3 s | 124 and 75 ms |
+| With the changes above | 68 ms; 2.6 s and 61 ms; 1.5 s | 3.4 and 3.0 s | 259 and 206 ms |
+| **Without tags for thousands of wallets** | 58 ms; 2.1 s | 3.0 s | 128 ms |
+| And 4 slots for a question's whole segments, apart from those for pages | 68 ms; 1.7 s and 370 ms; 4.9 s | 5.4 and 6.3 s | 202 and 1,567 ms |
+
+The slow seconds are those of the giant's scan and of the killed node. The giant's 40,000 wallets match nearly half of all tags by chance, so listing the matches only cost time.
+
+We had taken the slowest import to be one that waits behind the giant's segments, and so tried the last row. It slowed the giant and showed no gain, so it is only in `experiments/scan-slots`. A test suite was built and run beside those
+two runs, so an idle machine might judge it otherwise.
+
+At the full 300 questions a second, which overloads these cores, the slowest import took 32 s and 7% of the wallets' questions were refused. In 0.4.0 that was 31 s and 15%, with 2% of the funds'.
