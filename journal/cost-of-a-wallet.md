@@ -36,6 +36,9 @@ It also still unpacked the contracts.
 | Last transfers | 56.8; 23.3 | 24.0; 13.0 | 21.8; 13.3 |
 | A transaction | 8.8; 7.0 | 6.3; 5.0 | 7.4; 6.3 |
 
+A second pair of runs, on a machine with eight times more work than cores, gave 61 and 42 ms for holdings from disk. But two of the new program's groups then cost twice as much as 0.4.0's, and read far
+more than their questions need. We take that to be background work, which a group of 40 questions cannot tell from its own.
+
 ## What is left
 
 From memory, 3 ms are [the fixed cost](fixed-cost-of-a-question.md), and a page takes 130 µs. Reading and hashing its narrow columns, about 45 KB, takes 35. Its values take 25,
