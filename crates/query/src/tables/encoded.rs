@@ -3,8 +3,8 @@
 use super::scan::{Morsel, Reading, ScanExec, Source};
 use crate::QueryError;
 use corvid::{Height, Millis};
-use datafusion::arrow::array::{Int64Array, RecordBatch};
-use datafusion::arrow::{compute::partition, datatypes::SchemaRef};
+use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, UInt64Array};
+use datafusion::arrow::{compute::partition, compute::take, datatypes::SchemaRef};
 use datafusion::{common::Result, physical_expr::PhysicalExpr};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use segment::{Encoded, Encodings};
@@ -23,18 +23,18 @@ pub(crate) enum Encoding {
 pub(crate) struct EncodedRows {
     pub plain: RecordBatch,
     pub encoded: Encoded,
-    /// A row for each run of [`Encoded::runs`], if any column is wanted so.
-    pub runs: Option<RecordBatch>,
+    /// The [scan's keys](EncodedScan::with_keys), with a value for each of [`Encoded::runs`].
+    pub keys: Vec<ArrayRef>,
 }
 
 impl From<RecordBatch> for EncodedRows {
     fn from(plain: RecordBatch) -> Self {
-        Self { plain, encoded: Encoded::default(), runs: None }
+        Self { plain, encoded: Encoded::default(), keys: Vec::new() }
     }
 }
 
 pub(crate) struct EncodedScan {
-    /// With all columns, and then with those of [`EncodedRows::plain`] and [`EncodedRows::runs`].
+    /// With all columns, and then with those of [`EncodedRows::plain`] and of the runs.
     whole: ScanExec,
     plain: ScanExec,
     runs: ScanExec,
@@ -68,12 +68,12 @@ impl EncodedScan {
         Ok(Self { whole: scan.clone(), plain: only(plain)?, runs: only(runs)?, encodings, keys: Vec::new() })
     }
 
-    /// Those of [`EncodedRows::plain`] and [`EncodedRows::runs`].
+    /// Those of [`EncodedRows::plain`] and of the runs.
     pub fn schemas(&self) -> [&SchemaRef; 2] {
         [&self.plain.read_schema, &self.runs.read_schema]
     }
 
-    /// `keys` are over [`EncodedRows::runs`]. A run may span any blocks for which they are all equal.
+    /// `keys` are over the runs' columns. A run may span any blocks for which they are all equal.
     pub fn with_keys(self, keys: Vec<Arc<dyn PhysicalExpr>>) -> Self {
         Self { keys, ..self }
     }
@@ -89,38 +89,43 @@ impl EncodedScan {
     ) -> Result<BoxStream<'static, Result<EncodedRows, QueryError>>, QueryError> {
         let (Source { store, view }, scan) = (self.whole.source.clone(), Arc::new(self.plain.of_segment(&morsel)));
         let times = self.whole.times(&morsel).await?;
-        let runs = self.encodings.runs.as_ref().map(|_| self.borders(&morsel, &times));
+        // A key may fail for a block that has no row. Each block is then a run, and only those with rows get keys.
+        let of_all = self.keys_of(morsel.span.heights(), &morsel, &times).ok();
+        let runs = match &of_all {
+            _ if self.keys.is_empty() => None,
+            Some(keys) => {
+                Some(partition(keys)?.ranges().iter().map(|run| morsel.span.start + run.start as u64).collect())
+            }
+            None => Some(morsel.span.heights().collect()),
+        };
         let encodings = Encodings { runs, ..self.encodings };
         let found = segment::scan_encoded(store, view, morsel.segment.clone(), scan.clone(), encodings);
         let to_sql = move |found: Result<(RecordBatch, Encoded), _>| {
             let (batch, encoded) = found.map_err(QueryError::unavailable)?;
             let blocks = encoded.runs.iter().map(|&(block, _)| block);
-            let runs = self.encodings.runs.as_ref().map(|_| self.rows_of(blocks, &morsel, &times)).transpose()?;
-            Ok(EncodedRows { plain: self.plain.to_sql(&batch, &scan.projection, &morsel, &times)?, runs, encoded })
+            let keys = match &of_all {
+                Some(keys) => {
+                    let places = UInt64Array::from_iter_values(blocks.map(|block| block - morsel.span.start));
+                    keys.iter().map(|key| take(key, &places, None)).collect::<Result<_, _>>()?
+                }
+                None => self.keys_of(blocks, &morsel, &times)?,
+            };
+            Ok(EncodedRows { plain: self.plain.to_sql(&batch, &scan.projection, &morsel, &times)?, keys, encoded })
         };
         Ok(found.map(to_sql).boxed())
     }
 
-    /// As [`EncodedRows::runs`] has them.
-    fn rows_of(
+    fn keys_of(
         &self,
         blocks: impl Iterator<Item = Height>,
         morsel: &Morsel,
         times: &[Millis],
-    ) -> Result<RecordBatch, QueryError> {
+    ) -> Result<Vec<ArrayRef>, QueryError> {
+        if self.keys.is_empty() {
+            return Ok(Vec::new());
+        }
         let blocks = Arc::new(Int64Array::from_iter_values(blocks.map(|block| block as i64)));
-        self.runs.to_sql(&RecordBatch::try_from_iter([("block", blocks as _)])?, &[0], morsel, times)
-    }
-
-    /// At least the blocks at which a key changes.
-    fn borders(&self, morsel: &Morsel, times: &[Millis]) -> Vec<Height> {
-        let changes = || {
-            let all = self.rows_of(morsel.span.heights(), morsel, times).ok()?;
-            let keys = self.keys.iter().map(|key| key.evaluate(&all).ok()?.into_array(all.num_rows()).ok());
-            let runs = partition(&keys.collect::<Option<Vec<_>>>()?).ok()?.ranges();
-            Some(runs.iter().map(|run| morsel.span.start + run.start as u64).collect())
-        };
-        // A key may fail for a block that has no row.
-        changes().unwrap_or_else(|| morsel.span.heights().collect())
+        let rows = self.runs.to_sql(&RecordBatch::try_from_iter([("block", blocks as _)])?, &[0], morsel, times)?;
+        self.keys.iter().map(|key| Ok(key.evaluate(&rows)?.into_array(rows.num_rows())?)).collect()
     }
 }

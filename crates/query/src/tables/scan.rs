@@ -407,7 +407,10 @@ fn block_times(blocks: &[i64], first: Height, times: &[Millis]) -> ArrayRef {
     let mut micros = Vec::with_capacity(blocks.len());
     while let Some(&block) = blocks.get(micros.len()) {
         let time = (times[(block as u64 - first) as usize] as i64).saturating_mul(1000);
-        micros.resize(blocks.partition_point(|&other| other <= block), time);
+        match blocks.get(micros.len() + 1) == Some(&block) {
+            true => micros.resize(blocks.partition_point(|&other| other <= block), time),
+            false => micros.push(time),
+        }
     }
     Arc::new(TimestampMicrosecondArray::from(micros).with_timezone("UTC"))
 }

@@ -166,16 +166,21 @@ impl Addresses {
         let own = Some(chunks.get(&bytes_of(self.own.clone()))?.as_chunks().0).filter(|own| !own.is_empty());
         let (own, first) = (own.unwrap_or(&[[0; CELL_BYTES]]), self.own.start);
         let near = |cell: u32| &own[(cell.wrapping_sub(first) as usize).min(own.len() - 1)];
-        let mut entries = Vec::from_iter(self.cells.iter().zip(&self.tags).map(|(&cell, &tag)| join(near(cell), tag)));
+        let mut entries = Vec::new();
+        if contracts.is_none() && self.shared.iter().fold(INLINE, |all, id| all & id) != INLINE {
+            entries.resize(self.shared.len(), [0; 20]);
+            for entry in lanes::places(self.shared.iter().map(|&id| id == INLINE)).into_iter().map(|it| it as usize) {
+                entries[entry] = join(near(self.cells[entry]), self.tags[entry]);
+            }
+        } else {
+            entries.extend(self.cells.iter().zip(&self.tags).map(|(&cell, &tag)| join(near(cell), tag)));
+        }
         copy_scattered::<CELL_BYTES>(&mut entries, &self.earlier(), |entry| {
             chunks.get(&self.cell(entry))?.first_chunk()
         })?;
-        let listed = lanes::places(self.shared.iter().map(|&id| id != INLINE));
-        match contracts {
-            Some(all) => {
-                copy_scattered(&mut entries, &listed, |entry| Some(&all.get(self.shared[entry as usize])?.0.0))?
-            }
-            None => listed.iter().for_each(|&entry| entries[entry as usize] = [0; 20]),
+        if let Some(all) = contracts {
+            let listed = lanes::places(self.shared.iter().map(|&id| id != INLINE));
+            copy_scattered(&mut entries, &listed, |entry| Some(&all.get(self.shared[entry as usize])?.0.0))?;
         }
         self.entries = entries;
         Some(())

@@ -48,7 +48,7 @@ impl Outline {
             );
         }
         let Self { order, borders, tx_tags, contracts, layouts, addresses, numbers, .. } = self;
-        let order = if needs.only_transfers { Vec::from_iter(0..transfers) } else { order };
+        let order = if needs.only_transfers { Vec::new() } else { order };
         Page { order, borders, tx_tags, contracts, layouts, addresses, numbers, ..page }
     }
 

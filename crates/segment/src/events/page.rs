@@ -19,7 +19,7 @@ pub struct Page {
     /// It counts only the events that are here.
     pub cut: Cut,
     pub(super) needs: Needs,
-    /// The numbers of the transfers, and then of the other events.
+    /// The numbers of the transfers, and then of the other events. A whole page of only transfers has none.
     pub(super) order: Vec<u32>,
     /// Each event's index in its transaction.
     pub(super) event_indexes: Vec<u32>,

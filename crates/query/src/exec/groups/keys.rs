@@ -12,7 +12,7 @@ use ledger::Contracts;
 
 pub(super) enum Key {
     OfRow(Expr),
-    /// Over [`EncodedRows::runs`].
+    /// The scan works these out, as [`EncodedRows::keys`].
     OfRun(Expr),
     /// A scan's encoded contracts. Beside other keys, the contract's number stands for it.
     Contract(Box<ContractNumbers>),
@@ -94,9 +94,8 @@ impl Keys {
                 1
             }
             (Some(table), keys) => {
-                if let Some(exprs) = keys.iter().map(Key::of_run).collect::<Option<Vec<_>>>() {
-                    let values = exprs.into_iter().map(|expr| of_runs(expr, rows)).collect::<Result<Vec<_>>>()?;
-                    table.number(&values, &mut numbered.rows)?;
+                if rows.keys.len() == keys.len() {
+                    table.number(&rows.keys, &mut numbered.rows)?;
                     numbered.set_ends(rows.encoded.runs.iter().map(|&(_, end)| end));
                 } else if let Some(starts) = self.made_from.and_then(|column| runs::starts(&rows.plain, column)) {
                     table.number(
@@ -150,17 +149,14 @@ impl Keys {
     }
 }
 
-fn of_runs(expr: &Expr, rows: &EncodedRows) -> Result<ArrayRef> {
-    values_of(expr, rows.runs.as_ref().expect("the scan was asked for runs"))
-}
-
 fn of_rows(keys: &mut [Key], rows: &EncodedRows) -> Result<Vec<ArrayRef>> {
+    let mut of_runs = rows.keys.iter();
     let values = |key: &mut Key| match key {
         Key::OfRow(expr) => values_of(expr, &rows.plain),
-        Key::OfRun(expr) => {
+        Key::OfRun(_) => {
             let mut runs = Vec::with_capacity(rows.plain.num_rows());
             (0..).zip(&rows.encoded.runs).for_each(|(nth, &(_, end))| runs.resize(end, nth));
-            Ok(take(&of_runs(expr, rows)?, &UInt32Array::from(runs), None)?)
+            Ok(take(of_runs.next().expect("the scan was given this key"), &UInt32Array::from(runs), None)?)
         }
         Key::Contract(contracts) => {
             let mut numbers = Vec::new();
