@@ -1,5 +1,7 @@
 # What a sum costs, against DuckDB
 
+*[Sums on a page's own encodings](encoded-aggregates.md) has replaced the groups by a page's entries, and has later figures.*
+
 ## The problem
 
 Sums by day and by token were to take no more CPU than DuckDB takes on its own table in memory, and the other sums at most twice as much.
