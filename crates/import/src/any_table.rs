@@ -1,14 +1,17 @@
 //! A user's own table, with any columns. Each has the type that its values show, unless its heading names one.
 
 use crate::cell::{self, Cell, NO_RESULT, Parsed, quoted};
-use crate::header::{Shape, is_unit};
+use crate::dates::{self, DateOrder};
+use crate::header::{Shape, is_unit, same_words};
 use crate::number::{Mark, Notation, Number, ROUNDED, is_digits};
+use crate::stand_ins::is_stand_in;
 use crate::table::{NOT_CALCULATED, Row, Rows, is_workbook};
 use crate::text::Text;
 use crate::workbook::Workbook;
 use crate::{ImportError, Options};
 use csv::StringRecord;
-use jiff::{Timestamp, civil};
+use jiff::{Timestamp, civil, tz::TimeZone};
+use std::cell::LazyCell;
 
 /// It is held in memory, and a small workbook can unpack to much.
 const MAX_CELLS: usize = 10_000_000;
@@ -41,6 +44,12 @@ const TYPES: [(&str, ColumnType); 8] = [
 /// These are `bigint` in the chain's tables, and `USING` needs one type. Any other column of whole numbers is `numeric`,
 /// or its values would decide whether a division drops the fraction.
 const WHOLE_COLUMNS: [&str; 5] = ["block", "tx_index", "event_index", "from_block", "to_block"];
+
+/// What people and programs write where a value is lacking. However many there are, they say nothing of a column's type.
+const PLACEHOLDERS: [&str; 8] = ["n/a", "na", "nan", "none", "tbd", "-", "–", "—"];
+
+/// The labels of a row that would be added to the rows which it adds up.
+const TOTALS: [&str; 4] = ["total", "totals", "subtotal", "grand total"];
 
 #[derive(Debug)]
 pub struct TypedColumn {
@@ -113,7 +122,20 @@ fn read(mut rows: impl Rows, header: &Row, full_rows: bool) -> Result<Vec<TypedC
             column.is_numeric.push(row.numeric.binary_search(&place).is_ok());
         }
     }
-    columns.into_iter().map(|column| column.typed(&lines)).collect()
+    let typed = |(place, column): (usize, Written)| {
+        let (heading, column) = (header.text(place), column.typed(&lines)?);
+        if is_value(heading) && (looks(heading) == column.kind || lines.is_empty()) {
+            let cause = format!("{} is a value, and no heading: add a first row with the headings", quoted(heading));
+            return Err(ImportError::at(header.line, cause));
+        }
+        Ok(column)
+    };
+    columns.into_iter().enumerate().map(typed).collect()
+}
+
+/// A year may head a column of figures.
+fn is_value(heading: &str) -> bool {
+    looks(heading) != ColumnType::Text && !heading.parse().is_ok_and(|year: u16| (2001..2100).contains(&year))
 }
 
 /// `Unit Price` makes the column `unit_price`, and `Code::text` the column `code` of that type.
@@ -153,7 +175,9 @@ impl Written {
     /// That of at least half of its values. The others are then refused, where as text they would sort and join wrongly.
     fn apparent_type(&self) -> ColumnType {
         let mut counts = [0usize; TYPES.len()];
-        for text in self.texts.iter().filter(|text| !cell::is_null(text)) {
+        let is_placeholder = |text: &str| PLACEHOLDERS.iter().any(|it| it.eq_ignore_ascii_case(text));
+        for text in self.texts.iter().filter(|text| !cell::is_null(text) && !is_placeholder(text) && !is_stand_in(text))
+        {
             // One code such as 007 shows that the others are no numbers either.
             if text.len() > 1 && text.starts_with('0') && is_digits(text) {
                 return ColumnType::Text;
@@ -174,13 +198,23 @@ impl Written {
         [Mark::Point, Mark::Comma].into_iter().find(|&mark| shows(mark) && !shows(mark.other()))
     }
 
+    /// That of day and month, if some date shows it and none shows the other.
+    fn order(&self) -> Option<DateOrder> {
+        let mut shown = self.texts.iter().filter_map(|text| dates::Written::parse(text).ok()?.shows());
+        shown.next().filter(|&first| shown.all(|order| order == first))
+    }
+
     fn typed(self, lines: &[u64]) -> Result<TypedColumn, ImportError> {
         let kind = self.stated.unwrap_or_else(|| match self.apparent_type() {
             ColumnType::Numeric if WHOLE_COLUMNS.contains(&&*self.name) => ColumnType::Bigint,
             other => other,
         });
-        let (mut values, mark) = (StringRecord::new(), std::cell::LazyCell::new(|| self.mark()));
+        let mut values = StringRecord::new();
+        let (mark, order) = (LazyCell::new(|| self.mark()), LazyCell::new(|| self.order()));
         let exact = |cell: Cell| match kind {
+            ColumnType::Text if self.stated.is_none() && is_total(cell.text) => {
+                Err(cell.complaint("marks a total, which a sum would count twice: remove that row"))
+            }
             ColumnType::Text => Ok(cell.text.to_owned()),
             _ if cell::is_null(cell.text) => Ok(String::new()),
             ColumnType::Address => cell.parse(cell::address).map(|address| format!("{address:#x}")),
@@ -189,9 +223,9 @@ impl Written {
             ColumnType::Bigint => {
                 cell.integer()?.map(|it: i64| it.to_string()).ok_or_else(|| cell.complaint("is not a bigint"))
             }
-            ColumnType::Date => cell.parse(date).map(|date| date.to_string()),
-            ColumnType::TimestampTz => cell.parse(moment).map(|time| time.to_string()),
-            ColumnType::Timestamp => cell.parse(local_time).map(|time| time.to_string()),
+            ColumnType::Date => cell.parse(|text| in_any_form(date, text, || *order)),
+            ColumnType::TimestampTz => cell.parse(|text| in_any_form(moment, text, || *order)),
+            ColumnType::Timestamp => cell.parse(|text| in_any_form(local_time, text, || *order)),
         };
         for (cell, &line) in self.cells().zip(lines) {
             let (name, advice) = (&self.name, "To read the column as text, head it");
@@ -208,11 +242,48 @@ fn looks(text: &str) -> ColumnType {
         _ if cell::is_address(text) => ColumnType::Address,
         _ if hash(text).is_some() => ColumnType::Hash,
         Ok(_) | Err(ROUNDED) => ColumnType::Numeric,
-        _ if text.as_bytes().get("2026".len()) != Some(&b'-') => ColumnType::Text,
-        _ if date(text).is_ok() => ColumnType::Date,
-        _ if moment(text).is_ok() => ColumnType::TimestampTz,
-        _ if local_time(text).is_ok() => ColumnType::Timestamp,
-        _ => ColumnType::Text,
+        _ => type_of_time(text)
+            .or_else(|| {
+                let written = dates::Written::parse(text).ok()?;
+                type_of_time(&iso(&written, written.shows().or(Some(DateOrder::Dmy))).ok()?)
+            })
+            .unwrap_or(ColumnType::Text),
+    }
+}
+
+fn type_of_time(iso: &str) -> Option<ColumnType> {
+    match iso.as_bytes().get("2026".len())? {
+        b'-' if date(iso).is_ok() => Some(ColumnType::Date),
+        b'-' if moment(iso).is_ok() => Some(ColumnType::TimestampTz),
+        b'-' if local_time(iso).is_ok() => Some(ColumnType::Timestamp),
+        _ => None,
+    }
+}
+
+fn is_total(text: &str) -> bool {
+    TOTALS.iter().any(|label| same_words(label, text))
+}
+
+/// Reads a date or a time with `read`, which knows only ISO 8601, in any form that the books may have it.
+fn in_any_form<T: ToString>(
+    read: fn(&str) -> Parsed<T>,
+    text: &str,
+    order: impl FnOnce() -> Option<DateOrder>,
+) -> Parsed<String> {
+    let rewritten = |cause| read(&iso(&dates::Written::parse(text).or(Err(cause))?, order())?);
+    read(text).or_else(rewritten).map(|value| value.to_string())
+}
+
+fn iso(written: &dates::Written, order: Option<DateOrder>) -> Parsed<String> {
+    let date = written.date(|| order).or(Err("could have its day or its month first: write dates as 2026-12-31"))?;
+    match (written.time(), written.has_zone()) {
+        (None, false) => Ok(date.to_string()),
+        (None, true) => Err("is more than a date"),
+        (Some(time), false) => Ok(date.to_datetime(time).to_string()),
+        (Some(_), true) => {
+            let time = Timestamp::from_millisecond(written.when(date, &TimeZone::UTC)?.first as i64);
+            Ok(time.or(Err("is too late"))?.to_string())
+        }
     }
 }
 

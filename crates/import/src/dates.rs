@@ -72,6 +72,15 @@ impl<'a> Written<'a> {
         }
     }
 
+    pub fn time(&self) -> Option<Time> {
+        self.clock.map(|(time, _)| time)
+    }
+
+    /// Whether anything follows the date and the time. Only [`Self::when`] tells whether that is a zone.
+    pub fn has_zone(&self) -> bool {
+        !self.zone.is_empty()
+    }
+
     /// The moments that it may stand for on `date`. `zone` holds unless it has its own.
     pub fn when(&self, date: Date, zone: &TimeZone) -> Parsed<When> {
         // Beside an offset, a name adds nothing.

@@ -102,7 +102,9 @@ impl<const N: usize> Header<N> {
             let width = (0..row.cells.len()).rfind(|&place| !row.text(place).is_empty()).map_or(0, |last| last + 1);
             let mut unknown: Vec<usize> = (0..width).filter(|place| !ignored.contains(place)).collect();
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));
-            if width > 0 && columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required) {
+            let has_headings = width > 0 && !row.text(0).starts_with("sep=");
+            if has_headings && columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required)
+            {
                 titles.retain(|title: &Row| !title.is_blank() && !names_the_delimiter(title));
                 let header = Self { row, places, unknown, width, titles, remarks: Vec::new() };
                 return header.check(columns).map(|()| Some(header));

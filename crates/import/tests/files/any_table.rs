@@ -28,6 +28,14 @@ fn a_column_has_the_type_that_its_values_show_and_every_digit() {
         ("d\n2026-03-31", "d date: 2026-03-31"),
         ("t\n2026-03-31 17:00+01:00", "t timestamptz: 2026-03-31T16:00:00Z"),
         ("t\n2026-03-31T17:00\n2026-04-01", "t timestamp: 2026-03-31T17:00:00 2026-04-01T00:00:00"),
+        ("d\n01/02/2026\n31/03/2026", "d date: 2026-02-01 2026-03-31"),
+        ("d\n1/2/2026\n3/31/2026\n5 Nov 2025", "d date: 2026-01-02 2026-03-31 2025-11-05"),
+        ("t\n3/31/2026 5:00 PM", "t timestamp: 2026-03-31T17:00:00"),
+        ("t\n2026-03-31 17:00:05 UTC", "t timestamptz: 2026-03-31T17:00:05Z"),
+        ("note\n31 March 2026 fee", "note text: 31 March 2026 fee"),
+        ("sep=;\nn;x\n0,5;", "n numeric: 0.5"),
+        ("2025\n7", "2025 numeric: 7"),
+        ("a::text\nTotal", "a text: Total"),
         ("empty::numeric", "empty numeric: "),
     ] {
         assert_eq!(read(file).unwrap()[0], column);
@@ -39,6 +47,12 @@ fn what_could_be_read_in_two_ways_is_refused_with_its_line() {
     for (file, refusal) in [
         ("n\n1\n\"1,234\"", "line 3: in n, the value \"1,234\" could have a decimal mark"),
         ("n\n1\n2\nN/A", "line 4: in n, the value \"N/A\" is not a number"),
+        ("n\n9\n#N/A\nn/a\n-", "line 3: in n, the value \"#N/A\""),
+        ("d\n01/02/2026", "line 2: in d, the value \"01/02/2026\" could have its day or its month first"),
+        ("d\n31/03/2026\n03/31/2026", "line 2: in d, the value \"31/03/2026\" could have its day"),
+        ("a,n\nx,9\nTotal:,9", "line 3: in a, the value \"Total:\" marks a total"),
+        ("TK1,0.5\nTK2,7", "line 1: \"0.5\" is a value"),
+        (MIXED_CASE, "line 1: \"0x5aAeb"),
         ("n\n1.23457E+18", "line 2: in n, the value \"1.23457E+18\" was rounded"),
         ("n\n$9\n10 €", "line 2: in n, the value \"$9\" is not a number"),
         ("n,note\n1,234,x", "line 2: there are 3 values under 2 headings"),
