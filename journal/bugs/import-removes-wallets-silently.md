@@ -10,4 +10,4 @@
 is refused if another has had its fund since. `funds remove` makes a version without the fund. A fund with no wallets would not have done, since it would still be listed and certified as holding nothing.
 To the index, a removed fund is a definition that has been replaced, so nothing there changed.
 
-**Test.** The last two of `console/test/tools.test.js`, `a_removed_fund_is_in_the_versions_before…` and `a_fund_that_is_removed_and_comes_back…`.
+**Test.** Those on imports and removal in `console/test/tools.test.js`, `a_removed_fund_is_in_the_versions_before…` and `a_fund_that_is_removed_and_comes_back…`.

@@ -70,7 +70,7 @@ pub enum Funds {
         /// Changes nothing, and shows the rows that would be added and removed
         #[arg(long)]
         dry_run: bool,
-        /// Lets each fund keep the wallets that the file does not name for it
+        /// Keeps each fund's other rows. A row replaces only those of its wallet that it overlaps
         #[arg(long)]
         add: bool,
         #[command(flatten)]

@@ -137,3 +137,11 @@ test("a misspelt fund can be removed, and an earlier answer about it stays", asy
   assert.match((await demo.run("holdings", "Oka", "--funds-version", String(version))).stdout, /Certified/);
   assert.deepEqual((await demo.api("funds", `fund,wallet\nelm,${TWO}`)).new_funds, ["elm"]);
 });
+
+test("adding to a fund keeps the other times at which it owned a wallet", async () => {
+  const add = (/** @type {string} */ blocks) =>
+    demo.api("funds?add=true", `fund,wallet,from_block,to_block\nash,${ONE},${blocks}`);
+  for (const blocks of ["10,20", "30,", "30,50", "5,10"]) await add(blocks);
+  const sql = "select from_block, to_block from funds where fund = 'ash' order by 1";
+  assert.equal((await demo.api("sql", JSON.stringify({ sql }))).rows.join(" "), "5,10 10,20 30,50");
+});

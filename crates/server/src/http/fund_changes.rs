@@ -1,6 +1,5 @@
 //! What an import of funds does to the list.
 
-use corvid::Address;
 use ledger::{Funds, Ownership};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -32,7 +31,7 @@ struct FundRow {
 }
 
 impl FundChanges {
-    /// If `keeps_others`, `import` first gets its funds' rows for the wallets that it does not name.
+    /// If `keeps_others`, `import` first gets those of its funds' rows that it does not replace.
     pub fn of(import: &mut Import, registry: &Funds, keeps_others: bool) -> Self {
         let mut changes = Self::default();
         for (fund, rows) in import {
@@ -42,8 +41,7 @@ impl FundChanges {
             rows.sort_unstable();
             rows.dedup();
             if keeps_others {
-                let is_named = |wallet: &Address| rows.binary_search_by_key(wallet, |row| row.wallet).is_ok();
-                rows.extend(Vec::from_iter(known.iter().filter(|row| !is_named(&row.wallet))));
+                rows.extend(Vec::from_iter(known.iter().filter(|row| !is_replaced(row, rows))));
                 rows.sort_unstable();
             }
             changes.rows_added += list(fund, ledger::rows_without(rows, &known), &mut changes.added);
@@ -51,6 +49,13 @@ impl FundChanges {
         }
         changes
     }
+}
+
+/// Whether one of the `sorted` rows has its wallet at one of its blocks. A fund may have owned the wallet at other times too.
+fn is_replaced(known: &Ownership, sorted: &[Ownership]) -> bool {
+    let first = sorted.partition_point(|row| row.wallet < known.wallet);
+    let mut of_wallet = sorted[first..].iter().take_while(|row| row.wallet == known.wallet);
+    of_wallet.any(|row| row.covers(known.from_block) || known.covers(row.from_block))
 }
 
 /// Adds as many of `rows` as there is room for, and counts them all.

@@ -72,7 +72,7 @@ struct FundsImported {
 struct ImportMode {
     /// Changes nothing, and replies with what would change.
     dry_run: bool,
-    /// Each fund keeps the wallets that the file does not name for it.
+    /// Each fund keeps its rows, but for those that overlap a row of the file with the same wallet.
     add: bool,
 }
 
