@@ -67,6 +67,8 @@ pub enum SessionChange {
     /// Marks those of these sessions with this time that no other node is renewing.
     Claim(Vec<B256>, Timestamp),
     /// What the provider has said of these sessions. `None` ends one, or a short-lived token. None that has ended comes back.
+    ///
+    /// A session keeps its refresh token unless it is given another. Tokens are long, and the archive keeps each change for good.
     Renew(Vec<(B256, Option<Arc<Session>>)>),
     AddShortLived(B256, ShortLived),
     /// Its holder gives a token up.
@@ -134,7 +136,8 @@ impl Access {
                 sessions.end(renewals.iter().filter(|(_, session)| session.is_none()).map(|(hash, _)| *hash));
                 for (hash, session) in renewals {
                     if let Some((old, new)) = sessions.people.get_mut(&hash).zip(session) {
-                        *old = new;
+                        let refresh_token = new.refresh_token.as_ref().or(old.refresh_token.as_ref()).cloned();
+                        *old = Session { refresh_token, ..Arc::unwrap_or_clone(new) }.into();
                     }
                 }
             }

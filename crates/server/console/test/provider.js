@@ -93,7 +93,8 @@ export async function startProvider(redirect) {
     },
   };
   server.on("request", (request, response) => {
-    if (firm.isDown) response.writeHead(503).end();
+    // As a gateway answers when nothing is behind it.
+    if (firm.isDown) response.writeHead(404).end('{"error": "Not Found"}');
     else if (request.url?.startsWith("/interaction/")) interact(provider, request, response);
     else provider.callback()(request, response);
   });

@@ -136,12 +136,20 @@ async fn call<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
         // The parser's error could quote a token.
         return serde_json::from_slice(&body).map_err(|_| failed("does not answer as OpenID Connect requires".into()));
     }
-    let is_final = status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS;
     Err(match serde_json::from_slice::<Value>(&body).unwrap_or_default()["error"].as_str() {
         Some("invalid_client" | "unauthorized_client") => failed("refuses the cluster's client ID or secret".into()),
-        Some(code) if is_final => Failure::Refused(format!("the identity provider refuses it: {code:.100}")),
+        Some(code) if is_verdict(status, code) => {
+            Failure::Refused(format!("the identity provider refuses it: {code:.100}"))
+        }
         _ => failed(format!("answers {status}")),
     })
+}
+
+/// Whether an error is the provider's word on a person. A gateway in front of it has errors too, such as `Not Found`.
+fn is_verdict(status: StatusCode, code: &str) -> bool {
+    matches!(status, StatusCode::BAD_REQUEST | StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
+        && code.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_')
+        && !matches!(code, "temporarily_unavailable" | "server_error")
 }
 
 /// `None` if none of `keys` has signed it.
@@ -178,6 +186,14 @@ fn verify(token: &str, keys: &[Jwk], issuer: &str, audience: &str) -> Result<Opt
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_outage_is_no_verdict_on_a_person() {
+        let is_verdict = |(status, code)| is_verdict(StatusCode::from_u16(status).unwrap(), code);
+        assert_eq!([(400, "invalid_grant"), (401, "invalid_token"), (403, "unauthorized")].map(is_verdict), [true; 3]);
+        let outages = [(400, "temporarily_unavailable"), (403, "Forbidden"), (404, "not_found"), (429, "slow_down")];
+        assert_eq!(outages.map(is_verdict), [false; 4]);
+    }
 
     #[test]
     fn a_secret_goes_only_over_tls_or_to_a_provider_on_this_machine() {

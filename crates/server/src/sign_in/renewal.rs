@@ -78,8 +78,8 @@ async fn round(node: &Node, due: Due) -> Result<()> {
     let old = claim(node, old.into_iter().take(BATCH).map(|(hash, _)| hash).collect()).await?;
     let party = RelyingParty::new(node, &node.ledger.view());
     let renewals = old.iter().map(async |(_, session)| {
-        let mut renewed = Session { claimed: None, ..Session::clone(session) };
-        let outcome = async { party.as_ref().map_err(Clone::clone)?.renew(&mut renewed).await }.await;
+        let mut renewed = Session { claimed: None, refresh_token: None, ..Session::clone(session) };
+        let outcome = async { party.as_ref().map_err(Clone::clone)?.renew(session, &mut renewed).await }.await;
         (renewed, outcome)
     });
     let mut failures = Vec::new();
@@ -103,16 +103,18 @@ async fn round(node: &Node, due: Due) -> Result<()> {
 }
 
 impl RelyingParty<'_> {
-    /// Even if it fails, `session` may have a new refresh token, and the old one no longer works.
-    async fn renew(&self, session: &mut Session) -> Result<()> {
+    /// Even if it fails, `renewed` may have a new refresh token, and the old one no longer works.
+    async fn renew(&self, session: &Session, renewed: &mut Session) -> Result<()> {
         let (token, asked) = (self.unseal(session.refresh_token.as_ref().expect("it is due"))?, Timestamp::now());
         let tokens = self.grant(&[("grant_type", "refresh_token"), ("refresh_token", &token)]).await?;
-        session.refresh_token = self.seal(&tokens)?.or(session.refresh_token.take());
+        if tokens.refresh_token.as_ref() != Some(&token) {
+            renewed.refresh_token = self.seal(&tokens)?;
+        }
         let person = self.person(self.id_claims(&tokens).await?, &tokens).await?;
         if (&person.subject, &person.name) != (&session.subject, &session.name) {
             return Err(Failure::Refused(format!("the identity provider now calls this person {}", person.name)));
         }
-        (session.groups, session.confirmed) = (person.groups, asked);
+        (renewed.groups, renewed.confirmed) = (person.groups, asked);
         Ok(())
     }
 }
