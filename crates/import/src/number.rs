@@ -42,7 +42,7 @@ pub struct Number<'a> {
     is_negative: bool,
     whole: Cow<'a, str>,
     /// As written, so it may end in zeros.
-    pub fraction: &'a str,
+    pub fraction: Cow<'a, str>,
     pub notation: Notation,
 }
 
@@ -60,9 +60,17 @@ impl<'a> Number<'a> {
         let bracketed = text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
         let negated = bracketed.or_else(|| text.strip_prefix(['-', '\u{2212}'])).or_else(|| text.strip_suffix('-'));
         let text = negated.or_else(|| text.strip_prefix('+')).unwrap_or(text);
-        let number = |whole, fraction, notation| Self { is_negative: negated.is_some(), whole, fraction, notation };
+        let number = |whole, fraction: &'a str, notation| Self {
+            is_negative: negated.is_some(),
+            whole,
+            fraction: fraction.into(),
+            notation,
+        };
         if is_digits(text) {
             return Ok(number(text.into(), "", Notation::Silent));
+        }
+        if let Some((fraction, notation)) = small_fraction(text) {
+            return Ok(Self { fraction: fraction.into(), ..number("".into(), "", notation) });
         }
         if Rounded::parse(text).is_some() {
             return Err(ROUNDED);
@@ -90,7 +98,7 @@ impl<'a> Number<'a> {
         let notation = Notation::Shows(mark);
         Ok(match mark == own {
             true => Self { notation, ..self },
-            false => Self { whole: [&self.whole, self.fraction].concat().into(), fraction: "", notation, ..self },
+            false => Self { whole: [self.whole, self.fraction].concat().into(), fraction: "".into(), notation, ..self },
         })
     }
 
@@ -144,6 +152,16 @@ impl std::fmt::Display for Number<'_> {
         let (sign, point) = (if self.is_negative { "-" } else { "" }, if self.fraction.is_empty() { "" } else { "." });
         write!(out, "{sign}{:0>1}{point}{}", self.whole, self.fraction)
     }
+}
+
+/// The places of a number such as `5E-8` or `1.25e-05`, which is how programs save a small one.
+fn small_fraction(text: &str) -> Option<(String, Notation)> {
+    let (mantissa, power) = text.split_once('-')?;
+    let (first, rest) = mantissa.strip_suffix(['e', 'E'])?.split_at_checked(1)?;
+    let mark = rest.chars().next().and_then(Mark::of);
+    let digits = [first, if rest.is_empty() { rest } else { mark.map(|_| &rest[1..])? }].concat();
+    let zeros = power.parse::<u8>().ok()?.checked_sub(1).filter(|_| is_digits(power) && is_digits(&digits))?;
+    Some(("0".repeat(zeros.into()) + &digits, mark.map_or(Notation::Silent, Notation::Shows)))
 }
 
 fn is_leading_group(text: &str) -> bool {

@@ -101,6 +101,17 @@ fn a_sign_may_be_written_in_several_ways_but_not_in_two_that_differ() {
 }
 
 #[test]
+fn a_small_amount_may_have_an_exponent() {
+    let rows = ["5E-6", "-1.25e-04", "0E-8", "(5E-001)", "2.500", "=1.99988"];
+    assert_eq!(signed("amount", &rows).unwrap(), ["5", "-125", "0", "-500000", "2500000"]);
+    assert_eq!(amounts(books("fund;token;amount\nYew;CASH;1,250\nYew;GOLD;1,5E-17")), ["1250000", "15"]);
+    assert_refused(signed("amount", &["5E-7"]), 2, "more decimal places");
+    for large in ["1.2E+21", "5E-0", "125E-1"] {
+        assert_refused(signed("amount", &[large]), 2, "rounded by a spreadsheet");
+    }
+}
+
+#[test]
 fn items_are_counted_whatever_the_unit() {
     let file = "fund,token,token_id,amount\nYew,GOLD,10,530\nYew,GOLD,0x9,1\nYew,CASH,,2.5";
     assert_eq!(amounts(books(file)), ["2500000", "1", "530"]);
