@@ -19,7 +19,7 @@ each row and the policy, so both verifiers check them offline. The cost is size:
 
 Leaving rounding out of the rows would have made those files small. But a replay would then need decimals for every token, and books that are named by their digest could not be made again.
 
-A difference with no price is a break. Small differences can add up, so each class has a gross total, and there is a warning if that of the immaterial ones reaches the threshold.
+A difference with no price is a break. Small differences can add up, so each class has a gross total, and there is a warning if that of the immaterial ones and [the rounding](bugs/rounding-of-transactions-hidden.md) reaches the threshold.
 
 ## Three files in one request
 

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from .basics import Json
-from .reconciled import set_aside
+from .reconciled import doubts
 
 
 def claims(document: Json, listed: list[Json] | None) -> str:
@@ -50,7 +50,7 @@ def warnings(document: Json) -> dict[str, int]:
         "tokens that have emitted events which no rule counts": report.get("unexplained", {}).get("tokens"),
     }
     for answer in report.get("answer", {}).values():
-        counts |= set_aside(**answer["materiality"]) if "materiality" in answer else {}
+        counts |= doubts(answer) if "books_sha256" in answer else {}
     return {what: count for what, count in counts.items() if count}
 
 

@@ -115,12 +115,14 @@ ANSWERS = {
         terms=record({"after_ms": NUMBER}, from_block=NUMBER, to_block=NUMBER, at_ms=NUMBER, window_days=below(2**16)),
         until_block=NUMBER,
         until_hash=HASH,
-        counts=record(matched=NUMBER, outside_period=NUMBER, need_no_row=NUMBER),
+        counts=record(
+            matched=NUMBER, without_hash=NUMBER, offsetting=NUMBER, outside_period=NUMBER, need_no_row=NUMBER
+        ),
         decimals=array(record(token=ADDRESS, decimals=below(256))),
         rows=array(lambda value: PLACED(value) or UNPLACED(value)),
         bridges=array(
             record(
-                NAMED | {"first_divergent_block": NUMBER},
+                NAMED | {"first_divergent_block": NUMBER, "price": money},
                 **SIDES,
                 **dict.fromkeys([*STEPS, "opening", "rounding"], AMOUNT),
             )

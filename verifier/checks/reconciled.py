@@ -55,11 +55,15 @@ def is_rounding(row: Json, policy: Json) -> bool:
     return abs(books - chain) <= (unit - 1) * terms and (terms > 1 or abs(books) <= abs(chain))
 
 
+def value_of(amount: str, priced: Json) -> Fraction:
+    return Fraction(int(amount), 10 ** priced["decimals"]) * Fraction(priced["price"])
+
+
 def check_class(row: Json, policy: Json, may_round: bool) -> None:
     is_qualitative, value = row["kind"] == "wallet_not_owned", None
     if "price" in row or "value" in row:
         require({"price", "value", "decimals"} <= row.keys(), "a value lacks its price, or a price its value")
-        value = int(row["difference"]) * Fraction(row["price"]) / 10 ** row["decimals"]
+        value = value_of(row["difference"], row)
         require(value == Fraction(row["value"]), "a value is not the difference times the price")
     if may_round and not is_qualitative and is_rounding(row, policy):
         due = "rounding"
@@ -84,6 +88,10 @@ def check_materiality(answer: Json, may_round: bool) -> None:
     for row in answer["rows"]:
         check_class(row, policy, may_round)
         classed[row["class"]].append(row)
+    for bridge in answer.get("bridges", []):
+        if bridge["rounding"] != "0":
+            is_priced = {"price", "decimals"} <= bridge.keys()
+            classed["rounding"].append({"value": value_of(bridge["rounding"], bridge)} if is_priced else {})
     totals = answer["materiality"]["totals"]
     require([it["class"] for it in totals] == [it for it in CLASSES if it in classed], "a class's total is missing")
     for total in totals:
@@ -95,9 +103,20 @@ def check_materiality(answer: Json, may_round: bool) -> None:
 
 
 def set_aside(policy: Json, totals: list[Json]) -> dict[str, int]:
-    """What a reader is to be warned of."""
     counts = {f"differences set aside as {it['class']}": it["count"] for it in totals if it["class"] in CLASSES[2:]}
-    for total in totals:
-        if total["class"] == "immaterial" and Fraction(total["gross_value"]) >= Fraction(policy["threshold"]):
-            counts["immaterial differences that together reach the threshold"] = total["count"]
+    small = [it for it in totals if it["class"] in ("immaterial", "rounding")]
+    gross = sum(Fraction(it["gross_value"]) for it in small)
+    if gross and "threshold" in policy and gross >= Fraction(policy["threshold"]):
+        counts["small differences that together reach the threshold"] = sum(it["count"] for it in small)
     return counts
+
+
+def doubts(answer: Json) -> dict[str, int]:
+    """What a reader of a reconciliation is to be warned of."""
+    matches = answer.get("counts", {})
+    counts = {
+        "breaks": sum(row.get("class") not in CLASSES[2:] for row in answer["rows"]),
+        "rows that match by amount and date alone": matches.get("without_hash", 0),
+        "rows that match only by offsetting one another": matches.get("offsetting", 0),
+    }
+    return counts | (set_aside(**answer["materiality"]) if "materiality" in answer else {})

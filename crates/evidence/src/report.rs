@@ -406,7 +406,7 @@ impl Report {
             require!(are_named, "the funds are unnamed, repeated or out of order");
             transactions.check(&self.funds)?;
         } else if let Answer::Reconciliation { rows, books, books_hash, materiality, .. } = &self.answer {
-            Materiality::check(materiality.as_deref(), rows.iter().map(Break::assessed)).map_err(Rejection)?;
+            Materiality::check(materiality.as_deref(), rows.iter().map(Break::assessed), []).map_err(Rejection)?;
             self.check_wallets_of(rows, block)?;
             let is_whole_or_zeros = books_hash.is_none() || books.iter().all(|entry| entry.amount.is_zero());
             require!(is_whole_or_zeros, "books that are named by their digest list an entry that is not zero");

@@ -63,7 +63,8 @@ impl Transactions {
         }
         require!(rest.is_empty(), "a break is out of order, or in no bridge");
         let assessed = self.rows.iter().map(|row| (row.assessed(), &row.assessment));
-        Materiality::check(self.materiality.as_ref(), assessed).map_err(Rejection)
+        let rounded = self.bridges.iter().filter_map(Bridge::rounded_off);
+        Materiality::check(self.materiality.as_ref(), assessed, rounded).map_err(Rejection)
     }
 
     /// The period must be the one between the two blocks that the file proves.

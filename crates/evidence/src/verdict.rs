@@ -204,7 +204,16 @@ fn warnings(report: &Report, replayed: Option<&Replayed>) -> impl Iterator<Item 
     let Unexplained { wallet_events: attested, tokens, .. } = report.unexplained.unwrap_or_default();
     // A replay counts those transfers. The file has them only among all undecoded events.
     let may_hide_transfers = replayed.is_none() && !unread_and_listed(report).0.is_empty();
+    let has_books = matches!(report.answer, Answer::Reconciliation { .. } | Answer::Transactions(_));
+    let matches = if let Answer::Transactions(it) = &report.answer { it.counts } else { Default::default() };
     let counts = [
+        (if has_books { report.breaks() } else { 0 }, "Breaks", "The books differ from the chain"),
+        (matches.without_hash, "Rows that match by amount and date alone", "Errors that cancel may pass among them"),
+        (
+            matches.offsetting,
+            "Rows that match only by offsetting one another",
+            "They have more going in and out than their transaction did",
+        ),
         (report.other_funds().len() as u64, "Funds that the file names and does not certify", "Its page lists them"),
         (
             report.shared_wallets.iter().flatten().count() as u64,

@@ -4,7 +4,9 @@ use crate::{Amount, Money, Rounding};
 use bigdecimal::BigDecimal;
 use corvid::{Asset, B256};
 use foldhash::{HashMap, HashSet};
+use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
+use std::borrow::{Borrow, Cow};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -79,6 +81,10 @@ impl Assessment {
     }
 }
 
+pub(crate) fn value_of(base_units: BigInt, (price, decimals): (&Money, u8)) -> Money {
+    Money(BigDecimal::new(base_units, decimals.into()) * &price.0)
+}
+
 /// A key that puts the largest value first. What has no price comes last.
 pub fn by_value(assessment: &Assessment) -> impl Ord + use<> {
     Reverse(assessment.value.as_ref().map(|value| value.0.abs()))
@@ -107,8 +113,7 @@ impl Policy {
 
     fn assess(&self, it: Assessed, price: Option<&Money>, is_excluded: bool) -> Assessment {
         let priced = price.zip(it.decimals);
-        let whole_tokens = |decimals: u8| BigDecimal::new(&it.books.0 - &it.chain.0, decimals.into());
-        let value = priced.map(|(price, decimals)| Money(whole_tokens(decimals) * &price.0));
+        let value = priced.map(|priced| value_of(&it.books.0 - &it.chain.0, priced));
         let is_rounded = |rows: u32| self.rounding(it.decimals).agrees(&it.books.0, &it.chain.0, rows as usize);
         let is_small = |value: &Money| self.threshold.as_ref().is_some_and(|most| value.0.abs() < most.0);
         let class = match &value {
@@ -132,9 +137,12 @@ impl Valuation {
         if self.policy.is_exact() {
             return Assessment::default();
         }
-        let keys = [asset, asset.token.into()];
-        let price = keys.iter().find_map(|key| self.prices.get(key));
-        self.policy.assess(it, price, keys.iter().any(|key| self.excluded.contains(key)))
+        let is_excluded = [asset, asset.token.into()].iter().any(|key| self.excluded.contains(key));
+        self.policy.assess(it, self.price(asset), is_excluded)
+    }
+
+    pub(crate) fn price(&self, asset: Asset) -> Option<&Money> {
+        self.prices.get(&asset).or_else(|| self.prices.get(&asset.token.into()))
     }
 }
 
@@ -162,9 +170,10 @@ pub struct Materiality {
 
 impl Materiality {
     /// `None` for an exact comparison.
-    pub fn of<'a>(policy: &Policy, all: impl Iterator<Item = &'a Assessment>) -> Option<Self> {
+    pub fn of(policy: &Policy, all: impl Iterator<Item = impl Borrow<Assessment>>) -> Option<Self> {
         let mut totals = BTreeMap::new();
-        for (class, value) in all.filter_map(|it| Some((it.class?, &it.value))) {
+        for it in all {
+            let &Assessment { class: Some(class), ref value, .. } = it.borrow() else { continue };
             let (count, without_price, net_value, gross_value) = Default::default();
             let total = totals.entry(class).or_insert(Total { class, count, without_price, net_value, gross_value });
             total.count += 1;
@@ -177,16 +186,19 @@ impl Materiality {
         (!policy.is_exact()).then(|| Self { policy: policy.clone(), totals: totals.into_values().collect() })
     }
 
-    /// The gross value of the immaterial differences, if together they reach the threshold.
-    pub fn material_in_aggregate(&self) -> Option<&Money> {
-        let gross = &self.totals.iter().find(|total| total.class == Class::Immaterial)?.gross_value;
-        Some(gross).filter(|&gross| Some(gross) >= self.policy.threshold.as_ref())
+    /// The gross value of the immaterial differences and the rounding, if together they reach the threshold.
+    pub fn material_in_aggregate(&self) -> Option<Money> {
+        let small = self.totals.iter().filter(|total| matches!(total.class, Class::Immaterial | Class::Rounding));
+        let gross = Money(small.map(|total| &total.gross_value.0).sum());
+        (gross > Money::default() && gross >= *self.policy.threshold.as_ref()?).then_some(gross)
     }
 
     /// Checks that each row's class and value, and the totals, follow from the policy. Prices and exclusions are taken as given.
+    /// The totals also have the differences that are `in_no_row`.
     pub fn check<'a>(
         stated: Option<&Self>,
         rows: impl Iterator<Item = (Assessed<'a>, &'a Assessment)> + Clone,
+        in_no_row: impl IntoIterator<Item = Assessment>,
     ) -> Result<(), String> {
         for (nth, (it, said)) in (1u64..).zip(rows.clone()) {
             let assess = |all: &Self| all.policy.assess(it, said.price.as_deref(), said.class == Some(Class::Excluded));
@@ -194,7 +206,8 @@ impl Materiality {
                 return Err(format!("the class or the value of row {nth} does not follow from the policy"));
             }
         }
-        match stated.and_then(|all| Self::of(&all.policy, rows.map(|row| row.1))).as_ref() == stated {
+        let differences = rows.map(|row| Cow::Borrowed(row.1)).chain(in_no_row.into_iter().map(Cow::Owned));
+        match stated.and_then(|all| Self::of(&all.policy, differences)).as_ref() == stated {
             true => Ok(()),
             false => Err("the totals of the classes are not those of the rows".into()),
         }

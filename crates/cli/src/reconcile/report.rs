@@ -76,7 +76,8 @@ impl Shown {
                 .map(|field| text(&reply[field]));
         let mut summary = format!("Funds: {funds}. Matched: {matched}. Breaks: {}.", list("breaks").len());
         if reply["set_aside"].is_array() {
-            summary += &format!(" Set aside: {}.", list("set_aside").len());
+            let rounded = list("bridges").iter().filter(|bridge| bridge["rounding"] != "0").count();
+            summary += &format!(" Set aside: {}.", list("set_aside").len() + rounded);
         }
         // An empty list does not mean that the books are whole: one fund may have been asked about.
         if let absent @ [_, ..] = list("not_in_books") {
@@ -88,9 +89,11 @@ impl Shown {
         if !reply["bridges"].is_array() {
             return summary + &behind_first_break(reply).unwrap_or_default();
         }
+        let [without_hash, offsetting] = ["without_hash", "offsetting"].map(|field| &reply[field]);
         format!(
             "The period starts with block {first}. Dates are in {zone}, and the window is {window} days. To get this answer \
-             again later, add --until {until}.\nRows dated outside the period: {outside}. Movements that need no row: {idle}.\n{summary}"
+             again later, add --until {until}.\nRows dated outside the period: {outside}. Movements that need no row: {idle}.\n\
+             Rows that match by amount and date alone: {without_hash}. Only by offsetting one another: {offsetting}.\n{summary}"
         )
     }
 
@@ -100,7 +103,7 @@ impl Shown {
         let hint = if self.all { "" } else { " --all lists the others." };
         let warning = materiality.material_in_aggregate().map(|gross| {
             format!(
-                "\nWARNING: Together the immaterial differences are worth {}, which reaches the threshold.",
+                "\nWARNING: Together the immaterial differences and the rounding are worth {}, which reaches the threshold.",
                 gross.in_cents()
             )
         });
@@ -115,6 +118,10 @@ impl Shown {
 fn pick(mut rows: Vec<Value>, columns: &str, is_table: bool) -> Rows {
     for row in &mut rows {
         (row["asset"], row["note"]) = (asset(row).into(), note(row).into());
+        if is_table && row["decimals"].is_null() {
+            // Its asset has been marked as being in base units.
+            row["decimals"] = 0.into();
+        }
         let is_priced = row["count"].is_null() || row["count"] != row["without_price"];
         for field in ["value", "net_value", "gross_value"].into_iter().filter(|_| is_table) {
             row[field] =
@@ -168,8 +175,9 @@ fn behind_first_break(reply: &Value) -> Option<String> {
         ["block", "funds_version", "tokens_version", "decoder_version"].map(|field| &reply[field]);
     let provisional = if reply["certified"] == true { "" } else { " --provisional" };
     let end_of_options = if fund.trim_start_matches(['\'', '"']).starts_with('-') { "-- " } else { "" };
+    let item = reply["breaks"][0]["token_id"].as_str().map(|id| format!(" --token-id {id}")).unwrap_or_default();
     let question = format!(
-        "--of-token {} --at {block}{provisional} --funds-version {funds} --tokens-version {tokens} \
+        "--of-token {}{item} --at {block}{provisional} --funds-version {funds} --tokens-version {tokens} \
          --decoder-version {decoder} {end_of_options}{fund}",
         token?
     );
@@ -177,4 +185,17 @@ fn behind_first_break(reply: &Value) -> Option<String> {
         "\nThe events and the wallets behind the first break:\n  ledgerproof statement --movements {question}\n  \
          ledgerproof holdings --by-wallet {question}"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[test]
+    fn a_table_has_the_amounts_of_a_token_that_is_not_listed() {
+        let rows =
+            vec![json!({"token": "0x01", "chain": "1500"}), json!({"token": "0x02", "chain": "1500", "decimals": 3})];
+        assert_eq!(pick(rows, "asset whole_chain", true).rows, [["0x01 (base units)", "1500"], ["0x02", "1.5"]]);
+    }
 }

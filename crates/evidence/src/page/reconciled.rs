@@ -65,6 +65,7 @@ fn bridge(it: &Bridge) -> impl Iterator<Item = Markup> {
         td.caption colspan="2" {
             bdi.name { (it.fund) } ": " (token(label))
             @if let Some(block) = it.first_divergent_block { ": first diverges in block " (block) }
+            @if let Some(price) = &it.price { br; "Its rounding is valued at the price " (price) }
         }
     };
     let steps = STEPS.into_iter().zip(it.steps()).filter(|step| !step.1.is_zero());

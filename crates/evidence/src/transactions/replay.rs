@@ -5,7 +5,7 @@ use crate::Amount;
 use crate::rejection::{Rejection, require};
 use corvid::{Asset, B256, Height, Millis};
 use foldhash::{HashMap, HashSet};
-use reconciliation::transactions::{Break, Compared, Direction, Facts, Leg, Sides, compare};
+use reconciliation::transactions::{Break, Bridge, Compared, Direction, Facts, Leg, Sides, compare};
 use reconciliation::{Assessment, Valuation};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -119,7 +119,7 @@ pub fn check<'a>(
         all.finish(terms, |date| dated.first_blocks.range(calendar.dates_through(date)..).next().map(|it| *it.1));
     let unassessed = |row: &Break| Break { assessment: Assessment::default(), ..row.clone() };
     same("break", said.rows.iter().map(unassessed), found.rows.iter().map(unassessed))?;
-    same("bridge", &said.bridges, &found.bridges)?;
+    same("bridge", said.bridges.iter().map(|it| Bridge { price: None, ..it.clone() }), found.bridges)?;
     same("counts", [said.counts], [found.counts])
 }
 

@@ -42,7 +42,8 @@ pub fn warnings(materiality: &Materiality) -> impl Iterator<Item = String> {
         };
         format!("Differences that are set aside as {}: {}. {worth}.", total.class.name(), total.count)
     });
-    let sum =
-        materiality.material_in_aggregate().map(|_| "Together the immaterial differences reach the threshold.".into());
+    let sum = materiality
+        .material_in_aggregate()
+        .map(|_| "Together the immaterial differences and the rounding reach the threshold.".into());
     set_aside.chain(sum)
 }

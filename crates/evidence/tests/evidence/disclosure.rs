@@ -1,6 +1,7 @@
 //! A file names no fund but those that it certifies, and has nothing that its page does not show.
 
 use crate::forgeries::{changed, signed_again};
+use crate::matched::rounded;
 use crate::world::{SECRET, WORLD, file, holdings, reconciliation, reconciliation_with_other_names};
 use corvid::Address;
 use evidence::{Answer, Draft, Report, Signed, Wallet, verify};
@@ -49,7 +50,7 @@ fn no_two_files_have_the_same_page() {
         Some(derived.iter().fold(page(signed), |page, hash| page.replace(hash, "")))
     };
     let mut compared = 0;
-    for file in WORLD.files() {
+    for file in WORLD.files().into_iter().chain([file(rounded("15"))]) {
         let genuine = verify(&file, &WORLD.keys()).unwrap();
         let Some(shown) = content(&genuine) else { continue };
         for (what, other) in changed(&file).iter().filter_map(signed_again) {

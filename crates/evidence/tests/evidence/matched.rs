@@ -1,7 +1,7 @@
 //! Certificates of transactions, and of a reconciliation under a policy.
 
 use crate::replay::serve;
-use crate::world::{BOUND, FUND, GOLD, LEAD, WORLD, file, reconciliation};
+use crate::world::{BOUND, FUND, GOLD, LEAD, WORLD, file, holdings, reconciliation};
 use corvid::{B256, ChainKind, Height, Span, U256, body};
 use evidence::{Answer, Bound, Draft, Transactions, verify};
 use serde_json::{Value, from_value, json};
@@ -50,7 +50,7 @@ fn by_hand() -> Value {
         "books_sha256": B256::repeat_byte(0xbc), "zone": "UTC", "decimals": [], "entries": [entries],
         "terms": {"from_block": 100, "to_block": BOUND, "after_ms": WORLD.time(99), "at_ms": WORLD.time(BOUND), "window_days": 0},
         "until_block": 260, "until_hash": WORLD.log.headers[260].hash(),
-        "counts": {"matched": 6, "outside_period": 0, "need_no_row": 1},
+        "counts": {"matched": 6, "without_hash": 5, "offsetting": 0, "outside_period": 0, "need_no_row": 1},
         "rows": [
             row("duplicate", &[4], [-50, 0], json!({"duplicate_of": 3})),
             row("not_on_chain", &[6], [3000, 0], json!({})),
@@ -73,6 +73,19 @@ fn draft(answer: Value) -> Draft {
 
 pub fn transactions() -> Draft {
     draft(by_hand())
+}
+
+/// Books that agree but for 5 units of rounding, and totals that give that this `value`.
+pub fn rounded(value: &str) -> Draft {
+    let mut answer = by_hand();
+    let kinds = ["unrecorded", "not_on_chain", "duplicate", "wrong_amount", "wrong_period"];
+    let rounding = json!({"rounding": "5", "books": "81208", "difference": "5", "decimals": 1, "price": "30"});
+    answer["bridges"][0] =
+        merged([answer["bridges"][0].take(), kinds.map(|it| (it, "0")).into_iter().collect(), rounding]);
+    let total = json!({"class": "rounding", "count": 1, "without_price": 0, "net_value": value, "gross_value": value});
+    answer["counts"]["offsetting"] = json!(1);
+    let materiality = json!({"policy": {"places": 0, "threshold": "10"}, "totals": [total]});
+    draft(merged([answer, json!({"rows": [], "materiality": materiality})]))
 }
 
 /// A wallet that is not owned matters whatever it is worth.
@@ -131,4 +144,20 @@ fn a_verdict_counts_the_breaks_and_warns_of_what_is_set_aside() {
     assert!(
         verdict.attested.concat().contains(&format!("prices come from the file whose SHA-256 is {}", "e1".repeat(32)))
     );
+}
+
+#[test]
+fn a_verdict_with_no_break_warns_of_what_rounding_is_worth_and_of_doubtful_matches() {
+    let warnings = verify(&file(rounded("15")), &WORLD.keys()).unwrap().verdict(None).warnings.concat();
+    let expected = ["with a price is 15.00", "reach the threshold", "date alone: 5.", "one another: 1."];
+    assert!(expected.iter().all(|it| warnings.contains(it)) && !warnings.contains("Breaks"), "{warnings}");
+    assert!(verify(&file(rounded("1")), &WORLD.keys()).unwrap_err().0.contains("totals"));
+}
+
+#[test]
+fn a_package_s_verdict_says_that_one_of_its_reconciliations_has_breaks() {
+    let drafts = [WORLD.certificate(holdings()), transactions(), rounded("15")];
+    let verdicts = drafts.map(|it| verify(&file(it), &WORLD.keys()).unwrap().verdict(None));
+    let warnings = verdicts[0].clone().of_package(&verdicts, false).warnings;
+    assert!(warnings.contains(&"Breaks: in 1 of 3 certificates.".into()), "{warnings:?}");
 }

@@ -3,6 +3,7 @@
 use crate::forgeries::{changed, reformatted, signed_again};
 use crate::histories::cases;
 use crate::log::{Log, headers};
+use crate::matched::rounded;
 use crate::world::{BLOCKS, LEAD, SECRET, WORLD, file, holdings};
 use corvid::{B256, B512, Chain, Checkpoint, Header, body};
 use ed25519_dalek::SigningKey;
@@ -36,7 +37,7 @@ fn python(files: &[&[u8]], keys: &Keys, options: &[&str]) -> Output {
 #[ignore = "needs VERIFIER_PYTHON"]
 fn both_verifiers_accept_and_reject_the_same_files() {
     let mut cases = Vec::new();
-    for file in WORLD.files() {
+    for file in WORLD.files().into_iter().chain([file(rounded("15"))]) {
         let changes = changed(&file);
         cases.extend(changes.iter().filter_map(signed_again));
         cases.extend(changes.into_iter().chain(reformatted(&file)).chain([("unchanged".into(), file)]));
@@ -90,7 +91,7 @@ fn both_verifiers_find_the_same_conflicts() {
 fn both_verifiers_give_as_many_warnings() {
     let mut unread = WORLD.certificate(holdings());
     unread.report.as_mut().unwrap().token_rules = Some(vec![RuledToken { token: LEAD, rule: TokenRule::Unread }]);
-    for file in WORLD.files().into_iter().chain([file(unread)]) {
+    for file in WORLD.files().into_iter().chain([unread, rounded("15")].map(file)) {
         let printed = String::from_utf8(python(&[&file], &WORLD.keys(), &[]).stdout).unwrap();
         let ours = verify(&file, &WORLD.keys()).unwrap().verdict(None).warnings;
         assert_eq!(printed.matches("WARNING").count(), ours.len(), "{printed}");

@@ -2,7 +2,7 @@
 
 use super::{Counts, Entry, Kind, Leg, Terms};
 use crate::Rounding;
-use num_bigint::BigInt;
+use num_bigint::{BigInt, BigUint};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -39,7 +39,8 @@ pub struct Account<'a> {
     pub rounded_off: BigInt,
     /// Whether some row of the fund is dated outside the period, so that the file was not cut to it.
     goes_beyond: bool,
-    need_no_row: u64,
+    /// All but those that follow from `row_states`.
+    counts: Counts,
 }
 
 impl<'a> Account<'a> {
@@ -56,7 +57,7 @@ impl<'a> Account<'a> {
             inferred: Vec::new(),
             rounded_off: BigInt::ZERO,
             goes_beyond,
-            need_no_row: 0,
+            counts: Counts::default(),
         }
     }
 
@@ -98,10 +99,11 @@ impl<'a> Account<'a> {
         (0..self.legs.len()).filter(|&leg| self.leg_states[leg] == State::Free).collect()
     }
 
-    /// The books may have rounded each row, or each movement before they added those up.
+    /// The books may have rounded each row, or each movement before they added those up. A row of zero excuses nothing.
     pub fn agree(&self, rows: &[usize], legs: &[usize]) -> bool {
         let external = legs.iter().filter(|&&leg| !self.legs[leg].is_internal()).count();
-        let terms = if rows.is_empty() { 1 } else { rows.len().max(external) };
+        let booked = rows.iter().filter(|&&row| !self.rows[row].amount.is_zero()).count();
+        let terms = if rows.is_empty() { 1 } else { booked.max(external) };
         self.rounding.agrees(&self.sum_booked(rows), &self.sum_moved(legs), terms)
     }
 
@@ -118,14 +120,27 @@ impl<'a> Account<'a> {
         }
         if is_inside {
             self.rounded_off += self.sum_booked(rows) - self.sum_moved(legs);
+            let (count, has_hash) = (rows.len() as u64, self.rows[rows[0]].tx_hash.is_some());
+            if !has_hash && legs.iter().any(|&leg| self.legs[leg].event.is_some()) {
+                self.counts.without_hash += count;
+            } else if count > 1 && self.overstate_flows(rows, legs) {
+                self.counts.offsetting += count;
+            }
         }
         self.mark(State::Settled, rows, legs);
+    }
+
+    /// Whether rows have more going in and out than their movements do.
+    fn overstate_flows(&self, rows: &[usize], legs: &[usize]) -> bool {
+        let booked: BigUint = rows.iter().map(|&row| self.booked(row).magnitude()).sum();
+        let moved: BigUint = legs.iter().map(|&leg| self.moved(leg).magnitude()).sum();
+        booked > moved + self.rounding.most_lost(rows.len().max(legs.len())).magnitude()
     }
 
     /// Records that movements of the period add up to nothing that the books could show.
     pub fn excuse(&mut self, legs: &[usize]) {
         let is_second_side = |leg: usize| self.legs[leg].is_internal() && self.other_side(leg) < leg;
-        self.need_no_row += legs.iter().filter(|&&leg| !is_second_side(leg)).count() as u64;
+        self.counts.need_no_row += legs.iter().filter(|&&leg| !is_second_side(leg)).count() as u64;
         self.rounded_off -= self.sum_moved(legs);
         self.mark(State::Settled, &[], legs);
     }
@@ -161,6 +176,6 @@ impl<'a> Account<'a> {
             let all = self.row_states.iter().zip(&self.is_booked_inside);
             all.filter(|&it| it == (&State::Settled, &is_inside)).count() as u64
         };
-        Counts { matched: settled(true), outside_period: settled(false), need_no_row: self.need_no_row }
+        Counts { matched: settled(true), outside_period: settled(false), ..self.counts }
     }
 }

@@ -1,7 +1,8 @@
 //! The result, as it is sent to clients and signed.
 
 use super::Direction;
-use crate::{Amount, Assessed, Assessment};
+use crate::materiality::value_of;
+use crate::{Amount, Assessed, Assessment, Class, Materiality, Money, Policy};
 use corvid::{Address, Asset, B256, Height, TokenId};
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
@@ -15,11 +16,22 @@ pub struct Reconciled {
     pub bridges: Vec<Bridge>,
 }
 
+impl Reconciled {
+    pub fn materiality(&self, policy: &Policy) -> Option<Materiality> {
+        let rounded = Vec::from_iter(self.bridges.iter().filter_map(Bridge::rounded_off));
+        Materiality::of(policy, self.rows.iter().map(|row| &row.assessment).chain(&rounded))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Counts {
     /// Rows of the period that agree with the chain.
     pub matched: u64,
+    /// Those of them that only an amount and a date tie to a transaction.
+    pub without_hash: u64,
+    /// Those that agree with their transaction only because they cancel in part, as an entry and its reversal do.
+    pub offsetting: u64,
     /// Rows that are dated outside the period, and are in no break.
     pub outside_period: u64,
     /// Movements of the period that have no row and need none, since they leave the books' balance as it was.
@@ -29,6 +41,8 @@ pub struct Counts {
 impl std::ops::AddAssign for Counts {
     fn add_assign(&mut self, other: Self) {
         self.matched += other.matched;
+        self.without_hash += other.without_hash;
+        self.offsetting += other.offsetting;
         self.outside_period += other.outside_period;
         self.need_no_row += other.need_no_row;
     }
@@ -141,11 +155,21 @@ pub struct Bridge {
     pub symbol: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub decimals: Option<u8>,
+    /// That at which `rounding` is valued.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub price: Option<Money>,
 }
 
 impl Bridge {
     pub fn asset(&self) -> Asset {
         Asset { token: self.token, token_id: self.token_id }
+    }
+
+    /// Its rounding is one difference of that class.
+    pub fn rounded_off(&self) -> Option<Assessment> {
+        let value = |priced| value_of(self.rounding.0.clone(), priced).into();
+        let (class, value) = (Some(Class::Rounding), self.price.as_ref().zip(self.decimals).map(value));
+        (!self.rounding.is_zero()).then(|| Assessment { class, value, ..Assessment::default() })
     }
 
     /// One for each [`Kind`], in order, and then the rounding.

@@ -38,6 +38,7 @@ pub fn add(account: &Account, (fund, asset, facts): (&str, Asset, Facts), valuat
         difference: Amount(booked - moved),
         symbol: facts.symbol,
         decimals: facts.decimals,
+        price: valuation.price(asset).filter(|_| account.rounded_off != BigInt::ZERO).cloned(),
     };
     assert!(bridge.adds_up(&to.result.rows[first..]), "each row and movement is in one match or one break");
     to.result.bridges.push(bridge);

@@ -45,7 +45,7 @@ fn what_leaves_the_balance_as_it_was_needs_no_row_but_may_not_have_half() {
     let sweep = [moved(20, 1, 90), internal(20, 2, 90), moved(30, 3, 40), moved(30, 3, -40), moved(40, 4, 0)];
     assert_eq!(
         reconcile(&[booked(20, 0, 90)], &sweep).counts,
-        Counts { matched: 1, outside_period: 0, need_no_row: 3 }
+        Counts { matched: 1, without_hash: 1, offsetting: 0, outside_period: 0, need_no_row: 3 }
     );
     expect(&[booked(20, 0, 90), booked(20, 0, 90), booked(20, 0, -90)], &sweep, "");
     expect(&[booked(20, 0, 90), booked(20, 0, 90)], &sweep, "Duplicate [2] 90");
@@ -139,6 +139,30 @@ fn rounded_rows_match_and_what_was_rounded_off_is_in_the_bridge() {
         let result = reconcile_under(TERMS, Policy { places: Some(0), ..Policy::default() }, &entries, &legs);
         assert_eq!(summary(&result), "WrongAmount [4] @60 -70");
         assert_eq!([&result.bridges[0].rounding, &result.bridges[0].difference].map(Amount::to_string), ["2", "-68"]);
+    }
+}
+
+#[test]
+fn rows_of_zero_do_not_turn_an_error_into_rounding() {
+    let entries = [1200, 0, 0, 0, 0].map(|amount| booked(20, 1, amount));
+    let result =
+        reconcile_under(TERMS, Policy { places: Some(0), ..Policy::default() }, &entries, &[moved(20, 1, 1000)]);
+    assert_eq!(summary(&result), "WrongAmount [1, 2, 3, 4, 5] @20 200");
+}
+
+#[test]
+fn matches_that_could_hide_an_error_are_counted() {
+    let joined = Leg { event: None, direction: Direction::Joined, ..moved(20, 0, 800) };
+    let legs = [moved(20, 1, 700), moved(20, 1, -30), internal(20, 1, 90), joined];
+    for (tx, amounts, doubtful) in [
+        (1, &[700, -30, 90, -90][..], (0, 0)),
+        (1, &[600, 70], (0, 0)),
+        (0, &[700, -30], (2, 0)),
+        (1, &[670, 9000, -9000], (0, 3)),
+    ] {
+        let entries = amounts.iter().map(|&amount| booked(20, tx, amount)).chain([booked(20, 0, 800)]);
+        let Reconciled { counts, rows, .. } = reconcile(&Vec::from_iter(entries), &legs);
+        assert_eq!((rows.len(), (counts.without_hash, counts.offsetting)), (0, doubtful), "{amounts:?}");
     }
 }
 

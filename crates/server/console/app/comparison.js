@@ -154,10 +154,11 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
 
 /** @type {(compared: Compared<Reconciled<unknown>>, counts: string) => Child[]} The verdict, and all that was not compared. */
 export function remarks({ answer, headers, files: { books } }, counts) {
-  const { breaks, funds, certified, set_aside: small = [] } = answer;
+  const { breaks, funds, certified, materiality } = answer;
+  const small = materiality?.totals.reduce((sum, total) => sum + total.count, -breaks.length);
   const extent = `Compared ${plural(funds, "fund")} in ${visible(books.name)}, as it was on ${moment(books.lastModified)}. ${counts} Amounts are shown in whole tokens.`;
   const agreement = `The books agree with the ${certified ? "" : "provisional "}chain`;
-  const but = small.length ? `, but for ${plural(small.length, "difference")} set aside` : "";
+  const but = small ? `, but for ${plural(small, "difference")} set aside` : "";
   const lines = headers.get("skipped-lines");
   const skipped = new URLSearchParams(headers.get("skipped-funds") ?? "");
   const others = `Not compared: ${plural(Number(skipped.get("count")), "other fund")} in the file`;

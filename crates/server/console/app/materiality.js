@@ -85,11 +85,12 @@ export function differences({ breaks, set_aside: small = [], materiality }, { co
     return element;
   }
   if (!materiality?.totals.length) return [list("breaks", breaks, tools)];
-  const gross = materiality.totals.find((total) => total.class === "immaterial")?.gross_value;
+  const slight = materiality.totals.filter((total) => ["immaterial", "rounding"].includes(total.class));
+  const gross = slight.reduce((sum, total) => sum + Number(total.gross_value), 0);
   return [
-    gross !== undefined &&
-      Number(gross) >= Number(materiality.policy.threshold) &&
-      notice("warning", "Together, the immaterial differences reach the threshold", `They are worth ${money(gross)}.`),
+    gross > 0 &&
+      gross >= Number(materiality.policy.threshold) &&
+      notice("warning", "Together, the immaterial differences and the rounding reach the threshold"),
     table("totals by class", TOTALS, materiality.totals),
     list("breaks", breaks, tools),
     small.length > 0 && h("h2", {}, `Set aside: ${plural(small.length, "difference")}`),

@@ -47,6 +47,23 @@ test("booked transactions are matched, bridged and certified", async () => {
   await user.sees("2 breaks");
 });
 
+test("what transactions are rounded by is valued, and is held against the threshold", async () => {
+  const [{ time }] = (await demo.api("movements?fund=wide&after=40&at=41")).movements;
+  await user.visit("/fund?fund=wide&tab=reconcile&at=41");
+  await user.follow("Transactions");
+  await page.getByLabel("After block").fill("40");
+  await choose("Books file", `fund,date,token,amount\nwide,${time},BIG,-8888888888.9`);
+  await page.getByText("Rounding and materiality").click();
+  await page.getByLabel("Decimal places kept").fill("1");
+  await choose("Prices file", "token,price\nBIG,180000");
+  await page.getByLabel("Threshold").fill("1000");
+  await user.press("Reconcile");
+  await user.sees("The books agree with the chain, but for 1 difference set aside");
+  await user.sees("the rounding reach the threshold");
+  assert.match((await rowsOf("totals by class")).join(), /^Rounding.*2,000\.00$/);
+  assert.equal((await certified()).transactions.bridges[0].price, "180000");
+});
+
 test("small and excluded differences are set aside in sight, and an unpriced one is a break", async () => {
   await reconcile("fund,token,amount\nknown,KEPT,7.5\nknown,SOLD,2.6\nwide,BIG,53333333333.3", "/reconcile?at=20");
   await user.sees("4 breaks");

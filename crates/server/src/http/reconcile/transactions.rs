@@ -80,10 +80,9 @@ impl Matched {
         let question = Arc::new(TransactionsQuestion { entries, terms, valuation, horizon });
         let answer = node.holdings.reconcile_transactions(&as_of(&bound), &question, memory).await?;
         let materiality = block_in_place(|| {
-            let assessments = answer.result.rows.iter().map(|row| &row.assessment);
             doubts
                 .judge(&answer.result, params.exact_digits)
-                .map(|()| Materiality::of(&question.valuation.policy, assessments))
+                .map(|()| answer.result.materiality(&question.valuation.policy))
         })?;
         Ok(Self {
             caller,
