@@ -1,6 +1,6 @@
 //! Reads single values. Each complaint completes a sentence that starts with the column and the value.
 
-use crate::number::{Mark, Notation, Number};
+use crate::number::{Mark, Notation, Number, ROUNDED, Rounded};
 use crate::stand_ins::{NO_NAME, is_stand_in};
 use corvid::{Address, Height, TokenId};
 use std::str::FromStr;
@@ -47,7 +47,11 @@ impl<'a> Cell<'a> {
     pub fn number(self) -> Result<Number<'a>, String> {
         let mut number = self.parse(Number::parse)?;
         if self.is_numeric {
-            number = self.parse(|_| number.settled(|| Some(Mark::Point)))?;
+            // A workbook's number is given an exponent only if it has used up its digits.
+            number = self.parse(|text| match Rounded::parse(text) {
+                Some(_) => Err(ROUNDED),
+                None => number.settled(|| Some(Mark::Point)),
+            })?;
             // It says nothing of how the text cells beside it were typed.
             number.notation = Notation::Silent;
         }

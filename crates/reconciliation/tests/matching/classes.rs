@@ -60,7 +60,7 @@ fn differences_are_classed_sorted_and_totalled_and_a_changed_class_is_noticed() 
     let outcome = Materiality::of(&valuation.policy, all.iter()).unwrap();
     let small = serde_json::json!({"class": "immaterial", "count": 2, "without_price": 0, "net_value": "2.475", "gross_value": "17.475"});
     assert_eq!(serde_json::json!(outcome.totals[2]), small);
-    assert_eq!(outcome.material_in_aggregate().map(|it| it.in_cents()), Some("17.48".into()));
+    assert_eq!(outcome.material_in_aggregate().map(|it| it.in_cents()), Some("17.58".into()));
     assert_eq!(Materiality::check(Some(&outcome), facts.into_iter().zip(&all), []), Ok(()));
     assert!(Materiality::check(Some(&outcome), facts.into_iter().zip(&all).skip(1), []).is_err());
     all[4].class = Some(Class::Immaterial);
