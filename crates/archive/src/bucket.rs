@@ -4,7 +4,7 @@ use crate::storage::{Download, Page, Storage};
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, Checksum, S3ConditionalPut};
-use object_store::client::SpawnedReqwestConnector;
+use object_store::client::{HttpError, HttpErrorKind, SpawnedReqwestConnector};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
@@ -79,10 +79,17 @@ fn check(settings: &AmazonS3Builder) -> std::result::Result<(), &'static str> {
     }
 }
 
+fn causes(error: &Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+}
+
+fn is_interruption(error: &Error) -> bool {
+    causes(error).filter_map(|it| it.downcast_ref::<HttpError>()).any(|it| it.kind() == HttpErrorKind::Interrupted)
+}
+
 /// The library's message has the request's URL and times, and hides the cause. This keeps the cause, or the store's words.
 fn explain(error: Error) -> io::Error {
-    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    let cause = causes.last().map(ToString::to_string).unwrap_or_default();
+    let cause = causes(&error).last().map(ToString::to_string).unwrap_or_default();
     let element = |name| Some(cause.split_once(&format!("<{name}>"))?.1.split_once('<')?.0);
     io::Error::other(match (element("Code"), element("Message")) {
         (Some(code), Some(message)) => format!("{code}: {message}"),
@@ -92,10 +99,15 @@ fn explain(error: Error) -> io::Error {
 
 #[async_trait]
 impl Storage for Bucket {
+    /// The library repeats every other request whose connection is reset. MinIO may reset one after refusing a write.
     async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
-        match self.store.put_opts(&self.path(name), bytes.into(), PutMode::Create.into()).await {
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            result => result.map(|_| true).map_err(explain),
+        let mut retries = 0..RETRIES.max_retries;
+        loop {
+            match self.store.put_opts(&self.path(name), bytes.clone().into(), PutMode::Create.into()).await {
+                Err(Error::AlreadyExists { .. }) => return Ok(false),
+                Err(error) if is_interruption(&error) && retries.next().is_some() => {}
+                result => return result.map(|_| true).map_err(explain),
+            }
         }
     }
 
@@ -146,6 +158,8 @@ impl Storage for Bucket {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::io::{BufRead, Write};
+    use std::net::TcpListener;
 
     /// No client is built here, so nothing is contacted.
     #[test]
@@ -159,14 +173,31 @@ mod tests {
         assert!(check(&settings.with_endpoint("127.0.0.1:1")).unwrap_err().contains("AWS_ENDPOINT_URL"));
     }
 
+    fn bucket_at_listener() -> (Bucket, TcpListener) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let settings = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
+        let settings = settings.with_allow_http(true).with_access_key_id("id").with_secret_access_key("secret");
+        (Bucket::new(settings, "books", "").unwrap(), listener)
+    }
+
+    #[tokio::test]
+    async fn a_conditional_write_is_repeated_if_its_connection_is_reset() {
+        let (bucket, listener) = bucket_at_listener();
+        std::thread::spawn(move || {
+            // Closing a connection with unread bytes resets it.
+            listener.accept()?.0.peek(&mut [0])?;
+            let mut second = listener.accept()?.0;
+            second.peek(&mut [0])?;
+            second.write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n")?;
+            io::copy(&mut second, &mut io::sink())
+        });
+        assert!(bucket.create("a", "bytes".into()).await.unwrap());
+    }
+
     /// MinIO does not ask for it.
     #[tokio::test]
     async fn a_write_has_the_checksum_that_a_retention_lock_needs() {
-        use std::io::BufRead;
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let settings = AmazonS3Builder::new().with_endpoint(format!("http://{}", listener.local_addr().unwrap()));
-        let settings = settings.with_allow_http(true).with_access_key_id("id").with_secret_access_key("secret");
-        let bucket = Bucket::new(settings, "books", "").unwrap();
+        let (bucket, listener) = bucket_at_listener();
         tokio::spawn(async move { bucket.create("a", "bytes".into()).await });
         let has_checksum = tokio::task::spawn_blocking(move || {
             let lines = io::BufReader::new(listener.accept().unwrap().0).lines().map_while(Result::ok);
