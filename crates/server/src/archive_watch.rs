@@ -48,7 +48,7 @@ async fn answer_roll_calls(archive: &Archive, ledger: &Consensus) -> ! {
     loop {
         let is_relieved = archive.is_bucket() && ledger.leader().filter(|leader| leader != node).is_some_and(is_able);
         if !is_relieved && ledger.halt() != Some(&Halt::TakenOver) {
-            archive.answer_roll_call(node.as_str(), &mut answered).await.ok();
+            ledger.heed_roll_call(&mut answered).await;
         }
         sleep(Archive::ROLL_CALL_INTERVAL).await;
     }

@@ -96,3 +96,14 @@ async fn a_listing_has_time_for_each_of_its_pages() {
     memory.set(Fault::Slow(Duration::from_secs(1)));
     assert_eq!(memory.archive().list("many").await.map(|names| names.len()), Ok(12_000));
 }
+
+/// The leader's next request may begin after 1 s and counts as slow after 2 more. Then the others must hear of it.
+#[tokio::test(start_paused = true)]
+async fn a_roll_call_in_a_bucket_lasts_until_another_member_stands_in_for_the_leader() {
+    let archive = Memory::new().archive();
+    let stand_in = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        archive.answer_roll_call("n2", &mut Default::default()).await
+    };
+    assert_eq!(tokio::join!(archive.call_roll(), stand_in), (Ok(Some("n2".into())), Ok(true)));
+}

@@ -7,9 +7,11 @@
 //! A bucket charges for each look. So there the members take the leader's look for their own while that works, and they
 //! *rest* while nothing is read. A member that rests vouches for nothing, and the first reader waits for one look.
 
+use crate::client::Consensus;
 use crate::halt::Halt;
 use crate::node::{LocalMember, LocalNode};
 use crate::record::Header;
+use bytes::Bytes;
 use ledger::{Generation, Mark, State};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering;
@@ -228,6 +230,19 @@ impl LocalNode {
             *shared = Some((began, head()?)).filter(|_| is_current && self.record.problem().is_none());
         }
         shared.map(|(began, last)| (asked.since(began), last))
+    }
+}
+
+impl Consensus {
+    /// Answers a roll call that is newer than the one `answered`. It may come from a take-over, so the member then looks.
+    pub async fn heed_roll_call(&self, answered: &mut Bytes) {
+        let local = &self.local;
+        if local.record.0.archive().answer_roll_call(local.node.name.as_str(), answered).await == Ok(true)
+            && let Some(member) = local.member().filter(|member| member.raft.get().is_some())
+        {
+            // One look may end early, at an entry that the view lacks. A member that is awake goes on looking.
+            tokio::join!(local.look_and_note(&member), member.wake());
+        }
     }
 }
 

@@ -40,7 +40,8 @@ impl Record {
                 break;
             }
         }
-        Ok(())
+        // Members that rest would not look at the record for up to a minute.
+        archive.begin_roll_call().await.map(drop)
     }
 
     /// The same state as the start of a rehearsal's record, which [`Self::take_over`] then writes in an empty archive.

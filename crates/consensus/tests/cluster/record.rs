@@ -327,20 +327,34 @@ fn a_cluster_that_is_taken_over_stops_for_good_and_its_successor_has_every_chang
     new.write(0);
 }
 
+fn await_rest(cluster: &Cluster) {
+    let requests = || (0..3).map(|n| cluster.archive_of(n).requests()).sum::<usize>();
+    eventually("a second without a request", || {
+        let before = requests();
+        std::thread::sleep(Duration::from_secs(1));
+        (requests() == before).then_some(())
+    });
+}
+
+#[test]
+fn a_member_that_rests_learns_of_a_take_over_when_it_next_listens_for_a_roll_call() {
+    let cluster = settled(3);
+    await_rest(&cluster);
+    block_on(Record::stop(&cluster.archive.archive(), "heir")).unwrap();
+    let has_stopped = |n| {
+        let node = cluster.node(n);
+        node.block_on(node.ledger.heed_roll_call(&mut Default::default()));
+        node.ledger.halt() == Some(&Halt::TakenOver)
+    };
+    assert!((0..3).any(has_stopped));
+}
+
 #[test]
 fn members_rest_while_nothing_is_read_and_look_before_they_vouch_again() {
     let cluster = settled(3);
-    let requests = || (0..3).map(|n| cluster.archive_of(n).requests()).sum::<usize>();
-    let await_rest = || {
-        eventually("a second without a request", || {
-            let before = requests();
-            std::thread::sleep(Duration::from_secs(1));
-            (requests() == before).then_some(())
-        })
-    };
-    await_rest();
+    await_rest(&cluster);
     cluster.read(1);
-    await_rest();
+    await_rest(&cluster);
     block_on(Record::stop(&cluster.archive.archive(), "heir")).unwrap();
     // A successor shows nothing for so long.
     std::thread::sleep(Duration::from_secs(1));
