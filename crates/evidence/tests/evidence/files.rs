@@ -192,7 +192,7 @@ proptest! {
 
     #[test]
     fn damaged_bytes_are_rejected_or_mean_the_same(
-        nth in 0..8usize,
+        nth in 0..FILES.len(),
         edits in vec((any::<prop::sample::Index>(), 0..4usize, vec(any::<u8>(), 0..3)), 1..3),
     ) {
         let mut file = FILES[nth].clone();
