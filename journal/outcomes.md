@@ -126,6 +126,9 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | During a gap, refusals only said to ask later | Fixed | [refusal-hides-the-gap](bugs/refusal-hides-the-gap.md) | tools.test.js |
 | Five sequences of messages differed from PostgreSQL | Fixed | [portals-differ-from-postgres](bugs/portals-differ-from-postgres.md) | `sql_can_fetch_from_a_portal_and_close_it` |
 | ADBC and DuckDB could not read | Fixed | [bi-tools](bi-tools.md) | `adbc_duckdb_and_supersets_charts_work` |
+| `funds import --add` removed the earlier times at which a fund owned a wallet | Fixed | [add-drops-earlier-ownership](bugs/add-drops-earlier-ownership.md) | tools.test.js |
+| A user's own table lost its first row, counted a total, or had dates and prices as text | Fixed | [own-tables-misread-usual-files](bugs/own-tables-misread-usual-files.md) | `what_could_be_read_in_two_ways_is_refused_with_its_line` |
+| A gateway's error in front of the identity provider ended every session | Fixed | [gateway-error-ends-sessions](bugs/gateway-error-ends-sessions.md) | `an_outage_is_no_verdict_on_a_person`, sign-in.test.js |
 
 ## Admins' changes, tokens, backups and the tip
 

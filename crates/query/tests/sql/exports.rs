@@ -17,11 +17,12 @@ async fn csv_defuses_formulas_and_keeps_negative_amounts() {
     let csv = whole(cluster.answer(sql, at(7)).await.unwrap().csv()).await.unwrap();
     let view = ledger::Ledger::view(&*cluster.ledger);
     let bound = format!(
-        "certified at block 7 {} (funds version 1; decoder version {1}) [funds 1:{2:.18} tokens 0:0x0000000000000000 decoder {1}:{3:.18}]",
+        "certified at block 7 {} (funds version 1; decoder version {1}) [funds 1:{2:.18} tokens 0:{4:.18} decoder {1}:{3:.18}]",
         header(7).hash(),
         simulator().abis().len(),
         view.funds.digest(view.funds.version).to_string(),
         view.decoders.digest(view.decoders.active).to_string(),
+        view.tokens.digest(view.tokens.version).to_string(),
     );
     let row = r#"-1000000000000000000000,-5,'=1+1,'-2+3,"' @x,""y""",,"#;
     assert_eq!(String::from_utf8(csv).unwrap(), format!("'=a,b,c,d,e,f,{bound}\n{row}\n"));
