@@ -129,6 +129,10 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | `funds import --add` removed the earlier times at which a fund owned a wallet | Fixed | [add-drops-earlier-ownership](bugs/add-drops-earlier-ownership.md) | tools.test.js |
 | A user's own table lost its first row, counted a total, or had dates and prices as text | Fixed | [own-tables-misread-usual-files](bugs/own-tables-misread-usual-files.md) | `what_could_be_read_in_two_ways_is_refused_with_its_line` |
 | A gateway's error in front of the identity provider ended every session | Fixed | [gateway-error-ends-sessions](bugs/gateway-error-ends-sessions.md) | `an_outage_is_no_verdict_on_a_person`, sign-in.test.js |
+| The rounding of transactions was in no total, and rows of zero widened it | Fixed | [rounding-of-transactions-hidden](bugs/rounding-of-transactions-hidden.md) | `a_verdict_with_no_break_warns…`, reconcile.test.js |
+| A verdict could be silent on breaks and on doubtful matches | Fixed | [verdict-silent-on-breaks](bugs/verdict-silent-on-breaks.md) | `a_package_s_verdict_says…` |
+| A break of an unlisted token was printed with no amounts | Fixed | [unlisted-token-has-no-amounts](bugs/unlisted-token-has-no-amounts.md) | `a_table_has_the_amounts…` |
+| `5E-08` was refused | Fixed | [small-amounts-refused](bugs/small-amounts-refused.md) | `a_small_amount_may_have_an_exponent` |
 
 ## Admins' changes, tokens, backups and the tip
 
