@@ -76,3 +76,26 @@ No function has more than 12% of the profile. It is a [known issue](../docs/know
 The recorded load ran twice on five nodes, with 51,287 requests and 63 faults of 20 kinds, and each run ended with a restore. The checker found nothing after two
 corrections, both to follow the manual: a list for one token counts only that token's unexplained events, and the loss that a restore names begins 30 s before the
 log was last archived, not 5 s. It still caught all 20 ways of spoiling the first record that applied to it.
+
+## Again, with items and the second format of certificates
+
+A third independent test, run by a model, ran all 147 scripts at 147d756b, on a machine with a load of 200 to 380. 146 kept their promise.
+slow-stores-are-asked-for-whole-pages reported its fault: 38 of 155 wallet questions got no answer in 10 s. But nodes sent only 14 MiB of 396, so they were not fetching whole pages.
+It pins three stores to one core, which other programs were using too. So it was run twice more, each time beside a build from before these changes, with the same seed:
+
+| The machine's load | Earlier build: unanswered, median | 147d756b |
+|---|---|---|
+| 380 | 140 of 281, 9.4 s (fails) | 1 of 296, 1.38 s (fails) |
+| 270 | 1 of 334, 0.67 s | 1 of 327, 0.21 s |
+
+No script had become unusable, but these could pass for a wrong reason, and now have stricter copies. The author of items had adapted the first and the last, and this was their review.
+
+| Script | What it could miss | What the copy does |
+|---|---|---|
+| limit-over-balances-picks-any-rows | Its pages had `token_id`, but its five repeated queries did not. So a limit could take other items of one token unseen. | It has six more queries with `token_id`, and each query must give rows |
+| multi-token-assets-are-omitted | A warning passed, and so did a refusal of the books | It demands 530 of item 7, and a break. It fails on 0.4.0. |
+| movements-exhaust-memory | Both statements reached its limit of 100 s, so it never saw their peak | It waits for the replies. Both were answered, with a peak of 0.74 GiB of 5. |
+| The recorded load's checker | It ignored a movement's ID under `non_fungible`, and no way of spoiling a record touched an item | It compares that ID with the event's, and spoils items in eight ways |
+
+The recorded load ran on five nodes with 12,839 requests and 32 faults of 15 kinds, and ended with a restore. The checker found nothing, and caught all 27 ways of spoiling the record that applied to it.
+That load's chain has `TransferBatch` events and no `TransferSingle`.
