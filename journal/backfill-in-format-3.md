@@ -54,9 +54,18 @@ Other loads, at 05517dc5 and in the same way, with seed 810901. The backfills we
 
 That p99 is a stall of 200 ms in the second in which a node is killed. It was not traced.
 
+## After tuning
+
+With [the worker's changes](worker-costs.md) and [huge pages](page-faults.md), at 18e2b1a1, in the same way and with a new seed for each pair:
+
+| | Thousand events per CPU-second | Million events a second |
+|---|---|---|
+| 0.4.0 | 781, 759, 807 | 3.36, 3.00, 2.91 |
+| Format 3 | 959, 967, 935 | 7.54, 4.60, 7.27 |
+
+That is 1.23 times per CPU-second, so 240 ns an event are still to be found. The last answers now list items too, which 0.4.0's did not. That cost was not measured apart.
+
 ## Not tried
 
 - Shortening the start, and the time from W to the last answer.
 - Fewer buffers under TLS, which [promised 2% before](copy-cost.md#records-without-rustlss-buffers).
-- What it costs a streamed batch to keep its chunks in case of a fault, which is about 29 MB for each range under way.
-- `FirstBlocks::note` takes 2.6%, mostly outside backfill's threads. We suspect that facts come in the order of their hashes while its table grows.

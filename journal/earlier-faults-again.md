@@ -99,3 +99,10 @@ No script had become unusable, but these could pass for a wrong reason, and now 
 
 The recorded load ran on five nodes with 12,839 requests and 32 faults of 15 kinds, and ended with a restore. The checker found nothing, and caught all 27 ways of spoiling the record that applied to it.
 That load's chain has `TransferBatch` events and no `TransferSingle`.
+
+At 18e2b1a1, 144 of the 147 scripts kept their promise, none showed its fault, and three could not be set up. Each of those passed in one other run of that build.
+
+- calls-use-up-open-files and lack-of-files-is-a-lost-log got 503 for adding a user, whose change waited to be recorded in the archive. The machine's disk had stalled, with up to 500 threads waiting for it.
+- lost-zone-loses-logged-questions needs over 50 answers in 4 s. Side by side on the same busy cores, this build gave 72 to 286, and one from before these changes 50 to 303.
+
+Four more recorded loads, one at 147d756b and three at 18e2b1a1, had 62,504 requests and 120 faults. Three ended with a restore, and one with a dispute. The checker found nothing, and caught all 29 ways of spoiling a record.
