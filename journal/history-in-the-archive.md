@@ -103,6 +103,8 @@ These are release builds, with three nodes and MinIO on four cores, at a load of
 
 In the last two rows the stores were filling their caches meanwhile. Their dictionaries of contracts are far smaller than real ones. A cold wallet takes about 140 requests.
 
+Three later runs at 10M events had ten cores to themselves. A cold wallet's median was 0.14 to 0.21 s, and its p99 0.23 to 0.45 s, against 1.3 s above.
+
 The thin segments showed that uploads of small files were held to about 90 a second by round trips, with four packs under way on each node. The limit is now on bytes.
 
 ## What it costs
