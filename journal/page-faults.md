@@ -40,7 +40,21 @@ A first try had shown nothing at all, because the build compiles out the call th
 | Ordinary pages | 133.1, 126.6, 107.9 | 109.0, 104.0, 97.2 |
 | Huge pages | 134.8, 106.5, 105.5 | 120.9, 102.0, 96.8 |
 
-**Huge pages stay off.** They won four pairs of six, three of them by 2% or less, and took 5% more memory.
+They won four pairs of six, three of them by 2% or less, and took 5% more memory. So at first we left them off.
 
 The other column was the surprise. Three workers used less CPU than six in every pair, and were no slower: 9.6 to 14.2 s, against 8.9 to 14.5. The disk sets the pace, so further
 ranges under way only wait in memory, and their threads share the caches.
+So a node whose source is on its own machine now has one range more under way than it has workers, not twice as many.
+
+## Again, with prefetches
+
+Sealing then began to prefetch its tables' entries, and a prefetch waits if it misses the TLB. We timed c5ed81bb in the same way, with the columns in the other order. Its host was busier.
+
+| CPU-seconds for 100M events | Six workers a node | Three |
+|---|---|---|
+| Ordinary pages | 126.9, 114.8, 110.1, 110.6 | 125.6, 113.2, 105.8, 106.0 |
+| Huge pages | 117.3, 103.4, 104.7, 104.5 | 115.0, 101.0, 100.7, 100.8 |
+
+Six workers now cost 1% to 4% more than three, where they had cost 4% to 22% more. Huge pages won all eight pairs, by 5% in the four that the host disturbed least.
+
+They have a price on a small node. After a demo's backfill each of its nodes held 378 to 501 MiB, against 205 to 260. **So a node uses huge pages if it has more than one worker.**

@@ -56,6 +56,13 @@ pub fn become_server() -> Result<()> {
     Ok(setrlimit(RLIMIT_NOFILE, hard.min(OPEN_FILES).max(soft), hard)?)
 }
 
+/// Huge pages save a twentieth of a backfill's CPU, and cost a node about 200 MiB. See journal/page-faults.md.
+pub fn use_no_huge_pages() {
+    mimalloc::option_set(mimalloc::sys::mi_option_allow_thp, 0);
+    #[cfg(target_os = "linux")]
+    nix::sys::prctl::set_thp_disable(true).ok();
+}
+
 pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;

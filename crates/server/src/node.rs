@@ -83,6 +83,9 @@ impl Run {
         // A source on this machine and the copies need as much CPU as sealing. More workers would only take more memory.
         let sealing = if config.source_urls()?.iter().all(ingest::is_loopback) { share.div_ceil(2) } else { share };
         let workers = if roles.worker { config.workers.unwrap_or(sealing) } else { 0 };
+        if workers <= 1 {
+            runtime::use_no_huge_pages();
+        }
         let threads = if roles.store || roles.query { share } else { workers / 2 };
         // Heartbeats and Raft have threads of their own, so that a node that is only busy is never taken for down.
         let mut control = tokio::runtime::Builder::new_multi_thread();
