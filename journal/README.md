@@ -37,6 +37,8 @@ found it, its cause, the fix and the wrong guesses.
 - [archive-cost](archive-cost.md): the lag and the requests that the archive adds
 - [history-in-the-archive](history-in-the-archive.md): writing straight to the archive, the ways to lose a file, and the cost
 - [query-log-marks-on-witnesses](query-log-marks-on-witnesses.md): a tenth of the writes for a weaker promise, not adopted
+- [race-between-machines](race-between-machines.md): three ways to write to a bucket against 0.4.0, and why the quickest is not the default
+- [fewer-requests](fewer-requests.md): shared looks at the record, and marks in batches, with the monthly cost
 
 ## Ingest
 
@@ -56,6 +58,8 @@ found it, its cause, the fix and the wrong guesses.
 - [contract-dictionary](contract-dictionary.md): why contracts' IDs live in the ledger, and how they are chosen
 - [transcoding](transcoding.md): packed blocks straight into columns, and why sealing did not get faster
 - [backfill-in-format-3](backfill-in-format-3.md): the whole backfill against 0.4.0, and where its time goes
+- [worker-costs](worker-costs.md): a tenth less CPU in the worker, and why fewer instructions gained so little
+- [page-faults](page-faults.md): a backfill's heap, allocators, huge pages and fewer ranges under way
 
 ## Storage
 
@@ -69,6 +73,7 @@ found it, its cause, the fix and the wrong guesses.
 - [format-3](format-3.md): a quarter fewer bytes by IDs, pointers and 4-bit codes, and why it is not Parquet
 - [small-reads](small-reads.md): leaves of 4 KiB under the same hash
 - [locator-owners](locator-owners.md): one call for a look-up, and 40-bit keys
+- [idle-stores](idle-stores.md): greetings only from busy nodes, and a start that reads no sizes
 
 ## Answers
 
@@ -117,6 +122,19 @@ found it, its cause, the fix and the wrong guesses.
 - [cost-of-sums](cost-of-sums.md): groups by IDs and runs, packed shuffles, and why DuckDB is still ahead
 - [plan-cache](plan-cache.md): which plans can safely serve another hash
 - [fixed-cost-of-a-question](fixed-cost-of-a-question.md): fewer calls to confirm a view, and two ideas that failed
+- [cost-of-a-wallet](cost-of-a-wallet.md): where a look-up's CPU went, and what each change gained
+- [index-by-wallet](index-by-wallet.md): an index sorted by wallet and kept balances, against the locator
+- [slow-nodes](slow-nodes.md): going round a node that is slow but alive
+
+## An auditor's work
+
+- [matching-transactions](matching-transactions.md): what a row may stand for, equal amounts and cut-off
+- [materiality](materiality.md): what counts as rounding, and why a certificate lists every difference
+- [items](items.md): counting them without changing an earlier answer
+- [periods](periods.md): where a closed period lives, and why a node signs its package
+- [sign-in](sign-in.md): sessions as leases from the identity provider
+- [own-tables](own-tables.md): the types of a user's own columns
+- [bi-tools](bi-tools.md): binary COPY, and keeping DuckDB from rounding
 
 ## Checks and comparisons
 
