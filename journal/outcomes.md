@@ -105,6 +105,28 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | The demo ends if anvil is still starting | Fixed | [demo-starts-before-anvil](bugs/demo-starts-before-anvil.md) | `a_demo_waits_for_an_anvil_that_is_still_starting` |
 | Look-ups after an upgrade convert all of history | Open | [look-ups-after-an-upgrade](bugs/look-ups-after-an-upgrade.md) | See the entry |
 
+### Found while tuning, and in the auditor's features
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| A worker leaves the wrong facts out of its lists of emitters | Fixed before any release | [emitters-left-out-wrongly](bugs/emitters-left-out-wrongly.md) | See the entry |
+| Look-ups after an upgrade convert all of history | Fixed for segments of 0.3.0 and 0.4.0 | [look-ups-after-an-upgrade](bugs/look-ups-after-an-upgrade.md) | See the entry |
+| A large bucket cannot be listed, so nothing is deleted | Fixed before any release | [listing-in-one-limit](bugs/listing-in-one-limit.md) | See the entry |
+| A bucket with a retention lock refuses every write | Fixed from S3's manual, and not tried there | [no-checksum-for-a-lock](bugs/no-checksum-for-a-lock.md) | See the entry |
+| `check` fails while the stores are opening their folders | Fixed | [check-before-the-disk-opens](bugs/check-before-the-disk-opens.md) | See the entry |
+| A search waits for a holder whose reads hang | Fixed before any release | [search-waited-for-hung-holders](bugs/search-waited-for-hung-holders.md) | See the entry |
+| A wide query is refused for the memory that another holds | Fixed for queries that start together on one node | [refused-beside-another](bugs/refused-beside-another.md) | See the entry |
+| No gap is listed while the disks are full | Fixed at the tip | [gaps-unlisted-on-full-disks](bugs/gaps-unlisted-on-full-disks.md) | `a_gap_at_the_tip_is_listed_while_no_block_can_be_stored` |
+| The list of forks calls blocks orphaned that were not | Fixed, but for a new owner | [fork-lists-blocks-that-stand](bugs/fork-lists-blocks-that-stand.md) | `a_fork_within_a_segment_is_listed_with_only_its_orphans` |
+| A large import is said to fail while its twin takes effect | Fixed before any release | [twin-imports-are-refused](bugs/twin-imports-are-refused.md) | `senders_of_the_same_rows_all_succeed_and_a_later_one_imports_them_again` |
+| `/readyz` fails for a file that nobody can repair | Fixed by reading; not rerun on a cluster | [unready-for-a-stranded-file](bugs/unready-for-a-stranded-file.md) | `a_new_disk_waits_only_a_while_for_a_file_that_no_store_which_is_up_has` |
+| Large reconciliations all refuse each other | Fixed | [reconciliations-refuse-each-other](bugs/reconciliations-refuse-each-other.md) | `of_requests_that_fill_the_budget_together_one_can_finish` |
+| A fund that takes a busy wallet hundreds of times ends a node | Now refused | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_refused` |
+| An import removed wallets silently, and a fund could not be removed | Fixed | [import-removes-wallets-silently](bugs/import-removes-wallets-silently.md) | tools.test.js, `a_removed_fund_is_in_the_versions_before…` |
+| During a gap, refusals only said to ask later | Fixed | [refusal-hides-the-gap](bugs/refusal-hides-the-gap.md) | tools.test.js |
+| Five sequences of messages differed from PostgreSQL | Fixed | [portals-differ-from-postgres](bugs/portals-differ-from-postgres.md) | `sql_can_fetch_from_a_portal_and_close_it` |
+| ADBC and DuckDB could not read | Fixed | [bi-tools](bi-tools.md) | `adbc_duckdb_and_supersets_charts_work` |
+
 ## Admins' changes, tokens, backups and the tip
 
 | Bug | Outcome | Journal | Test |
