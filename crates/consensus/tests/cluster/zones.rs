@@ -21,7 +21,8 @@ fn in_zones(zones: &str) -> Cluster {
 fn await_votes(cluster: &Cluster, wanted: impl Fn(&BTreeSet<usize>) -> bool) {
     let is_content = |n| {
         let ledger = &cluster.node(n).ledger;
-        let voters = ledger.members().into_iter().enumerate().filter(|(_, member)| member.voter).map(|(n, _)| n);
+        let voters = ledger.members().into_iter().filter(|member| member.voter);
+        let voters = voters.filter_map(|member| (0..).find(|&n| cluster.name(n) == member.name));
         ledger.has_joined() && wanted(&voters.collect())
     };
     eventually("the expected votes", || cluster.up().into_iter().all(is_content).then_some(()));
