@@ -136,6 +136,7 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | An idle cluster missed its take-over, and answered a revoked token | Fixed before any release | [idle-cluster-misses-a-take-over](bugs/idle-cluster-misses-a-take-over.md) | `a_member_that_rests_learns_of_a_take_over_when_it_next_listens_for_a_roll_call` |
 | `restore` replaced a running cluster without `--take-over` | Fixed before any release | [roll-call-misses-a-running-cluster](bugs/roll-call-misses-a-running-cluster.md) | `a_roll_call_in_a_bucket_lasts_until_another_member_stands_in_for_the_leader` |
 | `restore` often failed on a healthy bucket | Fixed before any release | [restore-fails-on-a-reset](bugs/restore-fails-on-a-reset.md) | `a_conditional_write_is_repeated_if_its_connection_is_reset` |
+| On a starved machine the ledger is founded again and again | Open | [starved-start-founds-again](bugs/starved-start-founds-again.md) | None: it needs a starved machine |
 
 ## Admins' changes, tokens, backups and the tip
 
