@@ -13,6 +13,6 @@
 
 **Cause.** Whatever was not recognised was text, and the first row was always the headings.
 
-A file of text alone still cannot show that it lacks headings. Reading `N/A` as NULL was rejected, since a sum would then leave out a failed look-up without a word.
+A file of text alone was [dealt with later](own-table-loses-its-first-row.md). Reading `N/A` as NULL was rejected, since a sum would then leave out a failed look-up without a word.
 
 **Test.** Both tests of `import/tests/files/any_table.rs`.

@@ -4,6 +4,7 @@ use crate::cell::{self, Cell, NO_RESULT, Parsed, quoted};
 use crate::dates::{self, DateOrder};
 use crate::header::{Shape, is_unit, same_words};
 use crate::number::{Mark, Notation, Number, ROUNDED, is_digits};
+use crate::quantities::Units;
 use crate::stand_ins::is_stand_in;
 use crate::table::{NOT_CALCULATED, Row, Rows, is_workbook};
 use crate::text::Text;
@@ -51,6 +52,17 @@ const PLACEHOLDERS: [&str; 8] = ["n/a", "na", "nan", "none", "tbd", "-", "–", 
 /// The labels of a row that would be added to the rows which it adds up.
 const TOTALS: [&str; 4] = ["total", "totals", "subtotal", "grand total"];
 
+/// Words that head columns, and that hardly make up a value.
+const USUAL_HEADINGS: &str = "account address asset category class client code comment country currency description entity \
+    fund group id key kind label manager name note owner region sector status symbol ticker token type value wallet";
+
+#[derive(Debug)]
+pub struct AnyTable {
+    pub columns: Vec<TypedColumn>,
+    /// The refusal that is due unless something outside the file shows that its first row is headings.
+    pub doubt: Option<ImportError>,
+}
+
 #[derive(Debug)]
 pub struct TypedColumn {
     pub name: String,
@@ -80,7 +92,7 @@ struct Written {
 }
 
 /// Reads a CSV file or a workbook whose first row has the headings.
-pub fn any_table(bytes: &[u8], sheet: Option<String>) -> Result<Vec<TypedColumn>, ImportError> {
+pub fn any_table(bytes: &[u8], sheet: Option<String>) -> Result<AnyTable, ImportError> {
     let options = Options { sheet, ..Options::default() };
     if is_workbook(bytes, &options)? {
         let mut workbook = Workbook::open(bytes)?;
@@ -93,7 +105,7 @@ pub fn any_table(bytes: &[u8], sheet: Option<String>) -> Result<Vec<TypedColumn>
 }
 
 /// A sheet's rows end at their last value. In a file of `full_rows`, one of another length has had a value split or lost.
-fn read(mut rows: impl Rows, header: &Row, full_rows: bool) -> Result<Vec<TypedColumn>, ImportError> {
+fn read(mut rows: impl Rows, header: &Row, full_rows: bool) -> Result<AnyTable, ImportError> {
     let mut columns = headings(header).map_err(|cause| ImportError::at(header.line, cause))?;
     let (width, written_width) = (columns.len(), header.cells.len());
     let shape = Shape { least_width: width, width, written_width, read: (0..width).collect(), has_address: false };
@@ -122,6 +134,7 @@ fn read(mut rows: impl Rows, header: &Row, full_rows: bool) -> Result<Vec<TypedC
             column.is_numeric.push(row.numeric.binary_search(&place).is_ok());
         }
     }
+    let states_a_type = columns.iter().any(|column| column.stated.is_some());
     let typed = |(place, column): (usize, Written)| {
         let (heading, column) = (header.text(place), column.typed(&lines)?);
         if is_value(heading) && (looks(heading) == column.kind || lines.is_empty()) {
@@ -130,7 +143,34 @@ fn read(mut rows: impl Rows, header: &Row, full_rows: bool) -> Result<Vec<TypedC
         }
         Ok(column)
     };
-    columns.into_iter().enumerate().map(typed).collect()
+    let columns: Vec<_> = columns.into_iter().enumerate().map(typed).collect::<Result<_, _>>()?;
+    let doubt = (!states_a_type && !shows_headings(header, &columns)).then(|| {
+        let (first, name) = (quoted(header.text(0)), &columns[0].name);
+        let cause = format!(
+            "{first} could be a value or a heading, and the query names none of the table's columns. If it is a value, add \
+             a first row with the headings. If it is a heading, name the column {name} in the query, or head it {name}::text"
+        );
+        ImportError::at(header.line, cause)
+    });
+    Ok(AnyTable { columns, doubt })
+}
+
+/// Whether the first row has words above numbers, dates or addresses, or has mostly the usual headings.
+fn shows_headings(header: &Row, columns: &[TypedColumn]) -> bool {
+    let headed = || columns.iter().enumerate().map(|(place, column)| (header.text(place), column));
+    let is_words =
+        |heading| looks(heading) == ColumnType::Text && !is_lacking(heading) && !Units::default().is_quantity(heading);
+    let is_usual_word =
+        |word: &str| USUAL_HEADINGS.split(' ').any(|it| matches!(word.strip_prefix(it), Some("" | "s")));
+    let is_usual = |&(heading, column): &(&str, &TypedColumn)| {
+        column.name.split('_').all(is_usual_word) && !column.values.iter().any(|value| value == heading)
+    };
+    headed().any(|(heading, column)| column.kind != ColumnType::Text && is_words(heading))
+        || 2 * headed().filter(is_usual).count() > columns.len()
+}
+
+fn is_lacking(text: &str) -> bool {
+    cell::is_null(text) || PLACEHOLDERS.iter().any(|it| it.eq_ignore_ascii_case(text)) || is_stand_in(text)
 }
 
 /// A year may head a column of figures.
@@ -175,14 +215,17 @@ impl Written {
     /// That of at least half of its values. The others are then refused, where as text they would sort and join wrongly.
     fn apparent_type(&self) -> ColumnType {
         let mut counts = [0usize; TYPES.len()];
-        let is_placeholder = |text: &str| PLACEHOLDERS.iter().any(|it| it.eq_ignore_ascii_case(text));
-        for text in self.texts.iter().filter(|text| !cell::is_null(text) && !is_placeholder(text) && !is_stand_in(text))
-        {
+        let units = LazyCell::new(|| Units::of(self.texts.iter()));
+        for text in self.texts.iter().filter(|text| !is_lacking(text)) {
             // One code such as 007 shows that the others are no numbers either.
-            if text.len() > 1 && text.starts_with('0') && is_digits(text) {
+            if text.starts_with('0') && is_digits(text.trim_start_matches('0')) {
                 return ColumnType::Text;
             }
-            counts[looks(text) as usize] += 1;
+            let kind = match looks(text) {
+                ColumnType::Text if units.is_quantity(text) => ColumnType::Numeric,
+                kind => kind,
+            };
+            counts[kind as usize] += 1;
         }
         // A spreadsheet gives midnight as a date.
         if counts[ColumnType::Timestamp as usize] > 0 {
@@ -211,7 +254,9 @@ impl Written {
         });
         let mut values = StringRecord::new();
         let (mark, order) = (LazyCell::new(|| self.mark()), LazyCell::new(|| self.order()));
-        let exact = |cell: Cell| match kind {
+        let units = LazyCell::new(|| Units::of(self.texts.iter()));
+        let exact = |cell: Cell| {
+            match kind {
             ColumnType::Text if self.stated.is_none() && is_total(cell.text) => {
                 Err(cell.complaint("marks a total, which a sum would count twice: remove that row"))
             }
@@ -219,6 +264,9 @@ impl Written {
             _ if cell::is_null(cell.text) => Ok(String::new()),
             ColumnType::Address => cell.parse(cell::address).map(|address| format!("{address:#x}")),
             ColumnType::Hash => cell.parse(|text| hash(text).ok_or("is not a hash")),
+            ColumnType::Numeric if cell.number().is_err() && units.is_quantity(cell.text) => Err(cell.complaint(
+                "is not a number, and as text 9 would sort after 10: write the number alone, and its unit in another column",
+            )),
             ColumnType::Numeric => cell.number().and_then(|it| cell.parse(|_| Ok(it.settled(|| *mark)?.to_string()))),
             ColumnType::Bigint => {
                 cell.integer()?.map(|it: i64| it.to_string()).ok_or_else(|| cell.complaint("is not a bigint"))
@@ -226,6 +274,7 @@ impl Written {
             ColumnType::Date => cell.parse(|text| in_any_form(date, text, || *order)),
             ColumnType::TimestampTz => cell.parse(|text| in_any_form(moment, text, || *order)),
             ColumnType::Timestamp => cell.parse(|text| in_any_form(local_time, text, || *order)),
+        }
         };
         for (cell, &line) in self.cells().zip(lines) {
             let (name, advice) = (&self.name, "To read the column as text, head it");

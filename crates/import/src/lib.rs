@@ -13,6 +13,7 @@ mod header;
 mod large;
 mod names;
 mod number;
+mod quantities;
 mod quotes;
 mod split;
 mod stand_ins;
@@ -22,7 +23,7 @@ mod tokens;
 mod unread;
 mod workbook;
 
-pub use any_table::{TypedColumn, any_table};
+pub use any_table::{AnyTable, TypedColumn, any_table};
 pub use books::transactions::{Conventions, Doubts, TransactionsFile, transactions};
 pub use books::valuation::{excluded, prices};
 pub use books::{AsOfHeading, BooksFile, DigitsCheck, LeftOut, Lists, Unit, UnitCheck, books, books_from, token_named};

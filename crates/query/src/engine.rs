@@ -232,7 +232,7 @@ impl Engine {
         user: &User,
         extra: Vec<Extra>,
     ) -> Result<Answer, QueryError> {
-        self.session_with(view, ask, user, extra).await?.run(text, Vec::new()).await
+        self.session_with(view, text, ask, user, extra).await?.run(text, Vec::new()).await
     }
 
     /// [`Engine::sql`] and then [`Answer::json`]. A small question is planned, run and written without a change of thread.
@@ -244,7 +244,7 @@ impl Engine {
         user: &User,
         extra: Vec<Extra>,
     ) -> Result<(crate::Stamp, Vec<u8>), QueryError> {
-        let session = self.session_with(view, ask, user, extra).await?;
+        let session = self.session_with(view, &text, ask, user, extra).await?;
         let answering = async move {
             let answer = session.run(crate::Sql::Text(text), Vec::new()).await?;
             Ok((answer.bound, answer.json().await?))
@@ -255,12 +255,16 @@ impl Engine {
     async fn session_with(
         self: &Arc<Self>,
         view: View,
+        text: &str,
         ask: Ask,
         user: &User,
         extra: Vec<Extra>,
     ) -> Result<Session, QueryError> {
         let session = self.session(self.snapshot(view, ask).await?, user);
-        extra.into_iter().try_for_each(|table| session.add_table(table))?;
+        extra.iter().try_for_each(|table| session.add_table(table.clone()))?;
+        for table in &extra {
+            session.confirm_headings(text, table).await?;
+        }
         Ok(session)
     }
 }

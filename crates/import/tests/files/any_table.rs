@@ -6,7 +6,12 @@ fn read(text: &str) -> Result<Vec<String>, String> {
         let values = Vec::from_iter(column.values().map(|value| value.unwrap_or("NULL")));
         format!("{} {}: {}", column.name, column.type_name(), values.join(" "))
     };
-    Ok(import::any_table(text.as_bytes(), None).map_err(|error| error.to_string())?.into_iter().map(show).collect())
+    Ok(import::any_table(text.as_bytes(), None)
+        .map_err(|error| error.to_string())?
+        .columns
+        .into_iter()
+        .map(show)
+        .collect())
 }
 
 const MIXED_CASE: &str = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed";
@@ -21,6 +26,12 @@ fn a_column_has_the_type_that_its_values_show_and_every_digit() {
         ("n\n1\nNULL", "n numeric: 1 NULL"),
         ("Block\n7", "block bigint: 7"),
         ("code\n12\n007", "code text: 12 007"),
+        ("n\n9\n10\n00", "n numeric: 9 10 00"),
+        ("a\nFund 9\nTK10\nINV 11\nfund-0001", "a text: Fund 9 TK10 INV 11 fund-0001"),
+        ("a\n1000 Cash\n1000 Cash\n2000 Loans", "a text: 1000 Cash 1000 Cash 2000 Loans"),
+        ("a\n1INCH\n3M Company", "a text: 1INCH 3M Company"),
+        ("a\n2026 Q1\n2025 Q1", "a text: 2026 Q1 2025 Q1"),
+        ("a::text\n9 USD", "a text: 9 USD"),
         ("Code::Text\n12\n1e5", "code text: 12 1e5"),
         ("name\n3\nAnn\n=1+1", "name text: 3 Ann =1+1"),
         (&format!("\u{feff}a\n{MIXED_CASE}"), &format!("a address: {}", MIXED_CASE.to_lowercase())),
@@ -66,5 +77,36 @@ fn what_could_be_read_in_two_ways_is_refused_with_its_line() {
     ] {
         let refused = read(file).unwrap_err();
         assert!(refused.starts_with(refusal), "{refused}");
+    }
+}
+
+#[test]
+fn numbers_with_units_are_not_left_to_sort_as_text() {
+    for values in [
+        "9 USD\n10 USD",
+        "9usd\n10eur",
+        "USD 9\nEUR10",
+        "US$9\nR$ 10",
+        "-$9\n($10)",
+        "9.5 TK1\n10 stETH",
+        "900k\n1.5m",
+        "9 days\n10 days",
+        "9 USD per unit\nN/A",
+    ] {
+        let refused = read(&format!("n\n{values}")).unwrap_err();
+        assert!(refused.starts_with("line 2: in n,") && refused.contains("its unit in another column"), "{refused}");
+    }
+}
+
+#[test]
+fn a_first_row_is_in_doubt_unless_the_file_shows_it_to_be_headings() {
+    let is_in_doubt = |file: &str| import::any_table(file.as_bytes(), None).unwrap().doubt.is_some();
+    for file in
+        ["oak", "oak\nelm", "Oak,Fund\nElm,Trust", "Fund\nTrust\nFund", "007\n008", "a,N/A\nb,5", "a,2025\nb,2026"]
+    {
+        assert!(is_in_doubt(file), "{file}");
+    }
+    for file in ["Fund Name\noak", "Symbol,Notes,Desk\na,b,c", "Desk,Limit\na,5", "Desk::text\na"] {
+        assert!(!is_in_doubt(file), "{file}");
     }
 }

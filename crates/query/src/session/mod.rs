@@ -1,6 +1,7 @@
 //! Plans and runs one user's statements at one bound.
 
 mod company;
+mod headings;
 mod plan_cache;
 mod planning;
 mod running;
@@ -130,7 +131,7 @@ impl Session {
         self.tables.table_names().into_iter().filter_map(with_columns).collect()
     }
 
-    pub fn add_table(&self, Extra { name, rows }: Extra) -> Result<(), QueryError> {
+    pub fn add_table(&self, Extra { name, rows, .. }: Extra) -> Result<(), QueryError> {
         if self.tables.table_exist(&name) {
             return invalid!("there is a table named {name} already");
         }

@@ -71,7 +71,7 @@ impl Session {
     }
 
     /// The plan, and the memory for it and for all that is made of it.
-    async fn parse(
+    pub(super) async fn parse(
         &self,
         mut statement: Statement,
         params: Option<&[Param]>,

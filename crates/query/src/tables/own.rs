@@ -19,6 +19,6 @@ impl Extra {
             arrays.push(if kind.is_temporal() { strict_cast(&values, kind)? } else { values });
             fields.push((column, kind.clone()));
         }
-        Ok(Self { name: name.into(), rows: batch(schema(&fields), arrays)? })
+        Ok(Self { name: name.into(), rows: batch(schema(&fields), arrays)?, unless_named: None })
     }
 }

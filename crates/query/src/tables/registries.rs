@@ -199,9 +199,12 @@ async fn gaps(snapshot: Snapshot) -> Columns {
 }
 
 /// A table that one request brings along.
+#[derive(Clone)]
 pub struct Extra {
     pub name: String,
     pub rows: RecordBatch,
+    /// If its headings could be a row of values: the refusal of a statement that reads it and names none of its columns.
+    pub unless_named: Option<String>,
 }
 
 impl Extra {
@@ -216,6 +219,6 @@ impl Extra {
         ];
         let schema =
             schema(&[("fund", DataType::Utf8), ("token", ADDRESS), ("amount", NUMERIC), ("token_id", NUMERIC)]);
-        Ok(Self { name: "books".into(), rows: batch(schema, columns)? })
+        Ok(Self { name: "books".into(), rows: batch(schema, columns)?, unless_named: None })
     }
 }

@@ -95,6 +95,29 @@ test("a query from a file reads the user's own tables, with every digit", async 
   assert.deepEqual(await page.locator("tbody td").allTextContents(), row);
 });
 
+test("a table of text alone loses no row, and numbers with units do not sort as text", async () => {
+  const [bare, headed] = [file("bare.csv", "oak\nelm"), file("headed.csv", "Desk\noak\nelm")];
+  const tables = ["--table", `bare=${bare}`, "--table", `headed=${headed}`, "--format", "json"];
+  const doubt = /line 1: "oak" could be a value or a heading/;
+  for (const sql of ["select count(*) as oak from bare", "select * from bare", "select a from bare t(a)"]) {
+    await assert.rejects(demo.run("sql", sql, ...tables), doubt);
+  }
+  for (const sql of [
+    "select count(desk) from headed",
+    "select count(*) from (values ('oak'), ('elm'), ('ash')) t(desk) where desk in (select desk from headed)",
+  ]) {
+    assert.deepEqual(JSON.parse((await demo.run("sql", sql, ...tables)).stdout).rows, [[2]]);
+  }
+  const fees = `fees=${file("fees.csv", "Fee\n9 USD\n10 USD")}`;
+  await assert.rejects(demo.run("sql", "select max(fee) from fees", "--table", fees), /"9 USD" is not a number/);
+
+  await user.visit("/sql");
+  await page.getByLabel("Your own tables").setInputFiles([bare]);
+  await page.getByLabel("Query").fill("select count(*) from bare");
+  await user.press("Run");
+  await user.sees("could be a value or a heading");
+});
+
 test("an import says which wallets it removes, and can be looked at first", async () => {
   const sql = "select string_agg(wallet::text, ' ' order by wallet) from funds where fund = 'oak'";
   const wallets = async () => (await demo.api("sql", JSON.stringify({ sql }))).rows[0][0];

@@ -58,11 +58,12 @@ impl OwnTables {
 
     pub fn read(self, memory: &Account) -> Result<Vec<Extra>> {
         let read = |(name, file, sheet): (String, Vec<u8>, _)| {
-            let refusal = |error| ApiError::invalid(format!("the table {name}: {error}"));
-            let columns = import::any_table(&file, sheet).map_err(refusal)?;
+            let refusal = |error| format!("the table {name}: {error}");
+            let import::AnyTable { columns, doubt } =
+                import::any_table(&file, sheet).map_err(refusal).map_err(ApiError::invalid)?;
             let table = Extra::of_texts(&name, columns.iter().map(|it| (&*it.name, it.type_name(), it.values())))?;
             memory.try_take(table.rows.get_array_memory_size())?;
-            Ok(table)
+            Ok(Extra { unless_named: doubt.map(refusal), ..table })
         };
         self.0.into_iter().map(|table| block_in_place(|| read(table))).collect()
     }
