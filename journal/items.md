@@ -21,8 +21,8 @@ the current rules. It also made a new cluster's members differ from a mirror, si
 An asset is a token and an optional ID. A made-up address for each item would have left every reader unchanged, but no auditor could look it up. Rows without an ID
 have no `token_id` in JSON, so earlier answers keep their bytes. A certificate has the second format only if it needs it, for the same reason.
 
-A user's rule wins over the default: no form of event is both an amount and an item. A contract that reports one move in two standards does count twice. Telling that
-from two real moves needs the transaction, which rollups do not have.
+A user's rule wins over the default: no form of event is both an amount and an item. A contract that reports one move in two standards at first
+[counted twice](bugs/a-move-in-two-standards.md).
 
 ## Summing up warnings
 

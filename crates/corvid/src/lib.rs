@@ -4,6 +4,7 @@ mod asset;
 mod block;
 pub mod body;
 mod checkpoint;
+pub mod echo;
 mod finality;
 pub mod fingerprint;
 mod hashes;

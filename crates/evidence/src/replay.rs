@@ -79,8 +79,9 @@ impl Run {
         }
         let block = block.verify().map_err(|(error, _)| format!("in block {height}, {error}"))?;
         rules.note_block(height, block.header.time, &mut self.tally);
-        for event in block.events() {
-            rules.count((height, block.header.time), &event?, &mut self.tally);
+        let events: Vec<_> = block.events().collect::<Result<_, _>>()?;
+        for transaction in events.chunk_by(|a, b| a.tx_index == b.tx_index) {
+            rules.count((height, block.header.time), transaction, &mut self.tally);
         }
         let read = Replayed { blocks: 1, events: block.event_count(), ..Replayed::default() };
         self.link(block.header.parent, block.hash(), read)
@@ -223,4 +224,43 @@ pub async fn replay(
         }
     }
     Ok(replayed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Answer, Fund, Holding, Undecoded, Wallet};
+    use corvid::token::{TRANSFER, TRANSFER_SINGLE};
+    use corvid::{Address, Header, TokenId, U256, body};
+
+    #[test]
+    fn a_move_that_is_reported_in_two_standards_is_replayed_once() {
+        let (token, wallet, one) = (Address::repeat_byte(1), Address::repeat_byte(2), U256::ONE.to_be_bytes());
+        let (mut body, counts, to) = (Vec::new(), vec![2, 1], wallet.into_word().0);
+        body::put_transaction(&mut body, 0, 2, &[0; 32]);
+        body::put_event(&mut body, 0, &token.0, &[TRANSFER, [0; 32], to, one], &[]);
+        body::put_event(&mut body, 1, &token.0, &[TRANSFER_SINGLE, to, [0; 32], to], [one, one].as_flattened());
+        body::put_transaction(&mut body, 1, 1, &[1; 32]);
+        body::put_event(&mut body, 0, &token.0, &[TRANSFER, [0; 32], to, one], &[]);
+        let header = Header {
+            chain_id: 7,
+            height: 0,
+            parent: B256::ZERO,
+            time: 0,
+            tx_count: 2,
+            event_count: 3,
+            counts_hash: Header::hash_counts(&counts),
+            content_hash: Header::hash_content(&body),
+            fingerprints_hash: B256::ZERO,
+        };
+        let held =
+            Holding { token, token_id: Some(TokenId(U256::ONE)), amount: "2".parse().unwrap(), ..Holding::default() };
+        let funds = vec![Fund { name: None, wallets: vec![Wallet { wallet, from_block: 0, to_block: None }] }];
+        let report =
+            Report::new(Answer::Holdings { rows: vec![held] }, funds, Undecoded { wallet_events: 0, tokens: 0 }, 1, 1);
+        let (report, mut rules, mut run) = (Report { counts_items: true, ..report }, Rules::default(), Run::default());
+        rules.add(&report, 0);
+        assert!(run.push(corvid::Block { header, counts, body: body.into() }.into(), Span::single(0), &rules).is_ok());
+        assert_eq!(run.tally.check(&rules, 0, &report).unwrap(), 0);
+    }
 }

@@ -3,6 +3,7 @@
 use crate::rejection::{Rejection, require};
 use crate::transactions::replay::{self, Calendar, Dated, Movements, Wanted};
 use crate::{Amount, Answer, BookEntry, BooksHasher, Break, BreakKind, Line, Report, Wallet};
+use corvid::echo::{ItemMove, echoes};
 use corvid::{Address, Asset, B256, Height, Millis, U256, body::Event, token::Form, word::Word};
 use foldhash::{HashMap, HashSet};
 use ledger::TokenRule;
@@ -55,12 +56,10 @@ impl Asked {
     }
 
     /// The balance that a transfer enters, if any, and its big-endian amount there.
-    fn read<'a>(&self, &Transfer { token, form, id, value, .. }: &Transfer<'a>) -> Option<(Asset, &'a [u8])> {
+    fn read<'a>(&self, &Transfer { token, form, id, value, is_echo, .. }: &Transfer<'a>) -> Option<(Asset, &'a [u8])> {
         if self.counts_items_of(&token, form) {
-            return Some((
-                Asset::item(token, U256::from_be_bytes(*id)),
-                if form == Form::MultiToken { value } else { &[1] },
-            ));
+            let amount: &[u8] = if form == Form::MultiToken { value } else { &[1] };
+            return (!is_echo).then(|| (Asset::item(token, U256::from_be_bytes(*id)), amount));
         }
         let rule = Some(self.rule(&token)).filter(|rule| rule.counts(form))?;
         Some((token.into(), if rule == TokenRule::NonFungible { &[1] } else { value }))
@@ -77,6 +76,34 @@ struct Transfer<'a> {
     id: &'a Word,
     value: &'a Word,
     event: &'a Event<'a>,
+    is_echo: bool,
+}
+
+impl<'a> Transfer<'a> {
+    fn each(events: &'a [Event<'a>], mut take: impl FnMut(Self)) {
+        for event in events {
+            let (token, is_echo) = (event.contract.into(), false);
+            if let Some(moved) = event.movement() {
+                let (form, parties, value) = (moved.form, [moved.sender, moved.recipient], moved.value);
+                take(Self { token, form, parties, id: value, value, event, is_echo });
+            } else if let Some(moved) = event.multi_transfer() {
+                let (form, parties) = (Form::MultiToken, [moved.sender, moved.recipient]);
+                for (id, value) in moved.ids.iter().zip(moved.amounts) {
+                    take(Self { token, form, parties, id, value, event, is_echo });
+                }
+            }
+        }
+    }
+
+    fn item_move(&self) -> Option<ItemMove> {
+        matches!(self.form, Form::IndexedTransfer | Form::MultiToken).then(|| ItemMove {
+            token: self.token,
+            id: U256::from_be_bytes(*self.id),
+            sender: self.parties[0].into(),
+            recipient: self.parties[1].into(),
+            amount: (self.form == Form::MultiToken).then(|| U256::from_be_bytes(*self.value)),
+        })
+    }
 }
 
 /// What all the reports ask. A transfer costs two look-ups, however many they are.
@@ -138,18 +165,19 @@ impl Rules {
         self.calendar.note(block, time, &mut tally.1);
     }
 
-    pub fn count(&self, (block, time): (Height, Millis), event: &Event<'_>, tally: &mut Tally) {
-        self.count_unexplained(block, event, tally);
-        let token = event.contract.into();
-        if let Some(moved) = event.movement() {
-            let (form, parties, value) = (moved.form, [moved.sender, moved.recipient], moved.value);
-            self.count_transfer((block, time), &Transfer { token, form, parties, id: value, value, event }, tally);
-        } else if let Some(moved) = event.multi_transfer() {
-            let (form, parties) = (Form::MultiToken, [moved.sender, moved.recipient]);
-            for (id, value) in moved.ids.iter().zip(moved.amounts) {
-                self.count_transfer((block, time), &Transfer { token, form, parties, id, value, event }, tally);
-            }
+    /// Takes all of one transaction's events.
+    pub fn count(&self, (block, time): (Height, Millis), events: &[Event<'_>], tally: &mut Tally) {
+        events.iter().for_each(|event| self.count_unexplained(block, event, tally));
+        let mut moves = Vec::new();
+        if events.iter().any(|event| event.multi_transfer().is_some()) {
+            Transfer::each(events, |transfer| moves.extend(transfer.item_move()));
         }
+        let (echoes, mut places) = (echoes(&moves), 0..moves.len());
+        Transfer::each(events, |transfer| {
+            let place = transfer.item_move().and_then(|_| places.next());
+            let is_echo = place.is_some_and(|place| echoes.binary_search(&place).is_ok());
+            self.count_transfer((block, time), &Transfer { is_echo, ..transfer }, tally);
+        });
     }
 
     /// A token's other events are unexplained too, but a replay does not have the token list, which says what is a token.

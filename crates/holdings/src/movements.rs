@@ -192,7 +192,7 @@ impl Holdings {
     async fn rows(&self, asked: &Asked, outline: Outline, count: usize) -> Result<Vec<Movement>, HoldingsError> {
         let picking = Picking { store: &*self.store, view: &asked.as_of.view };
         let ((found, mut times), of_carried) = futures::try_join!(
-            picking.run(&self.gatherer.remote, outline.wanted().collect()),
+            picking.run(&self.gatherer.remote, &outline.tokens, outline.wanted().collect()),
             times::of(&*self.store, picking.view, outline.carried_blocks().take(count).collect()),
         )?;
         times.extend(of_carried);

@@ -2,6 +2,8 @@
 
 use crate::HoldingsError;
 use crate::times::{self, Times};
+use crate::tokens::Tokens;
+use corvid::echo::{ItemMove, echoes};
 use corvid::{Address, B256, Height, Position, U256, token::Form};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::BoxFuture, stream};
 use holdings_index::holders::Found;
@@ -51,10 +53,11 @@ pub struct Picking<'a> {
 }
 
 impl Picking<'_> {
-    /// Every transfer whose block and amount are among `wanted`, and those blocks' times. Both are in chain order.
+    /// Every transfer but an echo whose block and amount are among `wanted`, and those blocks' times. Both are in chain order.
     pub async fn run(
         &self,
         remote: &Remote,
+        tokens: &Tokens,
         wanted: Vec<(Height, U256)>,
     ) -> Result<(Vec<WholeTransfer>, Times), HoldingsError> {
         let (mut items, mut rest) = (Vec::new(), &wanted[..]);
@@ -77,7 +80,7 @@ impl Picking<'_> {
             item,
         };
         let times = rows.iter().map(|&(position, .., time)| (position.block, time)).collect();
-        Ok((rows.into_iter().sorted_by_key(|row| row.0).map(transfer).collect(), times))
+        Ok((without_echoes(&rows.into_iter().sorted_by_key(|row| row.0).map(transfer).collect_vec(), tokens), times))
     }
 
     async fn read(&self, (events, wanted): Item) -> Found<Row> {
@@ -92,6 +95,26 @@ impl Picking<'_> {
         };
         Ok(transfers.into_iter().map(row).collect())
     }
+}
+
+/// An echo stays if its token's rule reads it as an amount, and not as an item.
+fn without_echoes(transfers: &[WholeTransfer], tokens: &Tokens) -> Vec<WholeTransfer> {
+    let item_move = |&WholeTransfer { token, sender, recipient, amount, item, .. }: &_| ItemMove {
+        token,
+        id: item.unwrap_or(amount),
+        sender,
+        recipient,
+        amount: item.and(Some(amount)),
+    };
+    let transaction = |it: &WholeTransfer| (it.position.block, it.position.tx_index);
+    let mut kept = Vec::with_capacity(transfers.len());
+    for same in transfers.chunk_by(|a, b| transaction(a) == transaction(b)) {
+        let items = same.iter().positions(|it| tokens.rule(&it.token).counts_items(it.form)).collect_vec();
+        let echoes = echoes(&items.iter().map(|&nth| item_move(&same[nth])).collect_vec());
+        let is_echo = |nth| echoes.binary_search_by_key(&nth, |&echo| items[echo]).is_ok();
+        kept.extend((0..).zip(same).filter(|&(nth, _)| !is_echo(nth)).map(|(_, it)| it));
+    }
+    kept
 }
 
 impl RemoteTask for Picking<'_> {

@@ -146,9 +146,11 @@ impl Extract {
         };
         self.transfers.add_rows(page, kept.iter().copied());
         let others = page.pick(kept.into_iter(), |number| traits_of(number).is_irregular | is_skipped(number));
+        let first = self.transfers.irregular.len();
         for (&number, event) in others.iter().zip(page.events(&others, &mut self.room)?) {
             self.transfers.add_other(page.position(number), &event, is_skipped(number));
         }
+        self.transfers.mute_echoes(first);
 
         fingerprints.extend(page.contracts.entries.iter().map(|it| Key::Contract(it.into()).fingerprint()));
         fingerprints.extend(page.tx_hashes.iter().map(|it| Key::Transaction(it.into()).fingerprint()));

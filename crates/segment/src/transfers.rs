@@ -3,6 +3,7 @@
 use crate::decode::types::{Word, address};
 use crate::events::Page;
 use corvid::body::{Event, MAX_TOPICS};
+use corvid::echo::{ItemMove, echoes};
 use corvid::{Address, Height, Position, U256, token::Form};
 use ledger::Contracts;
 use std::ops::Range;
@@ -109,7 +110,7 @@ pub struct Irregular {
     pub movement: Option<(Address, Address, U256)>,
     /// Its part of [`Transfers::names`].
     pub names: Range<usize>,
-    /// Its part of [`Transfers::items`].
+    /// Its part of [`Transfers::items`]. An [echo](corvid::echo) has none.
     pub items: Range<usize>,
 }
 
@@ -209,6 +210,27 @@ impl Transfers {
             names: start..self.names.len(),
             items: first_item..self.items.len(),
         });
+    }
+
+    /// Takes the item from each echo among the irregular events from `first` on, which are of whole blocks.
+    pub(crate) fn mute_echoes(&mut self, first: usize) {
+        let transaction = |it: &Irregular| (it.position.block, it.position.tx_index);
+        for events in self.irregular[first..].chunk_by_mut(|a, b| transaction(a) == transaction(b)) {
+            let has = |form| events.iter().any(|it| it.form == form);
+            if !(has(Form::MultiToken) && has(Form::IndexedTransfer)) {
+                continue;
+            }
+            let (mut places, mut moves) = (Vec::new(), Vec::new());
+            for (nth, &Irregular { contract: token, form, movement, ref items, .. }) in events.iter().enumerate() {
+                let Some((sender, recipient, _)) = movement else { continue };
+                for &Item { id, amount } in &self.items[items.clone()] {
+                    let amount = (form == Form::MultiToken).then_some(amount);
+                    places.push(nth);
+                    moves.push(ItemMove { token, id, sender, recipient, amount });
+                }
+            }
+            echoes(&moves).into_iter().for_each(|echo| events[places[echo]].items = 0..0);
+        }
     }
 }
 

@@ -64,7 +64,7 @@ impl Holdings {
         let pick = |some| {
             let parts = parts.clone();
             let dealt = async move {
-                let (found, times) = picking.run(&self.gatherer.remote, some).await?;
+                let (found, times) = picking.run(&self.gatherer.remote, tokens, some).await?;
                 Ok::<_, HoldingsError>(blocking(move || parts.deal(found, &times, convert)).await)
             };
             dealt.boxed()

@@ -3,6 +3,7 @@
 mod cases;
 mod cluster;
 mod crowding;
+mod echoes;
 mod lagging;
 mod naive;
 mod reconciling;

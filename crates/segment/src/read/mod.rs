@@ -179,6 +179,7 @@ fn collect(
     found.add_rows(page, page.pick(rows.into_iter(), has_party).into_iter());
     let is_all_read = decoder.contested_tokens().next().is_none();
     let others = page.pick(numbers.iter().copied(), |number| !(page.layout(number).is_transfer & is_all_read));
+    let first = found.irregular.len();
     for (&number, event) in others.iter().zip(page.events(&others, &mut room)?) {
         // A wrapped token's mints and burns do not name the zero address.
         let mut names = event.names().chain(event.movement().into_iter().flat_map(|it| [it.sender, it.recipient]));
@@ -188,6 +189,7 @@ fn collect(
             found.add_other(page.position(number), &event, is_party && decoder.outcome(&event).code().is_skip());
         }
     }
+    found.mute_echoes(first);
     Ok(())
 }
 
