@@ -15,6 +15,12 @@ pub const FAN_IN: usize = 8;
 /// Lower rollups leave out the lists of emitters, which date from version 0. So few segments' lists have little in common.
 const FIRST_LISTING_LEVEL: usize = 1;
 
+/// A rollup is not made if the largest files of its inputs have more than this together.
+///
+/// Items that are kept never net out, so a fund's section can grow with history. One node sums it in memory, and it cannot
+/// be cut into two files. Such a rollup would also save a look-up few bytes.
+const MOST_SECTION_BYTES: u64 = 512 << 20;
+
 /// Files that lack this many funds, and half of all, are written anew. A patch of them would be as large as the index,
 /// and one node would have to make it.
 const TOO_MANY_TO_PATCH: usize = 64;
@@ -180,8 +186,17 @@ impl Schedule<'_> {
 
     fn add_rollups(&mut self, level: usize, uncovered: Span) {
         for next in self.cut(level, uncovered).into_iter().filter(|next| next.is_filled) {
-            self.jobs.push(self.job(level, next.span));
+            if self.largest_section(level, next.span) <= MOST_SECTION_BYTES {
+                self.jobs.push(self.job(level, next.span));
+            }
         }
+    }
+
+    /// The most that one fund has in the rollups that a new one would sum.
+    fn largest_section(&self, level: usize, span: Span) -> u64 {
+        let inputs = self.view.index.levels[..level].last().into_iter().flat_map(|below| below.range(span.heights()));
+        let bytes = |id| Some(self.view.files.get(id)?.bytes);
+        inputs.filter_map(|(_, input)| input.part.file_ids().filter_map(bytes).max()).sum()
     }
 
     /// Cuts uncovered blocks into the places of rollups, each marked as filled if all of its inputs are. If a rollup follows

@@ -5,9 +5,9 @@ use crate::world::{HISTORY, Layout, World};
 use crate::{FUNDS, Trial, ready};
 use corvid::{Address, Span, U256};
 use holdings::Subject;
-use ledger::index::{IndexTask, IndexWork};
+use ledger::index::{Cohort, IndexTask, IndexWork, Part};
 use ledger::patch::{Patch, Tile};
-use ledger::{Command, Ledger, Ownership, Task, Work};
+use ledger::{Command, FundsVersion, Ledger, Ownership, Task, Work};
 use segment::{Decoder, Reader, Transfers, Undecoded};
 use std::{sync::atomic::Ordering, time::Duration};
 use store::{Priority, Store};
@@ -310,4 +310,22 @@ async fn a_fund_that_is_removed_and_comes_back_is_right_in_every_version() {
     }
     trial.world.until_rolled_up().await;
     assert_eq!(trial.world.audit_above().await, []);
+}
+
+#[tokio::test]
+async fn no_rollup_is_made_in_which_one_fund_could_outgrow_a_file() {
+    for (bytes, jobs) in [(64 << 20, 1), (65 << 20, 0)] {
+        let mut world = World::new(2, "", false).await;
+        for span in world.open_ranges(8) {
+            world.store_range(span).await;
+            let grant = world.grant(Some(ledger::Task::Index(IndexTask::Rollup { level: 0, span }))).await;
+            let (name, cohort) =
+                (grant.next_name(), Cohort { at: FundsVersion(0), since: FundsVersion(1)..FundsVersion(1) });
+            let mut files = world.store.put(vec![(name, "sums".into())], store::Priority::Bulk).await.unwrap();
+            files[0].bytes = bytes;
+            let part = Part { cohort, decoder: None, files: vec![(0, name)] };
+            grant.commit(files, ledger::Work::Index(IndexWork::Rollup(part))).await.unwrap();
+        }
+        assert_eq!(world.backlog().await, jobs);
+    }
 }
