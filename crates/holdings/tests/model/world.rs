@@ -458,7 +458,9 @@ impl World {
 
     /// It waits for the locator too, unless a range is missing: the locator waits for that.
     pub async fn until_rolled_up(&self) {
-        let unlocated = |view: View| view.log.watermark_end() == view.log.frontier && locator::backlog(&view) > 0;
+        // A patient locator merges nothing for an hour.
+        let owed = if self.layout == Layout::Patient { locator::holes } else { locator::backlog };
+        let unlocated = |view: View| view.log.watermark_end() == view.log.frontier && owed(&view) > 0;
         let rolled_up = async {
             while self.backlog().await > 0 || unlocated(self.view()) {
                 tokio::time::sleep(Duration::from_millis(20)).await;
