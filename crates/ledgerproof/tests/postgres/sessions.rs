@@ -4,6 +4,7 @@ use crate::raw::{bind, execute, parse, query, transcript};
 use ledger::{Command, Genesis, LocalLedger, NodeInfo, Role, Roles, User};
 use query::Engine;
 use query_log::QueryLog;
+use std::time::Duration;
 use store::MemoryStore;
 use tokio_postgres::Config;
 
@@ -27,12 +28,13 @@ async fn session_beside(held_bytes: usize, messages: &[Vec<u8>]) -> String {
     let (store, credentials) = (MemoryStore::new(ledger.clone()), net::testing::credentials());
     let peers = net::Peers::new(&credentials).unwrap();
 
-    // The query log needs two nodes.
+    // The query log needs two nodes. If it gave up on a stalled disk, that would look like a refusal for memory.
     let (mut logs, archive) = (Vec::new(), archive::Memory::new());
     for name in ["n1", "n2"] {
         let ((listener, address), mut routes) = (net::testing::listener().await, net::Routes::of(name));
         let ledger = ledger.join(node(name, address, Roles::ALL));
-        let config = query_log::Config::new(dir.path().join(name), archive.archive());
+        let mut config = query_log::Config::new(dir.path().join(name), archive.archive());
+        config.timeouts.write = Duration::from_secs(180);
         let log = QueryLog::open(config, ledger, peers.clone(), &mut routes).unwrap();
         logs.push((log, routes.serve(listener, &credentials).unwrap()));
     }
