@@ -107,8 +107,8 @@ async fn books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_
     check(905).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_refused() {
+/// The error's code for the holdings of a fund that takes a busy wallet a thousand times.
+async fn error_of_a_fickle_fund() -> Option<&'static str> {
     let events: String = (1..51).map(|block| pay(block, BUSY, 200)).collect();
     let mut trial = Trial::of_world(World::new(2, &events, true).await, 2);
     trial.world.backfill(16).await;
@@ -119,5 +119,17 @@ async fn a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_refused() {
         Err(error) if error.code() != "limit" => Err(error),
         outcome => Ok(outcome.err().map(|error| error.code())),
     };
-    assert_eq!(ready(code).await, Some("limit"));
+    ready(code).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_refused() {
+    assert_eq!(error_of_a_fickle_fund().await, Some("limit"));
+}
+
+/// A scan has a posting for each leg and row, even for rows that the leg's block is not in.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "Some(\"limit\")")]
+async fn known_issue_a_fund_that_takes_a_busy_wallet_often_gets_no_answer() {
+    assert_eq!(error_of_a_fickle_fund().await, None);
 }

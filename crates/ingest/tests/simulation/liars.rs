@@ -7,7 +7,7 @@ use crate::world::World;
 use crate::{invariants, on_virtual_time};
 use corvid::Span;
 use ingest::SourceError;
-use ledger::State;
+use ledger::{Command, Ledger, State};
 use rayon::prelude::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -115,6 +115,40 @@ fn a_fork_within_a_segment_is_listed_with_only_its_orphans() {
         let listed = *world.state().forks.iter().next().unwrap();
         let events = fork.0.iter().take(listed.orphaned.len() as usize).map(|it| u64::from(it.header.event_count));
         assert_eq!((listed.orphaned.start, listed.events), (start, events.sum()));
+    });
+}
+
+/// The new owner has not seen the branch that it rolls back.
+#[test]
+#[should_panic(expected = "blocks below the fork are listed")]
+fn known_issue_a_fork_that_outlasts_the_tips_owner_is_listed_from_its_segments_start() {
+    on_seeds(async |seed| {
+        let (world, replicas) = world(seed);
+        let start = world.canon.end() - 10;
+        let fork = Some(Fork::over(Span::new(start, start + 30), &world.dice, &world.canon));
+        replicas.iter().for_each(|replica| replica.mood.lock().fork.clone_from(&fork));
+        let start_all = || crate::standstills::start(&world, &replicas);
+        let nodes = start_all();
+        world.until("stored the fork", MINUTE, |state| state.log.segment_at(start).is_some()).await;
+        nodes.iter().for_each(|node| node.kill());
+        sleep(MINUTE / 12).await;
+        start_all();
+        world.until("certified", MINUTE, |state| state.log.watermark_end() > start).await;
+        assert!(world.state().forks.iter().all(|it| it.orphaned.start >= start), "blocks below the fork are listed");
+    });
+}
+
+/// Backfill takes no range that it could not store.
+#[test]
+#[should_panic(expected = "never listed it")]
+fn known_issue_no_gap_in_history_is_listed_while_no_store_takes_writes() {
+    on_virtual_time(async {
+        let (world, replicas) = world(0);
+        replicas.iter().for_each(|replica| _ = replica.mood.lock().lies.insert(100, Lie::Skip));
+        for node in crate::standstills::start(&world, &replicas) {
+            world.command(Command::SetDraining { node: node.vitals().node().clone(), draining: true }).unwrap();
+        }
+        world.until("listed it", MINUTE, |state| !state.log.gaps.is_empty()).await;
     });
 }
 

@@ -159,11 +159,26 @@ async fn a_part_of_a_join_is_not_charged_for_the_rows_of_other_parts() {
     Cluster::empty(None, small).await.filled().await.expect(&[(sql, "30720 4002")]).await;
 }
 
+/// A cluster where a user may have 64 MiB, and a query that needs over 4.
+async fn with_a_hungry_query() -> (Cluster, &'static str) {
+    let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (64 * MIB, 0);
+    let hungry = "select length(string_agg(lpad(n::text, 1000), '' order by n)) from generate_series(1, 6000) s(n)";
+    (Cluster::empty(None, small).await.filled().await, hungry)
+}
+
+/// It waits only for work that will end by itself, which a cursor need not.
+#[tokio::test]
+#[should_panic(expected = "refused for another's memory")]
+async fn known_issue_a_query_gets_limit_for_memory_that_its_user_holds_elsewhere() {
+    let (cluster, hungry) = with_a_hungry_query().await;
+    assert_eq!(cluster.outcome(hungry, Ask::default()).await, "ok");
+    let _cursor = cluster.engine().memory("analyst").hold(60 * MIB);
+    assert_ne!(cluster.outcome(hungry, Ask::default()).await, "limit", "refused for another's memory");
+}
+
 #[tokio::test]
 async fn a_wide_query_that_lacks_memory_beside_another_is_run_again_after_it() {
-    let small = |config: &mut Config| (config.memory_bytes, config.wide_rows) = (64 * MIB, 0);
-    let cluster = Cluster::empty(None, small).await.filled().await;
-    let hungry = "select length(string_agg(lpad(n::text, 1000), '' order by n)) from generate_series(1, 6000) s(n)";
+    let (cluster, hungry) = with_a_hungry_query().await;
     let (answer, disks) = (cluster.rows(hungry).await, || cluster.nodes.iter().map(|node| &node.disk));
     let taken = cluster.engine().memory("analyst").hold(60 * MIB);
     assert_eq!(cluster.outcome(hungry, Ask::default()).await, "limit");

@@ -224,3 +224,22 @@ async fn known_issue_a_pack_of_a_lease_that_was_never_recorded_stays() {
     .await;
     assert!(!bucket.contains(&unrecorded), "it is never deleted");
 }
+
+/// The cluster does not know of its rehearsals, and keeps a replaced pack only for a fixed time.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the rehearsal still lists it")]
+async fn known_issue_a_pack_that_only_a_rehearsal_lists_is_deleted() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), None).await;
+    let id = cluster.store_segment(None, &noise(BYTES)).await;
+    cluster.record();
+    let (pack, rehearsal) = (cluster.pack_of(id), ledger::State::clone(&cluster.view()).for_rehearsal());
+    cluster.store_segment(Some(Task::Rewrite(corvid::Span::new(0, 64))), &noise(BYTES)).await;
+    until("the replaced pack is deleted", || {
+        cluster.record();
+        cluster.release_readers();
+        !bucket.contains(&pack)
+    })
+    .await;
+    assert!(rehearsal.files.get(id).is_none(), "the rehearsal still lists it");
+}
