@@ -71,7 +71,10 @@ impl Accounts {
     pub fn note(&mut self, stream: StreamId, mark: Mark, now: Timestamp) {
         if let Some(account) = self.open.get_mut(&stream).filter(|known| known.mark.header == mark.header) {
             let counted = account.mark.counted();
-            account.mark.merge(&mark);
+            // No mark says more than the last. One would put back in doubt an account that was opened again, below.
+            if !account.mark.is_final {
+                account.mark.merge(&mark);
+            }
             account.grown = if account.mark.counted() > counted { now } else { account.grown };
             return;
         }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// After a batch has failed or was slow, a writer saves its own marks for so long.
+/// After two batches in a row have failed or were slow, a writer saves its own marks for so long.
 const UNBATCHED: Duration = Duration::from_secs(10);
 
 /// The marks of one writer's streams that no round has taken over.
@@ -96,20 +96,22 @@ impl Marks {
 
     /// It never returns.
     pub(super) async fn send(&self, links: &Links) {
-        let mut unbatched_until = Instant::now();
+        let (mut unbatched_until, mut failed_batches) = (Instant::now(), 0_u64);
         loop {
             self.changed.notified().await;
             let mut opened = std::pin::pin!(self.opened.notified());
             let are_known = self.kept.lock().values().all(|kept| kept.is_archived || !kept.is_due);
             if are_known && !self.is_late() && Instant::now() >= unbatched_until {
-                tokio::select! {
-                    is_saved = self.send_in_batch(links) => if !is_saved {
-                        unbatched_until = Instant::now() + UNBATCHED;
-                        self.changed.notify_one();
-                    },
-                    () = &mut opened => {}
+                let is_saved = tokio::select! {
+                    is_saved = self.send_in_batch(links) => is_saved,
+                    () = &mut opened => continue,
+                };
+                failed_batches = if is_saved { 0 } else { failed_batches + 1 };
+                match failed_batches {
+                    0 => continue,
+                    1 => {}
+                    _ => unbatched_until = Instant::now() + UNBATCHED,
                 }
-                continue;
             }
             let due = Vec::from_iter(self.kept.lock().iter().filter(|(_, it)| it.is_due).map(|(&stream, _)| stream));
             for stream in due.into_iter().rev() {

@@ -12,11 +12,14 @@ use std::time::Duration;
 #[tokio::test(flavor = "multi_thread")]
 async fn entries_reach_the_archive_unasked_in_one_object_though_the_first_node_does_not_collect() -> Result<()> {
     let mut cluster = Cluster::new().await?;
-    (1..5).for_each(|nth| cluster.maintain(nth));
-    // Each node's start has asked for a round, so the second question waits for the interval.
+    // Each node's start asks for a round, so only the second question waits for the interval.
     for (rounds, question) in [(2, "first"), (3, "second")] {
         // One line, which no round can part.
         cluster.log(0).request("ana", question.into()).record(Ok(None)).await?;
+        if question == "first" {
+            eventually("three copies", async || cluster.holders(question).len() == 3).await;
+            (1..5).for_each(|nth| cluster.maintain(nth));
+        }
         eventually("a round", async || cluster.rounds().await == rounds && cluster.holders(question).is_empty()).await;
     }
     cluster.archive_all().await;
@@ -31,8 +34,7 @@ async fn while_it_is_gone_questions_are_logged_and_read_and_the_rest_is_named() 
     for (fault, timeouts) in [(Fault::Gone, PATIENT), (HANGS, Timeouts { read: Duration::from_secs(1), ..USUAL_MARKS })]
     {
         let (cluster, before) = (Cluster::with(timeouts, "     ").await?, Timestamp::now());
-        cluster.ask(0, "before").await?;
-        cluster.archive_all().await;
+        cluster.ask_and_archive("before").await?;
         cluster.archive.set(fault);
         cluster.ask(0, "meanwhile").await?;
         let (entries, losses) = cluster.read(Filter::default(), None).await?;
@@ -109,11 +111,9 @@ async fn a_backlog_beyond_a_readers_memory_shows_its_newest_part_and_any_short_p
 #[tokio::test(flavor = "multi_thread")]
 async fn an_archive_that_goes_back_is_noticed_for_good() -> Result<()> {
     let mut cluster = Cluster::new().await?;
-    cluster.ask(0, "kept").await?;
-    cluster.archive_all().await;
+    cluster.ask_and_archive("kept").await?;
     let (image, asked) = (cluster.archive.image(), Timestamp::now());
-    cluster.ask(0, "gone").await?;
-    cluster.archive_all().await;
+    cluster.ask_and_archive("gone").await?;
     cluster.restart(0..5, KEEP).await?;
     cluster.archive.roll_back(&image);
     cluster.ask(0, "later").await?;
@@ -128,16 +128,11 @@ async fn an_archive_that_goes_back_is_noticed_for_good() -> Result<()> {
 async fn an_archive_that_goes_back_is_noticed_after_it_has_used_the_lost_numbers_again() -> Result<()> {
     for later in 0..5 {
         let mut cluster = Cluster::new().await?;
-        let ask_and_archive = async |cluster: &Cluster, question| {
-            cluster.ask(0, question).await?;
-            cluster.archive_all().await;
-            anyhow::Ok(())
-        };
-        ask_and_archive(&cluster, "kept").await?;
+        cluster.ask_and_archive("kept").await?;
         cluster.take_images(0..4)?;
         let (image, asked) = (cluster.archive.image(), Timestamp::now());
         for _ in 0..2 {
-            ask_and_archive(&cluster, "gone").await?;
+            cluster.ask_and_archive("gone").await?;
         }
         // Only the node that is away remembers.
         cluster.stop(4).await;
@@ -145,7 +140,7 @@ async fn an_archive_that_goes_back_is_noticed_after_it_has_used_the_lost_numbers
         cluster.restart(0..4, BACK_TO_IMAGE).await?;
         cluster.archive.roll_back(&image);
         for _ in 0..later {
-            ask_and_archive(&cluster, "later").await?;
+            cluster.ask_and_archive("later").await?;
         }
         cluster.start(4).await?;
         for _ in 0..2 {

@@ -2,6 +2,7 @@
 
 mod archive_faults;
 mod clocks;
+mod costs;
 mod disks;
 #[cfg(target_os = "linux")]
 #[path = "../../../net/tests/failing_disk/mod.rs"]

@@ -227,6 +227,17 @@ impl Cluster {
         Ok(())
     }
 
+    /// Leaves the question in the archive, and no trace of it on any disk. The spools must be empty before.
+    ///
+    /// An answer waits neither for the third holder nor for the witnesses, whose files could otherwise appear after the round.
+    pub async fn ask_and_archive(&self, question: &str) -> Result<()> {
+        self.ask(0, question).await?;
+        let knows = |&nth: &usize| !self.copies(nth).is_empty() || !self.witnessed(nth).is_empty();
+        eventually("a copy or a mark on each node", async || self.nodes.keys().all(knows)).await;
+        self.archive_all().await;
+        Ok(())
+    }
+
     /// Collects until no copy or mark is left. One that was still on its way during a round is left to the next.
     pub async fn archive_all(&self) {
         let is_done = async || {
@@ -280,9 +291,18 @@ impl Cluster {
 
     /// The files of streams in a spool, with their texts.
     pub fn copies(&self, nth: usize) -> Vec<(PathBuf, String)> {
+        self.files(nth, "stream")
+    }
+
+    /// The marks that a node keeps as a witness.
+    pub fn witnessed(&self, nth: usize) -> Vec<String> {
+        self.files(nth, "mark").into_iter().map(|(_, text)| text).collect()
+    }
+
+    fn files(&self, nth: usize, extension: &str) -> Vec<(PathBuf, String)> {
         let paths = fs::read_dir(self.spool(nth)).into_iter().flatten().flatten().map(|file| file.path());
-        let streams = paths.filter(|path| path.extension().is_some_and(|it| it == "stream"));
-        streams.filter_map(|path| Some(path.clone()).zip(fs::read_to_string(path).ok())).collect()
+        let paths = paths.filter(|path| path.extension().is_some_and(|it| it == extension));
+        paths.filter_map(|path| Some(path.clone()).zip(fs::read_to_string(path).ok())).collect()
     }
 
     /// The nodes whose spools have `text`.
@@ -304,7 +324,12 @@ impl Cluster {
     pub fn take_images(&self, nodes: impl IntoIterator<Item = usize>) -> Result<()> {
         for nth in nodes {
             let image = self.spool(nth).with_extension("image");
-            assert!(std::process::Command::new("cp").arg("-r").args([self.spool(nth), image]).status()?.success());
+            fs::create_dir(&image)?;
+            for file in fs::read_dir(self.spool(nth))?.collect::<Result<Vec<_>, _>>()? {
+                // A witness may rename its new mark meanwhile.
+                let copied = fs::copy(file.path(), image.join(file.file_name()));
+                anyhow::ensure!(copied.is_ok() || !file.path().exists(), "{copied:?}");
+            }
         }
         Ok(())
     }

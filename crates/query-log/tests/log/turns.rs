@@ -106,3 +106,12 @@ async fn a_collector_that_dies_or_freezes_is_passed_over_before_that() -> Result
     let _frozen = cluster.freeze(0).await;
     another_collects(&cluster).await
 }
+
+/// Nothing tells it from a collector that has much to do.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it waits for the whole turn")]
+async fn known_issue_a_collector_whose_archive_hangs_keeps_its_turn() {
+    let cluster = with_a_stuck_collector(FOR_EVER).await.unwrap();
+    let round = tokio::time::timeout(Timeouts::USUAL.collect, cluster.log(1).collect());
+    round.await.expect("it waits for the whole turn").unwrap();
+}

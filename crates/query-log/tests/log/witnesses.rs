@@ -5,13 +5,7 @@ use anyhow::Result;
 use archive::Fault;
 use jiff::Timestamp;
 use query_log::Timeouts;
-use std::fs;
 use std::time::Duration;
-
-fn witnessed(cluster: &Cluster, nth: usize) -> Vec<String> {
-    let paths = fs::read_dir(cluster.spool(nth)).into_iter().flatten().flatten().map(|file| file.path());
-    paths.filter(|path| path.extension().is_some_and(|it| it == "mark")).flat_map(fs::read_to_string).collect()
-}
 
 /// Asks `n0`, and waits until another node has a mark that says how much the holders have.
 async fn ask_and_witness(cluster: &Cluster, question: &str) -> Result<()> {
@@ -20,7 +14,7 @@ async fn ask_and_witness(cluster: &Cluster, question: &str) -> Result<()> {
         let Some(holder) = cluster.holders(question).pop() else { return false };
         let copy = cluster.copies(holder).into_iter().find(|(_, text)| text.contains(question));
         let synced = copy.map(|(_, text)| format!("[{0},{0},{0}]", text.len()));
-        synced.is_some_and(|synced| (0..5).any(|nth| witnessed(cluster, nth).concat().contains(&synced)))
+        synced.is_some_and(|synced| (0..5).any(|nth| cluster.witnessed(nth).concat().contains(&synced)))
     };
     eventually("a witness", is_witnessed).await;
     Ok(())
@@ -59,10 +53,30 @@ async fn witnesses_name_no_loss_after_a_restart_or_with_one_older_disk_and_then_
         cluster.restart(0..5, KEEP).await?;
         assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
         let is_forgotten =
-            async || cluster.reader().collect().await.is_ok() && (0..5).all(|nth| witnessed(&cluster, nth).is_empty());
+            async || cluster.reader().collect().await.is_ok() && (0..5).all(|nth| cluster.witnessed(nth).is_empty());
         eventually("no witnessed marks", is_forgotten).await;
         assert_eq!(cluster.summary().await?, of(&["kept"], &[]));
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn witnesses_that_return_one_by_one_name_no_loss_of_a_stream_that_was_archived_meanwhile() -> Result<()> {
+    let mut cluster = Cluster::new().await?;
+    cluster.ask(0, "kept").await?;
+    eventually("two witnesses", async || (3..5).all(|nth| !cluster.witnessed(nth).is_empty())).await;
+    for nth in 3..5 {
+        cluster.stop(nth).await;
+        cluster.mark_down(nth)?;
+    }
+    cluster.archive_all().await;
+    cluster.ask_and_archive("later").await?;
+    for nth in 3..5 {
+        cluster.start(nth).await?;
+        cluster.ask(0, "later").await?;
+        cluster.reader().collect().await?;
+    }
+    assert_eq!(cluster.summary().await?, of(&["kept", "later", "later", "later"], &[]));
     Ok(())
 }
 
@@ -180,7 +194,7 @@ async fn the_voters_name_a_stream_whose_holders_and_marks_are_all_lost() -> Resu
     let mut cluster = Cluster::of(7).await?;
     let image = cluster.archive.image();
     cluster.ask(0, "gone").await?;
-    eventually("a witness", async || !witnessed(&cluster, 6).is_empty()).await;
+    eventually("a witness", async || !cluster.witnessed(6).is_empty()).await;
     cluster.restart(0..3, WIPE).await?;
     cluster.archive.roll_back(&image);
     assert_eq!(cluster.summary().await?, of(&[], &["n0"]));
