@@ -57,3 +57,8 @@ So an idle cluster's requests cost $3.15 a month, and a busy one's $29. The quer
 
 **Two cases are still over 5,000 writes.** Three nodes have a batch every 0.75 s. And while the machine stalled, six nodes wrote 18,800: holders and batches were slow, so writers
 opened new streams and saved their own marks, as they must to keep the window.
+
+One failed batch used to cost each writer ten seconds of its own marks, which is ten writes on four nodes. It now costs one, and only a second failure in a row starts those ten seconds. That helps with a bucket's
+occasional slow reply. The stalled cluster was not measured again.
+
+A batch every second would bring three nodes to 4,400 writes, by arithmetic. We left it at 0.75 s: the saving is under $4 a month, and the window of an unnamed loss would grow by a third.

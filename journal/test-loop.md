@@ -35,3 +35,19 @@ A later run of the same code was twice as slow throughout, with the disk stallin
 `rounds_on_every_node_at_once_drop_and_repeat_no_question` passed the 5 s that a write may take, and `an_entry_is_named_as_lost_for_good…` waited in vain for a mark
 with three equal copies. Neither showed a lost entry. Both rest on syncs that a busy machine can delay, which is open. The comparisons with PostgreSQL now start
 after the tests, so that less runs beside them.
+
+## A share of the cores for each program
+
+Two later runs failed at a load of over 100 on 32 cores. Each of the six programs started 32 tests, and each test a runtime of 32 threads. The simulation's seeds took 32 more.
+The product's background threads have a niceness of 10 or 15, so beside all that they got a tenth or a thirtieth of a share. The longest program, the holdings model, started among the last.
+
+| Option | Result |
+|---|---|
+| Pin each program to cores of its own | Not tried. The cores of a program that mostly waits would stand idle, and it needs Linux |
+| Make the programs that only compute nicer | Not tried. It needs a list of them, and the SQL and holdings tests both compute and have deadlines |
+| Give each program six test threads, six of tokio's and six of rayon's | Chosen. That is one test for each core, as under plain `cargo test` |
+
+The longest programs now start first. The tests' folders are in memory where there is room, since one disk under hundreds of nodes stalled for longer than the query log waits. So `./run-tests` no longer meets a slow disk
+by chance. The tests that slow a disk on purpose still do, and the scenarios, the checker and the power-loss tests still use a real one.
+
+[The failures themselves](bugs/tests-on-a-starved-machine.md) were traced first, since less load would only have hidden them. One was [a bug in the product](bugs/returning-witnesses-name-a-loss.md).

@@ -148,6 +148,8 @@ impl Cluster {
     }
 
     pub async fn stop(&mut self, nth: usize) {
+        // Its writer may outlive this call, and must not reach the nodes that start afterwards.
+        self.cut(nth, &Vec::from_iter(0..self.zones.len()));
         let mut node = self.nodes.remove(&nth).expect("it runs");
         node.background.shutdown().await;
         node.server.stop().await;
