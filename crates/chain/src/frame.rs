@@ -44,9 +44,9 @@ pub struct Unreadable {
 pub enum Flaw {
     #[error("its transaction {tx_index} has the type {kind:#04x}, which this version does not know")]
     UnknownType { tx_index: u32, kind: u64 },
-    /// With the names of some.
-    #[error("its header does not give its hash, and has fields that this version does not know: {0}")]
-    UnknownFields(String),
+    /// Their names are the endpoint's own words, which may repeat its key.
+    #[error("its header does not give its hash, and has fields that this version does not know")]
+    UnknownFields,
     #[error("its header does not give its hash")]
     Hash,
     #[error("its transactions do not match the header's transactions root")]
@@ -58,7 +58,7 @@ pub enum Flaw {
 impl Flaw {
     /// Whether an honest endpoint of a later fork, or of another chain, would have it.
     pub fn is_unknown_format(&self) -> bool {
-        matches!(self, Self::UnknownType { .. } | Self::UnknownFields(_))
+        matches!(self, Self::UnknownType { .. } | Self::UnknownFields)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Reads Ethereum from untrusted JSON-RPC endpoints, and signs what they call finalized. See `docs/internals/ethereum.md`.
 //!
 //! A URL may hold a key, and an endpoint's messages may repeat it. So no error or log line here has more of a URL than
-//! its origin, or more of a refusal than its code.
+//! its origin, more of a refusal than its code, or any other text that an endpoint chose.
 
 mod blocks;
 mod client;

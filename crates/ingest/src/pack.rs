@@ -181,7 +181,7 @@ impl Ingest {
 /// The block that an error is about, or else the first.
 fn culprit(blocks: &[VerifiedBlock], error: &SealError) -> Named {
     let height = match error {
-        SealError::Malformed(height) | SealError::ReadBack(height) => Some(*height),
+        SealError::Malformed(height) | SealError::ReadBack(height) | SealError::TimeFalls(height) => Some(*height),
         SealError::AntiJoin { position, .. } => Some(position.block),
         _ => None,
     };

@@ -31,8 +31,16 @@ pub(crate) fn unknown(blocks: Span, reason: GapReason) -> Gap {
     Gap { blocks, block_hash: None, events: None, kind: GapKind::Missing, reason: Some(reason) }
 }
 
+/// A report on a block that has an earlier time than its parent.
+pub(crate) fn too_early(block: Named) -> Gap {
+    block.gap(GapKind::Unexpected, None, Some(GapReason::TimeFalls))
+}
+
 /// A report on a block that the source served rightly, and that did not survive sealing.
 pub(crate) fn unsealed(block: Named, error: &SealError) -> Gap {
+    if let SealError::TimeFalls(_) = error {
+        return too_early(block);
+    }
     let reason = Some(GapReason::Unsealed(error.to_string()));
     let SealError::AntiJoin { position, found, .. } = error else {
         return block.gap(GapKind::Altered, None, reason);

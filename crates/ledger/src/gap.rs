@@ -71,6 +71,7 @@ pub enum GapReason {
     NoReceipts,
     /// With what was wrong, which is only shown.
     Unreadable(String),
+    TimeFalls,
 }
 
 impl std::fmt::Display for GapReason {
@@ -88,6 +89,7 @@ impl std::fmt::Display for GapReason {
             Self::Unsigned => "many of its events are faulty, and are listed once a checkpoint signs the block",
             Self::NoReceipts => "no endpoint gave receipts that match the header's receipts root",
             Self::Unreadable(flaw) => return write!(f, "the block cannot be checked: {flaw}"),
+            Self::TimeFalls => "it has an earlier time than its parent",
         })
     }
 }

@@ -14,6 +14,7 @@ mod contracts;
 mod decoders;
 mod digest;
 mod failure_detector;
+mod falling_time;
 mod files;
 mod forks;
 mod funds;

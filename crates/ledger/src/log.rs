@@ -86,9 +86,10 @@ impl IngestLog {
         self.conflict.map_or(Height::MAX, |conflict| conflict.lower.end() - CHECKPOINT_INTERVAL)
     }
 
-    /// The end of the blocks that link unbroken from W, which provisional answers may use.
+    /// The end of the blocks that link unbroken from W, with no fall in time. Provisional answers may use them.
     pub fn linked_end(&self) -> Height {
-        self.chain_above_watermark().last().map_or(self.watermark_end(), |segment| segment.span().end)
+        let in_order = self.chain_above_watermark().take_while(|segment| !self.time_falls_before(segment));
+        in_order.last().map_or(self.watermark_end(), |segment| segment.span().end)
     }
 
     /// The pending ranges that no worker has failed at, lowest first.

@@ -1,6 +1,6 @@
 //! The first block that W waits for, and what that block waits on. Whenever W is behind a checkpoint there is one.
 
-use crate::{Lease, Segment, State, Task};
+use crate::{GapReason, Lease, Segment, State, Task};
 use corvid::{CHECKPOINT_INTERVAL, Height, Span};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -89,9 +89,8 @@ impl State {
         if let Some(loss) = self.segment_loss(segment) {
             return Some(loss.to_string());
         }
-        let below = segment.span().start.checked_sub(1).and_then(|parent| self.log.segment_at(parent));
-        if below.is_some_and(|below| segment.summary.first_time < below.summary.last_time) {
-            return Some("it has an earlier time than its parent".into());
+        if self.log.time_falls_before(segment) {
+            return Some(GapReason::TimeFalls.to_string());
         }
         if !segment.decodings.contains_key(&version) {
             return Some(format!("it is not decoded under version {version} yet"));

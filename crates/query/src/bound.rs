@@ -64,6 +64,7 @@ impl Bound {
             (None, None) => return Err(QueryError::Unavailable("no block is certified yet".into())),
             (None, Some(last)) => last,
             (Some(At::Block(block)), _) if block < end => block,
+            (Some(At::Time(_)), _) if let Some(why) = why_no_time(&view) => return Err(QueryError::PastWatermark(why)),
             (Some(At::Time(time)), Some(last))
                 if i128::from(time.as_millisecond())
                     <= view.chain_kind.closed_through(time_of(&view, store, last).await?).into() =>
@@ -195,9 +196,17 @@ fn past_the_end(at: At, last: Option<Height>, provisional: bool) -> QueryError {
     })
 }
 
+fn why_no_time(view: &State) -> Option<String> {
+    let block = view.time_falls_at()?;
+    Some(format!("block {block} has an earlier time than its parent, so no time is known to be over: ask by block"))
+}
+
 /// Adds to a refusal as past W why asking later may not help.
 pub(crate) fn with_obstacle(error: QueryError, view: &State, block: Option<Height>) -> QueryError {
     match error {
+        QueryError::PastWatermark(why) if let Some(fall) = why_no_time(view) => {
+            QueryError::PastWatermark(format!("{why}. On this chain, {fall}"))
+        }
         QueryError::PastWatermark(why) if let Some(obstacle) = view.obstacle(block) => {
             QueryError::PastWatermark(format!("{why}. W is held up, since {obstacle}: see `gaps`"))
         }

@@ -46,8 +46,8 @@ impl Snapshot {
         let mut horizon = None;
         if stamp.certified {
             let block = view.log.certified_end() - 1;
-            horizon =
-                Some(Horizon { block, time: view.chain_kind.closed_through(time_of(&view, &*store, block).await?) });
+            let time = view.chain_kind.closed_through(time_of(&view, &*store, block).await?);
+            horizon = Some(Horizon { block, time, time_falls: view.time_falls_at().is_some() });
         }
         let (locator, examine) = (config.locator.clone(), config.examine.clone());
         Ok(Self { stamp, ask, view, store, locator, examine, holders, decoder, horizon, bound })

@@ -27,10 +27,6 @@ const NUMBERS: [&str; 9] = [
 /// Members of a block that are known not to be in its header.
 const BESIDE_HEADER: [&str; 5] = ["hash", "size", "totalDifficulty", "uncles", "withdrawals"];
 
-/// The most unknown fields that a report names, and the longest name.
-const NAMED_FIELDS: usize = 4;
-const NAME_BYTES: usize = 30;
-
 /// A reply to `eth_getBlockByNumber`.
 pub struct Served {
     /// As the endpoint names it.
@@ -89,9 +85,7 @@ impl<'a> Members<'a> {
 
     fn flaw(&self) -> Flaw {
         let is_unknown = |name: &&str| !HEADER_FIELDS.contains(name) && !BESIDE_HEADER.contains(name);
-        let is_plain = |name: &&str| name.len() <= NAME_BYTES && name.bytes().all(|it| it.is_ascii_alphanumeric());
-        let names = Vec::from_iter(self.0.keys().copied().filter(is_unknown).filter(is_plain).take(NAMED_FIELDS));
-        if names.is_empty() { Flaw::Hash } else { Flaw::UnknownFields(names.join(", ")) }
+        if self.0.keys().any(is_unknown) { Flaw::UnknownFields } else { Flaw::Hash }
     }
 }
 

@@ -118,7 +118,7 @@ async fn a_false_transaction_or_an_unknown_format_is_refused_with_its_reason() {
     let later_fork = |block: &mut Value, _: &mut Value| {
         (block["newRoot"], block["hash"]) = (json!("0x"), block["stateRoot"].clone())
     };
-    assert_eq!(flaw(later_fork).await, Some(Flaw::UnknownFields("newRoot".into())));
+    assert_eq!(flaw(later_fork).await, Some(Flaw::UnknownFields));
     assert_eq!(flaw(|block, _| (block["author"], block["blobGasUsed"]) = (json!([]), json!("0x0"))).await, None);
 }
 

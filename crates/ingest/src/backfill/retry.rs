@@ -110,6 +110,8 @@ impl Ingest {
         }
         let probes = stream::iter(reports).map(|listed| async move {
             match listed[0].block_hash {
+                // Its hash and its parent's are signed, and cover their times.
+                _ if listed[0].reason == Some(GapReason::TimeFalls) => false,
                 Some(hash) => {
                     // One try on each endpoint shows that nothing has changed. A change may be a fault that is not repeated.
                     let block = Named { height: listed[0].blocks.start, hash };

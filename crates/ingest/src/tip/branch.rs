@@ -21,6 +21,8 @@ pub(super) struct Branch {
     hashes: Vec<B256>,
     /// That of its last block. While the settled one is not stored, only its header can tell.
     last_time: Option<Millis>,
+    /// An Ethereum block that would extend it, but has an earlier time.
+    pub too_early: Option<Named>,
 }
 
 impl Branch {
@@ -28,7 +30,12 @@ impl Branch {
     pub fn on_frontier(log: &IngestLog) -> Self {
         let last_time =
             log.frontier.checked_sub(1).and_then(|last| log.segment_at(last)).map(|it| it.summary.last_time);
-        Self { start: log.frontier, hashes: log.hash_before(log.frontier).into_iter().collect(), last_time }
+        Self {
+            start: log.frontier,
+            hashes: log.hash_before(log.frontier).into_iter().collect(),
+            last_time,
+            too_early: None,
+        }
     }
 
     /// The blocks whose headers link down from the window's checkpoint, unless it has none or two. No header extends it.
@@ -37,7 +44,7 @@ impl Branch {
         let blocks = window.signed();
         let parent = blocks.first().map_or(Some(checkpoint.hash), |&first| window.parent_of(first));
         let hashes = parent.into_iter().chain(blocks.iter().map(|block| block.hash)).collect();
-        Some(Self { start: window.span.end - blocks.len() as u64, hashes, last_time: None })
+        Some(Self { start: window.span.end - blocks.len() as u64, hashes, last_time: None, too_early: None })
     }
 
     /// Its part above the frontier, if it stands on that.
@@ -75,8 +82,10 @@ impl Branch {
     pub fn accept(&mut self, header: &Header) -> bool {
         let is_timely =
             self.last_time.map_or(header.height == 0, |last| header.may_follow(last)) && header.time <= LATEST_TIME;
-        if header.height == self.span().end && self.hashes.last() == Some(&header.parent) && is_timely {
-            self.hashes.push(header.hash());
+        if header.height == self.span().end && self.hashes.last() == Some(&header.parent) {
+            let falls = header.ethereum().is_some() && Some(header.time) < self.last_time;
+            self.too_early = falls.then(|| Named { height: header.height, hash: header.hash() });
+            self.hashes.extend(is_timely.then(|| header.hash()));
         }
         if self.hashes.last() == Some(&header.hash()) {
             self.last_time = Some(header.time);
@@ -155,7 +164,7 @@ mod tests {
     fn on_a_settled_block_that_is_not_stored_yet_its_header_gives_the_time() {
         let settled = Header { height: 63, time: 5000, ..Header::default() };
         let next = |time| Header { height: 64, parent: settled.hash(), time, ..settled };
-        let mut branch = Branch { start: 64, hashes: vec![settled.hash()], last_time: None };
+        let mut branch = Branch { start: 64, hashes: vec![settled.hash()], last_time: None, too_early: None };
         assert!(!branch.accept(&Header { time: 0, ..settled }.into()) && !branch.accept(&next(1).into()));
         assert_eq!(branch.wanted(), 63);
         assert!(branch.accept(&settled.into()) && !branch.accept(&next(1).into()) && branch.accept(&next(5001).into()));

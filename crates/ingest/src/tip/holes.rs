@@ -1,11 +1,12 @@
-//! Signed blocks that no endpoint's branch reaches, because a header below them is absent.
+//! Blocks that no endpoint's branch reaches, because a header below them is absent or their time falls.
 
 use super::branch::Branch;
+use super::trace::Branches;
 use super::{Owner, settled_end};
 use crate::pack::Unpublished;
 use crate::reports;
 use corvid::{Height, Span};
-use ledger::{Gap, SourceState, Work};
+use ledger::{Gap, GapReason, IngestLog, SourceState, Work};
 use std::sync::atomic::Ordering;
 use store::Priority;
 
@@ -44,10 +45,28 @@ impl Owner {
         let report =
             |run: &[Height]| reports::unknown(Span::new(run[0], run[run.len() - 1] + 1), window.why_unsigned());
         let gaps: Vec<Gap> = absent.chunk_by(|below, above| below + 1 == *above).map(report).collect();
-        if !gaps.is_empty() {
-            let work = || Work::Tip { rollback_from: None, segments: Vec::new(), gaps: gaps.clone() };
-            ingest.publish(&self.grant, Priority::Tip, &[], |_| work()).await?;
-        }
+        self.list(gaps).await?;
         Ok(Some(signed))
+    }
+
+    /// The report on a block that ends `branch` by its earlier time, if most endpoints serve it and it is not listed.
+    ///
+    /// It stops answers by time, so a few endpoints must not be able to make it up.
+    pub(super) fn new_fall_in_time(&self, log: &IngestLog, branch: &Branch, branches: &Branches) -> Option<Gap> {
+        let end = branch.span().end;
+        let alike = || branches.values().flatten().filter(|other| other.hash_before(end) == branch.hash_before(end));
+        let served = || alike().filter_map(|other| other.too_early).filter(|block| block.height == end);
+        let half = self.ingest.source.endpoints().len() / 2;
+        let block = served().find(|&block| served().filter(|&other| other == block).count() > half)?;
+        let is_listed = log.gaps.get(&end).is_some_and(|gaps| gaps[0].reason == Some(GapReason::TimeFalls));
+        (log.segment_at(end).is_none() && !is_listed).then(|| reports::too_early(block))
+    }
+
+    pub(super) async fn list(&self, gaps: Vec<Gap>) -> Result<(), Unpublished> {
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        let work = || Work::Tip { rollback_from: None, segments: Vec::new(), gaps: gaps.clone() };
+        self.ingest.publish(&self.grant, Priority::Tip, &[], |_| work()).await
     }
 }

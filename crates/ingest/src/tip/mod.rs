@@ -171,6 +171,8 @@ impl Owner {
                 let retries = last_retry.elapsed() >= RETRY_INTERVAL;
                 tried = if retries { since.elapsed() } else { tried };
                 let has_stored = self.step(&log, &branch, retries).await?;
+                let fall = self.new_fall_in_time(&log, &branch, &branches.borrow());
+                self.list(Vec::from_iter(fall)).await?;
                 if retries && tried >= GRACE && branch.span().end < settled_end(&log) && !is_behind {
                     signed = self.step_over_hole(branch.span().end).await?.or(signed);
                 }

@@ -199,6 +199,12 @@ async fn false_logs_stop_w_at_their_block_and_are_named_once_a_true_copy_comes()
     let options: String = proxies.iter().map(|proxy| format!("--rpc {} ", proxy.url)).collect();
     let client = world.index(&format!("{options}--finality-rpc {}", proxies[0].url)).await?;
     shows(&client, "/v1/status", "block 2 is missing: no endpoint gave receipts that match").await?;
+    *proxies[3].lie.lock() = |block| {
+        if block["number"] == "0x2" {
+            (block[SECRET], block["gasUsed"]) = (json!("0x"), json!("0x1"));
+        }
+    };
+    shows(&client, "/v1/status", "has fields that this version does not know").await?;
     *proxies[3].lie.lock() = |it| with_receipt(it, |receipt| receipt["type"] = json!("0x7e"));
     shows(&client, "/v1/gaps", "transaction 1 has the type 0x7e").await?;
     assert_eq!(client.watermark().await?, None);
@@ -272,15 +278,25 @@ async fn a_resumed_demo_keeps_the_endpoints_that_it_was_told_to_trust() -> Resul
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs anvil"]
-async fn known_issue_a_time_is_still_answered_after_the_clock_is_set_back_below_it() -> Result<()> {
-    let mut world = World::new().await?;
-    world.anvil.mine_to(63, 10).await?;
-    let seconds = quantity(&world.anvil.call("eth_getBlockByNumber", json!(["0x28", false])).await?["timestamp"])?;
-    world.anvil.call("evm_setTime", json!([seconds - 300])).await?;
-    world.anvil.mine_to(140, 1).await?;
-    let client = world.index(&format!("--rpc {}", world.anvil.url)).await?;
-    shows(&client, "/v1/status", "an earlier time than its parent").await?;
-    assert_eq!(client.certified(63).await?, 63);
-    let time = jiff::Timestamp::from_second(seconds as i64)?;
-    world.says(0, &format!("holdings --wallet {} --at {time}", wallet(1)), "Certified through block 40")
+async fn once_the_clock_is_set_back_only_blocks_are_answered_for() -> Result<()> {
+    // Between two segments, within one, and in blocks that are not signed yet.
+    for (falls_at, head) in [(64, 140), (70, 330), (70, 90)] {
+        let mut world = World::new().await?;
+        world.anvil.mine_to(falls_at - 1, 10).await?;
+        let header = world.anvil.call("eth_getBlockByNumber", json!(["0x28", false])).await?;
+        let seconds = quantity(&header["timestamp"])?;
+        world.anvil.call("evm_setTime", json!([seconds - 300])).await?;
+        world.anvil.mine_to(head, 1).await?;
+        let client = world.index(&format!("--rpc {}", world.anvil.url)).await?;
+        assert_eq!(client.certified(63).await?, 63);
+        let (time, why) =
+            (jiff::Timestamp::from_second(seconds as i64)?, format!("block {falls_at} has an earlier time"));
+        shows(&client, &format!("/v1/holdings?wallet={}&at={time}", wallet(1)), &why).await?;
+        world.says(2, &format!("certify --wallet {} --at {time} --out held.json", wallet(1)), &why)?;
+        let sql = json!({"sql": format!("SELECT count(*) FROM blocks WHERE time <= '{time}'")});
+        assert_eq!(client.post("/v1/sql", &sql).await?.error_code(), "past_watermark");
+        world.says(0, &format!("holdings --wallet {} --at 40", wallet(1)), "Certified through block 40")?;
+        world.says(2, &format!("holdings --wallet {} --provisional --at {falls_at}", wallet(1)), &why)?;
+    }
+    Ok(())
 }

@@ -102,7 +102,7 @@ pub struct Proxy {
     pub lie: Arc<Mutex<Lie>>,
 }
 
-pub const SECRET: &str = "key-0f-the-provider";
+pub const SECRET: &str = "key0fTheProvider";
 
 impl Proxy {
     /// It takes no batch of more than ten calls.

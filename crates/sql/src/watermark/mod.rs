@@ -35,6 +35,8 @@ pub struct Horizon {
     pub block: u64,
     /// In milliseconds since 1970.
     pub time: u64,
+    /// The chain's clock is known to go back above it, so later blocks may have any time.
+    pub time_falls: bool,
 }
 
 /// `plan` must have its final types, so that the two sides of each comparison have the same.
@@ -298,7 +300,7 @@ impl Walk<'_> {
     }
 
     fn watermark(&self) -> String {
-        let Horizon { block, time } = self.horizon;
+        let Horizon { block, time, .. } = self.horizon;
         format!("the watermark, block {block} at {}", crate::exact::time::timestamp(time).unwrap_or_default())
     }
 }

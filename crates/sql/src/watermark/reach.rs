@@ -174,6 +174,7 @@ impl Walk<'_> {
         let at = match axis {
             Axis::Block => vec![block, block + 1, block + FAR_BLOCKS],
             Axis::Time => {
+                let time = if self.horizon.time_falls { 0 } else { time };
                 let turns = if steps.is_empty() { 0 } else { QUARTER_HOURS };
                 let turns = (1..=turns).map(|nth| (time / QUARTER_HOUR_MS + nth) * QUARTER_HOUR_MS);
                 [time, time + 1].into_iter().chain(turns).chain([time + FAR_MS]).collect()

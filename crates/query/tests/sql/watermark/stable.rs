@@ -105,7 +105,7 @@ fn generated(seed: u64) -> String {
 /// The rows that `sql` got while W was `block`.
 async fn rows_when(cluster: &Cluster, sql: &str, block: u64) -> Result<Value, QueryError> {
     let mut snapshot = cluster.engine().pin(at(block)).await?;
-    snapshot.horizon = Some(Horizon { block, time: header(block).time });
+    snapshot.horizon = Some(Horizon { block, time: header(block).time, time_falls: false });
     let answer = cluster.engine().session(snapshot, &user(None)).run(sql, Vec::new()).await?;
     Ok(to_json(answer).await?["rows"].take())
 }
