@@ -55,7 +55,8 @@ impl Rows {
     pub fn csv_heading(&self, reply: &Value) -> Result<crate::Csv> {
         let bound = names_bound(reply).then(|| ledger::Stamp::deserialize(reply)).transpose()?;
         let narrowed = Option::<Narrowed>::deserialize(&reply["narrowed"])?.unwrap_or_default();
-        Ok(crate::Csv::narrowed(&self.columns, bound, &narrowed.in_heading()))
+        let items = if reply["omits_items"] == true { "; without items" } else { "" };
+        Ok(crate::Csv::narrowed(&self.columns, bound, &(narrowed.in_heading() + items)))
     }
 
     /// Returns what the file has gained since it was last added to.

@@ -53,6 +53,9 @@ pub enum Ask {
         /// Lists the balances of each wallet that the fund owns
         #[arg(long, conflicts_with = "wallet")]
         by_wallet: bool,
+        /// Leaves out ERC-721 and ERC-1155 items
+        #[arg(long, conflicts_with_all = ["by_wallet", "every", "of_token"])]
+        no_items: bool,
         /// Shows the balances at the end of each such interval, in the zone of --at
         #[arg(long, value_parser = INTERVALS, conflicts_with = "by_wallet")]
         every: Option<String>,
@@ -212,8 +215,9 @@ impl Ask {
             Ask::Holdings { subject, by_wallet: true, only, bound, .. } => {
                 pages::by_wallet(client, format, |call| only.add_to(bound.add_to(subject.add_to(call)))).await?;
             }
-            Ask::Holdings { subject, by_wallet: false, every, after, only, bound } => {
+            Ask::Holdings { subject, by_wallet: false, no_items, every, after, only, bound } => {
                 let call = only.add_to(bound.add_to(subject.add_to(Call::get("holdings"))));
+                let call = call.with("items", no_items.then_some(false));
                 let reply = client.json(&call.with("every", every).with("after", after)).await?;
                 print_answer(
                     format,

@@ -13,6 +13,7 @@ pub const PROVISIONAL: &str = "PROVISIONAL, not certified,";
 pub const READS_PRESENT: &str = "NOT CERTIFIED, since the query reads the clock or the open gaps,";
 
 const LACKS_NATIVE_COIN: &str = "\nThis leaves out the native coin, which has no events: see `ledgerproof balances`";
+const OMITS_ITEMS: &str = "\nThis leaves out ERC-721 and ERC-1155 items";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -120,8 +121,9 @@ pub fn bound_note(reply: &Value, uncertified: &str) -> String {
     let standing = if reply["certified"] == true { "Certified" } else { uncertified };
     let pins = ledger::Stamp::deserialize(reply).map(|stamp| stamp.pins()).unwrap_or_default();
     let coin = if reply["lacks_native_coin"] == true { LACKS_NATIVE_COIN } else { "" };
+    let items = if reply["omits_items"] == true { OMITS_ITEMS } else { "" };
     format!(
-        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}{coin}"
+        "\n{standing} through block {block} ({time}), fund list {funds}, decoder {decoder}\nBlock hash {hash}\nVersions {pins}{coin}{items}"
     )
 }
 

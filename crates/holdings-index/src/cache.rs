@@ -1,7 +1,7 @@
 //! Reads sections from the index's files, and definitions from the registry, through this node's memory.
 
 use crate::HoldingsError;
-use crate::cpu::compute;
+use crate::cpu::{blocking_unless_small, compute};
 use crate::definition::{Definition, Key, Name};
 use crate::file::Head;
 use crate::scan::CATCH_UP;
@@ -9,7 +9,8 @@ use crate::section::{self, SectionHead};
 use crate::shard::Shard;
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use itertools::Itertools;
 use ledger::{File, FileId, Funds};
 use parking_lot::RwLock;
 use std::{ops::Range, sync::Arc};
@@ -24,6 +25,10 @@ const WINDOW_BYTES: usize = 4 * store::LEAF_BYTES;
 
 /// Two wanted sections are read together if no more lies between them. It is about what one more request costs.
 const GAP_BYTES: usize = 64 << 10;
+
+/// A section whose items are not wanted is read in pieces of about this size, and so many at once.
+const PIECE_BYTES: usize = 1 << 20;
+const PIECES_AT_ONCE: usize = 4;
 
 /// Making a definition costs a pass over its wallets.
 pub struct Definitions {
@@ -67,7 +72,14 @@ pub struct Sections {
     /// past the page cache, to a disk that backfill keeps busy.
     written: Cache<FileId, Head>,
     heads: Cache<FileId, Head>,
-    windows: Cache<(FileId, Range<usize>), Bytes>,
+    windows: Cache<(FileId, Range<usize>, Kept), Bytes>,
+}
+
+/// How some bytes of a file are kept.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kept {
+    AsStored,
+    WithoutItems,
 }
 
 impl Sections {
@@ -110,6 +122,61 @@ impl Sections {
         Ok(self.head(file).await?.find(key)?.len())
     }
 
+    /// About its size without items, going by one of its finest shards that has few of those.
+    pub async fn size_without_items(&self, file: &File, key: Key) -> Result<usize, HoldingsError> {
+        let head = self.head(file).await?;
+        let range = head.find(key)?;
+        let Some((_, shards)) = self.finest(file, &head, &range, Shard::ALL).await? else { return Ok(range.len()) };
+        let shards = shards.into_iter().filter(|it| !it.is_empty()).sorted_by_key(Range::len).collect_vec();
+        let sample = shards.get(shards.len() / 4).cloned();
+        Ok(self.without_items(file, &head, Vec::from_iter(sample)).await?.len() * shards.len())
+    }
+
+    /// If a section has a table: its first bytes, and where in the file each finest range of `shard` is.
+    async fn finest(
+        &self,
+        file: &File,
+        head: &Head,
+        range: &Range<usize>,
+        shard: Shard,
+    ) -> Result<Option<(Bytes, Vec<Range<usize>>)>, HoldingsError> {
+        if range.len() < section::TABLED_BYTES {
+            return Ok(None);
+        }
+        let start = self.look_up(file, head, &(range.start..range.start + section::HEAD_BYTES)).await?;
+        let table = SectionHead::read(&start)?;
+        let find = |shard| Ok(table.find(shard, range.len())?.map(|it| range.start + it.start..range.start + it.end));
+        let found = shard.finest().map(find).collect::<Result<Option<_>, HoldingsError>>()?;
+        Ok(found.map(|ranges| (start, ranges)))
+    }
+
+    /// The entries in `ranges`, which follow one another, less their items. Those can be a thousand times the rest.
+    async fn without_items(&self, file: &File, head: &Head, ranges: Vec<Range<usize>>) -> Result<Bytes, HoldingsError> {
+        let key = (file.id, hull(&ranges), Kept::WithoutItems);
+        let read = async {
+            let join = |a: Range<_>, b: Range<_>| {
+                if b.end - a.start <= PIECE_BYTES { Ok(a.start..b.end) } else { Err((a, b)) }
+            };
+            let strip = async |piece| {
+                let entries = self.read_once(file, head, piece).await?;
+                Ok::<_, HoldingsError>(
+                    blocking_unless_small(entries.len(), move || section::without_items(&entries)).await?,
+                )
+            };
+            let pieces = ranges.into_iter().coalesce(join).map(|piece| strip(piece).boxed()).collect_vec();
+            let kept = stream::iter(pieces).buffered(PIECES_AT_ONCE).try_concat().boxed().await?;
+            Ok(Bytes::copy_from_slice(&kept))
+        };
+        self.windows.get_or_insert_async(&key, read).await
+    }
+
+    async fn read_once(&self, file: &File, head: &Head, range: Range<usize>) -> Result<Bytes, HoldingsError> {
+        match head.slice(&range) {
+            None if !range.is_empty() => self.read_range(file, &range).await,
+            at_hand => Ok(at_hand.unwrap_or_default()),
+        }
+    }
+
     async fn head(&self, file: &File) -> Result<Head, HoldingsError> {
         match self.written.get(&file.id) {
             Some(whole) => Ok(whole),
@@ -119,7 +186,7 @@ impl Sections {
 
     /// A stored section, and the shard that is still to be cut from it.
     ///
-    /// Of a large section, only the table is kept: the shards of one giant would fill the memory.
+    /// Of a large section, only the table and what is no item are kept: the shards of one giant would fill the memory.
     async fn look_up_shard(
         &self,
         file: &File,
@@ -127,17 +194,14 @@ impl Sections {
         range: &Range<usize>,
         shard: Shard,
     ) -> Result<(Bytes, Shard), HoldingsError> {
-        if shard != Shard::ALL && range.len() >= section::TABLED_BYTES {
-            let start = self.look_up(file, head, &(range.start..range.start + section::HEAD_BYTES)).await?;
-            let start = SectionHead::read(&start)?;
-            if let Some(tokens) = start.find(shard, range.len())? {
-                let tokens = range.start + tokens.start..range.start + tokens.end;
-                let tokens = match head.slice(&tokens) {
-                    None if !tokens.is_empty() => self.read_range(file, &tokens).await?,
-                    at_hand => at_hand.unwrap_or_default(),
-                };
-                return Ok((start.with_entries(&tokens), Shard::ALL));
-            }
+        if shard != Shard::ALL
+            && let Some((start, ranges)) = self.finest(file, head, range, shard).await?
+        {
+            let entries = match shard.has_items {
+                true => self.read_once(file, head, hull(&ranges)).await?,
+                false => self.without_items(file, head, ranges).boxed().await?,
+            };
+            return Ok((SectionHead::read(&start)?.with_entries(&entries), Shard::ALL));
         }
         Ok((self.look_up(file, head, range).await?, shard))
     }
@@ -151,7 +215,7 @@ impl Sections {
         let window = range.start / WINDOW_BYTES * WINDOW_BYTES..end;
         // A copy, because what the store returns may be a slice of something larger.
         let read = async { Ok::<_, HoldingsError>(Bytes::copy_from_slice(&self.read_range(file, &window).await?)) };
-        let bytes = self.windows.get_or_insert_async(&(file.id, window.clone()), read).await?;
+        let bytes = self.windows.get_or_insert_async(&(file.id, window.clone(), Kept::AsStored), read).await?;
         Ok(bytes.slice(range.start - window.start..range.end - window.start))
     }
 
@@ -179,4 +243,8 @@ impl Sections {
         };
         Ok(ranges.iter().map(section).collect())
     }
+}
+
+fn hull(ranges: &[Range<usize>]) -> Range<usize> {
+    ranges.first().zip(ranges.last()).map_or(0..0, |(first, last)| first.start..last.end)
 }

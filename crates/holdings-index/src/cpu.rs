@@ -1,6 +1,6 @@
 //! Where a question's computing runs, so that a large answer never holds up a small one.
 
-use crate::shard::{FINEST, Shard};
+use crate::shard::Shard;
 use std::{num::NonZero, sync::LazyLock};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
@@ -32,7 +32,7 @@ pub(crate) async fn blocking_unless_small<T: Send + 'static>(
 
 /// Runs `work`, which goes through `bytes` of one shard. If it is dropped before its turn, it never runs.
 pub async fn compute<T: Send + 'static>(bytes: usize, shard: Shard, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if bytes * FINEST / usize::from(shard.last - shard.first + 1) < LARGE_BYTES {
+    if bytes * shard.in_whole() < LARGE_BYTES {
         return blocking_unless_small(bytes, work).await;
     }
     let mut task = JoinSet::new();

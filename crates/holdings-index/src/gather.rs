@@ -13,7 +13,7 @@ use crate::shard::Shard;
 use crate::steps::{Steps, plan_of};
 use bytes::Bytes;
 use corvid::{Height, Span};
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use imbl::ordmap::DiffItem;
 use itertools::Itertools;
 use ledger::index::IndexTask;
@@ -216,10 +216,10 @@ impl Gatherer {
         Ok(self.for_question(order).await?.remove(0))
     }
 
-    /// The shards in which the order's one definition is best summed, going by its size in the first files.
+    /// The shards in which the order's one definition is best summed, and its size in the first files, which decides them.
     ///
     /// If a question would wait for patches, so does this, since only they show the size.
-    pub async fn shards(&self, mut order: Order) -> Result<Vec<Shard>, HoldingsError> {
+    pub async fn shards(&self, mut order: Order) -> Result<(Vec<Shard>, usize), HoldingsError> {
         let definition = order.definitions[0].clone();
         let files = |order: &Order, most| {
             let steps = plan_of(order, &definition, Share::Balances, order.span).take(most);
@@ -233,15 +233,19 @@ impl Gatherer {
             // The first strip may be a single segment.
             first = files(&order, 2);
         }
-        let (mut count, order) = (0, &order);
+        let (mut bytes, order, sections) = (0, &order, &self.holders.sections);
         // Before the first rollup ends, one segment's file stands for several.
         let segments = || order.view.log.segments_in(order.span);
         let of_first_segment = segments().next().and_then(|it| Some(it.index.as_ref()?.file));
         for file in first {
-            let size = self.holders.sections.size(&file, definition.key).await.unwrap_or(0);
+            let mut size = sections.size(&file, definition.key).await.unwrap_or(0);
+            if !order.shard.has_items && size > self.limits.shard_bytes {
+                size = sections.size_without_items(&file, definition.key).boxed().await.unwrap_or(size);
+            }
             let scale = if Some(file.id) == of_first_segment { segments().take(FAN_IN).count() } else { 1 };
-            count = (size * scale).div_ceil(self.limits.shard_bytes).max(count);
+            bytes = bytes.max(size * scale);
         }
+        let count = usize::div_ceil(bytes, self.limits.shard_bytes);
         let is_indexed = || {
             let mut steps = Steps::new(1);
             steps.sketch(order, 0, order.span).is_ok() && {
@@ -249,7 +253,8 @@ impl Gatherer {
                 scanned.nth(MOST_SEGMENTS_SCANNED_IN_SHARDS).is_none()
             }
         };
-        Ok(Shard::split(if count > 1 && is_indexed() { count } else { 1 }))
+        let shards = Shard::split(if count > 1 && is_indexed() { count } else { 1 });
+        Ok((shards.into_iter().map(|shard| Shard { has_items: order.shard.has_items, ..shard }).collect(), bytes))
     }
 
     /// Each definition's excerpts, however long it takes. Every file is read, and every segment scanned, once for all.

@@ -11,15 +11,31 @@ pub const FINEST: usize = 64;
 pub struct Shard {
     pub(crate) first: u8,
     pub(crate) last: u8,
+    /// Whether the tokens come with their ERC-721 and ERC-1155 items.
+    pub(crate) has_items: bool,
 }
 
 impl Shard {
-    pub const ALL: Shard = Shard { first: 0, last: FINEST as u8 - 1 };
+    pub const ALL: Shard = Shard { first: 0, last: FINEST as u8 - 1, has_items: true };
+    pub const WITHOUT_ITEMS: Shard = Shard { has_items: false, ..Self::ALL };
 
     /// All tokens in order, in at least `count` shards if there can be so many.
     pub fn split(count: usize) -> Vec<Shard> {
         let width = FINEST / count.min(FINEST).next_power_of_two();
-        (0..FINEST).step_by(width).map(|first| Shard { first: first as u8, last: (first + width - 1) as u8 }).collect()
+        (0..FINEST)
+            .step_by(width)
+            .map(|first| Shard { first: first as u8, last: (first + width - 1) as u8, ..Self::ALL })
+            .collect()
+    }
+
+    /// How many of its width have all tokens.
+    pub fn in_whole(self) -> usize {
+        FINEST / usize::from(self.last - self.first + 1)
+    }
+
+    /// The finest ranges that it is made of.
+    pub(crate) fn finest(self) -> impl Iterator<Item = Shard> {
+        (self.first..=self.last).map(move |nth| Shard { first: nth, last: nth, ..self })
     }
 
     pub fn has(self, token: &Address) -> bool {

@@ -53,6 +53,7 @@ pub(crate) enum List {
     Statement,
     Movements,
     Unexplained,
+    HoldingsWithoutItems,
 }
 
 /// `None` if the view lacks one of the versions.
@@ -89,6 +90,15 @@ impl Cursor {
     /// The start of a subject's balances.
     pub fn first_of_holdings(as_of: &AsOf, subject: Subject) -> Self {
         Self::first(as_of, Some(subject), 0, None).of(List::Holdings)
+    }
+
+    /// The same place in the balances that are not of items.
+    pub fn without_items(self) -> Self {
+        self.of(List::HoldingsWithoutItems)
+    }
+
+    pub fn omits_items(&self) -> bool {
+        self.list == Some(List::HoldingsWithoutItems)
     }
 
     /// The start of a fund's balances by wallet, of one token or all.
@@ -129,7 +139,7 @@ impl Cursor {
 
     /// Whose balances it lists, and from which asset on.
     pub(crate) fn place_in_holdings(&self, as_of: &AsOf, limit: usize) -> Result<(&Subject, Asset), HoldingsError> {
-        self.check(List::Holdings, as_of, limit)?;
+        self.check(if self.omits_items() { List::HoldingsWithoutItems } else { List::Holdings }, as_of, limit)?;
         Ok((self.subject.as_ref().ok_or_else(not_a_cursor)?, self.from_asset))
     }
 

@@ -65,6 +65,10 @@ impl Cut {
         self.decoder == view.decoders.active && name.is_current(view)
     }
 
+    fn shards_per_keeper(self, view: &State) -> usize {
+        self.shard.in_whole().div_ceil(keepers::of_index(view).len().max(1))
+    }
+
     /// One that later questions can start from.
     fn at_border(self, end: Height) -> Self {
         Self { end, until: Height::MAX, ..self }
@@ -152,7 +156,14 @@ impl Openings {
         } else {
             let here = async { cut.drafts(view, *version, self.certified(view, definitions, cut).await?).await };
             let drafts = self.ask_keeper(view, definitions, cut, |net| Draft(net, *version), here.boxed()).boxed();
-            remembered(&self.sheets, definitions, (cut, *version, Stage::Marked), marked(drafts)).await?
+            remembered(
+                &self.sheets,
+                definitions,
+                (cut, *version, Stage::Marked),
+                |it| it.weight() * shard.in_whole(),
+                marked(drafts),
+            )
+            .await?
         };
         Ok((sheets, tokens.await?))
     }
@@ -169,8 +180,13 @@ impl Openings {
     ) -> Result<Vec<Vec<Excerpt>>, HoldingsError> {
         let (view, cut) = (&as_of.view, Cut::of(as_of, shard, end));
         let here = async { cut.net(self.certified(view, definitions, cut).await?).await }.boxed();
-        let certified =
-            remembered(&self.kept, definitions, cut, self.ask_keeper(view, definitions, cut, |net| net, here));
+        let certified = remembered(
+            &self.kept,
+            definitions,
+            cut,
+            |it| it.len() * shard.in_whole(),
+            self.ask_keeper(view, definitions, cut, |net| net, here),
+        );
         let provisional = self.gather(view, definitions, cut, Span::new(cut.end, end));
         let (certified, mut excerpts) = futures::try_join!(certified, provisional)?;
         excerpts.iter_mut().zip(certified).for_each(|(excerpts, section)| excerpts.push(cut.excerpt(section)));
@@ -180,7 +196,7 @@ impl Openings {
     pub async fn serve_net(&self, net: Net) -> Result<Vec<Bytes>, HoldingsError> {
         let (cut, (view, definitions)) = (net.cut, self.resolve(net).await?);
         let work = async { cut.net(self.certified(&view, &definitions, cut).await?).await };
-        remembered(&self.kept, &definitions, cut, work).await
+        remembered(&self.kept, &definitions, cut, |it| it.len() * cut.shards_per_keeper(&view), work).await
     }
 
     pub async fn serve_draft(&self, Draft(net, tokens): Draft) -> Result<Vec<Sheet>, HoldingsError> {
@@ -189,7 +205,14 @@ impl Openings {
             return Err(store::Behind.into());
         }
         let work = async { cut.drafts(&view, tokens, self.certified(&view, &definitions, cut).await?).await };
-        remembered(&self.sheets, &definitions, (cut, tokens, Stage::Draft), work).await
+        remembered(
+            &self.sheets,
+            &definitions,
+            (cut, tokens, Stage::Draft),
+            |it| it.weight() * cut.shards_per_keeper(&view),
+            work,
+        )
+        .await
     }
 
     async fn resolve(&self, Net { names, cut }: Net) -> Result<(View, Vec<Arc<Definition>>), HoldingsError> {
@@ -232,7 +255,7 @@ impl Openings {
         let levels = || kept.clone().map(|level| borders(view, level, cut.end));
         let recall = |end| Some(cut.at_border(end).excerpt(self.kept.get(&(only.key, cut.at_border(end)))?));
         let in_rollup = Span::new(borders(view, 0, cut.end).next().unwrap_or(0), cut.end);
-        let fine = if cut.shard == Shard::ALL { Vec::new() } else { stops_in(view, in_rollup) };
+        let fine = if cut.shard.in_whole() == 1 { Vec::new() } else { stops_in(view, in_rollup) };
         let tried = levels().flat_map(|borders| borders.take(BORDERS_TRIED)).chain(fine.iter().copied());
         let nearest = tried.sorted_unstable().rev().dedup();
         let mut excerpts: Vec<Excerpt> = nearest.filter_map(recall).take(1).collect();
@@ -249,7 +272,9 @@ impl Openings {
             excerpts.extend(stage.into_iter().flatten());
             if let Some(border) = stops.get(nth).map(|&end| cut.at_border(end)) {
                 let section = border.net(vec![excerpts]).await?.remove(0);
-                self.kept.insert((only.key, border), section.clone());
+                if fits(&self.kept, section.len() * cut.shards_per_keeper(view)) {
+                    self.kept.insert((only.key, border), section.clone());
+                }
                 excerpts = vec![border.excerpt(section)];
             }
         }
@@ -281,13 +306,23 @@ async fn remembered<K: Copy + Eq + Hash + Send + Sync + 'static, V: Clone + Send
     cache: &Cache<(Key, K), V>,
     definitions: &[Arc<Definition>],
     which: K,
+    bytes_of_all_shards: impl FnOnce(&V) -> usize,
     work: impl Future<Output = Result<Vec<V>, HoldingsError>>,
 ) -> Result<Vec<V>, HoldingsError> {
     let [only] = definitions else { return work.await };
     if let Some(known) = cache.get(&(only.key, which)) {
         return Ok(vec![known]);
     }
-    work.await.inspect(|made| cache.insert((only.key, which), made[0].clone()))
+    let made = work.await?;
+    if fits(cache, bytes_of_all_shards(&made[0])) {
+        cache.insert((only.key, which), made[0].clone());
+    }
+    Ok(made)
+}
+
+/// One answer of millions of rows must not evict everyone else's.
+fn fits<K: Eq + Hash, V: Clone>(cache: &Cache<K, V>, bytes: usize) -> bool {
+    bytes as u64 <= cache.capacity() / 2
 }
 
 fn stops_in(view: &State, span: Span) -> Vec<Height> {

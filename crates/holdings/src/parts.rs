@@ -18,11 +18,18 @@ use holdings_index::section::{self, Excerpt};
 use holdings_index::shard::Shard;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use tokio::sync::Semaphore;
 
 /// The shards of one answer that are under way at once: one for each keeper, within these limits. They bound its memory,
 /// and what a small answer's calls may find queued on this node's link.
 const SHARDS_AT_ONCE: RangeInclusive<usize> = 4..=MOST_PARTS_AHEAD;
 pub const MOST_PARTS_AHEAD: usize = 16;
+
+/// A subject with this much in one file has millions of rows, and the text of one shard takes many megabytes. So few of
+/// those are under way for one answer, and on one node.
+const GIANT_BYTES: usize = 32 << 20;
+const GIANT_SHARDS_AT_ONCE: usize = 3;
+static GIANT_SHARDS: Semaphore = Semaphore::const_new(8);
 
 /// Some rows of an answer, as the caller rendered them, and their share of its warnings. They come in token order.
 pub type Parts<T> = BoxStream<'static, Result<(T, Warnings), HoldingsError>>;
@@ -35,6 +42,7 @@ pub(crate) struct Asked {
     pub definition: Arc<Definition>,
     /// More than one only if it holds very many tokens.
     pub shards: Vec<Shard>,
+    pub is_giant: bool,
 }
 
 impl Holdings {
@@ -50,10 +58,17 @@ impl Holdings {
         subject: &Subject,
         render: fn(Rows) -> T,
     ) -> Result<Parts<T>, HoldingsError> {
-        Ok(self.asked(as_of, subject).await?.by_shard(move |asked, shard| async move {
-            let (sheet, tokens) = asked.sheet(shard).await?;
-            Ok(compute(sheet.bytes(), shard, move || (render(sheet.rows(&tokens)), sheet.warnings)).await)
-        }))
+        Ok(self.asked(as_of, subject).await?.rendered(render))
+    }
+
+    /// The same without ERC-721 and ERC-1155 items. It costs by the rows that are left.
+    pub async fn holdings_without_items<T: Send + 'static>(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        subject: &Subject,
+        render: fn(Rows) -> T,
+    ) -> Result<Parts<T>, HoldingsError> {
+        Ok(self.asked_for(as_of, self.definition(as_of, subject).await?, Shard::WITHOUT_ITEMS).await?.rendered(render))
     }
 
     /// One token's balances, or one item's. Of the unexplained events, only that token's are counted.
@@ -75,7 +90,8 @@ impl Holdings {
         limit: usize,
     ) -> Result<BalancesPage, HoldingsError> {
         let (subject, from) = cursor.place_in_holdings(as_of, limit)?;
-        let asked = self.asked(as_of, subject).await?;
+        let all = if cursor.omits_items() { Shard::WITHOUT_ITEMS } else { Shard::ALL };
+        let asked = self.asked_for(as_of, self.definition(as_of, subject).await?, all).await?;
         let Page { rows: holdings, warnings, next } =
             asked.page(from, limit, |shard, wanted| asked.balances(shard, wanted).boxed()).await?;
         Ok(BalancesPage { holdings, warnings, next: cursor.going_on_at(next) })
@@ -125,10 +141,20 @@ impl Holdings {
         as_of: &AsOf,
         definition: Arc<Definition>,
     ) -> Result<Asked, HoldingsError> {
-        let mut asked = Asked { service: self.clone(), as_of: as_of.clone(), definition, shards: Vec::new() };
-        asked.shards =
-            self.gatherer.shards(asked.order(Shard::ALL, Span::new(0, as_of.block + 1), Detail::Net)).await?;
-        Ok(asked)
+        self.asked_for(as_of, definition, Shard::ALL).await
+    }
+
+    async fn asked_for(
+        self: &Arc<Self>,
+        as_of: &AsOf,
+        definition: Arc<Definition>,
+        all: Shard,
+    ) -> Result<Asked, HoldingsError> {
+        let asked =
+            Asked { service: self.clone(), as_of: as_of.clone(), definition, shards: Vec::new(), is_giant: false };
+        let (shards, bytes) =
+            self.gatherer.shards(asked.order(all, Span::new(0, as_of.block + 1), Detail::Net)).await?;
+        Ok(Asked { shards, is_giant: bytes >= GIANT_BYTES, ..asked })
     }
 }
 
@@ -151,6 +177,13 @@ impl Asked {
     fn order(&self, shard: Shard, span: Span, detail: Detail) -> Order {
         let AsOf { view, decoder, .. } = self.as_of.clone();
         Order { view, definitions: vec![self.definition.clone()], decoder, span, detail, shard, share: Share::All }
+    }
+
+    fn rendered<T: Send + 'static>(self, render: fn(Rows) -> T) -> Parts<T> {
+        self.by_shard(move |asked, shard| async move {
+            let (sheet, tokens) = asked.sheet(shard).await?;
+            Ok(compute(sheet.bytes(), shard, move || (render(sheet.rows(&tokens)), sheet.warnings)).await)
+        })
     }
 
     async fn sheet(&self, shard: Shard) -> Result<(Sheet, Tokens), HoldingsError> {
@@ -249,9 +282,15 @@ impl Asked {
             return part(Arc::new(self), only).into_stream().boxed();
         }
         let width = keepers::of_index(&self.as_of.view).len().clamp(*SHARDS_AT_ONCE.start(), *SHARDS_AT_ONCE.end());
+        let width = if self.is_giant { GIANT_SHARDS_AT_ONCE } else { width };
         let (shards, asked) = (self.shards.clone(), Arc::new(self));
         let start = move |shard| {
-            let (task, result) = part(asked.clone(), shard).remote_handle();
+            let (is_giant, work) = (asked.is_giant, part(asked.clone(), shard));
+            let in_turn = async move {
+                let _turn = if is_giant { GIANT_SHARDS.acquire().await.ok() } else { None };
+                work.await
+            };
+            let (task, result) = in_turn.remote_handle();
             tokio::spawn(task);
             result
         };

@@ -11,7 +11,7 @@ mod write;
 pub(crate) use drafts::Drafts;
 pub(crate) use ids::{with_addresses, with_ids};
 pub use merge::{merge, merge_with_items};
-pub(crate) use read::SectionHead;
+pub(crate) use read::{SectionHead, without_items};
 pub use sums::{combine_each, join, net, sum, sum_each};
 pub use write::SectionWriter;
 
@@ -66,7 +66,16 @@ fn put_origin(origin: Height, flags: u8, bytes: &mut Vec<u8>) {
 
 /// A section's tokens of one shard.
 pub fn cut(section: Bytes, shard: Shard) -> Result<Bytes, Malformed> {
-    if shard == Shard::ALL || section.is_empty() {
+    let section = cut_tokens(section, shard)?;
+    if shard.has_items || section.is_empty() {
+        return Ok(section);
+    }
+    let head = SectionHead::read(&section)?;
+    Ok(head.with_entries(&without_items(head.entries().rest)?))
+}
+
+fn cut_tokens(section: Bytes, shard: Shard) -> Result<Bytes, Malformed> {
+    if shard.in_whole() == 1 || section.is_empty() {
         return Ok(section);
     }
     let head = SectionHead::read(&section)?;
@@ -158,6 +167,8 @@ mod tests {
                 assert!(shards.iter().all(|&shard| part(shard).iter().all(|(token, ..)| shard.has(token))));
                 assert!(shards.into_iter().flat_map(part).eq(written.iter().cloned()));
             }
+            let own = written.iter().filter(|it| !it.1.is_empty()).map(|it| (it.0, it.1.clone(), Vec::new()));
+            assert!(own.eq(part(Shard::WITHOUT_ITEMS)));
         }
     }
 }

@@ -128,6 +128,18 @@ impl<'a> Entries<'a> {
     }
 }
 
+/// Whole entries, less their items and the tokens that have nothing else.
+pub(crate) fn without_items(rest: &[u8]) -> Result<Vec<u8>, Malformed> {
+    let (mut entries, mut kept, mut start) = (Entries { rest }, Vec::new(), rest);
+    while let Some(Entry { postings, .. }) = entries.take()? {
+        if postings.len > 0 {
+            kept.extend_from_slice(&start[..start.len() - postings.onward.len() + postings.len]);
+        }
+        start = entries.rest;
+    }
+    Ok(kept)
+}
+
 impl Entry<'_> {
     /// Fails if it has only an ID.
     #[inline(always)]

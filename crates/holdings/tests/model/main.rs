@@ -10,6 +10,7 @@ mod reconciling;
 mod rules;
 mod stranded;
 mod upkeep;
+mod without_items;
 mod world;
 
 use alloy_primitives::Address;
@@ -200,6 +201,7 @@ impl Trial {
             naive,
         );
         self.check_parts_of(&answer, as_of, subject).await;
+        without_items::check(&self.world.nodes, &answer, as_of, subject).await;
 
         let (opening, mut rows) = (naive.opening(first), naive.movements(first, as_of.block));
         let statement = ready(async || node.statement(as_of, subject, first).await).await;

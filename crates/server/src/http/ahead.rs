@@ -31,10 +31,10 @@ impl FromRequestParts<Arc<Node>> for Ahead {
     type Rejection = Infallible;
 
     async fn from_request_parts(request: &mut request::Parts, node: &Arc<Node>) -> Result<Self, Infallible> {
-        let begin = |((as_of, subject), permit): ((AsOf, Subject), _)| {
+        let begin = |((as_of, subject, omits_items), permit): ((AsOf, Subject, bool), _)| {
             let (node, expected) = (node.clone(), as_of.clone());
             let rows = async move {
-                let mut rows = node.holdings.holdings_in_parts(&as_of, &subject, parts::balances).await?;
+                let mut rows = rows(&node, &as_of, &subject, omits_items).await?;
                 // An answer of several parts waits for its turn.
                 let only = if rows.size_hint().1 == Some(1) { rows.next().await } else { None };
                 Ok(stream::iter(only).chain(rows).boxed())
@@ -49,11 +49,18 @@ impl FromRequestParts<Arc<Node>> for Ahead {
 
 impl Ahead {
     /// The rows of the request's subject at `as_of`.
-    pub async fn rows(self, node: &Node, as_of: &AsOf, subject: &Subject) -> Rows {
+    pub async fn rows(self, node: &Node, as_of: &AsOf, subject: &Subject, omits_items: bool) -> Rows {
         match self.0.filter(|(expected, ..)| has_same_rows(expected, as_of)).map(|(_, rows, _)| rows) {
             Some(rows) => rows.await,
-            None => node.holdings.holdings_in_parts(as_of, subject, parts::balances).await,
+            None => rows(node, as_of, subject, omits_items).await,
         }
+    }
+}
+
+async fn rows(node: &Node, as_of: &AsOf, subject: &Subject, omits_items: bool) -> Rows {
+    match omits_items {
+        true => node.holdings.holdings_without_items(as_of, subject, parts::balances).await,
+        false => node.holdings.holdings_in_parts(as_of, subject, parts::balances).await,
     }
 }
 
@@ -101,7 +108,7 @@ async fn speculate<C, T, E, F: Future<Output = Result<T, E>>>(
 }
 
 /// What the request will most likely come to, if it is plain and this node knows its block to be certified.
-fn expected(request: &request::Parts, node: &Node) -> Option<(AsOf, Subject)> {
+fn expected(request: &request::Parts, node: &Node) -> Option<(AsOf, Subject, bool)> {
     let Query::<Question>(question) = Query::try_from_uri(&request.uri).ok()?;
     let caller = Caller::identify(node.ledger.view(), &request.headers).ok()?;
     let is_pinned = question.funds_version.or(question.tokens_version).or(question.decoder_version).is_some();
@@ -113,7 +120,11 @@ fn expected(request: &request::Parts, node: &Node) -> Option<(AsOf, Subject)> {
     let block = question.at.map_or(Ok(last), |at| at.parse()).ok().filter(|&block| block <= last)?;
     let (funds, tokens, decoder) = (view.funds.version, view.tokens.version, view.decoders.active);
     // Only cursors have a use for the hash.
-    Some((AsOf { view, block, block_hash: Default::default(), funds, tokens, decoder }, subject))
+    Some((
+        AsOf { view, block, block_hash: Default::default(), funds, tokens, decoder },
+        subject,
+        question.items == Some(false),
+    ))
 }
 
 /// A certified block never changes, so a later view matters only for its versions and its generation of the index. One

@@ -243,6 +243,17 @@ async fn get_holdings(
     version: Version,
     Params(question): Params<Question>,
 ) -> Result<Response> {
+    #[derive(Serialize)]
+    struct Marked<T> {
+        #[serde(flatten)]
+        rest: T,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        omits_items: bool,
+    }
+    let omits_items = question.items == Some(false);
+    if omits_items && (question.every.is_some() || question.token.is_some()) {
+        return Err(ApiError::invalid("`items=false` cannot be used with `every` or `token`"));
+    }
     match question.every {
         Some(every) => {
             return Box::pin(series::reply::<holdings::Holding>(&node, &caller, version, &question, every)).await;
@@ -262,9 +273,9 @@ async fn get_holdings(
                 return stamped(&bound, node.holdings.holding(&as_of, &subject, asset).await?);
             }
             if !is_paged {
-                let (stamp, rows) = (bound.stamp(), ahead.rows(&node, &as_of, &subject));
+                let (stamp, rows) = (bound.stamp(), ahead.rows(&node, &as_of, &subject, omits_items));
                 let reply = parts::reply(
-                    stamp,
+                    Marked { rest: stamp, omits_items },
                     "holdings",
                     rows.await?,
                     version,
@@ -274,11 +285,13 @@ async fn get_holdings(
                 .await?;
                 return Ok(bounded(stamp, reply));
             }
-            (bound, Cursor::first_of_holdings(&as_of, subject))
+            let first = Cursor::first_of_holdings(&as_of, subject);
+            (bound, if omits_items { first.without_items() } else { first })
         }
     };
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-    stamped(&bound, node.holdings.holdings_page(&as_of(&bound), &cursor, limit).await?)
+    let page = node.holdings.holdings_page(&as_of(&bound), &cursor, limit).await?;
+    stamped(&bound, Marked { rest: page, omits_items: cursor.omits_items() })
 }
 
 /// A page of a fund's balances by wallet, of one `token` or all.

@@ -49,6 +49,8 @@ pub struct Question {
     /// With `token`: only this ERC-721 or ERC-1155 item of it.
     #[param(value_type = Option<String>)]
     pub token_id: Option<TokenId>,
+    /// With `false`, holdings leave out ERC-721 and ERC-1155 items, and the answer has `omits_items`.
+    pub items: Option<bool>,
     /// For lists: the `next` of the page before, which stands for all other parameters but `limit`.
     pub cursor: Option<String>,
     /// For lists: the rows in a page. 1,000 by default, and 10,000 at most.
@@ -166,7 +168,9 @@ impl Question {
             || self.funds_version.is_some_and(|pin| pin.version != cursor.funds.0)
             || self.tokens_version.is_some_and(|pin| pin.version != cursor.tokens.0)
             || self.decoder_version.is_some_and(|pin| pin.version != cursor.decoder.0);
-        if contradicts {
+        if self.items == Some(cursor.omits_items()) {
+            return Err(ApiError::invalid("`items` must be as it was for the first page"));
+        } else if contradicts {
             return Err(ApiError::invalid("the cursor belongs to another fund, wallet, token, period or version"));
         }
         if let Some(Subject::Fund(fund)) = &cursor.subject {

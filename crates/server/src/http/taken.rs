@@ -7,7 +7,8 @@ use axum::http::{Method, request::Parts};
 /// The parameters that a call parses and has no use for. To ignore one would mislead.
 pub fn left_out(method: &Method, path: &str) -> Vec<&'static str> {
     let own: &[&str] = match path {
-        "/v1/holdings" | "/v1/statement" => return Vec::new(),
+        "/v1/holdings" => return Vec::new(),
+        "/v1/statement" => return vec!["items"],
         "/v1/holdings/wallets" => &["wallet", "after"],
         "/v1/balances/native" => &["after", "token", "token_id", "cursor", "limit"],
         "/v1/balances/tokens" => &["after", "token_id", "cursor", "limit"],
@@ -26,7 +27,7 @@ pub fn left_out(method: &Method, path: &str) -> Vec<&'static str> {
         "/v1/console/wallets.csv" => &["wallet", "after", "cursor", "limit"],
         _ => &[],
     };
-    [own, &["every"]].concat()
+    [own, &["every", "items"]].concat()
 }
 
 /// Refuses a request that has one of those.
