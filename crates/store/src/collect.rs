@@ -3,8 +3,10 @@
 //! A copy goes only when one state shows that it is not listed here, that its file does not need it as a spare and that
 //! no commit can list it any more, and the reader floor has passed every unlisting up to that state. Only this loop can
 //! then have it listed again, so a node whose view is behind only collects later. No clock takes part.
+//! A full disk does not wait for readers that can turn to the bucket.
 //! What a lost ledger may have listed also waits for the query log: see `strays`.
 
+use crate::archived::room::FULL;
 use crate::blocking;
 use crate::changes::Seen;
 use crate::disk::{Disk, Stored};
@@ -42,6 +44,8 @@ struct Collector {
     listed: OrdMap<CopyName, Stored>,
     /// What may be on disk and is not listed. Once it never can be, with the reader floor that lets it go.
     unlisted: BTreeMap<CopyName, Option<Revision>>,
+    /// Those of the unlisted whose files are in a bucket in every state that lists them.
+    evicted: BTreeSet<CopyName>,
     /// Those of the unlisted that are not to go yet.
     spares: Spares,
     /// Spares for which a request to list them went unanswered. It may be applied until this process is succeeded.
@@ -110,11 +114,30 @@ fn is_short(file: &File, node: &NodeName, lost: &Losses, state: &State) -> bool 
     }
 }
 
+/// A later upload has a lease of its own.
+fn was_committed_in_bucket(file: &File) -> bool {
+    file.is_in_bucket() && file.archived.is_some_and(|copy| copy.pack.epoch == file.id.epoch)
+}
+
 impl Collector {
     fn new(node: NodeName, disk: Arc<Disk>) -> Self {
         let (seen, listed, unlisted, spares, offered, lost, swept, lost_epoch, unreadable_since) = Default::default();
-        let refill = Refill::new(disk.refill_mark());
-        Self { node, disk, seen, listed, unlisted, spares, offered, lost, refill, swept, lost_epoch, unreadable_since }
+        let (refill, evicted) = (Refill::new(disk.refill_mark()), BTreeSet::new());
+        Self {
+            node,
+            disk,
+            seen,
+            listed,
+            unlisted,
+            evicted,
+            spares,
+            offered,
+            lost,
+            refill,
+            swept,
+            lost_epoch,
+            unreadable_since,
+        }
     }
 
     fn step(&mut self, state: &State) -> io::Result<()> {
@@ -153,9 +176,11 @@ impl Collector {
                 self.listed.remove(&copy.name);
                 self.unlisted.insert(copy.name, None);
                 self.spares.add(copy.name, vec![copy.file]);
+                self.evicted.extend(new.is_some_and(was_committed_in_bucket).then_some(copy.name));
             }
             if let Some(copy) = new.and_then(|file| Stored::on(&self.node, file)) {
                 self.unlisted.remove(&copy.name);
+                self.evicted.remove(&copy.name);
                 self.spares.remove(copy.name);
                 self.listed.insert(copy.name, copy);
             }
@@ -203,6 +228,7 @@ impl Collector {
 
     fn collect(&mut self, state: &State) -> io::Result<()> {
         let mut result = Ok(());
+        let is_full = self.disk.health.held_bytes() as f64 > FULL * self.disk.health.capacity_bytes() as f64;
         self.unlisted.retain(|&name, floor| {
             let is_wanted =
                 self.spares.contains(name) || self.offered.contains_key(&name) || self.disk.strays.contains(name);
@@ -211,8 +237,10 @@ impl Collector {
             }
             // It may have been listed and unlisted between two of our looks, so even a stranger waits for readers.
             let is_held = state.files.reader_floor < *floor.get_or_insert(state.files.last_unlisted);
-            is_held || self.disk.remove(name).map_err(|error| result = Err(error)).is_err()
+            let gives_way = is_full && self.evicted.contains(&name);
+            (is_held && !gives_way) || self.disk.remove(name).map_err(|error| result = Err(error)).is_err()
         });
+        self.evicted.retain(|name| self.unlisted.contains_key(name));
         result
     }
 }

@@ -141,7 +141,7 @@ impl Local {
             None => self.usual_set(),
         };
         // If the archive stands in for some of the set, each store is left out equally often.
-        set.sort_by_cached_key(|store| key.is_none().then(|| rendezvous_hash(lease.0, store)));
+        set.sort_by_cached_key(|store| rendezvous_hash(key.unwrap_or(lease.0), store));
         let (mut receipts, archived) = self.write_everywhere(&parcel, &sums, &set).await?;
         // The writer's copy is listed first even if its disk was slow for a moment, and so was tried last.
         receipts.sort_by_key(|(store, _)| store.info.name != *self.name());

@@ -1,30 +1,25 @@
 //! Which of the archive's files a store keeps on its disk.
 //!
 //! While it has room, it fetches the files that no store has and whose home it is. With a bucket, it gives up its coldest
-//! when it is short of room, and takes in those that are read much more often.
+//! when it is short of room, and takes in indexes, recent blocks and files that are read much more often.
 
+use super::room::{EASED, FILLED, FULL};
 use super::{Archived, Setback};
 use crate::chunks::Sums;
 use crate::disk::{Batch, Disk, Stored};
 use crate::node::Local;
 use crate::placement::homes;
-use crate::repair::GRACE;
+use crate::repair::{GRACE, safe_drops};
 use crate::{Priority, StoreError, blocking};
 use corvid::Height;
 use futures::{StreamExt, stream};
 use imbl::OrdSet;
-use ledger::{ArchiveReport, File, FileCopy, FileId, Grant, NodeName, State, Task, Work};
-use std::collections::BTreeMap;
+use ledger::{ArchiveReport, COPIES, File, FileCopy, FileId, Grant, NodeName, State, Task, Work};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
-
-/// Shares of a store's capacity. It evicts once it is fuller than the first, down to the second, and fetches up to the third.
-/// The rest is for new blocks, and for copies that wait to be collected.
-const FULL: f64 = 0.75;
-const EASED: f64 = 0.65;
-const FILLED: f64 = 0.6;
+use tokio::time::{Instant, sleep, timeout};
 
 /// With a folder nothing is evicted, so a store fetches as far as repair would fill it.
 const FILLED_BESIDE_FOLDER: f64 = 0.8;
@@ -43,11 +38,14 @@ const ROUND_BYTES: u64 = 512 << 20;
 const ROUND_FILES: usize = 512;
 const FILES_AT_ONCE: usize = 4;
 
+/// How long the other holders have to confirm their copies. After that it is quicker to read the files back.
+const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
+
 const TICK: Duration = Duration::from_millis(250);
 const FAILED_REST: Duration = Duration::from_secs(2);
 
 /// A pass over the catalogue that found nothing to do is followed by a rest of so many times its length.
-const IDLE_SHARE: u32 = 50;
+const IDLE_SHARE: u32 = 100;
 const LONGEST_REST: Duration = Duration::from_secs(20);
 
 /// About how often each file has lately been read on this node. Files share counters, so that a read takes no lock.
@@ -86,11 +84,16 @@ impl Heat {
 /// The least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Worth {
-    is_index: bool,
-    is_recent: bool,
-    is_only_copy: bool,
+    class: Class,
     reads: u64,
     block: Height,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Class {
+    is_index_or_recent: bool,
+    is_only_copy: bool,
+    is_index: bool,
 }
 
 enum Plan {
@@ -100,6 +103,8 @@ enum Plan {
 
 pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk) {
     let (mut cooled, mut down_since) = (Instant::now(), BTreeMap::new());
+    let capacity = || node.cache_within(disk.health.capacity_bytes());
+    let is_full = || held_by(node.name(), &node.ledger.view()) as f64 > FULL * capacity() as f64;
     loop {
         let (view, now) = (State::clone(&node.ledger.view()), Instant::now());
         if now - cooled >= COOLING_INTERVAL {
@@ -112,7 +117,7 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
             view,
             node: node.name().clone(),
             archived: archived.clone(),
-            capacity: disk.health.capacity_bytes().min(node.config.cache_bytes.unwrap_or(u64::MAX)),
+            capacity: capacity(),
             expected_back: down_since
                 .iter()
                 .filter(|(_, since)| now - **since < GRACE)
@@ -121,17 +126,27 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
         };
         let plan = blocking(move || planner.plan()).await;
         let idle_rest = (now.elapsed() * IDLE_SHARE).clamp(TICK, LONGEST_REST);
+        let was_full = matches!(plan, Plan::Evict(_));
         let done = match plan {
-            Plan::Evict(files) => evict(node, archived, &files).await,
+            Plan::Evict(files) => evict(node, archived, files).await,
             Plan::Fetch(files) if files.is_empty() => Ok(0),
             Plan::Fetch(files) => fetch(node, archived, &files).await,
         };
         match done.inspect_err(|error| tracing::debug!(%error, "cannot evict or fetch files")) {
-            Ok(0) => sleep(idle_rest).await,
+            Ok(0) if was_full => sleep(idle_rest.min(FAILED_REST)).await,
+            Ok(0) => {
+                while now.elapsed() < idle_rest && !is_full() {
+                    sleep(TICK).await;
+                }
+            }
             Ok(_) => {}
             Err(_) => sleep(FAILED_REST).await,
         }
     }
+}
+
+fn held_by(node: &NodeName, view: &State) -> u64 {
+    view.inventory().usage.get(node).map_or(0, |usage| usage.bytes)
 }
 
 struct Planner {
@@ -145,47 +160,55 @@ struct Planner {
 
 impl Planner {
     fn plan(&self) -> Plan {
-        let inventory = self.view.inventory();
-        let held = inventory.usage.get(&self.node).map_or(0, |usage| usage.bytes);
+        let (uncached, held) = (self.view.inventory().uncached, held_by(&self.node, &self.view));
         let level = |share: f64| (share * self.capacity as f64) as u64;
         if !self.archived.is_bucket() {
-            Plan::Fetch(self.wanted(&inventory.uncached, level(FILLED_BESIDE_FOLDER).saturating_sub(held)))
-        } else if held > level(FULL) {
-            Plan::Evict(round(self.ranked(self.evictable()).into_iter().map(|(_, file)| file), held - level(EASED)))
-        } else {
-            let wanted = self.wanted(&inventory.uncached, level(FILLED).saturating_sub(held));
-            Plan::Fetch(if wanted.is_empty() {
-                self.promoted(&inventory.uncached, level(FULL - EASED))
-            } else {
-                wanted
-            })
+            return Plan::Fetch(self.wanted(&uncached, |_| level(FILLED_BESIDE_FOLDER).saturating_sub(held)));
         }
+        let own = self.ranked(self.evictable().take_while(|_| held > level(FULL) || !uncached.is_empty()));
+        if held > level(FULL) {
+            return Plan::Evict(round(own.into_iter().map(|(_, file)| file), held - level(EASED)));
+        }
+        // The files of a lower class will give way.
+        let mut by_class = BTreeMap::<Class, u64>::new();
+        own.iter().for_each(|(worth, file)| *by_class.entry(worth.class).or_default() += file.bytes);
+        let below = |class| by_class.range(..class).map(|(_, bytes)| bytes).sum::<u64>();
+        let wanted = self.wanted(&uncached, |class| level(FILLED).saturating_sub(held - below(class)));
+        let mut missed = std::mem::take(&mut *self.archived.missed.lock());
+        missed.retain(|id| uncached.contains(id));
+        Plan::Fetch(match own.first() {
+            Some(&(least, _)) if wanted.is_empty() => self.promoted(&missed, least, level(FULL - FILLED)),
+            _ => round(wanted.iter(), level(FULL) - held + 1),
+        })
     }
 
-    /// The best of the files that it should have, as far as they fit in `room`.
-    fn wanted(&self, uncached: &OrdSet<FileId>, mut room: u64) -> Vec<File> {
-        let fitting = uncached.iter().filter_map(|id| self.view.files.get(*id)).filter(|file| file.bytes <= room);
-        let ranked = self.ranked(fitting.take_while(|_| room > 0).filter(|file| self.is_to_fetch(file)));
-        let fits = |file: &&File| room.checked_sub(file.bytes).inspect(|left| room = *left).is_some();
-        round(ranked.into_iter().rev().map(|(_, file)| file).filter(fits), ROUND_BYTES)
-    }
-
-    /// The files of at most `bytes` that are worth much more than the least that it has.
-    fn promoted(&self, uncached: &OrdSet<FileId>, bytes: u64) -> Vec<File> {
-        let missed = std::mem::take(&mut *self.archived.missed.lock());
-        let hot = missed.iter().filter(|id| uncached.contains(*id) && self.reads(**id) >= PROMOTION_READS);
-        let hot = hot.filter_map(|id| self.view.files.get(*id)).filter(|it| it.bytes <= bytes && self.is_to_fetch(it));
-        let hot = self.ranked(hot);
-        let Some(&(least, _)) = self.ranked(self.evictable().take_while(|_| !hot.is_empty())).first() else {
-            return Vec::new();
+    /// The best of the files that it should have, as far as they fit in the `room` for their class.
+    fn wanted(&self, uncached: &OrdSet<FileId>, room: impl Fn(Class) -> u64) -> Vec<File> {
+        let ranked = self.ranked(uncached.iter().filter_map(|id| self.view.files.get(*id)));
+        let mut taken = 0;
+        let fits = |(worth, file): &(Worth, &File)| {
+            let fits = taken + file.bytes.max(1) <= room(worth.class) && self.is_to_fetch(file, 1);
+            taken += if fits { file.bytes } else { 0 };
+            fits
         };
+        round(ranked.into_iter().rev().filter(fits).map(|(_, file)| file), ROUND_BYTES)
+    }
+
+    /// The `missed` files of at most `bytes` that are worth much more than the `least` that it has.
+    fn promoted(&self, missed: &BTreeSet<FileId>, least: Worth, bytes: u64) -> Vec<File> {
+        let hot = missed.iter().filter(|id| self.reads(**id) >= PROMOTION_READS);
+        let hot = hot
+            .filter_map(|id| self.view.files.get(*id))
+            .filter(|it| it.bytes <= bytes && self.is_to_fetch(it, COPIES));
+        let hot = self.ranked(hot);
         let bar = Worth { reads: 2 * least.reads + PROMOTION_READS, ..least };
         round(hot.into_iter().rev().take_while(|(worth, _)| *worth > bar).map(|(_, file)| file), bytes)
     }
 
-    fn is_to_fetch(&self, file: &File) -> bool {
-        let home = homes(&self.view.nodes, file.id.epoch).into_iter().find(|home| home.takes_writes());
-        home.is_some_and(|home| home.info.name == self.node)
+    /// Whether it is among so many of the file's first homes. Work on a file may go to any of them, and only that one sees its heat.
+    fn is_to_fetch(&self, file: &File, among: usize) -> bool {
+        let homes = homes(&self.view.nodes, file.id.epoch).into_iter().filter(|home| home.takes_writes());
+        homes.take(among).any(|home| home.info.name == self.node)
             && file.copies.iter().all(|copy| !self.expected_back.contains(&copy.node))
     }
 
@@ -203,13 +226,16 @@ impl Planner {
     fn ranked<'a>(&self, files: impl Iterator<Item = &'a File>) -> Vec<(Worth, &'a File)> {
         let as_index = |file: &'a File| {
             let (is_only_copy, reads) = (file.copies_up(&self.view.nodes) <= 1, self.reads(file.id));
-            (file.id, (Worth { is_index: true, is_recent: true, is_only_copy, reads, block: 0 }, file))
+            let class = Class { is_index_or_recent: true, is_only_copy, is_index: true };
+            (file.id, (Worth { class, reads, block: 0 }, file))
         };
         let (mut files, log) = (BTreeMap::from_iter(files.map(as_index)), &self.view.log);
         for (&block, segment) in log.segments.iter().take(if files.is_empty() { 0 } else { usize::MAX }) {
-            let is_recent = block >= log.frontier - log.frontier / RECENT;
+            let is_index_or_recent = block >= log.frontier - log.frontier / RECENT;
             for id in segment.history_files() {
-                files.entry(id).and_modify(|(worth, _)| *worth = Worth { is_index: false, is_recent, block, ..*worth });
+                files.entry(id).and_modify(|(worth, _)| {
+                    (worth.class, worth.block) = (Class { is_index_or_recent, is_index: false, ..worth.class }, block);
+                });
             }
         }
         let mut files = Vec::from_iter(files.into_values());
@@ -225,8 +251,29 @@ fn round<'a>(files: impl Iterator<Item = &'a File>, bytes: u64) -> Vec<File> {
     files.take(ROUND_FILES).take_while(is_needed).cloned().collect()
 }
 
-/// Gives up the copies of those files that can be read back whole, and says how many they were.
-async fn evict(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
+/// Gives up its copies of `files` as far as that is safe, and says how many they were.
+async fn evict(node: &Local, archived: &Archived, mut files: Vec<File>) -> Result<usize, Setback> {
+    let dropped = drop_second_copies(node, &files).await?;
+    files.retain(|file| !dropped.contains(&file.id));
+    Ok(dropped.len() + drop_last_copies(node, archived, &files).await?)
+}
+
+/// These need no reading back. If two holders give up one file at once, the ledger keeps the later one's copy.
+async fn drop_second_copies(node: &Local, files: &[File]) -> Result<Vec<FileId>, Setback> {
+    let (nodes, own) = (node.ledger.view().nodes.clone(), std::slice::from_ref(node.name()));
+    let shared = Vec::from_iter(files.iter().filter(|file| file.copies_up(&nodes) > 1).map(|file| (file, own)));
+    let confirmed = timeout(CONFIRM_PATIENCE + node.config.slack, safe_drops(node, &nodes, &shared));
+    let dropped = confirmed.await.unwrap_or_default();
+    let ids = Vec::from_iter(dropped.iter().map(|(id, _)| *id));
+    if !ids.is_empty() {
+        let work = Work::Copy { added: Vec::new(), dropped };
+        jobs::leased(&node.ledger, Task::Copy, async |grant| grant.commit(Vec::new(), work).await).await?;
+    }
+    Ok(ids)
+}
+
+/// Only those that can be read back whole.
+async fn drop_last_copies(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
     let copies = files.iter().filter_map(|file| Some((file.id, file.archived?.pack)));
     let reads = Vec::from_iter(copies.map(|copy| async move { Ok(archived.examine(copy.0).await?.then_some(copy)) }));
     let (whole, setback) = until_setback(reads).await;

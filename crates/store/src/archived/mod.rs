@@ -1,13 +1,15 @@
 //! The archive's copies of files.
 //!
 //! A large `write` goes there at once, and `upload` sends the rest behind. `read` gives checked ranges of them. `scrub` finds
-//! those that are altered, and `collect` those that are absent or no longer needed. `caching` decides which a store keeps too.
+//! those that are altered, and `collect` those that are absent or no longer needed. `caching` decides which a store keeps too,
+//! within its `room`.
 //!
 //! The files of one write share a pack. Each is two parts of it: its bytes, and then the hashes of its chunks.
 
 mod caching;
 mod collect;
 mod read;
+pub(crate) mod room;
 pub(crate) mod scrub;
 mod upload;
 mod write;
@@ -25,11 +27,11 @@ use net::supervisor::restarting;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 
-/// Memory for the chunks that short reads have fetched, and for their files' hashes.
+/// Memory for the chunks that short reads have fetched, and for their files' hashes. The second covers 256 GiB of files.
 const CHUNK_CACHE_BYTES: u64 = 64 << 20;
-const SUMS_CACHE_BYTES: u64 = 32 << 20;
+const SUMS_CACHE_BYTES: u64 = 128 << 20;
 
 /// Files in one ledger entry, which keeps it under 100 KB.
 const FILES_PER_REPORT: usize = 4096;
@@ -52,7 +54,10 @@ pub(crate) struct Archived {
     reader: Packs,
     /// Opened by the first write, so that its connections run on a thread for bulk copies.
     writer: OnceCell<Packs>,
+    /// The same for reads that no question waits for.
+    bulk_reader: OnceCell<Packs>,
     hedges: Hedges,
+    requests: Semaphore,
     chunks: Cache<(B256, u64), Bytes>,
     sums: Cache<B256, Sums>,
     /// The files that a read has found damaged.
@@ -70,7 +75,9 @@ impl Archived {
             reader: archive.packs()?,
             archive,
             writer: OnceCell::new(),
+            bulk_reader: OnceCell::new(),
             hedges: Hedges::after(read::HEDGE_AFTER),
+            requests: Semaphore::new(read::MOST_REQUESTS),
             chunks: cache(CHUNK_CACHE_BYTES, |_, chunk| chunk.len()),
             sums: cache(SUMS_CACHE_BYTES, |_, sums| sums.chunks.len()),
             doubted: Mutex::default(),
@@ -82,6 +89,7 @@ impl Archived {
 
     /// Its background work on `node`.
     pub async fn tend(self: Arc<Self>, node: Arc<Local>) {
+        self.bulk_reader.get_or_try_init(async || self.archive.packs()).await.ok();
         let disk = node.disk.wait().await;
         let as_store = async {
             if node.config.keeps_files {

@@ -23,6 +23,19 @@ const REQUESTS_IN_FLIGHT: usize = 4;
 /// A read of up to this much goes through the cache, since a look-up makes several in the same chunks.
 const SHORT_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 
+/// The requests that one node's questions may have under way. Thousands would only queue in the bucket, ahead of the record's.
+pub(super) const MOST_REQUESTS: usize = 128;
+
+/// A request of the store's own upkeep is so many times more patient before it is made again.
+const UPKEEP_PATIENCE: u32 = 20;
+
+/// Who waits for a read.
+#[derive(Clone, Copy)]
+enum Reader {
+    Caller,
+    Upkeep,
+}
+
 impl Archived {
     pub async fn read(&self, file: &File, copy: ArchiveCopy, range: Range<u64>) -> Result<Bytes> {
         self.traffic.lock().cache_misses += 1;
@@ -30,26 +43,27 @@ impl Archived {
         let whole = covering(&range, file.bytes);
         let read = if whole.end - whole.start <= SHORT_BYTES {
             let cached = async |chunk: Range<u64>| {
-                self.chunks.get_or_insert_async(&(file.hash, chunk.start), self.checked(file, copy, chunk)).await
+                let key = (file.hash, chunk.start);
+                self.chunks.get_or_insert_async(&key, self.checked(file, copy, chunk, Reader::Caller)).await
             };
             try_join_all(pieces(whole.clone(), CHUNK_BYTES as u64).map(cached)).await
         } else {
-            self.stream(file, copy, whole.clone()).try_collect().await
+            self.stream(file, copy, whole.clone(), Reader::Caller).try_collect().await
         };
         let bytes = joined(read.inspect_err(|error| self.doubt(file, error))?);
         Ok(bytes.slice((range.start - whole.start) as usize..(range.end - whole.start) as usize))
     }
 
     pub(super) async fn read_all(&self, file: &File, copy: ArchiveCopy) -> Result<Bytes> {
-        let read = self.stream(file, copy, 0..file.bytes).try_collect().await;
+        let read = self.stream(file, copy, 0..file.bytes, Reader::Upkeep).try_collect().await;
         read.map(joined).inspect_err(|error| self.doubt(file, error))
     }
 
     /// Reads all that the archive has of `file`, past every cache.
     pub(super) async fn is_whole(&self, file: &File, copy: ArchiveCopy) -> Result<bool> {
         let read = async {
-            self.sums.insert(file.hash, self.fetch_sums(file, copy).await?);
-            self.stream(file, copy, 0..file.bytes).try_for_each(async |_| Ok(())).await
+            self.sums.insert(file.hash, self.fetch_sums(file, copy, Reader::Upkeep).await?);
+            self.stream(file, copy, 0..file.bytes, Reader::Upkeep).try_for_each(async |_| Ok(())).await
         };
         match read.await {
             Err(error) if error.is_damaged_pack() => Ok(false),
@@ -61,21 +75,27 @@ impl Archived {
         self.doubted.lock().extend(error.is_damaged_pack().then_some(file.id));
     }
 
-    fn stream(&self, file: &File, copy: ArchiveCopy, chunks: Range<u64>) -> impl Stream<Item = Result<Bytes>> {
-        let requests = pieces(chunks, REQUEST_BYTES).map(move |piece| self.checked(file, copy, piece));
+    fn stream(
+        &self,
+        file: &File,
+        copy: ArchiveCopy,
+        chunks: Range<u64>,
+        reader: Reader,
+    ) -> impl Stream<Item = Result<Bytes>> {
+        let requests = pieces(chunks, REQUEST_BYTES).map(move |piece| self.checked(file, copy, piece, reader));
         stream::iter(Vec::from_iter(requests)).buffered(REQUESTS_IN_FLIGHT)
     }
 
-    async fn checked(&self, file: &File, copy: ArchiveCopy, chunks: Range<u64>) -> Result<Bytes> {
+    async fn checked(&self, file: &File, copy: ArchiveCopy, chunks: Range<u64>, reader: Reader) -> Result<Bytes> {
         let ([part, _], start, hash) = (parts(file.hash, file.bytes, copy.offset), chunks.start, file.hash);
         // A whole file is checked by itself.
         let sums = async {
             match chunks == (0..file.bytes) {
                 true => Ok(None),
-                false => self.sums.get_or_insert_async(&hash, self.fetch_sums(file, copy)).await.map(Some),
+                false => self.sums.get_or_insert_async(&hash, self.fetch_sums(file, copy, reader)).await.map(Some),
             }
         };
-        let (bytes, sums) = tokio::try_join!(self.fetch(copy, part, chunks.clone()), sums)?;
+        let (bytes, sums) = tokio::try_join!(self.fetch(copy, part, chunks.clone(), reader), sums)?;
         let is_right = move |bytes: &Bytes| match &sums {
             Some(sums) => sums.vouch_for(start, bytes),
             None => crate::file_hash(bytes) == hash,
@@ -83,28 +103,32 @@ impl Archived {
         blocking(move || Some(bytes).filter(is_right)).await.ok_or_else(|| Error::damaged_pack(&copy.pack.to_string()))
     }
 
-    async fn fetch_sums(&self, file: &File, copy: ArchiveCopy) -> Result<Sums> {
+    async fn fetch_sums(&self, file: &File, copy: ArchiveCopy, reader: Reader) -> Result<Sums> {
         let [_, part] = parts(file.hash, file.bytes, copy.offset);
-        let sums = Sums::of_chunks(self.fetch(copy, part, 0..part.bytes).await?);
+        let sums = Sums::of_chunks(self.fetch(copy, part, 0..part.bytes, reader).await?);
         if sums.file_hash() == file.hash { Ok(sums) } else { Err(Error::damaged_pack(&copy.pack.to_string())) }
     }
 
-    async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>) -> Result<Bytes> {
+    async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>, reader: Reader) -> Result<Bytes> {
         let (folder, length) = (self.folder(copy.pack)?, range.end - range.start);
         let name = path(&folder, copy.pack);
+        let (packs, patience, _turn) = match reader {
+            Reader::Caller => (&self.reader, 1, self.requests.acquire().await.ok()),
+            Reader::Upkeep => (self.bulk_reader.get().unwrap_or(&self.reader), UPKEEP_PATIENCE, None),
+        };
         let attempt = || async {
             {
                 let traffic = &mut *self.traffic.lock();
                 (traffic.reads, traffic.read_bytes) = (traffic.reads + 1, traffic.read_bytes + length);
             }
             match folder.is_lent {
-                true => self.reader.read_lent(&name, part, range.clone()).await,
-                false => self.reader.read(&name, part, range.clone()).await,
+                true => packs.read_lent(&name, part, range.clone()).await,
+                false => packs.read(&name, part, range.clone()).await,
             }
         };
         let transfer = Duration::from_micros(length / HEDGE_BYTES_PER_MICROSECOND);
         let attempts = std::iter::repeat_with(attempt).take(ATTEMPTS).collect();
-        let first = self.hedges.race(attempts, 1, |time| time.saturating_sub(transfer)).await;
+        let first = self.hedges.race(attempts, 1, |time| time.saturating_sub(transfer) / patience).await;
         first.map(|mut first| first.remove(0)).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
     }
 }

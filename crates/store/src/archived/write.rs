@@ -6,7 +6,7 @@ use crate::node::Local;
 use crate::put::{Parcel, Receipts};
 use crate::{Priority, StoreError};
 use itertools::izip;
-use ledger::{ArchiveCopy, COPIES, COPIES_BESIDE_FOLDER, NodeName};
+use ledger::{ArchiveCopy, COPIES, COPIES_BESIDE_BUCKET, COPIES_BESIDE_FOLDER, NodeName, Task};
 use tokio::time::timeout;
 
 /// A smaller write is uploaded behind, with the others of its lease. A request costs more than its third copy.
@@ -20,26 +20,35 @@ impl Local {
         sums: &[Sums],
         set: &[NodeName],
     ) -> Result<(Receipts, Vec<ArchiveCopy>), StoreError> {
-        let on_stores = |most, receipts| self.replicate(parcel, sums, set, most, receipts);
         let view = self.ledger.view();
         let task = view.leases.get(parcel.copies[0].name.epoch).map(|lease| lease.task.clone());
         let must_archive = task.as_ref().is_some_and(|task| view.must_archive(task));
-        drop(view);
+        let is_backfill = matches!(task, Some(Task::Range(_)));
         let is_large = parcel.priority == Priority::Bulk && parcel.size() >= LEAST_BYTES;
-        let is_passed_over = |archived: &Archived| archived.is_troubled() && self.config.slack.is_zero();
+        let is_for_cache = is_large && self.archived.as_ref().is_some_and(|archived| archived.is_bucket());
+        let is_crowded = is_for_cache && self.is_crowded(&view);
+        drop(view);
+        let set = match is_for_cache {
+            true => &self.stores_with_room(set, parcel.size(), is_backfill).await?,
+            false => set,
+        };
+        let on_stores = |most, receipts| self.replicate(parcel, sums, set, most, receipts);
+        let is_passed_over = |it: &Archived| it.is_troubled() && self.config.slack.is_zero() && !is_crowded;
         let Some(archived) = self.archived.as_ref().filter(|it| must_archive || (is_large && !is_passed_over(it)))
         else {
             return Ok((on_stores(COPIES, Vec::new()).await?, Vec::new()));
         };
-        // One would be safe beside a bucket. Two also answer while it and a store are both down.
-        let most = COPIES_BESIDE_FOLDER;
+        // One is safe beside a bucket. A second also answers while it and a store are both down, unless it is soon evicted.
+        let most = if is_crowded && is_backfill { COPIES_BESIDE_BUCKET } else { COPIES_BESIDE_FOLDER };
         let upload = archived.write_parcel(parcel, sums);
         if must_archive {
             // Nothing is collected during an outage, so attempts that cannot be committed must not fill the disks.
             let copies = upload.await.map_err(StoreError::NotArchived)?;
             return Ok((on_stores(most, Vec::new()).await?, copies));
         }
-        let upload = async { Ok(timeout(parcel.allowance(), upload).await) };
+        // Crowded stores cannot stand in for a bucket that is merely slow, and a second upload would slow it more.
+        let upload =
+            async { Ok(if is_crowded { Ok(upload.await) } else { timeout(parcel.allowance(), upload).await }) };
         match tokio::try_join!(on_stores(most, Vec::new()), upload)? {
             (receipts, Ok(Ok(copies))) => Ok((on_stores(most, receipts).await?, copies)),
             (receipts, _) => Ok((on_stores(COPIES, receipts).await?, Vec::new())),

@@ -88,7 +88,8 @@ async fn round(
     failed.into_iter().for_each(|store| planner.shun(store, Instant::now()));
     let is_added = |step: &&Step| step.add.iter().all(|store| added.contains_key(&(step.file.id, store.clone())));
     let ready: Vec<&Step> = steps.iter().filter(is_added).collect();
-    let dropped = safe_drops(node, &nodes, &ready).await;
+    let dropped =
+        safe_drops(node, &nodes, &Vec::from_iter(ready.iter().map(|step| (&step.file, &step.drop[..])))).await;
     let is_done = |step: &&&Step| step.drop.is_empty() || dropped.iter().any(|(file, _)| *file == step.file.id);
     let done = ready.iter().filter(is_done).count();
     tracing::info!(added = added.len(), dropped = dropped.len(), "moving copies");
@@ -167,10 +168,9 @@ async fn pack(node: &Local, disk: &Arc<Disk>, grant: &Grant, files: &[File]) -> 
 
 /// The drops whose files' other holders say that they have them. The ledger's word is not enough: a node that is
 /// back with an empty disk is listed as up a moment before it reports its losses.
-async fn safe_drops(node: &Local, nodes: &Nodes, steps: &[&Step]) -> Vec<(FileId, NodeName)> {
-    let drops = steps.iter().filter(|step| !step.drop.is_empty()).map(|step| (&step.file, &step.drop));
+pub(crate) async fn safe_drops(node: &Local, nodes: &Nodes, drops: &[(&File, &[NodeName])]) -> Vec<(FileId, NodeName)> {
     let mut relied_on = BTreeMap::<&NodeName, Vec<Stored>>::new();
-    for (file, dropped) in drops.clone() {
+    for (file, dropped) in drops.iter().filter(|(_, dropped)| !dropped.is_empty()) {
         for other in file.copies.iter().filter(|other| !dropped.contains(&other.node) && nodes.is_up(&other.node)) {
             relied_on.entry(&other.node).or_default().push(Stored::named(other.name, file));
         }
@@ -181,6 +181,6 @@ async fn safe_drops(node: &Local, nodes: &Nodes, steps: &[&Step]) -> Vec<(FileId
         if reply == Ok(Ok(())) { Vec::new() } else { confirm.0 }
     });
     let doubted: BTreeSet<FileId> = join_all(doubts).await.iter().flatten().map(|copy| copy.file).collect();
-    let safe = drops.filter(|(file, _)| !doubted.contains(&file.id));
+    let safe = drops.iter().filter(|(file, _)| !doubted.contains(&file.id));
     safe.flat_map(|(file, dropped)| dropped.iter().map(|holder| (file.id, holder.clone()))).collect()
 }

@@ -1,6 +1,6 @@
 //! Stores beside an archive.
 
-use crate::cluster::{Cluster, noise, until};
+use crate::cluster::{Cluster, listing, nodes_of, noise, until};
 use archive::{Archive, Fault, Memory};
 use bytes::Bytes;
 use corvid::{Header, Height};
@@ -42,6 +42,19 @@ impl Cluster {
         };
         grant.commit(files.unwrap(), work).await.unwrap();
         events
+    }
+
+    /// Makes every disk seem all but full, with sparse files that stay for as long as the lease that this returns.
+    async fn fill_disks(&mut self, cache_bytes: Option<u64>) -> Grant {
+        self.start("w1").await;
+        let grant = self.grant("w1").await;
+        for store in STORES.iter().cycle().take(300) {
+            fs::File::create(self.path(&(*store).into(), grant.next_name())).unwrap().set_len(1 << 40).unwrap();
+        }
+        self.restart_with_cache(cache_bytes).await;
+        let has_swept = |name: &&str| self.view().nodes.get(&(*name).into()).unwrap().capacity_bytes > Some(100 << 40);
+        until("the stores have seen those files", || STORES.iter().all(has_swept)).await;
+        grant
     }
 
     fn pack_of(&self, file: FileId) -> String {
@@ -172,6 +185,81 @@ async fn a_store_that_is_short_of_room_evicts_only_what_it_has_read_back_and_eve
             assert!(read.unwrap() == bytes[range]);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backfill_that_will_not_fit_twice_is_written_to_one_store_beside_the_bucket() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), Some(5 * BYTES as u64)).await;
+    cluster.store_segment(None, &noise(BYTES)).await;
+    let file = cluster.file(cluster.store_segment(None, &noise(BYTES + 1)).await);
+    assert!(nodes_of(&file) == ["n1"] && file.is_in_bucket(), "{file:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backfill_waits_for_room_and_leaves_the_last_of_it_to_the_tip() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::beside(bucket.archive(), None).await;
+    let ballast = cluster.fill_disks(None).await;
+    let bytes = noise(BYTES);
+    let mut backfill = std::pin::pin!(cluster.store_segment(None, &bytes));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut backfill).await.is_err());
+    cluster.store("w1").put(vec![(ballast.next_name(), noise(BYTES))], Priority::Tip).await.unwrap();
+    ballast.release().await;
+    backfill.await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_does_not_keep_an_evicted_copy_for_a_reader_who_can_turn_to_the_bucket() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::beside(bucket.archive(), None).await;
+    let file = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
+    let _ballast = cluster.fill_disks(Some(0)).await;
+    until("its copies are deleted", || file.copies.iter().all(|it| !cluster.path(&it.node, it.name).exists())).await;
+    assert!(cluster.view().files.reader_floor < cluster.view().files.last_unlisted);
+    assert_eq!(cluster.store("n1").read_all(&file).await.unwrap(), noise(BYTES));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_copies_are_evicted_with_no_request_to_the_bucket_and_last_ones_are_not() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::beside(bucket.archive(), None).await;
+    let id = cluster.store_segment(None, &noise(BYTES)).await;
+    bucket.set(Fault::Gone);
+    cluster.restart_with_cache(Some(0)).await;
+    until("one copy is evicted", || cluster.file(id).copies.len() < 2).await;
+    assert_eq!(cluster.store("n3").read_all(&cluster.file(id)).await.unwrap(), noise(BYTES));
+    bucket.set(Fault::None);
+    until("the other is evicted", || cluster.file(id).copies.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_that_no_store_has_takes_the_place_of_old_blocks() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::beside(bucket.archive(), Some(4 * BYTES as u64)).await;
+    // Any file that is not of a segment ranks as an index.
+    let drain = |draining| cluster.ledger.apply(Command::SetDraining { node: "n1".into(), draining }).unwrap();
+    drain(true);
+    let grant = cluster.grant("n2").await;
+    let index = cluster.store("n2").put(vec![(grant.next_name(), noise(BYTES + 3))], Priority::Bulk).await;
+    let index = index.unwrap().remove(0);
+    grant.commit(vec![index.clone()], listing(&index)).await.unwrap();
+    drain(false);
+    for nth in 0..3 {
+        cluster.store_segment(None, &noise(BYTES + nth)).await;
+    }
+    for node in ["n2", "n3"] {
+        cluster.kill(node).await;
+        cluster.list_as_down(node);
+    }
+    for copy in &index.copies {
+        let (node, incarnation) = (copy.node.clone(), copy.incarnation);
+        cluster.ledger.apply(Command::Lose { node, incarnation, copies: vec![(index.id, copy.name)] }).unwrap();
+    }
+    until("the index is fetched", || nodes_of(&cluster.file(index.id)) == ["n1"]).await;
+    let has_room = || cluster.view().inventory().usage[&ledger::NodeName::from("n1")].bytes < 7 * BYTES as u64 / 2;
+    until("blocks are evicted", has_room).await;
+    assert_eq!(nodes_of(&cluster.file(index.id)), ["n1"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,85 @@
+//! How the stores' room is used beside a bucket, where history may be many times as large as their disks.
+//!
+//! Each last copy is read back before it is evicted, so backfill can outrun eviction. It then waits here. If it filled the disks,
+//! the tip and the query log would stop.
+
+use crate::StoreError;
+use crate::node::Local;
+use crate::placement::write_order;
+use ledger::{COPIES, Node, NodeName, State};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// Shares of a store's capacity. It fetches files up to this.
+pub(super) const FILLED: f64 = 0.7;
+/// It evicts down to the first of these once it is fuller than the second.
+pub(super) const EASED: f64 = 0.75;
+pub(crate) const FULL: f64 = 0.8;
+/// No large write takes it past this. The rest is for the tip, and for the writes that are under way.
+const BRIM: f64 = 0.9;
+
+/// The share of the stores' room that a backfill must have filled before its final size is estimated.
+const LEAST_SAMPLE: f64 = 0.02;
+
+/// How long backfill waits for the store of its choice before it takes another, and for any store.
+const CHOICE_PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(20);
+const POLL: Duration = Duration::from_millis(50);
+
+impl Local {
+    /// The part of a disk's `capacity` that is a cache. Other stores are taken to have this one's limit.
+    pub(super) fn cache_within(&self, capacity: u64) -> u64 {
+        capacity.min(self.config.cache_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// Whether the stores will lack the room for two copies of history.
+    pub(super) fn is_crowded(&self, view: &State) -> bool {
+        let stores = view.nodes.iter().filter(|node| node.takes_writes());
+        let room: f64 = stores.map(|it| FULL * self.cache_within(it.capacity_bytes.unwrap_or(u64::MAX)) as f64).sum();
+        let bytes = view.files.bytes as f64;
+        bytes >= LEAST_SAMPLE * room && 2.0 * bytes > room * stored_share(view)
+    }
+
+    /// Up to three stores that have room for `bytes`, those of `set` first.
+    ///
+    /// Only backfill waits. Other jobs hold views, which may keep the room from being freed.
+    pub(super) async fn stores_with_room(
+        &self,
+        set: &[NodeName],
+        bytes: u64,
+        is_backfill: bool,
+    ) -> Result<Vec<NodeName>, StoreError> {
+        let started = Instant::now();
+        let has_waited = |patience| !is_backfill || started.elapsed() >= patience + self.config.slack;
+        loop {
+            let view = State::clone(&self.ledger.view());
+            let (stores, usage) = (write_order(set, self.name(), &view.nodes), view.inventory().usage);
+            let has_room = |store: &&&Node| {
+                let (held, capacity) = match self.disk.get().filter(|_| store.info.name == *self.name()) {
+                    Some(disk) => (disk.health.held_bytes(), Some(disk.health.capacity_bytes())),
+                    None => (usage.get(&store.info.name).map_or(0, |usage| usage.bytes), store.capacity_bytes),
+                };
+                capacity.is_none_or(|capacity| fits(bytes, held, capacity))
+            };
+            let roomy = Vec::from_iter(stores.iter().filter(has_room).take(COPIES).map(|it| it.info.name.clone()));
+            if stores.first().is_none_or(|first| has_room(&first)) || (!roomy.is_empty() && has_waited(CHOICE_PATIENCE))
+            {
+                return Ok(roomy);
+            } else if has_waited(PATIENCE) {
+                return Err(StoreError::TooFewStores("none has room until more files are evicted".into()));
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+/// A store that is not yet full evicts nothing, so a write must not wait for it, however large.
+fn fits(bytes: u64, held: u64, capacity: u64) -> bool {
+    held as f64 <= FULL * capacity as f64 || (held + bytes) as f64 <= BRIM * capacity as f64
+}
+
+/// The share of history that backfill has stored. Its ranges have about equally many events, and each makes a segment.
+fn stored_share(view: &State) -> f64 {
+    let stored = view.log.segments.len().max(1);
+    stored as f64 / (stored + view.log.pending.len()) as f64
+}
