@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{ArchiveCopy, File};
 use std::{ops::Range, time::Duration};
+use tokio::{sync::SemaphorePermit, task::unconstrained, time::sleep};
 
 /// The wait before a request is made again beside the first, plus a microsecond for every [`HEDGE_BYTES_PER_MICROSECOND`].
 /// It is about the 95th percentile of a bucket's first byte.
@@ -109,11 +110,28 @@ impl Archived {
         if sums.file_hash() == file.hash { Ok(sums) } else { Err(Error::damaged_pack(&copy.pack.to_string())) }
     }
 
+    /// No caller queues behind requests that hang. It would keep its place in the node from questions that need no archive.
+    async fn turn(&self) -> Result<SemaphorePermit<'_>> {
+        let trouble = async {
+            loop {
+                match self.reader.problem() {
+                    Some(problem) => return Error::Unreachable(problem),
+                    None => sleep(HEDGE_AFTER).await,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            turn = unconstrained(self.requests.acquire()) => Ok(turn.expect("it is never closed")),
+            error = trouble => Err(error),
+        }
+    }
+
     async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>, reader: Reader) -> Result<Bytes> {
         let (folder, length) = (self.folder(copy.pack)?, range.end - range.start);
         let name = path(&folder, copy.pack);
         let (packs, patience, _turn) = match reader {
-            Reader::Caller => (&self.reader, 1, self.requests.acquire().await.ok()),
+            Reader::Caller => (&self.reader, 1, Some(self.turn().await?)),
             Reader::Upkeep => (self.bulk_reader.get().unwrap_or(&self.reader), UPKEEP_PATIENCE, None),
         };
         let attempt = || async {

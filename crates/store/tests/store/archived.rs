@@ -234,6 +234,18 @@ async fn second_copies_are_evicted_with_no_request_to_the_bucket_and_last_ones_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reads_do_not_queue_behind_those_that_hang_in_the_bucket() {
+    let bucket = Memory::new();
+    let cluster = Cluster::beside(bucket.archive(), Some(0)).await;
+    let id = cluster.store_segment(None, &noise(BYTES)).await;
+    until("it is evicted", || cluster.file(id).copies.is_empty()).await;
+    bucket.set(Fault::Slow(Duration::from_secs(3600)));
+    let file = cluster.file(id);
+    let (first, ..) = futures::future::select_all((0..200).map(|_| cluster.store("n1").read_all(&file))).await;
+    assert!(first.as_ref().is_err_and(|error| error.to_string().ends_with("is slow")), "{first:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_index_that_no_store_has_takes_the_place_of_old_blocks() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), Some(4 * BYTES as u64)).await;
