@@ -206,6 +206,8 @@ async fn backfill_waits_for_room_and_leaves_the_last_of_it_to_the_tip() {
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut backfill).await.is_err());
     cluster.store("w1").put(vec![(ballast.next_name(), noise(BYTES))], Priority::Tip).await.unwrap();
     ballast.release().await;
+    cluster.record();
+    cluster.release_readers();
     backfill.await;
 }
 
