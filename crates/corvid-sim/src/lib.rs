@@ -88,6 +88,11 @@ impl Simulator {
         })
     }
 
+    /// A canonical block's events in Corvid's own format, under a header that has only its height.
+    pub fn unhashed_block(&self, height: Height) -> Block {
+        self.canon.generator.under(corvid::Header { height, ..Default::default() })
+    }
+
     /// A function that gives a canonical block's hash and events as a cluster must find them: its own, or its Ethereum twin's.
     pub fn as_indexed(&self) -> impl Fn(Block) -> (B256, Block) + Sync {
         let twins = self.canon.profile.ethereum.then(|| ethereum::Twins::new(&self.canon));

@@ -29,6 +29,8 @@ pub struct Client {
     url: String,
     token: String,
     timeout: Duration,
+    /// Whether it asks for funds' holdings without their items.
+    pub omits_items: bool,
     /// Shared by the clients of one cluster.
     http: Arc<Mutex<reqwest::Client>>,
 }
@@ -135,7 +137,7 @@ impl Client {
         let http = Arc::new(Mutex::new(trusting(ca)?));
         let client = |url: &String| {
             let url = url.trim_end_matches('/').into();
-            Self { url, token: token.into(), timeout: DEFAULT_TIMEOUT, http: http.clone() }
+            Self { url, token: token.into(), timeout: DEFAULT_TIMEOUT, omits_items: false, http: http.clone() }
         };
         Ok(urls.iter().map(client).collect())
     }

@@ -51,16 +51,6 @@ impl Digest {
     pub fn minus(self, earlier: Self) -> Self {
         Self { rows: self.rows - earlier.rows, sum: self.sum.wrapping_sub(earlier.sum) }
     }
-
-    /// The digest of holdings, given as token addresses, and decimal IDs and amounts.
-    pub fn of_holdings<T: AsRef<str>>(holdings: impl Iterator<Item = (impl AsRef<[u8]>, Option<T>, T)>) -> Self {
-        let (mut digest, mut row) = (Self::default(), Row::default());
-        for (token, id, amount) in holdings {
-            let id = id.as_ref().map_or("", AsRef::as_ref);
-            digest.push(row.bytes(token.as_ref()).bytes(id.as_bytes()).bytes(amount.as_ref().as_bytes()));
-        }
-        digest
-    }
 }
 
 impl fmt::Display for Digest {

@@ -8,6 +8,7 @@ pub mod check;
 pub mod client;
 pub mod cluster;
 mod digest;
+mod fingerprint;
 pub mod load;
 pub mod minio;
 pub mod oracle;

@@ -35,7 +35,7 @@ const LISTED_BLOCKS: u64 = 8;
 /// How far past the settled tip a question may aim: beyond the head, which is at most 64 + 30 blocks above it.
 const OVERSHOOT_BLOCKS: u64 = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
     /// A fund's holdings at an arbitrary certified block.

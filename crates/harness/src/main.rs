@@ -2,22 +2,24 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
+use corvid_sim::{Profile, Simulator};
 use futures::{StreamExt, TryStreamExt, stream};
 use harness::Oracle;
-use harness::bench::{
-    ageing, backfill, cold, gap, history_oracle, mixed, new_fund, onboarding, overload, queries, wallets,
-};
+use harness::bench::{ageing, backfill, cold, gap, mixed, new_fund, onboarding, overload, queries, wallets};
 use harness::chain::Site;
 use harness::check::{Report, Timing, check, check_against_chain};
 use harness::client::Client;
 use harness::load::{Load, Plan, Target};
-use harness::oracle::Funds;
+use harness::oracle::{Detail, Funds, Grid};
 use harness::record::{self, Recorder};
 use harness::rpc::Rpc;
 use harness::scenario::{self, RECORD_FILE, Scenario};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Faults, checks and benchmarks for LedgerProof, on real processes.
 #[derive(Parser)]
@@ -140,6 +142,9 @@ struct Remote {
     /// Its certificate authority's PEM file, for https.
     #[arg(long)]
     ca: Option<PathBuf>,
+    /// Asks for funds' holdings without their items.
+    #[arg(long)]
+    no_items: bool,
 }
 
 /// Where a benchmark runs: on a cluster of its own, or with --oracle on a running one.
@@ -217,6 +222,8 @@ struct OracleCommand {
     /// About how many blocks, evenly spread, to keep the answers at. The last of history is always one.
     #[arg(long, default_value_t = 64)]
     marks: u64,
+    #[arg(long, default_value = "full")]
+    detail: Detail,
     #[arg(long)]
     out: PathBuf,
 }
@@ -235,28 +242,35 @@ async fn main() -> Result<()> {
 async fn execute(command: Command) -> Result<()> {
     match command {
         Command::Backfill { options, place } => match &place.oracle {
-            Some(oracle) => backfill::run_against(&place.remote.clients()?, &Oracle::load(oracle)?).await,
+            Some(oracle) => backfill::run_against(&place.remote.clients()?, &place.remote.oracle(oracle)?).await,
             None => backfill::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
         Command::Queries { options, place } => match &place.oracle {
-            Some(oracle) => queries::run_against(&options, &place.remote.clients()?, &Oracle::load(oracle)?).await,
+            Some(oracle) => {
+                queries::run_against(&options, &place.remote.clients()?, &place.remote.oracle(oracle)?).await
+            }
             None => queries::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
         Command::Overload { options, local } => {
             overload::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
         }
         Command::Wallets { options, place } => match &place.oracle {
-            Some(oracle) => wallets::run_on(&options, &place.remote.clients()?, None, &Oracle::load(oracle)?).await,
+            Some(oracle) => {
+                wallets::run_on(&options, &place.remote.clients()?, None, &place.remote.oracle(oracle)?).await
+            }
             None => wallets::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
         Command::Mixed { options, place } => match &place.oracle {
-            Some(oracle) => mixed::run_on(&options, &place.remote.clients()?, None, &Oracle::load(oracle)?).await,
+            Some(oracle) => {
+                mixed::run_on(&options, &place.remote.clients()?, None, &place.remote.oracle(oracle)?).await
+            }
             None => mixed::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
         Command::Onboarding { options, place, funds } => match &place.oracle {
             Some(oracle) => {
                 let funds = funds.context("--oracle needs --funds")?;
-                onboarding::run_on(&options, &place.remote.clients()?, None, &Oracle::load(oracle)?, &funds).await
+                onboarding::run_on(&options, &place.remote.clients()?, None, &place.remote.oracle(oracle)?, &funds)
+                    .await
             }
             None => onboarding::run(&options, &Site::new(&place.local.binary()?, place.scratch()?.path())?).await,
         },
@@ -267,7 +281,7 @@ async fn execute(command: Command) -> Result<()> {
             ageing::run(&options, &Site::new(&local.binary()?, local.scratch("bench")?.path())?).await
         }
         Command::NewFund { remote, oracle, funds, copy } => {
-            new_fund::run(&remote.clients()?, &Oracle::load(&oracle)?, &funds, &copy).await
+            new_fund::run(&remote.clients()?, &remote.oracle(&oracle)?, &funds, &copy).await
         }
         Command::Gap { remote, source, block } => gap::run(&remote.clients()?, &sources(&source)?, block).await,
         Command::Run(run) => run.all().await,
@@ -282,8 +296,12 @@ async fn execute(command: Command) -> Result<()> {
             print!("{report}");
             Ok(())
         }
-        Command::Oracle(OracleCommand { profile, dir, marks, out }) => {
-            history_oracle(&profile, &dir, Funds::read(&dir.join("funds.csv"))?, marks)?.save(&out)
+        Command::Oracle(OracleCommand { profile, dir, marks, detail, out }) => {
+            let profile = Profile::load(profile)?;
+            ensure!(detail == Detail::Full || !profile.ethereum, "a chain in Ethereum's format needs a full oracle");
+            let (funds, simulator) = (Funds::read(&dir.join("funds.csv"))?, Simulator::open(profile, &dir)?);
+            let grid = Grid::spread(simulator.history_blocks(), marks);
+            Oracle::from_generator(&simulator, funds, grid, detail).save(&out)
         }
     }
 }
@@ -312,7 +330,18 @@ impl Place {
 impl Remote {
     fn clients(&self) -> Result<Vec<Client>> {
         ensure!(!self.url.is_empty(), "--url is needed");
-        Client::for_nodes(&self.url, self.token.as_deref().context("--token is needed")?, self.ca.as_deref())
+        let token = self.token.as_deref().context("--token is needed")?;
+        let mut clients = Client::for_nodes(&self.url, token, self.ca.as_deref())?;
+        clients.iter_mut().for_each(|client| client.omits_items = self.no_items);
+        Ok(clients)
+    }
+
+    fn oracle(&self, path: &Path) -> Result<Oracle> {
+        let mut oracle = Oracle::load(path)?;
+        if self.no_items {
+            oracle.drop_items();
+        }
+        Ok(oracle)
     }
 }
 
@@ -356,6 +385,7 @@ impl Run {
 
 impl LoadCommand {
     async fn run(&self) -> Result<()> {
+        ensure!(!self.remote.no_items, "a record is checked with items, so --no-items cannot be used");
         let plan = match &self.plan {
             Some(path) => toml::from_str(&std::fs::read_to_string(path)?)?,
             None => Plan::default(),

@@ -2,10 +2,11 @@
 
 use crate::client::{Client, Unread};
 use crate::digest::{Digest, Row};
+use crate::fingerprint::Fingerprint;
 use crate::oracle::LAST_TRANSFERS;
 use crate::rpc::Position;
 use anyhow::{Context, Result, bail, ensure};
-use dashu_int::UBig;
+use dashu_int::{IBig, UBig};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -144,6 +145,8 @@ impl Question {
                     vec![(if matches!(subject, Subject::Wallet { .. }) { "wallet" } else { "fund" }, owner.clone())];
                 query.extend(at.map(|at| ("at", at.to_string())));
                 query.extend(provisional.then(|| ("provisional", "true".into())));
+                let omits_items = client.omits_items && matches!(subject, Subject::Holdings { .. });
+                query.extend(omits_items.then(|| ("items", "false".into())));
                 client.get_unread("/v1/holdings", &query).await
             }
             Self::Query { subject, at, provisional } => {
@@ -268,9 +271,21 @@ fn read_holdings(body: &[u8]) -> Result<Answer> {
         amount: &'a str,
     }
     let Body { certified, block, block_hash, holdings } = serde_json::from_slice(body)?;
-    let holdings =
-        holdings.iter().map(|row| Ok((hex(row.token)?, row.token_id, row.amount))).collect::<Result<Vec<_>>>()?;
-    Ok(Answer { certified, block, block_hash, summary: Digest::of_holdings(holdings.into_iter()).to_string() })
+    // A fingerprint would not show these.
+    let assets = foldhash::HashSet::from_iter(holdings.iter().map(|row| (row.token, row.token_id)));
+    ensure!(assets.len() == holdings.len(), "an asset is listed twice");
+    ensure!(holdings.iter().all(|row| row.amount != "0"), "a balance of zero is listed");
+    let of_row = |row: &Holding<'_>| {
+        let id = row.token_id.map(|id| anyhow::Ok(UBig::try_from(integer(id)?)?)).transpose()?;
+        Ok(Fingerprint::of_balance(&hex(row.token)?, id.as_ref(), integer(row.amount)?))
+    };
+    let summary = holdings.iter().map(of_row).sum::<Result<Fingerprint>>()?.to_string();
+    Ok(Answer { certified, block, block_hash, summary })
+}
+
+fn integer(text: &str) -> Result<IBig> {
+    let is_shortest = |number: &IBig| number.to_string() == text;
+    text.parse().ok().filter(is_shortest).with_context(|| format!("{text} is not a whole number"))
 }
 
 pub(crate) fn describe_sum(count: impl std::fmt::Display, sum: impl std::fmt::Display) -> String {

@@ -22,6 +22,9 @@ use tokio::task::JoinSet;
 /// Holdings questions in flight at each node, as a pool of connections would have.
 const QUESTIONS_PER_NODE: usize = 8;
 
+/// Replies are checked after the clock has stopped, unless they take more room than this.
+const MOST_UNCHECKED_BYTES: usize = 4 << 30;
+
 /// Long enough to lose a lease.
 const PAUSE: Duration = Duration::from_secs(20);
 
@@ -124,12 +127,9 @@ async fn finish(clients: &[Client], oracle: &Oracle, started: Instant) -> Result
     let certified = seconds();
     let copied = || async { require(nodes.ask(Client::status).await?.under_replicated == 0, "some lack copies") };
     let copied = async { within(BACKFILL_LIMIT, "every file's copies", copied).await.map(|()| seconds()) };
-    let subjects = oracle.owners().into_iter().map(|owner| Subject::Holdings { owner });
-    let replies = async { ask_all(clients, subjects.collect(), block).await.map(|replies| (replies, seconds())) };
+    let replies = async { ask_all(clients, oracle).await.map(|replies| (replies, seconds())) };
     let (copied, (replies, answered)) = tokio::try_join!(copied, replies)?;
-    replies.into_par_iter().try_for_each(|(subject, reply)| {
-        verify(oracle, &subject, Question::at(subject.clone(), block).outcome(Ok(reply)))
-    })?;
+    verify_all(oracle, replies)?;
     Ok(Finish { certified, copied, answered })
 }
 
@@ -139,20 +139,35 @@ async fn open_connections(client: Client) -> Result<()> {
     within(BACKFILL_LIMIT, "a node to listen", all).await.map(drop)
 }
 
-/// A reply for each subject, from whichever node is free. One that a node cannot answer now goes to another.
-async fn ask_all(clients: &[Client], subjects: VecDeque<Subject>, block: u64) -> Result<Vec<(Subject, Unread)>> {
+/// Asks about each fund, at whichever node is free. One that a node cannot answer now goes to another.
+/// Gives the replies that are still to be checked.
+async fn ask_all(clients: &[Client], oracle: &Oracle) -> Result<Vec<(Subject, Unread)>> {
+    let subjects = VecDeque::from_iter(oracle.owners().into_iter().map(|owner| Subject::Holdings { owner }));
+    let block = oracle.grid().through;
     let (wanted, queue) = (subjects.len(), Arc::new(Mutex::new(subjects)));
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let mut lanes = JoinSet::new();
     for client in clients.iter().cycle().take(clients.len() * QUESTIONS_PER_NODE) {
         lanes.spawn(ask_in_turn(client.clone(), queue.clone(), block, sender.clone()));
     }
-    let mut replies = Vec::with_capacity(wanted);
-    while replies.len() < wanted {
-        let reply = tokio::time::timeout(PATIENCE, receiver.recv()).await;
-        replies.extend(reply.with_context(|| format!("only {} funds were answered", replies.len()))?);
+    let (mut replies, mut bytes) = (Vec::new(), 0);
+    for answered in 0..wanted {
+        let reply = tokio::time::timeout(PATIENCE, receiver.recv()).await.ok().flatten();
+        let reply = reply.with_context(|| format!("only {answered} funds were answered"))?;
+        bytes += reply.1.bytes.len();
+        replies.push(reply);
+        if bytes > MOST_UNCHECKED_BYTES {
+            verify_all(oracle, std::mem::take(&mut replies))?;
+            bytes = 0;
+        }
     }
     Ok(replies)
+}
+
+fn verify_all(oracle: &Oracle, replies: Vec<(Subject, Unread)>) -> Result<()> {
+    replies.into_par_iter().try_for_each(|(subject, reply)| {
+        verify(oracle, &subject, Question::at(subject.clone(), oracle.grid().through).outcome(Ok(reply)))
+    })
 }
 
 async fn ask_in_turn(

@@ -3,7 +3,7 @@
 use crate::check::Latency;
 use crate::oracle::Oracle;
 use crate::question::{Outcome, Question, Subject};
-use crate::record::{Exchange, Time};
+use crate::record::{Entry, Exchange, Time, exchanges};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +21,7 @@ pub fn by_size(exchanges: &[&Exchange], oracle: &Oracle) {
         }
     }
     let different: BTreeSet<_> = exchanges.iter().filter_map(|it| asked(it)).collect();
-    let rows = |(fund, block)| Some(((fund, block), oracle.holdings(fund, block)?.count()));
+    let rows = |(fund, block)| Some(((fund, block), oracle.most_rows(fund, block)?));
     let rows: BTreeMap<_, _> = different.into_par_iter().filter_map(rows).collect();
     let limit = |it: &Exchange| Some(10usize.pow(rows.get(&asked(it)?)?.max(&(FEW_ROWS - 1)).ilog10() + 1));
     for (limit, group) in grouped(exchanges.iter().copied(), limit) {
@@ -41,6 +41,16 @@ pub fn worst_second(exchanges: &[&Exchange], start: Time) {
     let worst = seconds(exchanges, start).max_by(|a, b| a.1.quantile(0.99).total_cmp(&b.1.quantile(0.99)));
     if let Some((second, latency)) = worst {
         println!("  the worst second, {second}: {latency}");
+    }
+}
+
+/// Each checkpoint's lag, by the second from `start` in which it was published.
+pub fn lags(entries: &[Entry], start: Time) {
+    for entry in entries {
+        let Entry::Published { block, at } = *entry else { continue };
+        let serves = |it: &&Exchange| matches!(&it.outcome, Outcome::Answer(it) if it.certified && it.block >= block);
+        let served = exchanges(entries).filter(serves).map(|it| it.received).fold(Time::INFINITY, Time::min);
+        println!("    second {:>5.1}: block {block} lagged {:.2} s", at - start, served - at);
     }
 }
 

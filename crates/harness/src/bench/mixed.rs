@@ -3,15 +3,17 @@
 use super::faults::{Bench, Fault, Victim};
 use super::{Setup, breakdown, measure, wallets};
 use crate::chain::Site;
-use crate::check::Latency;
+use crate::check::{Latency, Timing};
 use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::load::{Kind, Plan, Target};
 use crate::oracle::Oracle;
 use crate::question::{Question, Subject};
 use crate::record::{Exchange, exchanges, now};
+use crate::rpc::Rpc;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeMap;
 
 /// Each kind's share of the questions. Half are about wallets in no fund.
 const MIX: [(Kind, f64); 4] =
@@ -34,7 +36,13 @@ pub struct Options {
     users: usize,
     #[arg(long, default_value_t = 30)]
     seconds: u64,
-    /// Prints each second's latency, and not only the worst.
+    /// Leaves out these kinds of question. The others keep their rates.
+    #[arg(long, value_delimiter = ',')]
+    without: Vec<Kind>,
+    /// Corvid replicas, whose checkpoints lag is measured from.
+    #[arg(long, value_delimiter = ',')]
+    source: Vec<String>,
+    /// Prints each second's latency and each checkpoint's lag, and not only the worst.
     #[arg(long)]
     timeline: bool,
     /// Does each of these to each of the victims for --seconds, and times the other nodes.
@@ -47,7 +55,8 @@ pub struct Options {
 impl Options {
     fn plan(&self) -> Plan {
         let mix = MIX.map(|(kind, share)| (kind, share * self.rate)).into_iter().chain([(Kind::Scan, self.scans)]);
-        Plan { rate: self.rate + self.scans, mix: mix.collect(), seed: rand::random(), ..Plan::default() }
+        let mix = BTreeMap::from_iter(mix.filter(|(kind, _)| !self.without.contains(kind)));
+        Plan { rate: mix.values().sum(), mix, seed: rand::random(), ..Plan::default() }
     }
 }
 
@@ -79,9 +88,14 @@ pub async fn run(options: &Options, site: &Site) -> Result<()> {
 pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Cluster>, oracle: &Oracle) -> Result<()> {
     ensure!(cluster.is_some() || options.faults.is_empty(), "--faults cannot be used with --url");
     clients[0].certified(oracle.grid().through).await?;
-    let target = Target::of_oracle(&analysts(clients, options.users).await?, oracle);
+    let sources = options.source.iter().map(|url| Rpc::new(url)).collect::<Result<_>>()?;
+    let target = Target { sources, ..Target::of_oracle(&analysts(clients, options.users).await?, oracle) };
     let (started, before) = (now(), wallets::cost(cluster)?);
-    println!("{} analysts ask {:.0} questions a second from {started:.3}, in Unix time", options.users, options.rate);
+    println!(
+        "{} analysts ask {:.0} questions a second from {started:.3}, in Unix time",
+        options.users,
+        options.plan().rate
+    );
     let mut after = None;
     // A node that was killed meanwhile has no CPU time to read, and the latencies still count.
     let ended = async { super::sleep(options.seconds).await.map(|()| after = wallets::cost(cluster).ok().flatten()) };
@@ -95,7 +109,9 @@ pub async fn run_on(options: &Options, clients: &[Client], cluster: Option<&Clus
     breakdown::worst_second(&questions, started);
     if options.timeline {
         breakdown::by_second(&questions, started);
+        breakdown::lags(&entries, started);
     }
+    print!("{}", Timing::of(&entries));
     if let Some(((cpu, _), (cpu_before, _))) = after.zip(before) {
         let each = (cpu - cpu_before) * 1e3 / questions.len() as f64;
         println!("  {each:.2} CPU-ms for each question, with the scans and the tip");

@@ -19,7 +19,7 @@ use crate::chain::{Chain, Site};
 use crate::check::check;
 use crate::cluster::{Cluster, NodeSpec};
 use crate::load::{Load, Plan, Target};
-use crate::oracle::{Funds, Grid, Oracle};
+use crate::oracle::{Detail, Funds, Grid, Oracle};
 use crate::record::{Entry, Recorder};
 use crate::wait::{PATIENCE, require, within};
 use anyhow::{Context, Result};
@@ -152,8 +152,6 @@ async fn sleep(seconds: u64) -> Result<()> {
 /// An oracle of a profile's history, from the generator, that knows about `marks` blocks.
 pub fn history_oracle(profile: &Path, state_dir: &Path, funds: Funds, marks: u64) -> Result<Oracle> {
     let simulator = Simulator::open(Profile::load(profile)?, state_dir)?;
-    let blocks = simulator.history_blocks();
-    // An odd step keeps the marks off the checkpoints, where an index would have them ready.
-    let grid = Grid { through: blocks - 1, every: (blocks / marks.max(1)) | 1 };
-    Ok(Oracle::from_generator(&simulator, funds, grid))
+    let grid = Grid::spread(simulator.history_blocks(), marks);
+    Ok(Oracle::from_generator(&simulator, funds, grid, Detail::Full))
 }

@@ -63,7 +63,7 @@ pub async fn run_on(
 ) -> Result<()> {
     let (block, mut funds) = (oracle.grid().through, oracle.owners());
     clients[0].certified(block).await?;
-    funds.sort_by_cached_key(|fund| oracle.holdings(fund, block).map(Iterator::count));
+    funds.sort_by_cached_key(|fund| oracle.most_rows(fund, block));
     let giant = funds.last().context("the chain has no funds")?.clone();
     let ordinary = &funds[..(funds.len() as f64 * ORDINARY_SHARE).ceil() as usize];
     let (importer, run) =

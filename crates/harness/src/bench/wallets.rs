@@ -6,7 +6,7 @@ use crate::check::{Latency, check};
 use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::load::{Kind, Plan, Target};
-use crate::oracle::{Asset, Oracle};
+use crate::oracle::{Asset, Detail, Oracle};
 use crate::question::{Question, Subject};
 use crate::record::{Recorder, exchanges};
 use anyhow::{Context, Result, ensure};
@@ -150,8 +150,12 @@ pub(super) fn cost(cluster: Option<&Cluster>) -> Result<Option<(f64, f64)>> {
 
 /// Pages through the median fund's movements, whose last balances must be its holdings.
 async fn movements(client: &Client, oracle: &Oracle) -> Result<()> {
+    if oracle.detail() == Detail::Brief {
+        println!("movements are not asked for, since a brief oracle cannot judge them");
+        return Ok(());
+    }
     let (block, mut funds) = (oracle.grid().through, oracle.owners());
-    funds.sort_by_cached_key(|fund| oracle.holdings(fund, block).map(Iterator::count));
+    funds.sort_by_cached_key(|fund| oracle.most_rows(fund, block));
     let fund = funds.get(funds.len() / 2).context("the chain has no funds")?;
     let mut query = vec![("fund", fund.clone()), ("at", block.to_string())];
     let (mut balances, mut pages) = (BTreeMap::new(), Vec::new());

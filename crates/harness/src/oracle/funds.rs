@@ -1,8 +1,9 @@
 //! Who owns which wallet, and when.
 
 use anyhow::{Context, Result};
+use foldhash::HashMap;
 use serde::Deserialize;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 pub type Address = [u8; 20];

@@ -1,6 +1,7 @@
 //! The right answers, worked out from the chain alone with none of the product's decoding, storage or query code.
 
 mod funds;
+mod history;
 mod items;
 mod read;
 mod sample;
@@ -12,6 +13,7 @@ pub use sample::LAST_TRANSFERS;
 pub use tally::TRANSFER_TOPIC;
 
 use crate::digest::Digest;
+use crate::fingerprint::Fingerprint;
 use crate::question::{Answer, Subject, describe_sum};
 use anyhow::{Context, Result};
 use dashu_int::{IBig, UBig};
@@ -20,7 +22,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 /// The first bytes of a saved oracle.
-const FILE_VERSION: &[u8] = b"ledgerproof oracle 3\n";
+const FILE_VERSION: &[u8] = b"ledgerproof oracle 4\n";
 
 /// The blocks at which an oracle knows the answers: the last of each `every` blocks, and `through`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +34,11 @@ pub struct Grid {
 impl Grid {
     pub fn every_block(through: u64) -> Self {
         Self { through, every: 1 }
+    }
+
+    /// About `marks` of so many blocks. An odd step keeps them off the checkpoints, where an index would have them ready.
+    pub fn spread(blocks: u64, marks: u64) -> Self {
+        Self { through: blocks - 1, every: (blocks / marks.max(1)) | 1 }
     }
 
     /// The first mark at or above a block.
@@ -59,20 +66,30 @@ impl Mark {
     }
 }
 
-/// For each asset, the balance from each mark at which it changed.
-type Balances = BTreeMap<Asset, Vec<(u64, IBig)>>;
+/// How much an oracle keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Detail {
+    Full,
+    /// Judges holdings, counts, sums and its sample, in little time and memory. It can list no balance, and judges no span's rows.
+    Brief,
+}
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Oracle {
     grid: Grid,
+    detail: Detail,
     marks: BTreeMap<u64, Mark>,
-    owners: BTreeMap<String, Balances>,
+    owners: BTreeMap<String, history::History>,
     sample: sample::Sample,
 }
 
 impl Oracle {
     pub fn grid(&self) -> Grid {
         self.grid
+    }
+
+    pub fn detail(&self) -> Detail {
+        self.detail
     }
 
     /// The canonical block's hash.
@@ -98,18 +115,27 @@ impl Oracle {
         self.sample.transactions.keys().cloned().collect()
     }
 
-    /// The owner that has held the most assets.
+    /// No answer about the owner at this block has more rows. A full oracle gives their exact number.
+    pub fn most_rows(&self, owner: &str, block: u64) -> Option<usize> {
+        self.history(owner, block).map(|history| history.most_rows(block))
+    }
+
     pub fn largest_owner(&self) -> Option<&str> {
-        self.owners.iter().max_by_key(|(_, balances)| balances.len()).map(|(name, _)| name.as_str())
+        self.owners.keys().map(String::as_str).max_by_key(|owner| self.most_rows(owner, self.grid.through))
     }
 
     /// The balances that are not zero, by asset.
     pub fn holdings(&self, owner: &str, block: u64) -> Option<impl Iterator<Item = (&Asset, &IBig)>> {
-        let balances = self.owners.get(owner).filter(|_| self.marks.contains_key(&block))?;
-        Some(balances.iter().filter_map(move |(asset, history)| {
-            let (_, balance) = history[..history.partition_point(|(mark, _)| *mark <= block)].last()?;
-            (!balance.is_zero()).then_some((asset, balance))
-        }))
+        self.history(owner, block).filter(|_| self.detail == Detail::Full).map(|history| history.balances(block))
+    }
+
+    fn history(&self, owner: &str, block: u64) -> Option<&history::History> {
+        self.owners.get(owner).filter(|_| self.marks.contains_key(&block))
+    }
+
+    /// From now on it expects funds' holdings without their items.
+    pub fn drop_items(&mut self) {
+        self.owners.values_mut().for_each(history::History::drop_items);
     }
 
     /// The summary of the right answer at a block, or `None` if that is off the grid.
@@ -124,7 +150,12 @@ impl Oracle {
             Subject::Wallet { ref wallet } => sample?.wallets.get(wallet)?.0.to_string(),
             Subject::LastTransfers { ref wallet } => sample?.wallets.get(wallet)?.1.to_string(),
             Subject::Transaction { ref hash } => sample?.transactions.get(hash)?.to_string(),
-            Subject::Holdings { ref owner } => digest_of(self.holdings(owner, block)?).to_string(),
+            Subject::Holdings { ref owner } => self.history(owner, block)?.fingerprint(block).to_string(),
+            Subject::Events { .. } | Subject::Transfers { .. } | Subject::Blocks { .. }
+                if self.detail == Detail::Brief =>
+            {
+                return None;
+            }
             Subject::Events { from } => last.events.minus(before(from)?.events).to_string(),
             Subject::Transfers { from } => last.transfers.minus(before(from)?.transfers).to_string(),
             Subject::Blocks { from } => last.blocks.minus(before(from)?.blocks).to_string(),
@@ -152,9 +183,8 @@ impl Oracle {
     }
 }
 
-fn digest_of<'a>(balances: impl Iterator<Item = (&'a Asset, &'a IBig)>) -> Digest {
-    let id = |asset: &Asset| asset.id.as_ref().map(UBig::to_string);
-    Digest::of_holdings(balances.map(|(asset, balance)| (asset.token, id(asset), balance.to_string())))
+fn fingerprint_of<'a>(balances: impl Iterator<Item = (&'a Asset, &'a IBig)>) -> Fingerprint {
+    balances.map(|(asset, balance)| Fingerprint::of_balance(&asset.token, asset.id.as_ref(), balance.clone())).sum()
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! The two ways to read the chain into an oracle.
 
 use super::tally::{Event, Tally};
-use super::{Funds, Grid, Oracle};
+use super::{Detail, Funds, Grid, Oracle};
 use crate::rpc::{Block, Log, Position, Rpc};
 use anyhow::{Result, ensure};
 use corvid_sim::Simulator;
@@ -28,7 +28,7 @@ impl Oracle {
     pub async fn from_rpc(rpc: &Rpc, funds: Funds, grid: Grid) -> Result<Self> {
         let settled = rpc.settled().await?;
         ensure!(grid.through <= settled, "block {} is past the settled tip, {settled}", grid.through);
-        let tally = Arc::new(Tally::new(funds, grid));
+        let tally = Arc::new(Tally::new(funds, grid, Detail::Full));
         let read = |heights: RangeInclusive<u64>| {
             let tally = tally.clone();
             async move {
@@ -42,29 +42,38 @@ impl Oracle {
     }
 
     /// Reads the canonical chain straight from the generator, on every core. For chains too long for JSON.
-    pub fn from_generator(simulator: &Simulator, funds: Funds, grid: Grid) -> Self {
-        let (mut tally, as_indexed) = (Tally::new(funds, grid), simulator.as_indexed());
+    pub fn from_generator(simulator: &Simulator, funds: Funds, grid: Grid, detail: Detail) -> Self {
+        let (mut tally, as_indexed) = (Tally::new(funds, grid, detail), simulator.as_indexed());
         let drawn = rand::seq::index::sample(
             &mut StdRng::seed_from_u64(0),
             grid.through as usize,
             SAMPLED_BLOCKS.min(grid.through as usize),
         );
-        let drawn = drawn
-            .into_vec()
-            .into_par_iter()
-            .flat_map_iter(|height| simulator.blocks(corvid::Span::single(height as u64)));
-        for (_, block) in drawn.map(&as_indexed).collect::<Vec<_>>() {
+        let single = |height| simulator.blocks(corvid::Span::single(height)).map(&as_indexed);
+        let drawn = drawn.into_vec().into_par_iter().map(|height| height as u64);
+        let drawn: Vec<_> = match detail {
+            Detail::Full => drawn.flat_map_iter(single).map(|(_, block)| block).collect(),
+            Detail::Brief => drawn.map(|height| simulator.unhashed_block(height)).collect(),
+        };
+        for block in drawn {
             events(&block)
                 .filter(|event| event.parties().is_some())
                 .take(SAMPLED_TRANSFERS)
                 .for_each(|it| tally.follow(&it));
         }
-        pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| {
-            for (hash, block) in
-                simulator.blocks(corvid::Span::new(*heights.start(), heights.end() + 1)).map(&as_indexed)
-            {
-                tally.add_block(block.header.height, hash.0, events(&block));
+        pieces(grid.through, BLOCKS_PER_TASK).into_par_iter().with_max_len(1).for_each(|heights| match detail {
+            Detail::Full => {
+                let blocks = simulator.blocks(corvid::Span::new(*heights.start(), heights.end() + 1));
+                for (hash, block) in blocks.map(&as_indexed) {
+                    tally.add_block(block.header.height, hash.0, events(&block));
+                }
             }
+            // Hashing a block costs more than making it, and only a mark's hash is kept.
+            Detail::Brief => heights.for_each(|height| {
+                let hashed = (grid.mark_from(height) == Some(height)).then(|| single(height).next()).flatten();
+                let hash = hashed.map_or([0; 32], |(hash, _)| hash.0);
+                tally.add_block(height, hash, events(&simulator.unhashed_block(height)));
+            }),
         });
         tally.finish()
     }

@@ -3,14 +3,17 @@
 use super::funds::{Address, Funds};
 use super::items::ItemTransfer;
 use super::tally::Event;
-use super::{Asset, digest_of};
+use super::{Asset, fingerprint_of};
 use crate::digest::Digest;
+use crate::fingerprint::Fingerprint;
 use crate::rpc::Position;
 use dashu_int::{IBig, UBig};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The transfers of a wallet that is kept. A busier one costs by its history, whatever the index.
 const TRANSFERS: RangeInclusive<usize> = 20..=300;
@@ -20,8 +23,8 @@ pub const LAST_TRANSFERS: usize = 100;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Sample {
-    /// By address: the digests of the holdings, and of the last transfers.
-    pub wallets: BTreeMap<String, (Digest, Digest)>,
+    /// By address: the holdings, and the digest of the last transfers.
+    pub wallets: BTreeMap<String, (Fingerprint, Digest)>,
     /// By hash: the digest of the events.
     pub transactions: BTreeMap<String, Digest>,
 }
@@ -35,7 +38,8 @@ struct Followed {
 
 #[derive(Default)]
 pub(super) struct Sampler {
-    wallets: HashMap<Address, Mutex<Followed>>,
+    /// Each with whether it has proved too busy, so that threads do not queue for the busiest wallets' locks.
+    wallets: HashMap<Address, (AtomicBool, Box<Mutex<Followed>>)>,
     transactions: HashMap<[u8; 32], Mutex<Digest>>,
 }
 
@@ -43,19 +47,25 @@ impl Sampler {
     /// Follows the event's transaction, and its recipient if no fund has that.
     pub fn follow(&mut self, event: &Event<'_>, funds: &Funds) {
         let recipient = event.parties().map(|(_, recipient)| *recipient).filter(|it| !funds.wallets.contains_key(it));
-        self.wallets.extend(recipient.map(|wallet| (wallet, Mutex::default())));
+        self.wallets.extend(recipient.map(|wallet| (wallet, Default::default())));
         self.transactions.insert(event.tx_hash.try_into().expect("a hash has 32 bytes"), Mutex::default());
     }
 
-    pub fn add_event(&self, event: &Event<'_>, row: Digest) {
+    pub fn add_event(&self, event: &Event<'_>, row: impl FnOnce() -> Digest) {
         if let Some(digest) = self.transactions.get(event.tx_hash) {
-            digest.lock().add(row);
+            digest.lock().add(row());
         }
     }
 
-    pub fn add_transfer(&self, event: &Event<'_>, sender: &Address, recipient: &Address, row: Digest) {
+    pub fn add_transfer(
+        &self,
+        event: &Event<'_>,
+        sender: &Address,
+        recipient: &Address,
+        mut row: impl FnMut() -> Digest,
+    ) {
         self.each_party(sender, recipient, |wallet, sign| {
-            wallet.transfers.push((event.position, row));
+            wallet.transfers.push((event.position, row()));
             let balance = wallet.balances.entry(Asset { token: *event.contract, id: None }).or_default();
             *balance += IBig::from(UBig::from_be_bytes(event.data)) * sign;
         });
@@ -69,18 +79,25 @@ impl Sampler {
         });
     }
 
+    pub fn follows(&self, wallet: &Address) -> bool {
+        self.wallets.get(wallet).is_some_and(|(is_too_busy, _)| !is_too_busy.load(Relaxed))
+    }
+
     /// Gives each party that is followed and not yet too busy, with the sign of what it gains.
-    fn each_party(&self, sender: &Address, recipient: &Address, each: impl Fn(&mut Followed, i8)) {
+    fn each_party(&self, sender: &Address, recipient: &Address, mut each: impl FnMut(&mut Followed, i8)) {
         for wallet in [Some(sender), Some(recipient).filter(|&it| it != sender)].into_iter().flatten() {
-            let followed = self.wallets.get(wallet).map(Mutex::lock);
-            if let Some(mut followed) = followed.filter(|it| it.transfers.len() <= *TRANSFERS.end()) {
+            if let Some((is_too_busy, followed)) = self.wallets.get(wallet)
+                && !is_too_busy.load(Relaxed)
+            {
+                let mut followed = followed.lock();
                 each(&mut followed, i8::from(wallet == recipient) - i8::from(wallet == sender));
+                is_too_busy.store(followed.transfers.len() > *TRANSFERS.end(), Relaxed);
             }
         }
     }
 
     pub fn finish(self) -> Sample {
-        let wallets = self.wallets.into_iter().map(|(wallet, followed)| (wallet, followed.into_inner()));
+        let wallets = self.wallets.into_iter().map(|(wallet, (_, followed))| (wallet, followed.into_inner()));
         let wallets = wallets.filter(|(_, followed)| TRANSFERS.contains(&followed.transfers.len()));
         let hex = const_hex::encode_prefixed::<&[u8]>;
         Sample {
@@ -90,9 +107,9 @@ impl Sampler {
     }
 }
 
-fn answers(Followed { mut transfers, balances }: Followed) -> (Digest, Digest) {
+fn answers(Followed { mut transfers, balances }: Followed) -> (Fingerprint, Digest) {
     transfers.sort_unstable_by_key(|(position, _)| *position);
     let mut last = Digest::default();
     transfers.iter().rev().take(LAST_TRANSFERS).for_each(|(_, row)| last.add(*row));
-    (digest_of(balances.iter().filter(|(_, balance)| !balance.is_zero())), last)
+    (fingerprint_of(balances.iter().filter(|(_, balance)| !balance.is_zero())), last)
 }

@@ -1,14 +1,15 @@
 //! The oracle's own decoding and arithmetic: from raw events to totals and balance changes.
 
 use super::funds::{Address, Funds};
+use super::history::Changes;
 use super::sample::Sampler;
-use super::{Asset, Grid, Mark, Oracle};
-use crate::digest::Row;
+use super::{Asset, Detail, Grid, Mark, Oracle};
+use crate::digest::{Digest, Row};
 use crate::rpc::Position;
 use dashu_int::{IBig, UBig};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 /// The Keccak-256 hash of `Transfer(address,address,uint256)`.
 pub const TRANSFER_TOPIC: &str = "0xddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef";
@@ -48,24 +49,44 @@ impl Event<'_> {
         row.number(&block.to_be_bytes()).number(&tx_index.to_be_bytes()).number(&event_index.to_be_bytes());
         row.bytes(self.tx_hash).bytes(self.contract)
     }
-}
 
-/// One owner's balance changes, by asset and by the mark at which they take effect.
-type Changes = HashMap<(Asset, u64), IBig>;
+    /// As a row of the table `events`.
+    fn digest(&self, row: &mut Row) -> Digest {
+        self.start_row(row);
+        for index in 0..4 {
+            match self.topics.get(index) {
+                Some(topic) => row.bytes(topic),
+                None => row.null(),
+            };
+        }
+        Digest::default().push(row.bytes(self.data))
+    }
+
+    /// As a row of the table `transfers`.
+    fn transfer_digest(&self, sender: &Address, recipient: &Address, row: &mut Row) -> Digest {
+        Digest::default().push(self.start_row(row).bytes(sender).bytes(recipient).number(self.data))
+    }
+
+    /// The data as a number. One that fits 128 bits needs no allocation.
+    fn amount(&self) -> UBig {
+        UBig::from_be_bytes(self.data.strip_prefix(&[0; 16]).unwrap_or(self.data))
+    }
+}
 
 /// Adds up blocks, which may come in any order and from many threads.
 pub(super) struct Tally {
     funds: Funds,
     grid: Grid,
+    detail: Detail,
     marks: Mutex<BTreeMap<u64, Mark>>,
     changes: Vec<Mutex<Changes>>,
     sampler: Sampler,
 }
 
 impl Tally {
-    pub fn new(funds: Funds, grid: Grid) -> Self {
+    pub fn new(funds: Funds, grid: Grid, detail: Detail) -> Self {
         let changes = funds.owners.iter().map(|_| Mutex::default()).collect();
-        Self { funds, grid, marks: Mutex::default(), changes, sampler: Sampler::default() }
+        Self { funds, grid, detail, marks: Mutex::default(), changes, sampler: Sampler::default() }
     }
 
     /// Adds an event's transaction and recipient to the sample, before any block is added.
@@ -76,21 +97,18 @@ impl Tally {
     pub fn add_block<'a>(&self, height: u64, hash: [u8; 32], events: impl Iterator<Item = Event<'a>>) {
         let (mut block, mut row) = (Mark::default(), Row::default());
         for event in events {
-            event.start_row(&mut row);
-            for index in 0..4 {
-                match event.topics.get(index) {
-                    Some(topic) => row.bytes(topic),
-                    None => row.null(),
-                };
-            }
-            self.sampler.add_event(&event, block.events.push(row.bytes(event.data)));
+            self.count(&mut block.events, || event.digest(&mut row));
+            self.sampler.add_event(&event, || event.digest(&mut row));
             if let Some((sender, recipient)) = event.parties() {
-                let row = event.start_row(&mut row).bytes(sender).bytes(recipient).number(event.data);
-                self.sampler.add_transfer(&event, sender, recipient, block.transfers.push(row));
-                let amount = UBig::from_be_bytes(event.data);
+                let mut digest = || event.transfer_digest(sender, recipient, &mut row);
+                self.count(&mut block.transfers, &mut digest);
+                self.sampler.add_transfer(&event, sender, recipient, digest);
+                let amount = event.amount();
                 self.transfer([sender, recipient], &Asset { token: *event.contract, id: None }, height, &amount);
                 block.amount += amount;
-            } else if let Some(moved) = event.item_transfer().filter(|_| !self.funds.omits_items) {
+            } else if self.wants_items_of(&event)
+                && let Some(moved) = event.item_transfer()
+            {
                 self.sampler.add_items(&moved);
                 for (asset, amount) in &moved.items {
                     self.transfer([moved.sender, moved.recipient], asset, height, amount);
@@ -108,6 +126,19 @@ impl Tally {
         }
     }
 
+    fn count(&self, total: &mut Digest, row: impl FnOnce() -> Digest) {
+        match self.detail {
+            Detail::Full => total.add(row()),
+            Detail::Brief => total.rows += 1,
+        }
+    }
+
+    /// Every event that moves items has four topics, and its parties are among them.
+    fn wants_items_of(&self, event: &Event<'_>) -> bool {
+        let is_known = |wallet| self.funds.wallets.contains_key(wallet) || self.sampler.follows(wallet);
+        !self.funds.omits_items && event.topics.len() == 4 && event.topics.iter().filter_map(address).any(is_known)
+    }
+
     fn transfer(&self, [sender, recipient]: [&Address; 2], asset: &Asset, height: u64, amount: &UBig) {
         self.credit(recipient, asset, height, || IBig::from(amount.clone()));
         self.credit(sender, asset, height, || -IBig::from(amount.clone()));
@@ -122,10 +153,10 @@ impl Tally {
             }
             let mut changes = self.changes[ownership.owner].lock();
             if let Some(mark) = self.grid.mark_from(height.max(ownership.from)) {
-                *changes.entry((asset.clone(), mark)).or_default() += amount();
+                changes.add(self.detail, mark, asset, amount());
             }
             if let Some(mark) = ownership.to.and_then(|to| self.grid.mark_from(to)) {
-                *changes.entry((asset.clone(), mark)).or_default() -= amount();
+                changes.add(self.detail, mark, asset, -amount());
             }
         }
     }
@@ -137,20 +168,8 @@ impl Tally {
             running.add(mark);
             *mark = Mark { hash: mark.hash, ..running.clone() };
         }
-        let mut balances: Vec<_> = self.changes.into_par_iter().map(|owner| accumulate(owner.into_inner())).collect();
+        let mut balances: Vec<_> = self.changes.into_par_iter().map(|owner| owner.into_inner().finish()).collect();
         let owners = self.funds.owners.into_iter().map(|(name, owner)| (name, std::mem::take(&mut balances[owner])));
-        Oracle { grid: self.grid, marks, owners: owners.collect(), sample: self.sampler.finish() }
+        Oracle { grid: self.grid, detail: self.detail, marks, owners: owners.collect(), sample: self.sampler.finish() }
     }
-}
-
-fn accumulate(changes: Changes) -> super::Balances {
-    let mut changes: Vec<_> = changes.into_iter().collect();
-    changes.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));
-    let mut balances = super::Balances::new();
-    for ((asset, mark), change) in changes {
-        let history = balances.entry(asset).or_insert_with(|| Vec::with_capacity(1));
-        let balance = change + history.last().map_or(&IBig::ZERO, |(_, balance)| balance);
-        history.push((mark, balance));
-    }
-    balances
 }

@@ -20,7 +20,7 @@ pub(crate) fn small_oracle(every: u64) -> Oracle {
     let mut funds = Funds::default();
     funds.add("alpha", &wallet(1), 0, None).unwrap();
     funds.add("beta", &wallet(2), 10, Some(20)).unwrap();
-    let tally = Tally::new(funds, Grid { through: 255, every });
+    let tally = Tally::new(funds, Grid { through: 255, every }, Detail::Full);
     let transfer = const_hex::decode_to_array(TRANSFER_TOPIC).unwrap();
     let amount = |amount: u8| [vec![0; 31], vec![amount]].concat();
     let logs = [
@@ -108,8 +108,9 @@ async fn json_rpc_and_the_generator_give_the_same_oracle() -> Result<()> {
     let simulator = corvid_sim::Simulator::open(corvid_sim::Profile::parse(profile)?, dir.path())?;
     std::fs::write(dir.path().join("funds.csv"), simulator.funds_csv())?;
     let (funds, grid) = (Funds::read(&dir.path().join("funds.csv"))?, Grid::every_block(639));
-    let direct = Oracle::from_generator(&simulator, funds.clone(), grid);
+    let direct = Oracle::from_generator(&simulator, funds.clone(), grid, Detail::Full);
     assert!(direct.holdings(direct.largest_owner().unwrap(), 639).unwrap().count() > 0);
+    agrees_in_brief(&simulator, &funds);
 
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let rpc = crate::rpc::Rpc::new(&format!("http://{}", listener.local_addr()?))?;
@@ -118,4 +119,31 @@ async fn json_rpc_and_the_generator_give_the_same_oracle() -> Result<()> {
     assert!(!direct.sampled_transactions().is_empty());
     assert!(Oracle::from_rpc(&rpc, funds, grid).await? == Oracle { sample: Default::default(), ..direct });
     Ok(())
+}
+
+fn agrees_in_brief(simulator: &corvid_sim::Simulator, funds: &Funds) {
+    let grid = Grid { through: 639, every: 101 };
+    let mut oracles =
+        [Detail::Full, Detail::Brief].map(|it| Oracle::from_generator(simulator, funds.clone(), grid, it));
+    assert!(oracles[0].sample == oracles[1].sample);
+    assert_eq!(oracles[1].expect(&Subject::Events { from: 0 }, 639), None);
+    let answers = |oracle: &Oracle| {
+        let subjects = oracle.owners().into_iter().map(|owner| Subject::Holdings { owner });
+        let subjects = subjects.chain([Subject::EventCount { from: 101 }, Subject::TransferSum { from: 0 }]);
+        Vec::from_iter(subjects.flat_map(|it| [201, 605, 639].map(|block| oracle.answer(&it, block).unwrap())))
+    };
+    let whole = answers(&oracles[0]);
+    assert_eq!(whole, answers(&oracles[1]));
+    oracles.iter_mut().for_each(Oracle::drop_items);
+    assert_eq!(answers(&oracles[0]), answers(&oracles[1]));
+    assert_ne!(whole, answers(&oracles[1]));
+}
+
+#[test]
+fn a_fingerprint_tells_apart_assets_signs_and_wrapped_amounts() {
+    let of = |token, id: Option<u8>, amount| Fingerprint::of_balance(&[token; 20], id.map(UBig::from).as_ref(), amount);
+    let five = || IBig::from(5);
+    let others = [of(8, None, five()), of(7, Some(0), five()), of(7, None, -five())];
+    let wrapped = [64, 128, 256].map(|bits| of(7, None, five() + (IBig::ONE << bits)));
+    assert!(others.iter().chain(&wrapped).all(|&other| other != of(7, None, five())));
 }
