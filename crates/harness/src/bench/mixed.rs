@@ -124,8 +124,10 @@ fn is_timed(exchange: &Exchange) -> bool {
 }
 
 fn kind(exchange: &Exchange) -> Option<&'static str> {
-    let Question::Query { subject, .. } = &exchange.question else { return None };
+    let Question::Query { subject, at, .. } = &exchange.question else { return None };
     Some(match subject {
+        // It only times lag.
+        Subject::EventCount { from } if Some(*from) == *at => return None,
         Subject::Holdings { .. } => "funds",
         Subject::Wallet { .. } => "other wallets",
         Subject::Transaction { .. } => "transactions",

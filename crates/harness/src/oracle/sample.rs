@@ -51,10 +51,9 @@ impl Sampler {
         self.transactions.insert(event.tx_hash.try_into().expect("a hash has 32 bytes"), Mutex::default());
     }
 
-    pub fn add_event(&self, event: &Event<'_>, row: impl FnOnce() -> Digest) {
-        if let Some(digest) = self.transactions.get(event.tx_hash) {
-            digest.lock().add(row());
-        }
+    /// The digest of the transaction's events, if it is followed.
+    pub fn transaction(&self, hash: &[u8]) -> Option<&Mutex<Digest>> {
+        self.transactions.get(hash)
     }
 
     pub fn add_transfer(

@@ -96,9 +96,13 @@ impl Tally {
 
     pub fn add_block<'a>(&self, height: u64, hash: [u8; 32], events: impl Iterator<Item = Event<'a>>) {
         let (mut block, mut row) = (Mark::default(), Row::default());
+        let (mut tx_index, mut followed) = (None, None);
         for event in events {
             self.count(&mut block.events, || event.digest(&mut row));
-            self.sampler.add_event(&event, || event.digest(&mut row));
+            if tx_index.replace(event.position.tx_index) != Some(event.position.tx_index) {
+                followed = self.sampler.transaction(event.tx_hash);
+            }
+            followed.inspect(|digest| digest.lock().add(event.digest(&mut row)));
             if let Some((sender, recipient)) = event.parties() {
                 let mut digest = || event.transfer_digest(sender, recipient, &mut row);
                 self.count(&mut block.transfers, &mut digest);
