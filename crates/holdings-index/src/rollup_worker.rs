@@ -73,7 +73,10 @@ impl jobs::Worker for RollupWorker {
     }
 
     async fn perform(&self, job: Job) -> Result<(), JobError> {
-        jobs::leased(&self.ledger, Task::Index(job.task()), async |grant| self.perform_under(grant, job).await).await
+        jobs::leased(&self.ledger, Task::Index(job.task()), async |grant| {
+            in_background(self.perform_under(grant, job)).await
+        })
+        .await
     }
 
     fn back_off(&self, job: &Job, error: &JobError, _: u32) -> Duration {
@@ -152,8 +155,8 @@ impl RollupWorker {
             Some(Job::Rollup { level, span, cohort, decoder }) => {
                 self.roll_up(grant, &view, (level, span), Part { cohort, decoder, files: Vec::new() }).await
             }
-            Some(Job::Patch { series, span, .. }) => in_background(self.patch(grant, &view, series, span)).await,
-            Some(Job::Join { series, span, .. }) => in_background(self.join(grant, &view, series, span)).await,
+            Some(Job::Patch { series, span, .. }) => self.patch(grant, &view, series, span).await,
+            Some(Job::Join { series, span, .. }) => self.join(grant, &view, series, span).await,
             Some(Job::Retire { .. }) => Ok((Vec::new(), IndexWork::Retire)),
         };
         let (files, work) = match done {

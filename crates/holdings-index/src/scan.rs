@@ -18,8 +18,8 @@ use segment::{Decoder, Reader, Transfers, Wallets};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{convert::Infallible, num::NonZero, sync::Arc, time::Duration};
-use store::{Cache, Patience, Remote, RemoteTask, Store, blocking, cache, in_background};
-use tokio::{runtime::Handle, sync::Semaphore};
+use store::{Cache, Patience, Remote, RemoteTask, Store, blocking, cache, in_background, on_background_thread};
+use tokio::sync::Semaphore;
 
 /// The events in a page, roughly. Scans are weighed in pages.
 const PAGE_EVENTS: u64 = 4096;
@@ -38,9 +38,13 @@ const BYTES_PER_WALLET: usize = 80;
 /// A roster of fewer wallets is made anew for each call, which costs less than to keep it.
 const SMALL_ROSTER: usize = 256;
 
-/// Single pages that a node reads at once for look-ups, and in any other class. They wait mostly for a disk or the archive.
+/// Single pages that a node reads at once for look-ups, and in any other class. They wait mostly for its disk.
 const LOOK_UP_PAGES_AT_ONCE: usize = 64;
 const PAGES_AT_ONCE: usize = 16;
+
+/// The same for pages that only the archive has. Each takes a hundred times as long, and must not hold up the others.
+const ARCHIVED_LOOK_UP_PAGES_AT_ONCE: usize = 256;
+const ARCHIVED_PAGES_AT_ONCE: usize = 64;
 
 /// Each kind of scan has slots of its own on every node, so none waits behind another kind. All but look-ups run
 /// at a low priority.
@@ -175,6 +179,8 @@ pub struct Scanner {
     /// For each [`ScanClass`], how many targets are read at once, and last for single pages in the background. It bounds memory,
     /// yet lets some compute while others wait.
     slots: [(usize, Arc<Semaphore>); 5],
+    /// For single pages that only the archive has: of look-ups, of other questions, and in the background.
+    archived_slots: [(usize, Arc<Semaphore>); 3],
     /// The lists of emitters need every event, and a segment's take about 50 MB. A question's stretches get these slots instead.
     unfiltered: Arc<Semaphore>,
     rosters: Cache<Vec<Key>, Arc<Wanted>>,
@@ -194,15 +200,25 @@ pub struct Scanning<'a> {
 impl Scanner {
     pub fn new(remote: Remote, store: Arc<dyn Store>, cache_bytes: u64) -> Self {
         let segments = (std::thread::available_parallelism().map_or(1, NonZero::get) / 2).clamp(4, 8);
-        let slots = [LOOK_UP_PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE]
-            .map(|width| (width, Arc::new(Semaphore::new(width))));
+        let of_width = |width| (width, Arc::new(Semaphore::new(width)));
+        let slots = [LOOK_UP_PAGES_AT_ONCE, PAGES_AT_ONCE, segments, segments, PAGES_AT_ONCE].map(of_width);
+        let archived_slots =
+            [ARCHIVED_LOOK_UP_PAGES_AT_ONCE, ARCHIVED_PAGES_AT_ONCE, ARCHIVED_PAGES_AT_ONCE].map(of_width);
         // The cache would refuse a heavier one, and every call would make it again.
         let weight = |_: &_, it: &Arc<Wanted>| {
             (BYTES_PER_WALLET * stakes(&it.roster.definitions)).min(ROSTERS_BYTES as usize * 2 / 5)
         };
         let rosters = cache(ROSTERS_BYTES, weight);
         let unfiltered = Arc::new(Semaphore::new(segments / 2));
-        Self { remote, store, slots, unfiltered, rosters, found: cache(cache_bytes, |_, bytes| bytes.len()) }
+        Self {
+            remote,
+            store,
+            slots,
+            archived_slots,
+            unfiltered,
+            rosters,
+            found: cache(cache_bytes, |_, bytes| bytes.len()),
+        }
     }
 }
 
@@ -223,9 +239,13 @@ impl Scanning<'_> {
         wanted
     }
 
-    fn slots(&self, pages: u64) -> &(usize, Arc<Semaphore>) {
-        &self.scanner.slots
-            [self.class as usize + usize::from(self.class == ScanClass::Background && pages <= FEW_PAGES)]
+    fn slots(&self, target: &Target) -> &(usize, Arc<Semaphore>) {
+        let (is_single, is_background) = (target.pages <= FEW_PAGES, self.class == ScanClass::Background);
+        if is_single && self.view.files.get(target.events).is_some_and(|file| file.copies.is_empty()) {
+            return &self.scanner.archived_slots
+                [usize::from(self.class != ScanClass::LookUp) + usize::from(is_background)];
+        }
+        &self.scanner.slots[self.class as usize + usize::from(is_background && is_single)]
     }
 
     /// A section for each definition.
@@ -233,7 +253,7 @@ impl Scanning<'_> {
         let is_unfiltered = reading.wanted.wallets.is_none() && target.pages > FEW_PAGES;
         let slots = match self.class {
             ScanClass::LookUp | ScanClass::Medium if is_unfiltered => &self.scanner.unfiltered,
-            _ => &self.slots(target.pages).1,
+            _ => &self.slots(&target).1,
         };
         // A thread cannot be stopped, so the slot goes with the work, and outlasts a caller that gives up.
         let slot = slots.clone().acquire_owned().await;
@@ -251,8 +271,7 @@ impl Scanning<'_> {
             return read.await;
         }
         // A few pages are searched where they are asked for, which must not be on the threads that answer look-ups.
-        let home = Handle::current();
-        in_background(blocking(move || home.block_on(in_background(read)))).await
+        on_background_thread(read).await
     }
 
     async fn recall_or_read(&self, reading: &Reading, (target, needers): Job) -> Result<Filled, HoldingsError> {
@@ -272,7 +291,7 @@ impl Scanning<'_> {
     /// A patch narrows its own order if that is crowded. Any other is summed for half of its definitions at a time.
     async fn scan(&self, jobs: Vec<Job>) -> Result<Filled, HoldingsError> {
         let is_patch = self.class == ScanClass::Background && self.extent.detail == Detail::Legs;
-        let width = self.slots(jobs.iter().map(|(target, _)| target.pages).min().unwrap_or(0)).0;
+        let width = jobs.iter().map(|(target, _)| self.slots(target).0).max().unwrap_or(1);
         let has_halves = self.definitions.len() > 1;
         let most_excess = if is_patch || has_halves { MOST_EXCESS } else { MOST_EXCESS_OF_ONE };
         let reading = Reading { wanted: self.wanted().await, excess: Arc::default(), most_excess };

@@ -132,6 +132,7 @@ pub struct Locator {
     remote: Remote,
     files: read::Files,
     answers: look_up::Answers,
+    long_probes: Arc<tokio::sync::Semaphore>,
     intake: intake::Intake,
     surveys: full_audit::Surveys,
     /// The node's own runtime, which has the sockets.
@@ -154,6 +155,7 @@ impl Locator {
             remote: Remote::new(ledger.clone(), peers, [config.silence, config.silence * MERGE_SILENCE_FACTOR]),
             files: read::Files::new(store, config.cache_bytes / 3 * 2),
             answers: look_up::answers(config.cache_bytes / 3),
+            long_probes: Arc::new(tokio::sync::Semaphore::new(look_up::LONG_PROBES_AT_ONCE)),
             intake: intake::Intake::default(),
             surveys: full_audit::Surveys::default(),
             home: Handle::current(),
@@ -164,7 +166,7 @@ impl Locator {
         let [probing, fetching] = [locator.clone(), locator.clone()];
         routes.handle_question(move |probe: look_up::Probe| {
             let locator = probing.clone();
-            async move { locator.probe(&locator.ledger.view(), &probe).await }
+            async move { locator.probe(&locator.ledger.view(), probe).await }
         });
         routes.handle_question(move |fetch: merge::Fetch| {
             let locator = fetching.clone();

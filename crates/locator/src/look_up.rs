@@ -28,6 +28,10 @@ const FEW_RUNS: usize = 16;
 /// Each round of a look-up tries this many times the keys of the last, so that little is read for keys that are everywhere.
 const ROUND_GROWTH: usize = 4;
 
+/// A call that seeks more rows than this, as a new fund's does in many runs, gives way to look-ups. So many run at once.
+const LONG_PROBE_ROWS: usize = 1024;
+pub(crate) const LONG_PROBES_AT_ONCE: usize = 16;
+
 /// The blocks that may have any of some keys. No other block has one.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Located {
@@ -97,8 +101,8 @@ impl net::Call for Probe {
 }
 
 struct Probing<'a> {
-    locator: &'a Locator,
-    view: &'a State,
+    locator: &'a Arc<Locator>,
+    view: &'a View,
     keys: &'a [Entry],
 }
 
@@ -126,7 +130,7 @@ impl RemoteTask for Probing<'_> {
     }
 
     fn here(&self, shards: Vec<Item>) -> BoxFuture<'_, Probed> {
-        async move { self.locator.probe(self.view, &self.call(shards)).await }.boxed()
+        self.locator.probe(self.view, self.call(shards)).boxed()
     }
 }
 
@@ -179,7 +183,11 @@ impl Locator {
         self.answers.get_or_insert_async(&question, finding).await.unwrap_or_else(|widened| widened)
     }
 
-    async fn find(&self, view: &State, Question { keys, runs: ids }: &Question) -> Result<Arc<Found>, Arc<Found>> {
+    async fn find(
+        self: &Arc<Self>,
+        view: &View,
+        Question { keys, runs: ids }: &Question,
+    ) -> Result<Arc<Found>, Arc<Found>> {
         let runs: Vec<&Run> = ids.iter().map(|id| &*view.locator.by_id[id]).collect();
         let mut hits: Vec<Result<Option<Hits>, Error>> = vec![Ok(Some(Hits::default())); runs.len()];
         let (mut rest, mut count) = (&keys[..], FEW);
@@ -204,7 +212,13 @@ impl Locator {
     }
 
     /// Adds to the `hits` of each run that has neither failed nor too many.
-    async fn probe_runs(&self, view: &State, runs: &[&Run], keys: &[Entry], hits: &mut [Result<Option<Hits>, Error>]) {
+    async fn probe_runs(
+        self: &Arc<Self>,
+        view: &View,
+        runs: &[&Run],
+        keys: &[Entry],
+        hits: &mut [Result<Option<Hits>, Error>],
+    ) {
         let (mut shards, mut awaited, mut failure) = (Vec::new(), vec![0; runs.len()], Error::Unlisted);
         for (nth, run) in runs.iter().enumerate().filter(|&(nth, _)| matches!(hits[nth], Ok(Some(_)))) {
             for (shard, _) in by_shard(run, keys) {
@@ -230,7 +244,16 @@ impl Locator {
         }
     }
 
-    pub(crate) async fn probe(&self, view: &State, Probe { keys, shards }: &Probe) -> Probed {
+    pub(crate) async fn probe(self: &Arc<Self>, view: &View, probe: Probe) -> Probed {
+        if probe.shards.iter().map(|(.., layout)| layout.own(&probe.keys).len()).sum::<usize>() <= LONG_PROBE_ROWS {
+            return self.probe_shards(view, &probe).await;
+        }
+        // A thread cannot be stopped, so the turn goes with the work.
+        let (turn, locator, view) = (self.long_probes.clone().acquire_owned().await, self.clone(), view.clone());
+        store::on_background_thread(async move { (locator.probe_shards(&view, &probe).await, turn).0 }.boxed()).await
+    }
+
+    async fn probe_shards(&self, view: &State, Probe { keys, shards }: &Probe) -> Probed {
         let probe = async |(nth, id, layout): Item| {
             let (run, most) = (view.locator.by_id.get(&id).ok_or(Error::Unlisted)?, most_hits(layout.shape.pages));
             let entries = self.files.probe(Shard::of(view, run, layout.shard)?, layout.own(keys), most).await?;

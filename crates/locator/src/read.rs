@@ -108,6 +108,8 @@ impl Files {
             && let Some(entries) = reads.try_next().await?
         {
             found.extend(entries);
+            // Rows in memory are read without a wait, and the caller would take a long silence for a fault.
+            tokio::task::coop::consume_budget().await;
         }
         Ok(found)
     }

@@ -34,6 +34,9 @@ const MANY_RUNS: usize = 256;
 /// After a shard of a large merge, a node rests this many times as long as that took. Questions need its link and disk.
 const MERGE_REST_FACTOR: u32 = 2;
 
+/// With so many runs, a look-up reads more of those than of its pages. So after backfill they are merged without a rest.
+const URGENT_RUNS: usize = 128;
+
 /// For how many quiet periods after backfill merging also waits for the holdings index to catch up.
 const QUIET_PERIODS_FOR_HOLDINGS: u32 = 6;
 
@@ -220,10 +223,13 @@ impl jobs::Worker for Locator {
             // An input would never be read. It is made again from the stored events.
             self.abandon(merge).await;
         }
+        let is_leisurely = |view: &State| {
+            view.locator.merges.contains_key(&merge) && (view.locator.by_id.len() < URGENT_RUNS || is_backfilling(view))
+        };
         if result.is_err() {
             // The merge's other shards have the same inputs, and would fail too.
             sleep(LONGEST_REST).await;
-        } else if self.ledger.view().locator.merges.contains_key(&merge) {
+        } else if is_leisurely(&self.ledger.view()) {
             sleep(started.elapsed() * MERGE_REST_FACTOR).await;
         }
         result

@@ -53,5 +53,5 @@ pub use remote::{Behind, Patience, Remote, RemoteError};
 pub use remote_task::{RemoteTask, on_holders, usual_holder};
 pub use scrub::{CheckReport, NodeCheck, check};
 pub use strays::Strays;
-pub use threads::{blocking, in_background, lower_priority};
+pub use threads::{blocking, in_background, lower_priority, on_background_thread};
 pub use tree::{CHUNK_BYTES, LEAF_BYTES};

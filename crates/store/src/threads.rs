@@ -1,7 +1,7 @@
 //! Keeping heavy work out of the way of the threads that carry heartbeats, Raft and look-ups.
 
 use std::sync::LazyLock;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// As that of backfill. Such a thread gets a tenth of a core that another wants.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -20,6 +20,12 @@ tokio::task_local! {
 /// What `work` gives to [`blocking`], its reads from this node's disk among it, gives way to all other work.
 pub async fn in_background<T>(work: impl Future<Output = T>) -> T {
     IS_BACKGROUND.scope((), work).await
+}
+
+/// The same for work that also computes between its reads, and so gets a thread. The caller must bound how much of it runs at once.
+pub async fn on_background_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    let home = Handle::current();
+    in_background(blocking(move || home.block_on(in_background(work)))).await
 }
 
 /// Runs work that waits for the disk, or takes long, away from the async threads.

@@ -18,8 +18,8 @@ pub const TAIL_BYTES: u64 = 20 << 10;
 /// Ranges closer than this are read as one: from any copy, and from this node's own.
 const NEAR_BYTES: u64 = 32 << 10;
 const NEAR_LOCAL_BYTES: u64 = 8 << 10;
-/// The memory for directories. One of a full segment's events takes about 22 KiB.
-const DIRECTORY_CACHE_BYTES: u64 = 64 << 20;
+/// The memory for directories. One of a full segment's events takes about 22 KiB, so this is for 6 billion events a node.
+const DIRECTORY_CACHE_BYTES: u64 = 256 << 20;
 /// The memory for the files of earlier releases that are converted whole. It is not used once upkeep has replaced them.
 const CONVERTED_CACHE_BYTES: u64 = 256 << 20;
 

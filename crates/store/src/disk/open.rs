@@ -7,9 +7,12 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use std::{fs::File, ops::Range, os::unix::fs::MetadataExt, sync::Arc};
 
-/// The most copies that are kept open, and the process's descriptors for each one that is.
-const MOST_COPIES: u64 = 1024;
-const DESCRIPTORS_PER_COPY: u64 = 64;
+/// The most copies that are kept open, and the process's descriptors for each one that is. It takes two of them.
+const MOST_COPIES: u64 = 4096;
+const DESCRIPTORS_PER_COPY: u64 = 16;
+
+/// Those of a process that has few are all needed for other things.
+const RESERVED_DESCRIPTORS: u64 = 768;
 
 /// The sums on each side of those wanted that are read with them: those of about a page of events.
 const WINDOW_MARGIN: u64 = 2 << 10;
@@ -26,7 +29,9 @@ pub(super) struct OpenCopy {
 
 pub(super) fn open_copies() -> OpenCopies {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    OpenCopies::new((descriptors / DESCRIPTORS_PER_COPY).clamp(1, MOST_COPIES) as usize)
+    OpenCopies::new(
+        (descriptors.saturating_sub(RESERVED_DESCRIPTORS) / DESCRIPTORS_PER_COPY).clamp(1, MOST_COPIES) as usize
+    )
 }
 
 impl OpenCopy {
