@@ -36,7 +36,11 @@ const COUNTERS: usize = 1 << 16;
 /// What one round moves. It ends in one commit.
 const ROUND_BYTES: u64 = 512 << 20;
 const ROUND_FILES: usize = 512;
-const FILES_AT_ONCE: usize = 4;
+
+/// A large file is read by several requests at once, and a small one by one.
+const LARGE_FILES_AT_ONCE: usize = 4;
+const SMALL_FILES_AT_ONCE: usize = 16;
+const SMALL_BYTES: u64 = 4 << 20;
 
 /// How long the other holders have to confirm their copies. After that it is quicker to read the files back.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
@@ -232,7 +236,8 @@ impl Planner {
         let (mut files, log) = (BTreeMap::from_iter(files.map(as_index)), &self.view.log);
         for (&block, segment) in log.segments.iter().take(if files.is_empty() { 0 } else { usize::MAX }) {
             let is_index_or_recent = block >= log.frontier - log.frontier / RECENT;
-            for id in segment.history_files() {
+            // Records are a sixtieth of history, and every answer names its block's hash.
+            for id in segment.history_files().filter(|id| *id != segment.records) {
                 files.entry(id).and_modify(|(worth, _)| {
                     (worth.class, worth.block) = (Class { is_index_or_recent, is_index: false, ..worth.class }, block);
                 });
@@ -276,7 +281,7 @@ async fn drop_second_copies(node: &Local, files: &[File]) -> Result<Vec<FileId>,
 async fn drop_last_copies(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
     let copies = files.iter().filter_map(|file| Some((file.id, file.archived?.pack)));
     let reads = Vec::from_iter(copies.map(|copy| async move { Ok(archived.examine(copy.0).await?.then_some(copy)) }));
-    let (whole, setback) = until_setback(reads).await;
+    let (whole, setback) = until_setback(files, reads).await;
     archived.report(&whole, |whole| ArchiveReport::Evicted(node.name().clone(), whole)).await?;
     setback.map_or(Ok(whole.len()), Err)
 }
@@ -284,7 +289,7 @@ async fn drop_last_copies(node: &Local, archived: &Archived, files: &[File]) -> 
 async fn fetch(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
     let work = async |grant: &Grant| {
         let (added, setback) =
-            until_setback(files.iter().map(|it| fetch_one(node, archived, grant, it)).collect()).await;
+            until_setback(files, files.iter().map(|it| fetch_one(node, archived, grant, it)).collect()).await;
         let count = added.len();
         grant.commit(Vec::new(), Work::Copy { added, dropped: Vec::new() }).await?;
         setback.map_or(Ok(count), Err)
@@ -310,9 +315,14 @@ async fn fetch_one(
     Ok(Some((file.id, FileCopy { node: node.name().clone(), incarnation, name })))
 }
 
-/// What `steps` have achieved by the time that one fails.
-async fn until_setback<T>(steps: Vec<impl Future<Output = Result<Option<T>, Setback>>>) -> (Vec<T>, Option<Setback>) {
-    let (mut steps, mut done) = (stream::iter(steps).buffer_unordered(FILES_AT_ONCE), Vec::new());
+/// What the `steps` for `files` have achieved by the time that one fails.
+async fn until_setback<T>(
+    files: &[File],
+    steps: Vec<impl Future<Output = Result<Option<T>, Setback>>>,
+) -> (Vec<T>, Option<Setback>) {
+    let are_small = files.iter().map(|file| file.bytes).sum::<u64>() <= SMALL_BYTES * files.len() as u64;
+    let at_once = if are_small { SMALL_FILES_AT_ONCE } else { LARGE_FILES_AT_ONCE };
+    let (mut steps, mut done) = (stream::iter(steps).buffer_unordered(at_once), Vec::new());
     while let Some(step) = steps.next().await {
         match step {
             Ok(step) => done.extend(step),

@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::Instant;
 
 /// Memory for the chunks that short reads have fetched, and for their files' hashes. The second covers 256 GiB of files.
 const CHUNK_CACHE_BYTES: u64 = 64 << 20;
@@ -58,6 +59,7 @@ pub(crate) struct Archived {
     bulk_reader: OnceCell<Packs>,
     hedges: Hedges,
     requests: Semaphore,
+    last_reply: Mutex<Instant>,
     chunks: Cache<(B256, u64), Bytes>,
     sums: Cache<B256, Sums>,
     /// The files that a read has found damaged.
@@ -78,6 +80,7 @@ impl Archived {
             bulk_reader: OnceCell::new(),
             hedges: Hedges::after(read::HEDGE_AFTER),
             requests: Semaphore::new(read::MOST_REQUESTS),
+            last_reply: Instant::now().into(),
             chunks: cache(CHUNK_CACHE_BYTES, |_, chunk| chunk.len()),
             sums: cache(SUMS_CACHE_BYTES, |_, sums| sums.chunks.len()),
             doubted: Mutex::default(),

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{ArchiveCopy, File};
 use std::{ops::Range, time::Duration};
-use tokio::{sync::SemaphorePermit, task::unconstrained, time::sleep};
+use tokio::time::{Instant, sleep};
+use tokio::{sync::SemaphorePermit, task::unconstrained};
 
 /// The wait before a request is made again beside the first, plus a microsecond for every [`HEDGE_BYTES_PER_MICROSECOND`].
 /// It is about the 95th percentile of a bucket's first byte.
@@ -26,6 +27,9 @@ const SHORT_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 
 /// The requests that one node's questions may have under way. Thousands would only queue in the bucket, ahead of the record's.
 pub(super) const MOST_REQUESTS: usize = 128;
+
+/// An archive that has replied within this time is only busy, however slow some requests are.
+const SILENCE: Duration = Duration::from_secs(2);
 
 /// A request of the store's own upkeep is so many times more patient before it is made again.
 const UPKEEP_PATIENCE: u32 = 20;
@@ -114,7 +118,7 @@ impl Archived {
     async fn turn(&self) -> Result<SemaphorePermit<'_>> {
         let trouble = async {
             loop {
-                match self.reader.problem() {
+                match self.reader.problem().filter(|_| self.last_reply.lock().elapsed() >= SILENCE) {
                     Some(problem) => return Error::Unreachable(problem),
                     None => sleep(HEDGE_AFTER).await,
                 }
@@ -147,6 +151,9 @@ impl Archived {
         let transfer = Duration::from_micros(length / HEDGE_BYTES_PER_MICROSECOND);
         let attempts = std::iter::repeat_with(attempt).take(ATTEMPTS).collect();
         let first = self.hedges.race(attempts, 1, |time| time.saturating_sub(transfer) / patience).await;
+        if first.is_ok() {
+            *self.last_reply.lock() = Instant::now();
+        }
         first.map(|mut first| first.remove(0)).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
     }
 }

@@ -178,6 +178,8 @@ async fn a_store_that_is_short_of_room_evicts_only_what_it_has_read_back_and_eve
     let are_eased = || cluster.view().inventory().usage.values().all(|usage| usage.bytes < 3 * BYTES as u64);
     until("the stores have room again", are_eased).await;
     assert!(files.iter().any(|(id, _)| cluster.file(*id).copies.is_empty()));
+    let view = cluster.view();
+    assert!(view.log.segments.values().all(|it| !cluster.file(it.records).copies.is_empty()), "records go last");
     for (id, bytes) in files {
         assert!(!store::holders(&cluster.view().nodes, &cluster.file(id)).is_empty());
         for range in [0..1, 65_535..65_537, 70_000..BYTES - 1, BYTES - 1..bytes.len(), 0..bytes.len()] {
