@@ -50,6 +50,8 @@ pub enum Activity {
     Trusted,
     /// It can only join one: it does not reach the record, or its node has started elsewhere.
     Unfit,
+    /// It has decided to found a generation, and does not run that yet.
+    Founding,
 }
 
 /// What a member has read of the record.
@@ -169,6 +171,16 @@ impl Survey<'_> {
         }
     }
 
+    /// Whether the decision rests on the answers at hand, and on no member's absence. Any decision is safe without that.
+    /// But a generation that is left, or founded again, because some members were only slow costs seconds of service.
+    pub fn is_conclusive(&self) -> bool {
+        if self.own.is_running() {
+            self.has_ended(self.own.generation) || self.can_elect(self.own.generation)
+        } else {
+            matches!(self.decide(), Decision::Join(_))
+        }
+    }
+
     /// Another generation must know of more. A longer history may be a different one, so it must also have what this member
     /// remembers. The record shows that, or the entry that it went on from, or a seat: a founder seats only those who have
     /// read the record.
@@ -198,9 +210,13 @@ impl Survey<'_> {
             _ => self.all().any(|member| is_majority(&names(&member.seats), |name| self.is_there(name))),
         };
         let is_waived = || self.all().any(|member| member.activity == Activity::Trusted);
+        self.has_ended(generation)
+            || (self.record.is_some() && !self.can_elect(generation) && (can_be_succeeded() || is_waived()))
+    }
+
+    fn has_ended(&self, generation: Generation) -> bool {
         self.all().any(|member| member.ended >= generation.number)
             || self.head().is_some_and(|head| head.generation.number > generation.number)
-            || (self.record.is_some() && !self.can_elect(generation) && (can_be_succeeded() || is_waived()))
     }
 
     fn is_there(&self, name: &NodeName) -> bool {
@@ -218,6 +234,9 @@ impl Survey<'_> {
     }
 
     fn found(&self, record: &Reading) -> Decision {
+        if self.others.iter().any(|other| other.activity == Activity::Founding) {
+            return Decision::Wait(Obstacle::Others);
+        }
         if let Some(running) = self.others.iter().find(|other| other.is_running() && !self.is_over(other.generation)) {
             let is_recorded = self.head().is_some_and(|head| head.generation == running.generation);
             let has_lost = running.remembered <= record.last && record.last < self.remembered(self.own);

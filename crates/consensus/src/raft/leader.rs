@@ -3,7 +3,7 @@
 use crate::halt::Halt;
 use crate::messages::{Answer, Ask, Lead, Position, SUBMIT_PATIENCE, timeout_for};
 use crate::node::{Claims, LeaderState, LocalMember, LocalNode, Raft};
-use crate::raft::membership;
+use crate::raft::membership::{self, DEAF_AFTER};
 use crate::rule;
 use crate::types::{Ballot, LogId, MemberId, MemberInfo, Metrics, NOBODY, Types, Vote, encode, seats};
 use ledger::{FailureDetector, Generation, HEARTBEAT_INTERVAL, NodeName, Voters};
@@ -12,10 +12,6 @@ use openraft::{ChangeMembers, Instant as _, ReadPolicy, errors::Fatal, raft::Vot
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, MissedTickBehavior, timeout};
-
-/// A leader that has heard no heartbeat from most voters for this long hands over. Raft alone would keep one that can
-/// call the others but cannot be called.
-const DEAF_AFTER: Duration = Duration::from_millis(1200);
 
 /// A leader that no quorum has answered for this long resigns. If only the answers are lost, its calls would otherwise
 /// go on holding off an election. It is longer than an election timeout, so that a stall which the followers
@@ -166,8 +162,8 @@ impl LocalNode {
                     continue;
                 }
                 let state = self.replica.view();
-                let (is_heard, listening) = (|name: &_| leading.hears(name), awake_since.elapsed());
-                let change = membership::next_change(&metrics, &state.nodes, &leading.claims, is_heard, listening);
+                let (unheard, listening) = (|name: &_| leading.unheard(name), awake_since.elapsed());
+                let change = membership::next_change(&metrics, &state.nodes, &leading.claims, unheard, listening);
                 let change = change.filter(|change| may_follow_record(change, &metrics, &state.record.voters));
                 (leading.detector.decide(&state, leading.began.elapsed()), change)
             };
@@ -184,14 +180,15 @@ impl LocalNode {
 }
 
 impl LeaderState {
-    fn hears(&self, name: &NodeName) -> bool {
-        self.heard.get(name).is_some_and(|at| at.elapsed() < DEAF_AFTER)
+    fn unheard(&self, name: &NodeName) -> Duration {
+        self.heard.get(name).map_or(DEAF_AFTER + self.began.elapsed(), Instant::elapsed)
     }
 
     fn hears_a_quorum(&self, metrics: &Metrics) -> bool {
         let membership = metrics.membership_config.membership();
-        let is_heard =
-            |id: &MemberId| *id == metrics.id || membership.get_node(id).is_some_and(|info| self.hears(&info.name));
+        let is_heard = |id: &MemberId| {
+            *id == metrics.id || membership.get_node(id).is_some_and(|info| self.unheard(&info.name) < DEAF_AFTER)
+        };
         membership.get_joint_config().iter().all(|voters| membership::is_majority(voters, is_heard))
     }
 }

@@ -13,6 +13,10 @@ use votes::{Candidate, Standing, most_voters, zone_proof_voters};
 /// A member that has answered none of the leader's heartbeats for this long is not counted on for a change.
 const SILENT_AFTER: Duration = Duration::from_secs(2);
 
+/// Nor is one whose node has sent no heartbeat for this long. A leader that has heard none from most voters hands over.
+/// Raft alone would keep one that can call the others but cannot be called.
+pub const DEAF_AFTER: Duration = Duration::from_millis(1200);
+
 /// After this long, a voter gives way to a standby. It outlasts a restart, and a change copies no data.
 const GONE_AFTER: Duration = Duration::from_secs(15);
 
@@ -47,12 +51,12 @@ fn candidate<'a>(nodes: &'a Nodes, id: MemberId, info: &'a MemberInfo, standing:
     Candidate { id, domain, standing }
 }
 
-/// The leader has been able to hear the others for `listening`.
+/// The leader has been able to hear the others for `listening`. `unheard` is the time since a node's last heartbeat.
 pub fn next_change(
     metrics: &Metrics,
     nodes: &Nodes,
     claims: &Claims,
-    is_heard: impl Fn(&NodeName) -> bool,
+    unheard: impl Fn(&NodeName) -> Duration,
     listening: Duration,
 ) -> Option<ChangeMembers<MemberId, MemberInfo>> {
     let membership = metrics.membership_config.membership();
@@ -67,7 +71,8 @@ pub fn next_change(
             .then(|| (id, MemberInfo { name: name.clone(), address: node.info.address.clone() }))
     };
     let is_unlisted = |(id, info): &(MemberId, MemberInfo)| membership.get_node(id) != Some(info);
-    if let Some(claim) = claims.keys().filter_map(claim_of).find(is_unlisted) {
+    if let Some(claim) = claims.keys().filter(|name| unheard(name) < GONE_AFTER).filter_map(claim_of).find(is_unlisted)
+    {
         return Some(ChangeMembers::SetNodes([claim].into()));
     }
 
@@ -75,22 +80,29 @@ pub fn next_change(
         let answered = metrics.heartbeat.as_ref().and_then(|answers| *answers.get(id)?);
         if *id == metrics.id { Duration::ZERO } else { answered.map_or(Duration::MAX, |at| at.into_inner().elapsed()) }
     };
-    let is_live =
-        |id: &MemberId| silence(id) < SILENT_AFTER && membership.get_node(id).is_some_and(|info| is_heard(&info.name));
+    let is_live = |id: &MemberId| {
+        silence(id) < SILENT_AFTER && membership.get_node(id).is_some_and(|info| unheard(&info.name) < DEAF_AFTER)
+    };
     let is_caught_up = |id: &MemberId| {
         let matched = metrics.replication.as_ref().and_then(|progress| *progress.get(id)?);
         matched.is_some_and(|matched| Some(matched.index + PROMOTION_LAG) >= metrics.last_log_index)
     };
     let is_ready = |id: &MemberId| is_live(id) && is_caught_up(id);
+    let name = |id: &MemberId| membership.get_node(id).map(|info| &info.name);
+    // A node that stopped before its new member had the seat would be listed twice for as long as it is down.
+    let is_abandoned = |id: &MemberId, node: &NodeName| {
+        let is_second = !voters.contains(id) && voters.iter().any(|voter| name(voter) == Some(node));
+        is_second && silence(id).min(unheard(node)) >= GONE_AFTER
+    };
     // A voter that has restarted keeps its seat until its new member can take that, in one change.
     let is_vacated = |id: &MemberId, name: &NodeName| {
         nodes.is_removed(name)
+            || is_abandoned(id, name)
             || nodes.get(name).is_some_and(|node| !node.info.roles.ledger)
             || claim_of(name).is_some_and(|(new, _)| new != *id && (!voters.contains(id) || is_ready(&new)))
     };
     let vacated: BTreeSet<MemberId> =
         membership.nodes().filter(|(id, info)| is_vacated(id, &info.name)).map(|(id, _)| *id).collect();
-    let name = |id: &MemberId| membership.get_node(id).map(|info| &info.name);
     let has_seat =
         |id: &MemberId| voters.iter().filter(|voter| name(voter) == name(id)).map(|it| vacated.contains(it)).min();
     let standing = |id: &MemberId| match voters.contains(id) {

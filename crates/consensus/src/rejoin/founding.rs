@@ -84,22 +84,26 @@ impl LocalNode {
             sleep(pause).await;
             // A restarted member goes on in its own generation without the archive, which may be slow.
             surveyor.record = None;
-            surveyor.ask_members(self).await;
+            surveyor.ask_members(self, member).await;
             if surveyor.decide(&self.standing(member), false) == Decision::Join(member.generation) {
                 return self.join(member.generation, &surveyor);
             }
             surveyor.read_record(self, member).await;
             *member.fitness.lock() = self.fitness(folder, &surveyor);
-            surveyor.ask_members(self).await;
+            surveyor.ask_members(self, member).await;
             let has_waited = ready_since.is_some_and(|since| since.elapsed() >= LATECOMERS);
             let own = self.standing(member);
             let problem = match surveyor.decide(&own, has_waited) {
                 Decision::Join(generation) => return self.join(generation, &surveyor),
-                Decision::Found(founding) => match self.found(founding, &surveyor, member, machine).await {
-                    Ok(Some(founded)) => return Start::Founded(founded.into()),
-                    Ok(None) => None,
-                    Err(error) => Some(format!("its ledger member cannot start: {error}")),
-                },
+                Decision::Found(founding) => {
+                    *member.fitness.lock() = Activity::Founding;
+                    let error = match self.found(founding, &surveyor, member, machine).await {
+                        Ok(Some(founded)) => return Start::Founded(founded.into()),
+                        failed => failed.err(),
+                    };
+                    *member.fitness.lock() = own.activity;
+                    error.map(|error| format!("its ledger member cannot start: {error}"))
+                }
                 Decision::Conflict => {
                     self.alarm.raise(Halt::Conflict { node: own.name.clone(), entry: own.remembered });
                     None

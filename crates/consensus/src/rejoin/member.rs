@@ -180,12 +180,12 @@ impl LocalNode {
         while self.ended.load(Ordering::Relaxed) < member.generation.number {
             sleep(SURVEY_INTERVAL).await;
             if !member.is_left_out() {
-                surveys = 0;
+                (surveyor, surveys) = (Surveyor::default(), 0);
                 continue;
             }
             surveyor.read_record(self, member).await;
-            surveyor.ask_members(self).await;
-            if surveyor.decide(&self.standing(member), false) != Decision::Stay {
+            surveyor.ask_members(self, member).await;
+            if member.is_left_out() && surveyor.decide(&self.standing(member), false) != Decision::Stay {
                 break;
             }
             // One that was removed is left out for good.

@@ -3,5 +3,6 @@
 pub mod conflict;
 mod founding;
 mod member;
+mod patience;
 mod survey;
 mod unreadable;

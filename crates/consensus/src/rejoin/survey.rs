@@ -3,19 +3,33 @@
 use crate::halt::Halt;
 use crate::node::{LocalMember, LocalNode};
 use crate::record::{End, refused};
+use crate::rejoin::patience::Patience;
 use crate::rule::{Activity, Decision, Obstacle, Reading, Standing, Survey};
 use crate::types::{MemberInfo, seats};
-use futures::future::join_all;
+use futures::future::{FutureExt, OptionFuture, join_all};
 use ledger::Mark;
+use net::CallError;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
-use tokio::{task::JoinHandle, time::timeout};
+use tokio::time::{Instant, timeout_at};
+use tokio::{sync::mpsc, task::JoinHandle};
 
-/// How long a survey waits for a member. A call that takes longer runs on, so that its connection is there for the next.
+/// How long a survey waits for a member that it can do without. A call that takes longer runs on, so that its connection
+/// is there for the next.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How often a survey looks whether it has waited long enough.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A member's standing, and the members that its log lists.
+type Answer = (Standing, Vec<MemberInfo>);
+
+/// Each call's address, with the answer if a member gave one.
+type Replies = mpsc::UnboundedSender<(String, Option<Answer>)>;
 
 /// Asks for a member's standing. It says where the caller is, and which generations it knows to be over. It may be alone in
 /// knowing either.
@@ -24,7 +38,7 @@ struct Inquire(MemberInfo, u64);
 
 impl net::Call for Inquire {
     const NAME: &'static str = "ledger.standing";
-    type Reply = Result<Option<(Standing, Vec<MemberInfo>)>, Halt>;
+    type Reply = Result<Option<Answer>, Halt>;
 }
 
 pub fn serve(local: Arc<LocalNode>, routes: &mut net::Routes) {
@@ -42,6 +56,7 @@ pub struct Surveyor {
     /// Members that others, or the record, have told of.
     heard_of: BTreeSet<String>,
     calls: BTreeMap<String, JoinHandle<()>>,
+    patience: Arc<Mutex<Patience>>,
     /// Each with where it answered.
     pub others: Vec<(Standing, String)>,
     pub record: Option<archive::Result<(End, Reading)>>,
@@ -84,37 +99,57 @@ impl LocalNode {
 }
 
 impl Surveyor {
-    /// Asks every member that anyone has told of.
-    pub async fn ask_members(&mut self, local: &Arc<LocalNode>) {
-        let (answered, mut answers) = tokio::sync::mpsc::unbounded_channel();
-        self.heard_of.extend(local.callers.lock().values().map(MemberInfo::callee));
-        self.heard_of.extend(local.member_addresses());
-        self.heard_of.remove(&local.node.callee());
-        self.calls.retain(|_, call| !call.is_finished());
-        for address in &self.heard_of {
-            self.calls.entry(address.clone()).or_insert_with_key(|address| {
-                let (local, address, answered, call) =
-                    (local.clone(), address.clone(), answered.clone(), local.inquiry());
-                tokio::spawn(async move {
-                    match local.peers.call(&address, &call, CALL_TIMEOUT).await {
-                        Ok(Ok(Some(answer))) => drop(answered.send((answer, address))),
-                        Ok(Err(halt)) => drop(local.alarm.raise(halt)),
-                        _ => {}
-                    }
-                })
-            });
-        }
-        drop(answered);
+    /// Asks every member that anyone has told of. Late ones are waited for only if the decision could depend on them.
+    pub async fn ask_members(&mut self, local: &Arc<LocalNode>, member: &LocalMember) {
+        while !self.gather(local, member).await {}
+    }
+
+    /// False if it has waited long in vain, so that the answers are old.
+    async fn gather(&mut self, local: &Arc<LocalNode>, member: &LocalMember) -> bool {
+        let (replied, mut replies) = mpsc::unbounded_channel();
+        let (began, mut awaited) = (Instant::now(), self.call_members(local, &replied));
         self.others.clear();
-        let gather = async {
-            while let Some(((standing, listed), address)) = answers.recv().await {
+        while !awaited.is_empty() {
+            let due = Instant::now() + CHECK_INTERVAL;
+            let reply = timeout_at(due, replies.recv()).await;
+            // If this process stood still, the others' silence meanwhile says nothing.
+            self.patience.lock().note_delay(due.elapsed());
+            if let Ok(Some((address, answer))) = reply {
+                awaited.remove(&address);
+                let Some((standing, listed)) = answer else { continue };
                 self.heard_of.extend(listed.iter().map(MemberInfo::callee));
                 if standing.name != local.node.name && self.others.iter().all(|(other, _)| other.id != standing.id) {
                     self.others.push((standing, address));
                 }
+            } else if due - began >= ANSWER_PATIENCE {
+                if self.with_survey(&local.standing(member), false, |survey| survey.is_conclusive()) {
+                    break;
+                }
+                awaited.retain(|address| !self.patience.lock().has_run_out_for(address, due));
+                if awaited.is_empty() {
+                    return due - began < 2 * ANSWER_PATIENCE;
+                }
             }
+        }
+        true
+    }
+
+    /// Gives those that it calls. Each gets one call at a time, and an answer to an earlier survey is too old for this one.
+    fn call_members(&mut self, local: &Arc<LocalNode>, replied: &Replies) -> BTreeSet<String> {
+        self.heard_of.extend(local.callers.lock().values().map(MemberInfo::callee));
+        self.heard_of.extend(local.member_addresses());
+        self.heard_of.remove(&local.node.callee());
+        self.calls.retain(|_, call| !call.is_finished());
+        let is_given_up = |address: &String| {
+            self.calls.contains_key(address) && self.patience.lock().has_run_out_for(address, Instant::now())
         };
-        timeout(ANSWER_PATIENCE, gather).await.ok();
+        let called = BTreeSet::from_iter(self.heard_of.iter().filter(|address| !is_given_up(address)).cloned());
+        for address in &called {
+            let earlier = OptionFuture::from(self.calls.remove(address));
+            let call = inquire(local.clone(), address.clone(), self.patience.clone(), replied.clone());
+            self.calls.insert(address.clone(), tokio::spawn(earlier.then(|_| call)));
+        }
+        called
     }
 
     pub async fn read_record(&mut self, local: &LocalNode, member: &LocalMember) {
@@ -125,9 +160,13 @@ impl Surveyor {
     }
 
     pub fn decide(&self, own: &Standing, has_waited: bool) -> Decision {
+        self.with_survey(own, has_waited, |survey| survey.decide())
+    }
+
+    fn with_survey<T>(&self, own: &Standing, has_waited: bool, judge: impl Fn(Survey) -> T) -> T {
         let others = Vec::from_iter(self.others.iter().map(|(standing, _)| standing.clone()));
         let record = self.record.iter().flatten().next().map(|(_, reading)| reading);
-        Survey { own, others: &others, record, has_waited }.decide()
+        judge(Survey { own, others: &others, record, has_waited })
     }
 
     /// What to tell an operator.
@@ -147,6 +186,23 @@ impl Surveyor {
                     .into()
             }
         })
+    }
+}
+
+/// Calls until the node answers or refuses, or the survey ends.
+async fn inquire(local: Arc<LocalNode>, address: String, patience: Arc<Mutex<Patience>>, replied: Replies) {
+    while !replied.is_closed() {
+        let (sent, timeout) = (Instant::now(), CALL_TIMEOUT.max(patience.lock().limit()));
+        patience.lock().note_call(&address, sent);
+        let answer = match local.peers.call(&address, &local.inquiry(), timeout).await {
+            Ok(reply) => {
+                patience.lock().note_answer(&address, sent.elapsed());
+                reply.map_err(|halt| local.alarm.raise(halt)).unwrap_or_default()
+            }
+            Err(CallError::Timeout { .. }) => continue,
+            Err(_) => None,
+        };
+        return drop(replied.send((address, answer)));
     }
 }
 

@@ -94,7 +94,8 @@ fn move_and_leave_running(is_copy_older: bool) {
 
     // The old process is no worse than any older disk.
     cluster.kill(twin);
-    eventually("it to come back", || (cluster.node(0).ledger.members()[2].address == cluster.address(2)).then_some(()));
+    let listed = || cluster.node(0).ledger.members().into_iter().nth(2);
+    eventually("it to come back", || listed().filter(|member| member.address == cluster.address(2)));
     cluster.await_voters(2, &all);
     cluster.assert_holds(2, &[mark, cluster.write(2)]);
 }

@@ -119,6 +119,19 @@ fn a_voter_that_missed_a_cold_start_joins_without_the_archive_though_the_founder
 }
 
 #[test]
+fn a_voter_with_a_better_log_that_comes_during_a_founding_founds_no_other() {
+    let mut cluster = settled(3);
+    let late = cluster.stop_with_a_tail();
+    let recorded = |cluster: &Cluster| read(cluster).unwrap().state.record.generation;
+    let before = recorded(&cluster);
+    cluster.start_all((0..3).filter(|&n| n != late));
+    let founded = eventually("a founding", || Some(recorded(&cluster)).filter(|it| *it != before));
+    cluster.start(late);
+    cluster.await_own_vote(late);
+    assert_eq!(recorded(&cluster), founded);
+}
+
+#[test]
 fn a_running_leader_mends_a_record_that_is_rolled_back_or_damaged() {
     let cluster = settled(3);
     let image = cluster.archive.image();

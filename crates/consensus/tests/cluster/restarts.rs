@@ -1,9 +1,10 @@
 //! Restarts with whole, older, empty and damaged disks.
 
-use crate::rig::{Cluster, eventually};
+use crate::rig::{Cluster, DEADLINE, eventually};
 use consensus::StartError;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::fs;
+use std::time::{Duration, Instant};
 
 #[test]
 fn an_older_disk_does_not_help_running_members_that_are_behind_to_elect_one_of_their_own() {
@@ -18,7 +19,7 @@ fn an_older_disk_does_not_help_running_members_that_are_behind_to_elect_one_of_t
     cluster.put_back(1, &older);
     (0..3).for_each(|n| cluster.start(n));
     // Member 0 may go at any point of the others' recovery. They then hold the mark, or must not serve.
-    std::thread::sleep(std::time::Duration::from_millis(200));
+    std::thread::sleep(Duration::from_millis(200));
     cluster.kill(0);
     if cluster.try_read(2).is_none() {
         cluster.start(0);
@@ -70,6 +71,38 @@ fn a_voter_that_restarts_beside_a_quorum_begins_no_generation() {
         (0..3).for_each(|n| cluster.await_voters(n, &[0, 1, 2]));
     }
     assert_eq!(cluster.read(0).record.generation, generation);
+}
+
+#[test]
+fn a_bare_quorum_keeps_its_generation_while_one_of_it_stalls() {
+    let mut cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    let generation = cluster.read(0).record.generation;
+    cluster.kill(2);
+    let (began, pause) = (Instant::now(), cluster.pause(1));
+    cluster.start(2);
+    std::thread::sleep(Duration::from_secs(2));
+    drop(pause);
+    cluster.node(0).block_on(cluster.node(0).ledger.troubled_members(DEADLINE));
+    // A slow machine may stretch the stall until it counts as an absence.
+    let was_absent = began.elapsed() >= Duration::from_secs(3);
+    cluster.await_own_vote(2);
+    assert!(cluster.read(0).record.generation == generation || was_absent);
+}
+
+#[test]
+fn a_node_that_stops_before_its_new_member_has_the_seat_is_listed_once() {
+    let mut cluster = Cluster::running(3);
+    (0..3).for_each(|n| cluster.await_own_vote(n));
+    cluster.kill(2);
+    cluster.write(0);
+    let pauses = [0, 1].map(|n| cluster.pause(n));
+    cluster.start(2);
+    cluster.deafen(2);
+    drop(pauses);
+    eventually("its second member", || (cluster.node(0).ledger.members().len() == 4).then_some(()));
+    cluster.kill(2);
+    cluster.await_voters(0, &[0, 1, 2]);
 }
 
 #[test]
