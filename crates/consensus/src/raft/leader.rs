@@ -144,7 +144,9 @@ impl LocalNode {
                 matches!(timeout(PROPOSAL_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await, Ok(Ok(_)));
             let metrics = raft.metrics().borrow_watched().clone();
             let unanswered = metrics.last_quorum_acked.map_or(Duration::MAX, |at| at.into_inner().elapsed());
-            if is_current || unanswered < HEARTBEAT_INTERVAL {
+            // Raft notes no answers for an only voter, which is not current while it applies a large entry.
+            let is_alone = metrics.membership_config.voter_ids().eq([member.id]);
+            if is_current || is_alone || unanswered < HEARTBEAT_INTERVAL {
                 member.note_contact();
             } else if unanswered.min(awake_since.elapsed()) > UNANSWERED_AFTER {
                 tracing::warn!("most of the ledger's members do not answer this leader, so it resigns");

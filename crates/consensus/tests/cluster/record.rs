@@ -250,12 +250,15 @@ fn the_leader_does_not_read_a_large_entry_again_each_second() {
     let (node, import) = (cluster.node(0), Command::ImportFunds(funds));
     eventually("the import", || node.block_on(node.ledger.submit(import.clone())).ok());
     cluster.write(0);
+    // The import has under 3 MiB, but on a slow machine it is sent, and recorded, more than once.
+    let (log, mib) = (cluster.archive.archive().log("record"), |bytes: usize| bytes as f64 / f64::from(1 << 20));
+    let recorded = mib((1..).map_while(|number| block_on(log.get(number)).unwrap()).map(|it| it.content.len()).sum());
     let (before, began) = (cluster.archive.bytes_read(), Instant::now());
-    let scrubbed = || (cluster.archive.bytes_read() - before) as f64 / f64::from(1 << 20);
+    let scrubbed = || mib(cluster.archive.bytes_read() - before);
     eventually("the entry to be read", || (scrubbed() > 2.0).then_some(()));
     std::thread::sleep(Duration::from_secs(5));
-    // The import has under 3 MiB, and one reading of it may have been under way.
-    assert!(scrubbed() < 6.0 + began.elapsed().as_secs_f64() / 3.0, "{} MiB", scrubbed());
+    // One reading may have been under way.
+    assert!(scrubbed() < 2.0 * recorded + began.elapsed().as_secs_f64() / 3.0, "{} MiB", scrubbed());
 }
 
 /// Machines that are resumed from images of their memory find the entries that they wrote after those were taken.
