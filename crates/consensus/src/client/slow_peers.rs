@@ -6,7 +6,7 @@ use crate::client::Consensus;
 use crate::messages::{Ask, BASE_TIMEOUT};
 use ledger::NodeName;
 use std::{pin::pin, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// A probe is late if it takes this much longer than the node's quickest.
 const LATE: Duration = Duration::from_millis(20);
@@ -16,6 +16,10 @@ const FARTHEST: Duration = Duration::from_millis(50);
 
 /// The longest pause between probes. It is random, or they could fall in step with a node that is throttled.
 const PAUSE: Duration = Duration::from_millis(100);
+
+/// After this long, a node that is late with many others is probed only once in [`BASE_TIMEOUT`]. Every machine is starved
+/// then, or this one is, and each would otherwise go on probing all the others.
+const CLOSE_WATCH: Duration = Duration::from_secs(5);
 
 /// So many prompt probes in a row clear a node.
 const PROMPT_PROBES: u32 = 10;
@@ -39,19 +43,27 @@ impl Consensus {
                 local.peers.call(&address, &Ask::Problem, BASE_TIMEOUT).await.ok();
             }
         };
-        until_prompt(probe, || slow_peers.confirm(&peer, local.replica.view().nodes.iter().count())).await;
+        let on_late = || {
+            slow_peers.confirm(&peer, local.replica.view().nodes.iter().count());
+            slow_peers.includes(&peer)
+        };
+        until_prompt(probe, on_late).await;
         slow_peers.clear(&peer);
     }
 }
 
-async fn until_prompt<F: Future>(probe: impl Fn() -> F, on_late: impl Fn()) {
-    let (mut quickest, mut prompt) = (None::<Duration>, 0);
+/// `on_late` says whether the node counts as slow.
+async fn until_prompt<F: Future>(probe: impl Fn() -> F, on_late: impl Fn() -> bool) {
+    let (began, mut quickest, mut prompt) = (Instant::now(), None::<Duration>, 0);
     while prompt < PROMPT_PROBES {
         let (sent, mut reply) = (Instant::now(), pin!(probe()));
         prompt += 1;
         if timeout(quickest.unwrap_or_default() + LATE, &mut reply).await.is_err() {
-            on_late();
+            let is_one_of_many = !on_late();
             reply.await;
+            if is_one_of_many && began.elapsed() > CLOSE_WATCH {
+                sleep_until(sent + BASE_TIMEOUT).await;
+            }
             prompt = 0;
         }
         quickest = Some(sent.elapsed().min(quickest.unwrap_or(FARTHEST)));
@@ -68,7 +80,11 @@ mod tests {
     async fn examined(round_trip_at: fn(u64) -> u64) -> (bool, bool) {
         let (began, was_late) = (Instant::now(), Cell::new(false));
         let probe = || sleep(Duration::from_millis(round_trip_at(began.elapsed().as_millis() as u64)));
-        let is_cleared = timeout(Duration::from_secs(60), until_prompt(probe, || was_late.set(true))).await.is_ok();
+        let on_late = || {
+            was_late.set(true);
+            true
+        };
+        let is_cleared = timeout(Duration::from_secs(60), until_prompt(probe, on_late)).await.is_ok();
         (was_late.get(), is_cleared)
     }
 
@@ -78,5 +94,16 @@ mod tests {
         assert_eq!(examined(|_| 40).await, (true, true));
         assert_eq!(examined(|now| 200 - now % 200).await, (true, false));
         assert_eq!(examined(|_| 1000).await, (true, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_stays_one_of_many_late_ones_is_probed_seldom() {
+        let probes = Cell::new(0);
+        let probe = || {
+            probes.set(probes.get() + 1);
+            sleep(Duration::from_millis(80))
+        };
+        timeout(Duration::from_secs(100), until_prompt(probe, || false)).await.unwrap_err();
+        assert!(probes.get() < 160, "{}", probes.get());
     }
 }
