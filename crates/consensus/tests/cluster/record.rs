@@ -119,6 +119,23 @@ fn a_voter_that_missed_a_cold_start_joins_without_the_archive_though_the_founder
 }
 
 #[test]
+#[should_panic(expected = "it waits for the archive")]
+fn known_issue_a_voter_that_missed_two_cold_starts_needs_the_archive() {
+    let mut cluster = settled(3);
+    for _ in 0..2 {
+        cluster.kill_all();
+        cluster.start_all(0..2);
+        cluster.write(0);
+    }
+    cluster.archive.set(Fault::Gone);
+    cluster.start(2);
+    let ledger = &cluster.node(2).ledger;
+    let waits = || ledger.vitals().problem("ledger").is_some_and(|it| it.contains("cannot start: the archive"));
+    eventually("it to join or wait", || (ledger.has_joined() || waits()).then_some(()));
+    assert!(ledger.has_joined(), "it waits for the archive");
+}
+
+#[test]
 fn a_voter_with_a_better_log_that_comes_during_a_founding_founds_no_other() {
     let mut cluster = settled(3);
     let late = cluster.stop_with_a_tail();

@@ -60,3 +60,15 @@ fn a_standby_fills_in_for_a_lost_zone_and_the_next_zone_may_go_once_that_is_back
     [2, 3, 5].into_iter().for_each(|n| cluster.kill(n));
     cluster.assert_holds(0, &[mark, cluster.write(6)]);
 }
+
+#[test]
+#[should_panic(expected = "two zones of three do not answer")]
+fn known_issue_a_node_never_takes_the_ledger_role_that_its_zone_lacks() {
+    let mut cluster = in_zones("aaabb");
+    let mirror = cluster.add(false);
+    cluster.set_zone(mirror, "c");
+    cluster.start(mirror);
+    cluster.write(mirror);
+    (0..3).for_each(|n| cluster.kill(n));
+    assert!(cluster.try_read(mirror).is_some(), "two zones of three do not answer");
+}
