@@ -25,6 +25,9 @@ const MAX_PATIENCE: Duration = Duration::from_secs(6);
 /// How long a relay may have nothing to pass on. It may be cut off from the members, or be waiting for this mirror.
 const RELAY_PATIENCE: Duration = Duration::from_secs(8);
 
+/// How often a relay may begin a snapshot. Two that were sent to each other would pass a beginning back and forth for good.
+const RELAYED_BEGINNINGS: usize = 3;
+
 /// How long a feed has to bring a revision that someone is waiting for, before it is told to hurry.
 const HURRY_AFTER: Duration = Duration::from_millis(1);
 
@@ -108,6 +111,7 @@ impl Mirror {
         let follow = Follow { id, seen: state.revision(), generation, asks, address: own };
         let mut pieces = local.peers.stream(address, &follow, 2 * MAX_PATIENCE);
         let (mut last_bytes, mut whole, mut relay, mut snapshot) = (Instant::now(), Vec::new(), None, None);
+        let mut beginnings = 0;
         while self.is_needed() {
             let next = timeout(self.patience, pieces.next()).await;
             let silence = |_: &_| self.patience = MAX_PATIENCE.min(2 * self.patience);
@@ -115,6 +119,10 @@ impl Mirror {
             let (bytes, ending) = piece?;
             self.patience = PATIENCE.max(self.patience.mul_f32(0.9));
             if let Ending::SnapshotBegins(revision) = ending {
+                beginnings += 1;
+                if asks == Asks::Relay && beginnings > RELAYED_BEGINNINGS {
+                    break;
+                }
                 whole.clear();
                 drop(snapshot.take());
                 snapshot = Some(local.incoming.begin(revision));

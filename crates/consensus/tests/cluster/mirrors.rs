@@ -1,9 +1,10 @@
 //! Mirrors' own copies of the state.
 
 use crate::replication::commit_until;
-use crate::rig::{Cluster, eventually};
-use ledger::{Ledger, State, stored::Versioned};
-use std::path::PathBuf;
+use crate::rig::{Cluster, DEADLINE, eventually};
+use futures::StreamExt;
+use ledger::{Generation, Ledger, Revision, State, stored::Versioned};
+use std::{path::PathBuf, time::Duration};
 
 /// A cluster of one member and a stopped mirror, node 1, which has saved a state with the mark in it.
 fn with_a_saved_state(revision: u64) -> (Cluster, PathBuf, u64) {
@@ -83,4 +84,43 @@ fn new_mirrors_pass_a_snapshot_of_many_pieces_down_their_tree() {
     let mirrors: Vec<usize> = (0..7).map(|_| cluster.add(false)).collect();
     mirrors.iter().for_each(|&n| cluster.start(n));
     mirrors.iter().for_each(|&n| eventually("equal states", || (cluster.read(n) == cluster.read(0)).then_some(())));
+}
+
+/// A mirror's call for a feed: its ID, what it has seen, what kind of node it asks, and where it would pass a snapshot on.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Follow(u64, Revision, Generation, u8, Option<String>);
+
+impl net::Call for Follow {
+    const NAME: &'static str = "ledger.follow";
+    type Reply = (Vec<u8>, Ending);
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Ending {
+    More,
+    Requests,
+    SnapshotBegins(Revision),
+}
+
+/// So does a relay that has been sent to the very mirror which it feeds.
+#[test]
+fn a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot() {
+    let mut cluster = Cluster::running(1);
+    let _relay = cluster.node(0).block_on(async {
+        let ((listener, address), mut routes) = (net::testing::listener().await, net::Routes::default());
+        routes.handle_stream(|_: Follow| {
+            futures::stream::repeat(()).then(async |()| {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                (Vec::new(), Ending::SnapshotBegins(Revision(1)))
+            })
+        });
+        let relay = routes.serve(listener, &cluster.credentials).unwrap();
+        let first = Follow(0, Revision(0), Generation::default(), 1, Some(address));
+        let mut feed = net::Peers::new(&cluster.credentials).unwrap().stream(&cluster.address(0), &first, DEADLINE);
+        while !matches!(feed.next().await.unwrap().unwrap(), (_, Ending::SnapshotBegins(_))) {}
+        relay
+    });
+    let (mirror, mark) = (cluster.add(false), cluster.write(0));
+    cluster.start(mirror);
+    cluster.assert_holds(mirror, &[mark]);
 }
