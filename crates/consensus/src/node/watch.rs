@@ -71,7 +71,7 @@ pub struct Looks {
     shared: Arc<tokio::sync::Mutex<Option<(Moment, Mark)>>>,
 }
 
-/// Asks the leader for a look that began at most [`LOOK_INTERVAL`] before the call.
+/// Asks a member, usually the leader, for a look that began at most [`LOOK_INTERVAL`] before the call.
 #[derive(Serialize, Deserialize)]
 pub struct ShareLook(Generation);
 
@@ -216,6 +216,11 @@ impl LocalNode {
         }
         member.note_look(began);
         Some(began.0)
+    }
+
+    /// Whether another member can look at the record within `patience`, and has no trouble with the archive.
+    pub async fn reads_record(&self, member: &str, generation: Generation, patience: Duration) -> bool {
+        matches!(self.peers.call(member, &ShareLook(generation), patience).await, Ok(Some(_)))
     }
 
     pub async fn share_look(self: Arc<Self>, ShareLook(generation): ShareLook) -> Option<(Duration, Mark)> {

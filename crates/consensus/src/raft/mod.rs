@@ -1,5 +1,6 @@
 //! A running member: Raft's messages, and the leader's work on requests, membership and the record.
 
+mod abdication;
 pub mod leader;
 pub mod membership;
 mod recorder;

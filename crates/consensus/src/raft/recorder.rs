@@ -70,6 +70,13 @@ struct Writer<'a> {
 
 impl LocalNode {
     pub async fn keep_recording(&self, member: &LocalMember, raft: &Raft) -> Infallible {
+        tokio::select! {
+            never = self.keep_writing(member, raft) => never,
+            never = self.hand_over_without_archive(member, raft) => never,
+        }
+    }
+
+    async fn keep_writing(&self, member: &LocalMember, raft: &Raft) -> Infallible {
         let writer = Writer { local: self, member, raft, last: Mutex::default(), overrules: Mutex::default() };
         let (mut is_flawed, mut told) = (false, None);
         loop {

@@ -1,8 +1,10 @@
 //! Single links that are cut. Each node has an authority of its own, and reaches only the nodes whose authorities it trusts.
 
 use crate::rig::{Cluster, eventually};
+use archive::Fault;
 use ledger::Ledger;
 use net::Authority;
+use std::time::Duration;
 
 const MEMBERS: usize = 5;
 
@@ -58,4 +60,16 @@ fn a_member_that_is_cut_from_the_leader_alone_takes_part() {
     mesh.cluster.kill(member);
     mesh.start(member, Some(leader));
     mesh.assert_takes_part(member, leader);
+}
+
+#[test]
+fn a_leader_that_alone_cannot_reach_the_archive_hands_over() {
+    for fault in [Fault::Gone, Fault::Slow(Duration::from_secs(20))] {
+        let cluster = Cluster::running(3);
+        (0..3).for_each(|n| cluster.await_own_vote(n));
+        let leader = cluster.leader();
+        cluster.archive_of(leader).set(fault);
+        let mark = cluster.write(leader);
+        cluster.assert_holds(leader, &[mark]);
+    }
 }
