@@ -4,14 +4,14 @@
 //! passed on unchanged, so whatever holds of a direct one holds of them.
 
 use crate::client::Consensus;
-use crate::messages::{Ask, Lead};
+use crate::messages::{Answer, Ask, Lead};
 use ledger::Heartbeat;
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::task::JoinHandle;
 
 /// The heartbeats that a node has sent through members: one at a time to each.
 pub struct ForwardedBeats {
-    in_flight: BTreeMap<String, JoinHandle<()>>,
+    in_flight: BTreeMap<String, JoinHandle<Option<Answer>>>,
     turn: usize,
 }
 

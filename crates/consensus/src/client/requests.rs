@@ -193,7 +193,7 @@ impl Consensus {
         let mut inquiries = BTreeMap::new();
         for turn in usize::from(rand::random::<u16>()).. {
             if !self.local.leader.is_answering() {
-                inquiries.retain(|_, inquiry: &mut JoinHandle<()>| !inquiry.is_finished());
+                inquiries.retain(|_, inquiry: &mut JoinHandle<_>| !inquiry.is_finished());
                 let members = self.local.member_addresses();
                 if let Some(address) = members.get(turn % members.len().max(1)) {
                     inquiries.entry(address.clone()).or_insert_with(|| self.ask_in_background(address, Ask::WhoLeads));
@@ -204,7 +204,7 @@ impl Consensus {
     }
 
     pub(crate) async fn send_heartbeats(self: Arc<Self>) {
-        let (mut in_flight, mut forwarded) = (Vec::<JoinHandle<()>>::new(), ForwardedBeats::new());
+        let (mut in_flight, mut forwarded) = (Vec::<JoinHandle<_>>::new(), ForwardedBeats::new());
         loop {
             let lead = self.local.leader.newest();
             let told = lead.as_ref().filter(|_| !self.local.is_displaced.load(Ordering::Relaxed));
@@ -226,9 +226,9 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn ask_in_background(self: &Arc<Self>, address: &str, ask: Ask) -> JoinHandle<()> {
+    pub(crate) fn ask_in_background(self: &Arc<Self>, address: &str, ask: Ask) -> JoinHandle<Option<Answer>> {
         let (this, address) = (self.clone(), address.to_owned());
-        tokio::spawn(async move { _ = timeout(BACKGROUND_TIMEOUT, this.ask(&address, &ask)).await })
+        tokio::spawn(async move { timeout(BACKGROUND_TIMEOUT, this.ask(&address, &ask)).await.ok()? })
     }
 
     /// Registers this process, and again if a new generation lacks that or another process of its node has come and gone.

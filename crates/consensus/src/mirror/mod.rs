@@ -2,6 +2,7 @@
 
 pub mod feed;
 mod saved;
+mod stall;
 mod witness;
 
 use crate::client::Consensus;
@@ -44,6 +45,12 @@ struct Mirror {
     takes_referrals: bool,
 }
 
+/// Where a feed that has ended leaves a mirror to turn.
+enum Turn {
+    Relay(String),
+    Member(String),
+}
+
 /// Keeps the view fresh whenever Raft does not: always on a node without the ledger role.
 pub async fn run(consensus: Arc<Consensus>, dir: PathBuf) {
     let local = consensus.local.clone();
@@ -75,11 +82,16 @@ impl Mirror {
     async fn try_members(&mut self) {
         let (local, members) = (self.consensus.local.clone(), self.consensus.members_to_follow());
         for asks in [Asks::Follower, Asks::Member] {
-            for member in &members {
+            for mut member in members.iter().cloned() {
                 let seen = local.replica.revision();
-                while let Some(relay) = self.follow(member, asks).await {
-                    self.takes_referrals = false;
-                    self.follow(&relay, Asks::Relay).await;
+                while let Some(turn) = self.follow(&member, asks).await {
+                    match turn {
+                        Turn::Member(other) => member = other,
+                        Turn::Relay(relay) => {
+                            self.takes_referrals = false;
+                            self.follow(&relay, Asks::Relay).await;
+                        }
+                    }
                 }
                 if local.replica.revision() > seen {
                     return;
@@ -88,8 +100,8 @@ impl Mirror {
         }
     }
 
-    /// Follows one node until it stops or is not needed. Returns the relay that it named, if any.
-    async fn follow(&mut self, address: &str, asks: Asks) -> Option<String> {
+    /// Follows one node until it stops or is not needed.
+    async fn follow(&mut self, address: &str, asks: Asks) -> Option<Turn> {
         let (local, id) = (self.consensus.local.clone(), rand::random());
         let followed = tokio::select! {
             followed = self.try_follow(address, asks, id) => followed,
@@ -103,7 +115,7 @@ impl Mirror {
         address: &str,
         asks: Asks,
         id: u64,
-    ) -> Result<Option<String>, Box<dyn Error + Send + Sync>> {
+    ) -> Result<Option<Turn>, Box<dyn Error + Send + Sync>> {
         let local = self.consensus.local.clone();
         let mut state = Versioned::from(State::clone(&local.replica.view()));
         let own = self.takes_referrals.then(|| local.node.callee());
@@ -113,7 +125,14 @@ impl Mirror {
         let (mut last_bytes, mut whole, mut relay, mut snapshot) = (Instant::now(), Vec::new(), None, None);
         let mut beginnings = 0;
         while self.is_needed() {
-            let next = timeout(self.patience, pieces.next()).await;
+            let next = tokio::select! {
+                biased;
+                next = timeout(self.patience, pieces.next()) => next,
+                other = self.consensus.replacement_for(address), if asks != Asks::Relay => {
+                    tracing::debug!(address, other, "the ledger's feed holds up a reader, so this node turns to another");
+                    return Ok(Some(Turn::Member(other)));
+                }
+            };
             let silence = |_: &_| self.patience = MAX_PATIENCE.min(2 * self.patience);
             let Some(piece) = next.inspect_err(silence)? else { break };
             let (bytes, ending) = piece?;
@@ -153,7 +172,7 @@ impl Mirror {
             }
             self.takes_referrals |= state.revision() > follow.seen && relay.is_none();
         }
-        Ok(relay)
+        Ok(relay.map(Turn::Relay))
     }
 }
 

@@ -1,0 +1,84 @@
+//! Leaving a feed that has fallen silent while a reader waits, long before a mirror's patience would end.
+//!
+//! Its member is judged only against the others. So no feed is left because this node is the slow one, or every machine is.
+
+use crate::client::Consensus;
+use crate::messages::{Answer, Ask};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::future::{pending, ready};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// How long the feed has to bring anything, and then its member to answer a probe, before others are asked.
+const DOUBT_AFTER: Duration = Duration::from_millis(25);
+
+/// Another member must answer so many times, with these pauses, before the feed's own has answered once.
+const ANSWERS: usize = 5;
+const PAUSE: Duration = Duration::from_millis(8);
+
+impl Consensus {
+    /// Waits until `feeder` holds up a reader, and gives a follower that has what the reader needs.
+    pub(super) async fn replacement_for(self: &Arc<Self>, feeder: &str) -> String {
+        let (local, mut demands) = (&self.local, self.local.replica.demanded.subscribe());
+        let demanded = *demands.wait_for(|it| *it > local.replica.revision()).await.expect("the replica sends them");
+        sleep(DOUBT_AFTER).await;
+        let (leader, mut others) = (local.leader.newest().map(|lead| lead.info.callee()), self.members_to_follow());
+        others.retain(|member| member != feeder && Some(member) != leader.as_ref());
+        // Another generation is followed only once `witness` has checked the record.
+        let generation = local.replica.view().record.generation;
+        let probe = |member: String| async move {
+            let Ok(Some(Answer::Position(it))) = self.ask_in_background(&member, Ask::Position).await else {
+                return None;
+            };
+            (it.generation == generation).then_some(it.applied.revision >= demanded)
+        };
+        first_to_outpace(feeder.into(), others, probe).await
+    }
+}
+
+/// A `probe` says whether a member has what is needed yet, or nothing if it is of no use.
+async fn first_to_outpace<F>(feeder: String, others: Vec<String>, probe: impl Fn(String) -> F) -> String
+where
+    F: Future<Output = Option<bool>>,
+{
+    let probe = &probe;
+    let trial = |member: String| async move {
+        sleep(DOUBT_AFTER).await;
+        for _ in 1..ANSWERS {
+            probe(member.clone()).await?;
+            sleep(PAUSE).await;
+        }
+        while !probe(member.clone()).await? {
+            sleep(DOUBT_AFTER).await;
+        }
+        Some(member)
+    };
+    let mut prompt = FuturesUnordered::from_iter(others.into_iter().map(trial)).filter_map(ready);
+    tokio::select! {
+        biased;
+        _ = probe(feeder) => pending().await,
+        Some(member) = prompt.next() => member,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each member is named for its round trip in milliseconds, and one with a `-` is behind.
+    async fn replacement(feeder: &str, others: &[&str]) -> Option<String> {
+        let probe = |member: String| async move {
+            sleep(Duration::from_millis(member.trim_end_matches('-').parse().unwrap())).await;
+            Some(!member.ends_with('-'))
+        };
+        let others = others.iter().map(ToString::to_string).collect();
+        tokio::time::timeout(Duration::from_secs(60), first_to_outpace(feeder.into(), others, probe)).await.ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_feed_is_left_only_for_a_member_that_is_far_quicker_and_not_behind() {
+        assert_eq!(replacement("150", &["5000", "1-", "2"]).await.unwrap(), "2");
+        assert_eq!(replacement("60", &["1", "1"]).await, None);
+        assert_eq!(replacement("900", &["200", "300"]).await, None);
+    }
+}
