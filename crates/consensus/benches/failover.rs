@@ -51,7 +51,7 @@ fn main() {
     for _ in 0..3 {
         time("killed", Cluster::kill);
         time("paused", |cluster, leader| cluster.while_paused(leader, || sleep(FAULT)));
-        time("each follower is paused for a second", |cluster, leader| {
+        time("each follower is paused for a second, the reading one too", |cluster, leader| {
             (1..5).for_each(|nth| cluster.while_paused((leader + nth) % 5, || sleep(Duration::from_secs(1))));
         });
         time("runs a tenth of the time", |cluster, leader| {

@@ -87,7 +87,7 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         async move { local.answer(question).await }
     });
     let (readers, queue) = tokio::sync::mpsc::unbounded_channel();
-    let consensus = Arc::new(Consensus { local, readers });
+    let consensus = Arc::new(Consensus { local, readers, is_confirming: false.into() });
     // Every question waits for this. On a shared runtime each of its steps would wake a second thread.
     let thread = net::Threads::new("reads", 1, || {}).map_err(StartError::Thread)?;
     let confirming = consensus.clone().confirm_reads(queue);

@@ -17,7 +17,8 @@ use crate::types::MemberInfo;
 use ledger::{NodeName, Revision};
 use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Member {
@@ -34,6 +35,8 @@ pub struct Member {
 pub struct Consensus {
     pub(crate) local: Arc<LocalNode>,
     pub(crate) readers: reads::Readers,
+    /// Whether a read is waiting to be confirmed.
+    pub(crate) is_confirming: AtomicBool,
 }
 
 impl Consensus {

@@ -13,6 +13,7 @@ use crate::raft::membership::is_majority;
 use crate::rule;
 use crate::types::{AppliedState, MemberId, seats};
 use ledger::{Generation, Mark, NodeName, Revision};
+use std::sync::atomic::Ordering;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -68,9 +69,11 @@ impl Consensus {
         let (mut readers, mut turns, mut is_busy) = (Vec::new(), Turns::new(), false);
         while !readers.is_empty() || queue.recv_many(&mut readers, 1).await > 0 {
             readers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            self.is_confirming.store(true, Ordering::Relaxed);
             if let Ok(Some(confirmed)) = timeout(READ_PATIENCE, self.confirm(&mut turns, &mut is_busy)).await {
                 readers.drain(..).for_each(|reader| _ = reader.send(confirmed));
             }
+            self.is_confirming.store(false, Ordering::Relaxed);
             readers.retain(|reader| !reader.is_closed());
         }
     }

@@ -20,7 +20,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// A node with nothing to send says so this often.
-const IDLE_INTERVAL: Duration = Duration::from_millis(150);
+pub const IDLE_INTERVAL: Duration = Duration::from_millis(150);
 
 /// The least time between two batches to one mirror, for each mirror that this node feeds. So however many there are,
 /// and however busy the ledger, a node sends at most 1,000 batches a second that nobody is waiting for.

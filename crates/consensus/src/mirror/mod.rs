@@ -61,11 +61,15 @@ pub async fn run(consensus: Arc<Consensus>, dir: PathBuf) {
     }
     let mut mirror = Mirror { consensus, patience: PATIENCE, takes_referrals: true };
     loop {
+        let seen = local.replica.revision();
         if local.node.roles.ledger || local.may_forget(local.viewed()).await {
             mirror.try_members().await;
         }
         let latest = Instant::now() + LEADERLESS_INTERVAL;
-        sleep(RETRY_INTERVAL).await;
+        // A feed also ends when its member comes to lead, and readers have waited for that election already.
+        if local.replica.revision() == seen {
+            sleep(RETRY_INTERVAL).await;
+        }
         while !local.leader.is_answering() && Instant::now() < latest {
             sleep(RETRY_INTERVAL / 4).await;
         }

@@ -4,9 +4,11 @@
 
 use crate::client::Consensus;
 use crate::messages::{Answer, Ask};
+use crate::mirror::feed::IDLE_INTERVAL;
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::future::{pending, ready};
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
 use tokio::time::sleep;
 
 /// How long the feed has to bring anything, and then its member to answer a probe, before others are asked.
@@ -20,7 +22,18 @@ impl Consensus {
     /// Waits until `feeder` holds up a reader, and gives a follower that has what the reader needs.
     pub(super) async fn replacement_for(self: &Arc<Self>, feeder: &str) -> String {
         let (local, mut demands) = (&self.local, self.local.replica.demanded.subscribe());
-        let demanded = *demands.wait_for(|it| *it > local.replica.revision()).await.expect("the replica sends them");
+        // A reader that waits for an election will need the feed next, and a lost zone may take both.
+        let overdue = async {
+            sleep(IDLE_INTERVAL).await;
+            while !self.is_confirming.load(Ordering::Relaxed) {
+                sleep(DOUBT_AFTER).await;
+            }
+        };
+        tokio::select! {
+            _ = demands.wait_for(|demanded| *demanded > local.replica.revision()) => {}
+            () = overdue => {}
+        }
+        let demanded = *demands.borrow();
         sleep(DOUBT_AFTER).await;
         let (leader, mut others) = (local.leader.newest().map(|lead| lead.info.callee()), self.members_to_follow());
         others.retain(|member| member != feeder && Some(member) != leader.as_ref());
