@@ -47,7 +47,8 @@ pub(crate) struct Asked {
 
 impl Holdings {
     pub async fn holdings(self: &Arc<Self>, as_of: &AsOf, subject: &Subject) -> Result<Balances, HoldingsError> {
-        let (holdings, warnings) = whole(self.holdings_in_parts(as_of, subject, |rows| rows.collect()).await?).await?;
+        let parts = self.holdings_in_parts(as_of, subject, |rows| rows.collect()).await?;
+        let (holdings, warnings) = whole(parts, subject, self.whole_bytes).await?;
         Ok(Balances { holdings, warnings })
     }
 
@@ -104,7 +105,8 @@ impl Holdings {
         subject: &Subject,
         from_block: Height,
     ) -> Result<Statement, HoldingsError> {
-        let (lines, warnings) = whole(self.statement_in_parts(as_of, subject, from_block, |rows| rows).await?).await?;
+        let parts = self.statement_in_parts(as_of, subject, from_block, |rows| rows).await?;
+        let (lines, warnings) = whole(parts, subject, self.whole_bytes).await?;
         Ok(Statement { from_block, lines, warnings })
     }
 
@@ -255,7 +257,11 @@ impl Asked {
     }
 
     /// The events through the bound that name the wallets.
-    pub async fn wallets_warnings(self) -> Result<Warnings, HoldingsError> {
+    pub async fn wallets_warnings(mut self) -> Result<Warnings, HoldingsError> {
+        // Items add nothing to them. A smaller subject's sums are shared with its other questions.
+        if self.is_giant {
+            self = self.service.asked_for(&self.as_of, self.definition.clone(), Shard::WITHOUT_ITEMS).boxed().await?;
+        }
         let parts = self.by_shard(async |asked, shard| asked.sheet(shard).await.map(|(sheet, _)| sheet.warnings));
         let mut warnings = Warnings::default();
         parts.try_collect::<Vec<_>>().await?.iter().for_each(|part| warnings.add_wallets(part));
@@ -298,11 +304,42 @@ impl Asked {
     }
 }
 
-async fn whole<T>(mut parts: Parts<Vec<T>>) -> Result<(Vec<T>, Warnings), HoldingsError> {
+/// The rows are one allocation, which could otherwise outgrow the node before any request is ended.
+async fn whole<T>(
+    mut parts: Parts<Vec<T>>,
+    subject: &Subject,
+    most_bytes: usize,
+) -> Result<(Vec<T>, Warnings), HoldingsError> {
     let (mut rows, mut warnings) = parts.try_next().await?.unwrap_or_default();
     while let Some((more, theirs)) = parts.try_next().await? {
+        let most = most_bytes / size_of::<T>();
+        if rows.len() + more.len() > most {
+            let name = match subject {
+                Subject::Fund(fund) => format!("the fund {fund:?}"),
+                Subject::Wallet(wallet) => format!("the wallet {wallet:#x}"),
+            };
+            return Err(HoldingsError::Limit(format!(
+                "{name} has over {most} assets, which is more than this node can hold at once: leave it out, or ask a node with more cores"
+            )));
+        }
         rows.extend(more);
         warnings.add(&theirs);
     }
     Ok((rows, warnings))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn rows_that_would_outgrow_their_room_are_refused() {
+        let (parts, oak) = (
+            |count| stream::repeat(Ok((vec![0u64; 10], Warnings::default()))).take(count).boxed(),
+            Subject::Fund("oak".into()),
+        );
+        assert_eq!(whole(parts(3), &oak, 240).await.unwrap().0.len(), 30);
+        let refusal = whole(parts(4), &oak, 240).await.unwrap_err();
+        assert!(refusal.code() == "limit" && refusal.to_string().contains("\"oak\" has over 30 assets"));
+    }
 }

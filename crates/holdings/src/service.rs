@@ -27,6 +27,8 @@ pub struct Config {
     pub segments_per_rollup: usize,
     /// Memory for excerpts of the index. What a scan or a rollup holds at once follows from it.
     pub cache_bytes: u64,
+    /// The most memory for the rows of one answer that is not given in parts.
+    pub whole_bytes: usize,
     /// How long a node may be silent before its work is begun another way as well. One that works on a call says so
     /// every 40 ms. Going by elapsed time instead would double the traffic just when a link is full.
     pub look_up_silence: Duration,
@@ -45,6 +47,7 @@ impl Default for Config {
             rollups: true,
             segments_per_rollup: 32,
             cache_bytes: 640 << 20,
+            whole_bytes: 1 << 30,
             look_up_silence: Duration::from_millis(120),
             scan_silence: Duration::from_millis(1500),
             emitters_interval: Duration::from_secs(1),
@@ -60,6 +63,7 @@ pub struct Holdings {
     pub(crate) gatherer: Arc<Gatherer>,
     pub(crate) emitters: Emitters,
     pub(crate) openings: Openings,
+    pub(crate) whole_bytes: usize,
     agenda: Arc<Agenda>,
 }
 
@@ -88,6 +92,7 @@ impl Holdings {
             store,
             emitters: Emitters::new(gatherer.clone()),
             openings: Openings::new(gatherer.clone(), config.cache_bytes / 2),
+            whole_bytes: config.whole_bytes,
             gatherer,
             agenda,
         });

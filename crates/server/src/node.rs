@@ -219,12 +219,13 @@ fn start(
     let ingest = ingest::start(ingest_config, ledger.clone(), store.clone(), locator.clone())?;
     ingest.serve_audits(routes);
 
-    let holdings_config = holdings::Config { rollups: roles.worker, ..Default::default() };
+    let spill_dir = config.data.join("spill");
+    let mut engine_config = query::Config::new(spill_dir.clone());
+    let holdings_config =
+        holdings::Config { rollups: roles.worker, whole_bytes: engine_config.memory_bytes, ..Default::default() };
     let holdings =
         Holdings::start(holdings_config, ledger.clone(), store.clone(), locator.clone(), peers.clone(), routes);
 
-    let spill_dir = config.data.join("spill");
-    let mut engine_config = query::Config::new(spill_dir.clone());
     if !roles.store && !roles.query {
         engine_config.threads = 1;
     }
