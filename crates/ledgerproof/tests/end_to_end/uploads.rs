@@ -51,6 +51,24 @@ async fn a_token_that_is_revoked_during_an_upload_changes_nothing() -> Result<()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_question_whose_user_loses_a_fund_is_to_be_asked_again_and_the_token_is_not_refused() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let admin = &world.cluster.manifest;
+    let added = cli(admin, &["users", "add", "ann"]).await?;
+    let token = added["token"].as_str().context("a token")?;
+    for (change, status) in [(&["users", "set", "ann", "--fund", "oak"][..], 503), (&["users", "remove", "ann"], 401)] {
+        // The node then knows of the user's present rights.
+        while Begun::new(&world, "GET /v1/me", token, "Accept: */*").await?.status().await? == 503 {}
+        let headers = "Content-Length: 9\r\nExpect: 100-continue";
+        let mut question = Begun::new(&world, "POST /v1/reconcile", token, headers).await?;
+        assert_eq!(question.status().await?, 100);
+        cli(admin, change).await?;
+        assert_eq!(question.status().await?, status);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn oversized_input_gets_a_short_refusal_that_names_the_limit() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (admin, client, bytes) = (&world.cluster.manifest, world.client(), 200 * MIB as u64);

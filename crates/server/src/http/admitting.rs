@@ -214,10 +214,15 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         }
     };
     parts.extensions.insert(pass.clone());
+    let headers = parts.headers.clone();
     let mut response = tokio::select! {
         biased;
         response = next.run(Request::from_parts(parts, body)) => response,
-        () = revoked => ApiError::unauthorized(REVOKED).into_response(),
+        () = revoked => match Caller::identify(node.ledger.view(), &headers) {
+            // The console takes a 401 for the end of its session.
+            Ok(_) => ApiError::unavailable("the user's rights changed during the question: ask again").into_response(),
+            Err(_) => ApiError::unauthorized(REVOKED).into_response(),
+        },
         busy = ended => ApiError::from(busy).into_response(),
     };
     let sending = match entry.record(&mut response, PART_BYTES).await {
