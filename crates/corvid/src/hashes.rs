@@ -7,12 +7,16 @@
 #![allow(clippy::needless_range_loop)]
 
 use crate::{B256, Prefetches};
+use blake3::{IncrementCounter, platform::Platform};
 use fearless_simd::{Level, dispatch, prelude::*};
+use std::ops::Range;
 
 const BLOCK_BYTES: usize = 64;
 const CHUNK_BYTES: usize = 1024;
 /// The lanes of the widest vector. A narrower one takes them in turns.
 const LANES: usize = 16;
+/// The turns of prefetching that a run of chunks stands for.
+const PREFETCH_TURNS: usize = 6;
 
 const IV: [u32; 8] = [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 const CHUNK_START: u32 = 1;
@@ -170,7 +174,25 @@ impl Nodes {
     }
 }
 
+/// Appends the values of a run of whole chunks. With narrow vectors the registers are too few, and the library's assembly
+/// spills less than compiled code does.
+fn hash_run(chunks: &[&[u8; CHUNK_BYTES]], counter: u32, values: &mut Vec<Value>, prefetches: &mut Prefetches) {
+    (0..PREFETCH_TURNS).for_each(|_| prefetches.start_some());
+    let (start, [first, last]) = (values.len(), [CHUNK_START, CHUNK_END].map(|flag| flag as u8));
+    values.resize(start + chunks.len(), Value::default());
+    let out = values[start..].as_flattened_mut();
+    Platform::detect().hash_many(chunks, &IV, counter.into(), IncrementCounter::Yes, 0, first, last, out);
+}
+
 impl Lanes {
+    /// Whether these lanes have whole chunks, none a root, with consecutive counters.
+    #[inline(always)]
+    fn is_run(&self, lanes: Range<usize>) -> bool {
+        (u64::from(self.counters[lanes.start])..).zip(lanes).all(|(counter, lane)| {
+            (self.lens[lane], self.counters[lane].into(), self.flags[lane]) == (CHUNK_BYTES as u32, counter, CHUNK_END)
+        })
+    }
+
     /// Appends the values of the first `count` of `inputs`, which stand for its own.
     #[inline(always)]
     fn hash<S: Simd>(
@@ -184,6 +206,10 @@ impl Lanes {
         let (width, zero) = (S::u32s::LEN, S::u32s::splat(simd, 0));
         for first in (0..count).step_by(width) {
             let (lanes, used) = (first..first + width, width.min(count - first));
+            if width < LANES && used == width && self.is_run(lanes.clone()) {
+                hash_run(&inputs[lanes], self.counters[first], values, prefetches);
+                continue;
+            }
             let counters = S::u32s::from_slice(simd, &self.counters[lanes.clone()]);
             let last_flags = S::u32s::from_slice(simd, &self.flags[lanes.clone()]);
             let mut left = S::u32s::from_slice(simd, &self.lens[lanes.clone()]);

@@ -1,9 +1,10 @@
 //! Loops over lists of numbers, sixteen at a time.
 
 use crate::scratch;
-use fearless_simd::{Level, dispatch, mask32x16, prelude::*, u8x16, u8x64, u32x16};
+use fearless_simd::{Level, dispatch, prelude::*, u8x64, u32x8, u32x16};
 
 pub const LANES: usize = 16;
+const FLAGS_AT_ONCE: usize = 64;
 
 /// Each lane's own number.
 pub const PLACES: [u32; LANES] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
@@ -11,7 +12,7 @@ pub const PLACES: [u32; LANES] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 
 /// The places of the flags that are set. It is quickest if they are mapped from slices, with no indexing.
 #[inline(always)]
 pub fn places(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u32> {
-    let mut bytes = scratch::zeros(flags.len().next_multiple_of(LANES));
+    let mut bytes = scratch::zeros(flags.len().next_multiple_of(FLAGS_AT_ONCE));
     dispatch!(Level::new(), _ => for (byte, flag) in bytes.iter_mut().zip(flags) {
         *byte = flag.into();
     });
@@ -34,19 +35,41 @@ pub fn places_of_rare(all: &[[u8; 2]], value: [u8; 2]) -> Vec<u32> {
     found
 }
 
+/// For each byte, the places of its bits that are set.
+static BITS: [[u8; 8]; 256] = {
+    let (mut all, mut nth) = ([[0; 8]; 256], 0usize);
+    while nth < 256 * 8 {
+        let (byte, bit) = (nth / 8, nth % 8);
+        all[byte][(byte & !(usize::MAX << bit)).count_ones() as usize] = bit as u8;
+        nth += 1;
+    }
+    all
+};
+
+/// It goes by a table, since only AVX-512 has an instruction that compresses a vector.
 fn places_of_ones(level: Level, bytes: &[u8]) -> Vec<u32> {
     dispatch!(level, simd => {
-        let mut count = 0u32;
-        for &byte in bytes {
-            count = count.wrapping_add(byte.into());
+        let (mut masks, mut count) = (vec![0; bytes.len() / FLAGS_AT_ONCE], 0u32);
+        for (mask, group) in masks.iter_mut().zip(bytes.as_chunks().0) {
+            *mask = u8x64::load_array_ref(simd, group).simd_eq(1).to_bitmask();
+            count = count.wrapping_add(mask.count_ones());
         }
-        let (mut found, mut len) = (scratch::zeros(count as usize + LANES), 0u32);
-        let mut places = u32x16::load_array(simd, PLACES);
-        for group in bytes.as_chunks().0 {
-            let ones = u8x16::load_array_ref(simd, group).simd_eq(1).to_bitmask();
-            let own = places.compress(mask32x16::from_bitmask(simd, ones));
-            own.store_slice(&mut found[len as usize..len as usize + LANES]);
-            (len, places) = (len.wrapping_add(ones.count_ones()), places + LANES as u32);
+        let (mut found, mut len) = (scratch::zeros(count as usize + FLAGS_AT_ONCE + 8), 0u32);
+        for (nth, &mask) in masks.iter().enumerate() {
+            if mask == 0 {
+                continue;
+            }
+            let (room, mut at) = (&mut found[len as usize..][..FLAGS_AT_ONCE + 8], 0u32);
+            for (part, byte) in mask.to_le_bytes().into_iter().enumerate() {
+                let mut own = [0; 8];
+                for (place, &bit) in own.iter_mut().zip(&BITS[usize::from(byte)]) {
+                    *place = bit.into();
+                }
+                let first = (nth.wrapping_mul(FLAGS_AT_ONCE) | part << 3) as u32;
+                (u32x8::load_array(simd, own) + first).store_slice(&mut room[at as usize % FLAGS_AT_ONCE..][..8]);
+                at = at.wrapping_add(byte.count_ones());
+            }
+            len = len.wrapping_add(at);
         }
         found.truncate(count as usize);
         found
@@ -114,14 +137,14 @@ mod tests {
 
     #[test]
     fn every_width_of_vector_does_what_a_plain_loop_does() {
-        let ids = Vec::from_iter((0..160u32).map(|nth| nth.wrapping_mul(0x9e37_79b9) >> 28));
+        let ids = Vec::from_iter((0..192u32).map(|nth| nth.wrapping_mul(0x9e37_79b9) >> 28));
         let (table, flags) = (PLACES.map(|it| !it << it), Vec::from_iter(ids.iter().map(|&id| u8::from(id < 5))));
         for level in corvid::testing::simd_levels() {
-            assert_eq!(places_of_ones(level, &flags), Vec::from_iter((0..160).filter(|&nth| ids[nth as usize] < 5)));
+            assert_eq!(places_of_ones(level, &flags), Vec::from_iter((0..192).filter(|&nth| ids[nth as usize] < 5)));
             assert_eq!(look_up_first(level, table, &ids), Vec::from_iter(ids.iter().map(|&id| table[id as usize])));
             let mut sums = ids.clone();
             accumulate(level, sums.as_chunks_mut().0);
-            assert_eq!(sums, Vec::from_iter((0..160).map(|nth| ids[..=nth].iter().sum::<u32>())));
+            assert_eq!(sums, Vec::from_iter((0..192).map(|nth| ids[..=nth].iter().sum::<u32>())));
         }
     }
 }

@@ -83,9 +83,8 @@ pub fn put(level: Level, ids: &[u32], sources: &[u32], used: &mut u32, out: &mut
         for (nth, own_codes) in codes.iter_mut().enumerate() {
             let ids = u32x16::load_array_ref(simd, groups.get(nth).unwrap_or(&last));
             let references = encode(simd, before, ids, sources, &mut next);
-            let own = references.to_bytes().compress(places_in_lanes(simd).simd_eq(3)).split().0.split().0;
-            own.store_array(own_codes);
-            let stored = stored_bytes(simd, own);
+            *own_codes = references.to_array().map(|reference| (reference >> VALUE_BITS) as u8);
+            let stored = stored_bytes(simd, u8x16::load_array(simd, *own_codes));
             references.to_bytes().compress(stored).store_slice(&mut bytes[len as usize..len as usize + 4 * LANES]);
             (before, len) = (ids, len.wrapping_add(stored.to_bitmask().count_ones()));
         }
