@@ -5,7 +5,7 @@
 
 use crate::Ingest;
 use corvid::{Address, PREFETCH_DISTANCE};
-use ledger::{Command, Contracts, State};
+use ledger::{Command, Contracts, NodeName, State};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -26,11 +26,11 @@ const COUNT_BITS: u16 = 0xf;
 const MOST_PER_REQUEST: usize = 8192;
 const MOST_WAITING: usize = 8 * MOST_PER_REQUEST;
 
-/// The pause after a request, for each worker. A cluster of any size so makes at most 200 a second.
-const PAUSE_PER_WORKER: Duration = Duration::from_millis(5);
+/// Workers make their requests in turns, which last this long for each node, since the ledger's members send a request on
+/// to every node. In a cluster of any size they then send at most 55 MB a second in all, and few contracts twice.
+const TURN_PER_NODE: Duration = Duration::from_millis(3);
 
-/// A request for fewer contracts than this is followed by a longer pause.
-const FEW: usize = 1024;
+/// The least pause after a request that was not full. Every request wakes every node, and the voters sync it.
 const PAUSE_AFTER_FEW: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -96,13 +96,19 @@ impl Candidates {
     }
 }
 
+/// How long a worker waits before its request, and after it. All meet the same new contracts at the same moment.
+fn waits(view: &State, worker: &NodeName) -> [Duration; 2] {
+    let (turn, place) = (TURN_PER_NODE * view.nodes.iter().count() as u32, jobs::place(view, worker, 0));
+    [place, view.workers().count().saturating_sub(place)].map(|turns| turn * turns as u32)
+}
+
 pub(crate) async fn run(ingest: Arc<Ingest>) {
     loop {
         ingest.candidates.found.notified().await;
-        let view = ingest.ledger.view();
-        let (contracts, mut pause) = (ingest.candidates.take(&view), PAUSE_PER_WORKER * view.workers().count() as u32);
-        drop(view);
-        if contracts.len() < FEW {
+        let [before, mut pause] = waits(&ingest.ledger.view(), ingest.name());
+        sleep(before).await;
+        let contracts = ingest.candidates.take(&ingest.ledger.view());
+        if contracts.len() < MOST_PER_REQUEST {
             pause = pause.max(PAUSE_AFTER_FEW);
         }
         if !contracts.is_empty() {
@@ -116,6 +122,7 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use ledger::{Ledger, LocalLedger, NodeInfo, Roles};
 
     fn contract(nth: u32) -> Address {
         Address::left_padding_from(&nth.to_be_bytes())
@@ -134,5 +141,22 @@ mod tests {
         assert_eq!(chosen(&view, &pages), [3, 4, 2].map(contract));
         view.contracts.extend((100..view.room_for_contracts()).map(contract));
         assert_eq!(chosen(&view, &pages), [contract(3)]);
+    }
+
+    #[tokio::test]
+    async fn a_large_clusters_workers_make_their_requests_one_after_another() {
+        let node = |nth: u32| NodeInfo {
+            name: format!("n{nth}").as_str().into(),
+            address: String::new(),
+            zone: None,
+            roles: Roles::ALL,
+        };
+        let ledger = LocalLedger::new(node(0));
+        (1..70).for_each(|nth| drop(ledger.join(node(nth))));
+        let view = ledger.view();
+        let mut all = Vec::from_iter(view.workers().map(|worker| waits(&view, worker)));
+        all.sort_unstable();
+        let turn = Duration::from_millis(210);
+        assert_eq!(all, Vec::from_iter((0..70).map(|place| [turn * place, turn * (70 - place)])));
     }
 }
