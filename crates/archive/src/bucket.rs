@@ -147,7 +147,9 @@ impl Storage for Bucket {
     fn reopen(&self, levels_up: usize) -> Result<Box<dyn Storage>> {
         let parts = Vec::from_iter(self.prefix.split('/'));
         let prefix = parts[..parts.len().saturating_sub(levels_up)].join("/");
-        Ok(Box::new(Self::new(self.settings.clone(), &self.name, &prefix)?))
+        // Only packs are written this way. The store checks their CRC and a reader each block's tag, so the request's
+        // signature need not hash them again at both ends.
+        Ok(Box::new(Self::new(self.settings.clone().with_unsigned_payload(true), &self.name, &prefix)?))
     }
 
     fn is_bucket(&self) -> bool {
