@@ -44,8 +44,9 @@ struct Collector {
     listed: OrdMap<CopyName, Stored>,
     /// What may be on disk and is not listed. Once it never can be, with the reader floor that lets it go.
     unlisted: BTreeMap<CopyName, Option<Revision>>,
-    /// Those of the unlisted whose files are in a bucket in every state that lists them.
-    evicted: BTreeSet<CopyName>,
+    listed_bytes: u64,
+    /// Those of the unlisted whose files are in a bucket.
+    evicted: BTreeMap<CopyName, File>,
     /// Those of the unlisted that are not to go yet.
     spares: Spares,
     /// Spares for which a request to list them went unanswered. It may be applied until this process is succeeded.
@@ -71,6 +72,8 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
         })
         .await;
         *node.listed.lock() = collector.listed.clone();
+        let known_bytes = collector.listed_bytes + collector.evicted.values().map(|file| file.bytes).sum::<u64>();
+        node.unlisted_bytes.store(disk.health.held_bytes().saturating_sub(known_bytes), Ordering::Relaxed);
         let is_waiting = collector.refill.is_waiting();
         node.is_refilled.store(is_waiting == Some(false), Ordering::Relaxed);
         let problem = (is_waiting == Some(true)).then(|| "its store waits for lost copies to be made again".into());
@@ -115,20 +118,21 @@ fn is_short(file: &File, node: &NodeName, lost: &Losses, state: &State) -> bool 
 }
 
 /// A later upload has a lease of its own.
-fn was_committed_in_bucket(file: &File) -> bool {
-    file.is_in_bucket() && file.archived.is_some_and(|copy| copy.pack.epoch == file.id.epoch)
+fn was_committed_with_its_pack(file: &File) -> bool {
+    file.archived.is_some_and(|copy| copy.pack.epoch == file.id.epoch)
 }
 
 impl Collector {
     fn new(node: NodeName, disk: Arc<Disk>) -> Self {
         let (seen, listed, unlisted, spares, offered, lost, swept, lost_epoch, unreadable_since) = Default::default();
-        let (refill, evicted) = (Refill::new(disk.refill_mark()), BTreeSet::new());
+        let (refill, listed_bytes, evicted) = (Refill::new(disk.refill_mark()), 0, BTreeMap::new());
         Self {
             node,
             disk,
             seen,
             listed,
             unlisted,
+            listed_bytes,
             evicted,
             spares,
             offered,
@@ -176,13 +180,15 @@ impl Collector {
                 self.listed.remove(&copy.name);
                 self.unlisted.insert(copy.name, None);
                 self.spares.add(copy.name, vec![copy.file]);
-                self.evicted.extend(new.is_some_and(was_committed_in_bucket).then_some(copy.name));
+                self.listed_bytes -= copy.bytes;
+                self.evicted.extend(new.filter(|file| file.is_in_bucket()).map(|file| (copy.name, file.clone())));
             }
             if let Some(copy) = new.and_then(|file| Stored::on(&self.node, file)) {
                 self.unlisted.remove(&copy.name);
                 self.evicted.remove(&copy.name);
                 self.spares.remove(copy.name);
                 self.listed.insert(copy.name, copy);
+                self.listed_bytes += copy.bytes;
             }
         });
     }
@@ -237,10 +243,10 @@ impl Collector {
             }
             // It may have been listed and unlisted between two of our looks, so even a stranger waits for readers.
             let is_held = state.files.reader_floor < *floor.get_or_insert(state.files.last_unlisted);
-            let gives_way = is_full && self.evicted.contains(&name);
+            let gives_way = is_full && self.evicted.get(&name).is_some_and(was_committed_with_its_pack);
             (is_held && !gives_way) || self.disk.remove(name).map_err(|error| result = Err(error)).is_err()
         });
-        self.evicted.retain(|name| self.unlisted.contains_key(name));
+        self.evicted.retain(|name, _| self.unlisted.contains_key(name));
         result
     }
 }

@@ -16,7 +16,7 @@ use net::{Peers, Routes, Threads};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 use tokio::{sync::SetOnce, task::JoinSet};
@@ -84,6 +84,7 @@ pub fn start(config: Config, ledger: Arc<dyn Ledger>, peers: Peers, routes: &mut
         meter,
         choice,
         listed,
+        unlisted_bytes: 0.into(),
         is_refilled,
         probing,
         disk,
@@ -177,6 +178,8 @@ pub(crate) struct Local {
     pub choice: Mutex<Option<Choice>>,
     /// The copies that the ledger lists on this node, as collection last saw them.
     pub listed: Mutex<OrdMap<CopyName, Stored>>,
+    /// The size of the copies that await a commit or collection, apart from evicted ones.
+    pub unlisted_bytes: AtomicU64,
     pub is_refilled: AtomicBool,
     /// Held during a test write for a caller.
     pub probing: Arc<tokio::sync::Mutex<()>>,

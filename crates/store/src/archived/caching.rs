@@ -107,7 +107,7 @@ enum Plan {
 
 pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk) {
     let (mut cooled, mut down_since) = (Instant::now(), BTreeMap::new());
-    let capacity = || node.cache_within(disk.health.capacity_bytes());
+    let capacity = || node.cache_bytes(disk);
     let is_full = || held_by(node.name(), &node.ledger.view()) as f64 > FULL * capacity() as f64;
     loop {
         let (view, now) = (State::clone(&node.ledger.view()), Instant::now());

@@ -4,9 +4,11 @@
 //! the tip and the query log would stop.
 
 use crate::StoreError;
+use crate::disk::Disk;
 use crate::node::Local;
 use crate::placement::write_order;
 use ledger::{COPIES, Node, NodeName, State};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -15,8 +17,11 @@ pub(super) const FILLED: f64 = 0.7;
 /// It evicts down to the first of these once it is fuller than the second.
 pub(super) const EASED: f64 = 0.75;
 pub(crate) const FULL: f64 = 0.8;
-/// No large write takes it past this. The rest is for the tip, and for the writes that are under way.
-const BRIM: f64 = 0.9;
+/// Unlisted copies may take this much more before listed ones give way to them.
+const UNLISTED: f64 = 0.05;
+/// Backfill waits at the first of these, so that its indexes still find room. What is left after the second is for the tip.
+const BACKFILL_BRIM: f64 = 0.9;
+const BRIM: f64 = 0.95;
 
 /// The share of the stores' room that a backfill must have filled before its final size is estimated.
 const LEAST_SAMPLE: f64 = 0.02;
@@ -27,8 +32,14 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(50);
 
 impl Local {
+    /// The room for this store's listed copies. It shrinks while others pile up, as when a long query outlasts a large merge.
+    pub(super) fn cache_bytes(&self, disk: &Disk) -> u64 {
+        let (capacity, unlisted) = (disk.health.capacity_bytes() as f64, self.unlisted_bytes.load(Relaxed) as f64);
+        self.cache_within((capacity - (unlisted - UNLISTED * capacity).max(0.0) / FULL) as u64)
+    }
+
     /// The part of a disk's `capacity` that is a cache. Other stores are taken to have this one's limit.
-    pub(super) fn cache_within(&self, capacity: u64) -> u64 {
+    fn cache_within(&self, capacity: u64) -> u64 {
         capacity.min(self.config.cache_bytes.unwrap_or(u64::MAX))
     }
 
@@ -51,6 +62,7 @@ impl Local {
     ) -> Result<Vec<NodeName>, StoreError> {
         let started = Instant::now();
         let has_waited = |patience| !is_backfill || started.elapsed() >= patience + self.config.slack;
+        let brim = if is_backfill { BACKFILL_BRIM } else { BRIM };
         loop {
             let view = State::clone(&self.ledger.view());
             let (stores, usage) = (write_order(set, self.name(), &view.nodes), view.inventory().usage);
@@ -59,7 +71,7 @@ impl Local {
                     Some(disk) => (disk.health.held_bytes(), Some(disk.health.capacity_bytes())),
                     None => (usage.get(&store.info.name).map_or(0, |usage| usage.bytes), store.capacity_bytes),
                 };
-                capacity.is_none_or(|capacity| fits(bytes, held, capacity))
+                capacity.is_none_or(|capacity| fits(bytes, held, capacity, brim))
             };
             let roomy = Vec::from_iter(stores.iter().filter(has_room).take(COPIES).map(|it| it.info.name.clone()));
             if stores.first().is_none_or(|first| has_room(&first)) || (!roomy.is_empty() && has_waited(CHOICE_PATIENCE))
@@ -73,9 +85,10 @@ impl Local {
     }
 }
 
-/// A store that is not yet full evicts nothing, so a write must not wait for it, however large.
-fn fits(bytes: u64, held: u64, capacity: u64) -> bool {
-    held as f64 <= FULL * capacity as f64 || (held + bytes) as f64 <= BRIM * capacity as f64
+/// A store that is not yet full evicts nothing, so a very large write need not stay under the `brim` there.
+fn fits(bytes: u64, held: u64, capacity: u64, brim: f64) -> bool {
+    let share = if held as f64 <= FULL * capacity as f64 { 1.0 } else { brim };
+    (held + bytes) as f64 <= share * capacity as f64
 }
 
 /// The share of history that backfill has stored. Its ranges have about equally many events, and each makes a segment.

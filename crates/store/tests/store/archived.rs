@@ -45,13 +45,13 @@ impl Cluster {
     }
 
     /// Makes every disk seem all but full, with sparse files that stay for as long as the lease that this returns.
-    async fn fill_disks(&mut self, cache_bytes: Option<u64>) -> Grant {
+    async fn fill_disks(&mut self) -> Grant {
         self.start("w1").await;
         let grant = self.grant("w1").await;
         for store in STORES.iter().cycle().take(300) {
             fs::File::create(self.path(&(*store).into(), grant.next_name())).unwrap().set_len(1 << 40).unwrap();
         }
-        self.restart_with_cache(cache_bytes).await;
+        self.restart_with_cache(None).await;
         let has_swept = |name: &&str| self.view().nodes.get(&(*name).into()).unwrap().capacity_bytes > Some(100 << 40);
         until("the stores have seen those files", || STORES.iter().all(has_swept)).await;
         grant
@@ -202,7 +202,7 @@ async fn a_backfill_that_will_not_fit_twice_is_written_to_one_store_beside_the_b
 async fn backfill_waits_for_room_and_leaves_the_last_of_it_to_the_tip() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), None).await;
-    let ballast = cluster.fill_disks(None).await;
+    let ballast = cluster.fill_disks().await;
     let bytes = noise(BYTES);
     let mut backfill = std::pin::pin!(cluster.store_segment(None, &bytes));
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut backfill).await.is_err());
@@ -214,11 +214,11 @@ async fn backfill_waits_for_room_and_leaves_the_last_of_it_to_the_tip() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_full_disk_does_not_keep_an_evicted_copy_for_a_reader_who_can_turn_to_the_bucket() {
+async fn a_disk_that_unlisted_copies_fill_evicts_and_waits_for_no_reader_who_can_turn_to_the_bucket() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), None).await;
     let file = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
-    let _ballast = cluster.fill_disks(Some(0)).await;
+    let _ballast = cluster.fill_disks().await;
     until("its copies are deleted", || file.copies.iter().all(|it| !cluster.path(&it.node, it.name).exists())).await;
     assert!(cluster.view().files.reader_floor < cluster.view().files.last_unlisted);
     assert_eq!(cluster.store("n1").read_all(&file).await.unwrap(), noise(BYTES));
