@@ -294,7 +294,8 @@ fn entries(fund: &str, mut rows: Vec<Balance>, places: &[u32]) -> Result<(Vec<Bo
         for [earlier, row] in rows.array_windows() {
             let (first, last) = (earlier.line.min(row.line), earlier.line.max(row.line).into());
             if earlier.wallet == row.wallet || earlier.wallet == 0 {
-                let advice = "give one row for each token, or one for each wallet and token";
+                let advice = "give one row for each token, or one for each wallet and token. \
+                              If they are different ERC-721 or ERC-1155 items, give each its token_id";
                 return Err(ImportError::at(last, format!("{fund} has {asset} on line {first} too: {advice}")));
             }
         }

@@ -113,6 +113,7 @@ fn usual_headings_and_listed_symbols_equal_the_clean_file() {
     assert_refused(books("fund,token,amount\nYew,TWIN,1"), 2, &format!("{:#x} or {:#x}", TWINS[0], TWINS[1]));
     assert_refused(books("fund,token,amount\nYew,LEAD,1"), 2, "neither an address nor a symbol");
     assert_refused(books(format!("fund,token,amount\nYew,CASH,1\nyew,{CASH},1")), 3, "on line 2 too");
+    assert_refused(books("fund,token,amount\nYew,CASH,1\nYew,CASH,1"), 3, "give each its token_id");
     assert_refused(books(format!("fund,token,symbol,amount\nYew,{CASH},GOLD,1")), 2, "but the row's token is");
     assert_refused(books("fund,token,amount,decimals\nYew,CASH,1,18"), 2, "is 6 in the token list");
     assert_refused(books("fund,token,amount,Balance\nYew,CASH,1,2"), 1, "two columns are named amount");
