@@ -1,17 +1,21 @@
 //! What released versions stored must open whole in this one.
 //!
 //! Each archive in `tests/stored` has three nodes' data folders, a backup, and the answers that they gave. From 0.3.0 on it
-//! has the wrapping key and a certificate too. Never replace one. To add one for a new release: `cargo test --test end_to_end -- --ignored store_for_later_versions`.
+//! has the wrapping key and a certificate too, and from 0.5.0 on it is [`whole`]. Never replace one.
+//! To add those of a new release: `cargo test -p ledgerproof --test end_to_end -- --ignored store_for_later_versions`.
 //!
 //! In `0.1.0-miscounted`, an ABI took over during backfill, and a rollup has counts that are too high, though its segments
 //! pass `check`. Its answers are the right ones, which 0.1.0 gave after a restore from the backup.
 
+mod making;
+mod whole;
+
 use crate::archives::setting_up::remove_archive;
 use crate::backups::{cluster_keys, restore_with};
-use crate::operations::{assert_refused, cli, cli_as, start_nodes, text};
+use crate::operations::{assert_refused, cli_as, start_nodes, text};
 use crate::world::{NoSource, Turn};
 use anyhow::{Context, Result, bail, ensure};
-use harness::chain::{Chain, Site};
+use harness::chain::Site;
 use harness::cluster::Manifest;
 use harness::process::run;
 use harness::wait::until;
@@ -23,36 +27,12 @@ use std::process::Command;
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 
-/// Enough segments for a rollup of the holdings index, once some of the tip is settled and compacted.
-const PROFILE: &str = "
-    history_blocks = 640
-    history_events = 3000
-    block_time_ms = 50
-    tip_events = [0, 3]
-    funds = 5
-";
-
-const QUESTIONS: &[&[&str]] = &[
-    &[
-        "sql",
-        "select count(*), md5(string_agg(concat(tx_hash, contract, topic0, data), '' order by block, tx_index, event_index)) from events",
-        "--at=1151",
-    ],
-    &["sql", "select count(*), sum(amount) from transfers", "--at=1151"],
-    &["sql", "select reason, count(*) from undecoded group by 1 order by 1", "--at=1151"],
-    &["sql", "select * from blocks where block = 700", "--at=1151"],
-    &["holdings", "fund-0001", "--at=1151"],
-    &["holdings", "fund-0001", "--at=300", "--funds-version=1"],
-    &["statement", "added", "--after=100", "--at=1151"],
-    &["keys", "list"],
-];
-
 const WHOLE_LOG: &[&str] = &["log", "--limit=100000"];
 
 /// Members are known by their addresses, so these stay the same in every version.
-fn layout(dir: &Path, source: &str) -> Vec<String> {
+fn layout(dir: &Path) -> Vec<String> {
     let nodes = (1..=3).map(|n| format!("--node=n{n}=127.0.77.{n}:7401,workers=1"));
-    nodes.chain([format!("--dir={}", dir.display()), format!("--source={source}")]).collect()
+    nodes.chain([format!("--dir={}", dir.display())]).collect()
 }
 
 /// Makes runs from other checkouts take turns at those addresses. The lock is an address too, since runs may share no folder.
@@ -67,12 +47,22 @@ fn lock_addresses() -> Result<std::net::TcpListener> {
     }
 }
 
+fn archives() -> Result<Vec<PathBuf>> {
+    let archives: Vec<PathBuf> = fs::read_dir(ARCHIVES)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
+    let own = concat!(env!("CARGO_PKG_VERSION"), ".tar.xz");
+    ensure!(archives.iter().any(|archive| archive.ends_with(own)), "{own} is not among the archives");
+    Ok(archives)
+}
+
+fn is_whole(archive: &Path) -> bool {
+    let name = archive.file_name().unwrap_or_default().to_string_lossy();
+    !["0.1.", "0.2.", "0.3.", "0.4."].iter().any(|release| name.starts_with(release))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result<()> {
-    let archives: Vec<PathBuf> = fs::read_dir(ARCHIVES)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
-    ensure!(!archives.is_empty(), "there are no archives");
     let _addresses = lock_addresses()?;
-    for archive in archives {
+    for archive in archives()?.into_iter().filter(|it| !is_whole(it)) {
         let turn = Turn::take().await?;
         let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
         run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&site.dir))?;
@@ -81,7 +71,8 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         run(Command::new(&site.binary)
             .arg("restore")
             .arg(site.dir.join("backup.json"))
-            .args(layout(&dir, &no_source.url)))?;
+            .args(["--source", &no_source.url])
+            .args(layout(&dir)))?;
         let manifest = Manifest::read(&dir)?;
         // The log is to come from the data folders, and not from the backup.
         fs::remove_dir_all(dir.join("archive/query-log"))?;
@@ -267,64 +258,4 @@ async fn until_indexed(manifest: &Manifest, token: &str) -> Result<()> {
         Ok(())
     };
     until("the index", is_idle).await
-}
-
-/// Fills the ledger's log with small imports. Without a snapshot, only the format of that log would be kept.
-async fn until_every_member_has_a_snapshot(manifest: &Manifest) -> Result<()> {
-    let client = &manifest.clients()?[0];
-    let tokens = format!("token,symbol,decimals\n0x{:040x},ONE,1\n", 1);
-    while !manifest.nodes.iter().all(|node| node.dir.join("ledger/raft/snapshot").exists()) {
-        let import = async || client.upload("/v1/tokens", &[], tokens.clone().into()).await?.ok();
-        futures::future::try_join_all((0..32).map(|_| import())).await?;
-    }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "writes the archive of a new release"]
-async fn store_for_later_versions() -> Result<()> {
-    let archive = Path::new(ARCHIVES).join(concat!(env!("CARGO_PKG_VERSION"), ".tar.xz"));
-    ensure!(!archive.exists(), "this version has its archive");
-    let _addresses = lock_addresses()?;
-    let turn = Turn::take().await?;
-    let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
-    let chain = Chain::prepare(site, site.write("profile.toml", PROFILE)?, "127.0.0.1", 1)?;
-    let about = &chain.description;
-    let mut init = Command::new(&site.binary);
-    init.args(["init", "--chain-id", &about.chain_id.to_string(), "--chain-key", &about.chain_key]);
-    run(init
-        .args(layout(&dir, chain.rpc().url()))
-        .arg("--funds")
-        .arg(&about.funds_csv)
-        .arg("--abi")
-        .args(&about.abis))?;
-    let manifest = Manifest::read(&dir)?;
-    chain.start().await?;
-    let running = start_nodes(site, &manifest, 0)?;
-    manifest.clients()?[0].certified(1151).await?;
-    chain.replicas[0].process.kill();
-
-    let busiest =
-        cli(&manifest, &["sql", "select recipient from transfers group by 1 order by count(*) desc limit 1"]).await?;
-    let funds = format!("fund,wallet,from_block\nadded,{},200\n", busiest["rows"][0][0].as_str().context("a wallet")?);
-    cli(&manifest, &["funds", "import", text(&site.write("added.csv", &funds)?)]).await?;
-    until_every_member_has_a_snapshot(&manifest).await?;
-    let mut answers = Vec::new();
-    for question in QUESTIONS {
-        answers.push(json!([question, cli(&manifest, question).await?]));
-    }
-    let first_log_entry = cli(&manifest, WHOLE_LOG).await?["entries"][0].take();
-    let then = json!({"token": manifest.token, "answers": answers, "first_log_entry": first_log_entry});
-    fs::write(dir.join("answers.json"), then.to_string())?;
-    let certificate = dir.join("certificate.json");
-    cli(&manifest, &["certify", "fund-0001", "--at=2025-12-31T23:59:50Z", "--out", text(&certificate)]).await?;
-    cli(&manifest, &["backup", "--out", text(&dir.join("backup.json"))]).await?;
-    until_indexed(&manifest, &manifest.token).await?;
-    drop(running);
-    run(Command::new("tar")
-        .arg("-cJf")
-        .arg(archive)
-        .args(["n1", "n2", "n3", "wrapping.key", "backup.json", "certificate.json", "answers.json"])
-        .current_dir(dir))?;
-    Ok(())
 }

@@ -1,0 +1,243 @@
+//! Writes a release's archives: a cluster of each chain, with one of everything that the release stores.
+
+use super::whole::{Stored, ask};
+use super::{ARCHIVES, WHOLE_LOG, layout, lock_addresses, until_indexed};
+use crate::operations::{cli, start_nodes};
+use crate::world::Turn;
+use anyhow::{Context, Result, ensure};
+use axum::{Json, Router, routing::get};
+use harness::chain::{Chain, Site};
+use harness::cluster::Manifest;
+use harness::process::run;
+use harness::wait::{require, until};
+use jsonwebtoken::{Algorithm, EncodingKey, Header, jwk::Jwk};
+use serde_json::json;
+use std::{fs, path::Path, process::Command};
+
+/// Enough segments of 64 blocks for a rollup of the holdings index.
+const CORVID: &str = "history_blocks = 2176\nhistory_events = 3000";
+const ETHEREUM: &str = "history_blocks = 192\nhistory_events = 800\nethereum = true";
+const BOTH: &str = "
+    history_days = 365
+    density = [[0, 1], [1, 1]]
+    block_time_ms = 200
+    tip_events = [0, 2]
+    funds = 5
+";
+
+/// Each word is an argument, and `DIR` is the folder of the archive's files.
+const QUESTIONS: &[&str] = &[
+    "holdings fund-0001",
+    "holdings added",
+    "holdings added --by-wallet",
+    "holdings added --funds-version=2 --decoder-version=1",
+    "holdings added --period=FY2025 --every=quarter",
+    "holdings misspelt --funds-version=2",
+    "statement added --after=100",
+    "statement added --after=100 --movements",
+    "unexplained --summary",
+    "abi list",
+    "funds list",
+    "keys list",
+    "period list",
+    "sign-in show",
+];
+
+const QUERIES: &[&str] = &[
+    "select count(*), md5(string_agg(concat(tx_hash, contract, topic0, topic1, topic2, topic3, data), '' \
+     order by block, tx_index, event_index)) from events",
+    "select count(*), sum(amount) from transfers",
+    "select reason, count(*) from undecoded group by 1 order by 1",
+    "select * from blocks where block between 120 and 130 order by block",
+    "select * from tokens order by token",
+];
+
+/// In order, since later ones name earlier ones.
+const EVIDENCE: &[(&str, &str)] = &[
+    ("holdings.json", "certify added --at=100 --log-size=128"),
+    ("statement.json", "certify added --statement --period=FY2025"),
+    ("later.json", "certify fund-0001 --since=DIR/evidence/holdings.json"),
+    ("books.json", "certify --books=DIR/books.csv --period=FY2025"),
+    ("policy.json", "certify --books=DIR/books.csv --period=FY2025 --places=4 --prices=DIR/prices.csv --threshold=10"),
+    ("transactions.json", "certify --transactions=DIR/transactions.csv --period=FY2025"),
+    ("event.json", "prove event EVENT --in=DIR/evidence/holdings.json"),
+    ("link.json", "prove link DIR/evidence/holdings.json DIR/evidence/statement.json"),
+    ("package/", "certify added --period=FY2025 --include=DIR/evidence/books.json"),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "writes the archives of a new release"]
+async fn store_for_later_versions() -> Result<()> {
+    let _addresses = lock_addresses()?;
+    for (suffix, profile) in [("", CORVID), ("-ethereum", ETHEREUM)] {
+        let archive = Path::new(ARCHIVES).join(format!("{}{suffix}.tar.xz", env!("CARGO_PKG_VERSION")));
+        ensure!(!archive.exists(), "{} is there already", archive.display());
+        let turn = Turn::take().await?;
+        let stored = run_cluster(&turn.site, profile).await?;
+        turn.site.write("answers.json", &serde_json::to_string(&stored)?)?;
+        run(Command::new("tar")
+            .args(["--exclude=cluster.json", "-cJf"])
+            .arg(archive)
+            .args(["cluster", "evidence", "backup.json", "answers.json", "books.csv", "prices.csv", "transactions.csv"])
+            .current_dir(&turn.site.dir))?;
+    }
+    Ok(())
+}
+
+fn words(command: &str) -> Vec<String> {
+    command.split(' ').map(String::from).collect()
+}
+
+/// Its nodes are killed at the end, with blocks above W and an entry of the query log that are only on their disks.
+async fn run_cluster(site: &Site, profile: &str) -> Result<Stored> {
+    let chain = Chain::prepare(site, site.write("profile.toml", &format!("{profile}{BOTH}"))?, "127.0.0.1", 1)?;
+    let manifest = init(site, &chain)?;
+    let client = &manifest.clients()?[0];
+    let command = async |command: &str| ask(site, &manifest, &words(command)).await;
+    chain.start().await?;
+    let running = start_nodes(site, &manifest, 0)?;
+    client.certified(chain.history_end() + 128).await?;
+    until_runs_merge(site).await?;
+    chain.replicas[0].process.kill();
+
+    let busiest = client.rows("select recipient from nft_transfers group by 1 order by count(*) desc, 1").await?;
+    let [first, second] = [0, 1].map(|nth| busiest[nth][0].as_str().unwrap_or_default());
+    site.write("funds.csv", &format!("fund,wallet,from_block\nadded,{first},70\nmisspelt,{second},0\n"))?;
+    command("funds import DIR/funds.csv").await?;
+    command("funds remove misspelt").await?;
+    command("abi add DIR/corvid/abis/registry.json").await?;
+    command("users add analyst --fund=added").await?;
+    let revoked_token = command("users add revoked").await?["token"].as_str().context("a token")?.into();
+    command("users remove revoked").await?;
+    command("keys rotate").await?;
+    sign_in(site, &manifest).await?;
+    until("the new decoder", async || require(command("holdings added").await?["decoder_version"] == 2, "it waits"))
+        .await?;
+    command("period close FY2025 --after=2025-03-31Z --at=2025-09-30Z").await?;
+    write_books(site, &manifest).await?;
+
+    // The next generation begins with a snapshot of all that, and its log gets a correction.
+    drop(running);
+    let _running = start_nodes(site, &manifest, 0)?;
+    site.write("funds.csv", &format!("fund,wallet,to_block\nadded,{second},150\n"))?;
+    command("funds import DIR/funds.csv --add").await?;
+    until_indexed(&manifest, &manifest.token).await?;
+    until("one of everything", || has_everything(site, &manifest, profile == CORVID)).await?;
+
+    let mut stored = Stored { token: manifest.token.clone(), revoked_token, ..Stored::default() };
+    let event = &client.rows("select block, tx_index, event_index, tx_hash from events order by 1, 2, 3").await?[0];
+    let located = [
+        format!("select * from events where tx_hash = '{}' order by 3", event[3].as_str().context("a hash")?),
+        format!("select * from nft_transfers where recipient = '{second}' order by 1, 2, 3"),
+    ];
+    let queries = QUERIES.iter().map(|&sql| sql.into()).chain(located).map(|sql| vec!["sql".into(), sql]);
+    for question in QUESTIONS.iter().copied().map(words).chain(queries) {
+        let answer = ask(site, &manifest, &question).await?;
+        ensure!(!answer.is_null(), "{question:?} gave no JSON");
+        stored.answers.push((question, answer));
+    }
+    fs::create_dir(site.dir.join("evidence"))?;
+    for (name, making) in EVIDENCE {
+        let making = making.replace("EVENT", &format!("{} {} {}", event[0], event[1], event[2]));
+        command(&format!("{making} --out=DIR/evidence/{name}")).await?;
+        stored.evidence.push((name.to_string(), words(&making)));
+    }
+    command("backup --out=DIR/backup.json").await?;
+    stored.query_log = cli(&manifest, WHOLE_LOG).await?["entries"].take();
+    stored.last_query = "select 'not archived yet'".into();
+    client.rows(&stored.last_query).await?;
+    Ok(stored)
+}
+
+fn init(site: &Site, chain: &Chain) -> Result<Manifest> {
+    let (dir, about) = (site.dir.join("cluster"), &chain.description);
+    run(Command::new(&site.binary)
+        .args(["init", "--chain-id", &about.chain_id.to_string(), "--chain-key", &about.chain_key])
+        .args(["--funds=funds.csv", "--tokens=tokens.csv", "--abi=abis/pool.json"])
+        .args(layout(&dir))
+        .args(chain.endpoint_options())
+        .current_dir(&chain.state_dir))?;
+    let manifest = Manifest::read(&dir)?;
+    for config in manifest.nodes.iter().map(|node| node.dir.with_extension("toml")) {
+        fs::write(&config, format!("segment_blocks = 64\n{}", fs::read_to_string(&config)?))?;
+    }
+    Ok(manifest)
+}
+
+/// The ledger's state, as the archive has it.
+async fn recorded(site: &Site) -> Result<ledger::State> {
+    let archive = setup::Config::load(&site.dir.join("cluster/n1.toml"))?.open_archive()?;
+    Ok(consensus::Record::read(&archive).await?.context("a record")?.state)
+}
+
+/// Nothing is lost here, so a run of the locator goes only by a merge.
+async fn until_runs_merge(site: &Site) -> Result<()> {
+    let seen = parking_lot::Mutex::new(Vec::new());
+    let has_merged = || async {
+        let (runs, mut seen) = (recorded(site).await?.locator.by_id, seen.lock());
+        seen.extend(runs.keys().copied());
+        require(seen.iter().any(|id| !runs.contains_key(id)), "every run is still there")
+    };
+    until("a merge of runs", has_merged).await
+}
+
+async fn has_everything(site: &Site, manifest: &Manifest, needs_rollup: bool) -> Result<()> {
+    let state = recorded(site).await?;
+    let has_patch = |is_recount| state.index.patches.iter().any(|patch| patch.series.recount.is_some() == is_recount);
+    let things = [
+        ("dictionary", !state.contracts.is_empty()),
+        ("rollup", !needs_rollup || !state.index.levels[0].is_empty()),
+        ("patch", has_patch(false)),
+        ("recount", has_patch(true)),
+        ("session", !state.access.sessions.people.is_empty() && !state.access.sessions.short_lived.is_empty()),
+        ("snapshot", manifest.nodes.iter().all(|node| node.dir.join("ledger/raft/snapshot").exists())),
+    ];
+    things.into_iter().try_for_each(|(thing, is_there)| require(is_there, format!("there is no {thing}")))
+}
+
+/// Names an identity provider, signs in with one of its access tokens, and makes a password.
+async fn sign_in(site: &Site, manifest: &Manifest) -> Result<()> {
+    const PKCS8_OF_ED25519: &str = "302e020100300506032b657004220420";
+    let key = EncodingKey::from_ed_der(&[const_hex::decode(PKCS8_OF_ED25519)?, vec![7; 32]].concat());
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let issuer = format!("http://{}", listener.local_addr()?);
+    // One document serves as the provider's description and as its list of keys.
+    let document = json!({
+        "issuer": issuer, "authorization_endpoint": issuer, "token_endpoint": issuer, "jwks_uri": issuer,
+        "keys": [Jwk::from_encoding_key(&key, Algorithm::EdDSA)?],
+    });
+    tokio::spawn(axum::serve(listener, Router::new().fallback(get(Json(document)))).into_future());
+    let settings = "client_id = 'ledgerproof'\nclient_secret = 'secret'\naudience = 'books'\nrevocation_seconds = 3600\n\
+                    groups.auditors = { role = 'analyst', funds = ['added'] }";
+    site.write("sign-in.toml", &format!("issuer = '{issuer}'\n{settings}"))?;
+    ask(site, manifest, &words("sign-in set DIR/sign-in.toml")).await?;
+    let now = jiff::Timestamp::now().as_second();
+    let claims = json!({
+        "iss": issuer, "aud": "books", "iat": now, "exp": now + 3600,
+        "sub": "1", "email": "auditor@firm.example", "groups": ["auditors"],
+    });
+    let token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key)?;
+    manifest.clients()?[0].with_token(&token).rows("select 1").await?;
+    cli(manifest, &["password"]).await.map(drop)
+}
+
+/// The period's books and transactions, each with some breaks, and prices.
+async fn write_books(site: &Site, manifest: &Manifest) -> Result<()> {
+    const AMOUNT: &str = "amount + case when amount % 3 = 0 then 1 else 0 end as amount";
+    let files = [
+        ("books.csv", format!("select 'added' as fund, token, token_id, {AMOUNT} from holdings('added')")),
+        ("prices.csv", "select token, 2 as price from tokens".into()),
+        (
+            "transactions.csv",
+            format!(
+                "select fund, block_time::date as date, token, token_id, {AMOUNT}, tx_hash \
+                 from movements('added', '2025-03-31Z', '2025-09-30Z')"
+            ),
+        ),
+    ];
+    for (name, sql) in files {
+        let options = ["--period=FY2025", "--format=csv", "--url", &manifest.nodes[0].http, "--token", &manifest.token];
+        site.write(name, &run(Command::new(&site.binary).args(["sql", &sql]).args(options))?)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! From 0.5.0 on, a stored cluster is whole: it has its configuration, keys and archive beside its data folders.
+
+use super::{WHOLE_LOG, archives, is_whole, layout, lock_addresses, without_new_fields};
+use crate::operations::{assert_refused, cli, start_nodes, text, verdict};
+use crate::query_log_faults::assert_has_all;
+use crate::world::{NoSource, Turn};
+use anyhow::{Context, Result};
+use harness::chain::Site;
+use harness::cluster::{Manifest, ManifestNode};
+use harness::process::run;
+use harness::wait::{require, until};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::{fs, path::Path, process::Command};
+
+/// `answers.json`: what the release said.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Stored {
+    pub token: String,
+    pub revoked_token: String,
+    /// Each command, with its reply.
+    pub answers: Vec<(Vec<String>, Value)>,
+    /// Each name in the folder `evidence`, with the command that made it.
+    pub evidence: Vec<(String, Vec<String>)>,
+    pub query_log: Value,
+    /// It was asked after the log was last archived.
+    pub last_query: String,
+}
+
+/// Runs a command in which `DIR` stands for the site's folder.
+pub async fn ask(site: &Site, manifest: &Manifest, command: &[String]) -> Result<Value> {
+    let command = Vec::from_iter(command.iter().map(|word| word.replace("DIR", text(&site.dir))));
+    verdict(manifest, &Vec::from_iter(command.iter().map(String::as_str))).await
+}
+
+fn unpack(site: &Site, archive: &Path) -> Result<Stored> {
+    println!("{}", archive.display());
+    run(Command::new("tar").arg("-xf").arg(archive).current_dir(&site.dir))?;
+    Ok(serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_released_cluster_starts_on_its_archive_and_gives_the_same_answers() -> Result<()> {
+    let _addresses = lock_addresses()?;
+    for archive in archives()?.iter().filter(|it| is_whole(it)) {
+        let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
+        let (site, then) = (&turn.site, unpack(&turn.site, archive)?);
+        let nodes = ["n1", "n2", "n3"].into_iter().map(|name| without_source(site, name, &no_source));
+        let nodes = nodes.collect::<Result<_>>()?;
+        let manifest = Manifest { corvid: None, token: then.token.clone(), ca: None, funds_csv: None, nodes };
+        let _running = start_nodes(site, &manifest, 0)?;
+        assert_as_then(site, &manifest, &then).await?;
+        let has_lost_nothing = || async {
+            let log = cli(&manifest, WHOLE_LOG).await?;
+            let has_last = log["entries"].to_string().contains(&then.last_query);
+            require(has_last && log["losses"] == Value::Array(Vec::new()), log["losses"].to_string())
+        };
+        until("the whole query log", has_lost_nothing).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_released_archive_restores_its_cluster_with_no_disk_and_no_source() -> Result<()> {
+    let _addresses = lock_addresses()?;
+    for archive in archives()?.iter().filter(|it| is_whole(it)) {
+        let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
+        let (site, then, dir) = (&turn.site, unpack(&turn.site, archive)?, turn.site.dir.join("restored"));
+        let is_ethereum = !setup::Config::load(&site.dir.join("cluster/n1.toml"))?.signers.is_empty();
+        let endpoints = if is_ethereum { &["--rpc", "--signer"][..] } else { &["--source"] };
+        run(Command::new(&site.binary)
+            .args(["restore", "backup.json", "--archive=cluster/archive"])
+            .args(layout(&dir))
+            .args(endpoints.iter().flat_map(|&option| [option, &no_source.url]))
+            .current_dir(&site.dir))?;
+        let manifest = Manifest { token: then.token.clone(), ..Manifest::read(&dir)? };
+        let _running = start_nodes(site, &manifest, 0)?;
+        assert_as_then(site, &manifest, &then).await?;
+    }
+    Ok(())
+}
+
+/// A stored node, whose endpoints are replaced since another test may be using their ports.
+fn without_source(site: &Site, name: &str, no_source: &NoSource) -> Result<ManifestNode> {
+    let file = site.dir.join(format!("cluster/{name}.toml"));
+    let mut config: toml::Table = fs::read_to_string(&file)?.parse()?;
+    for (_, urls) in config.iter_mut().filter(|(key, _)| ["sources", "signers"].contains(&key.as_str())) {
+        *urls = vec![no_source.url.as_str()].into();
+    }
+    fs::write(&file, config.to_string())?;
+    Ok(ManifestNode {
+        name: name.into(),
+        pid: None,
+        dir: file.with_extension(""),
+        roles: Vec::new(),
+        http: format!("http://{}:{}", config["host"].as_str().context("a host")?, config["port"]),
+        pg: String::new(),
+        command: [text(&site.binary), "node", "--config", text(&file)].map(String::from).into(),
+    })
+}
+
+async fn assert_as_then(site: &Site, manifest: &Manifest, then: &Stored) -> Result<()> {
+    for (question, answer) in &then.answers {
+        assert_eq!(&without_new_fields(ask(site, manifest, question).await?, answer), answer, "{question:?}");
+    }
+    let revoked = Manifest { token: then.revoked_token.clone(), ..manifest.clone() };
+    assert_refused(verdict(&revoked, &["whoami"]).await, "[unauthorized]");
+
+    let keys = verdict(manifest, &["keys", "list"]).await?;
+    let [chain_key, cluster_key] = [&keys["chain_key"], &keys["cluster_keys"][1]].map(|it| it.as_str().unwrap_or(""));
+    fs::create_dir(site.dir.join("again"))?;
+    for (name, command) in &then.evidence {
+        ask(site, manifest, &[command.clone(), vec![format!("--out=DIR/again/{name}")]].concat()).await?;
+        let [stored, again] = ["evidence", "again"].map(|folder| site.dir.join(folder).join(name));
+        for path in [&stored, &again] {
+            let verify = ["verify", text(path), "--chain-key", chain_key, "--cluster-key", cluster_key];
+            run(Command::new(&site.binary).args(verify))?;
+        }
+        // A package's page has the day on which it was drawn.
+        if stored.is_file() {
+            let [stored, again] = [fs::read(stored)?, fs::read(again)?].map(|it| serde_json::from_slice::<Value>(&it));
+            assert_eq!(again?, stored?, "{name}");
+        }
+    }
+
+    let has_all = || async { assert_has_all(&cli(manifest, WHOLE_LOG).await?, &site.dir.join("answers.json")) };
+    until("the stored entries of the query log", has_all).await?;
+    until("a clean check", || cli(manifest, &["check"])).await?;
+    verdict(manifest, &["users", "set", "analyst", "--all-funds"]).await.context("the record should go on").map(drop)
+}
