@@ -64,6 +64,25 @@ impl OwnLog {
             own => Ok((record.replay(last, own.cloned()).await?, true)),
         }
     }
+
+    /// Refuses to give up a log of 0.4.0 or earlier for a record that did not begin with it.
+    ///
+    /// Those releases acknowledge changes with no record. So if one ran again after an upgrade, only its log has them.
+    async fn check_began(&self, record: &RecordLog, last: &Header) -> archive::Result<()> {
+        let reached = self.state.revision();
+        if reached == Revision(0) || self.state.current().is_some_and(|state| state.record.has_begun()) {
+            return Ok(());
+        }
+        // If the first start was cut short, the others may lack the last requests of the member that began the record.
+        let has_only_beginnings = last.end.number <= last.generation.number;
+        match record.get_sound(1).await?.map(|first| first.header.after) {
+            Some(began) if reached == began || (reached < began && has_only_beginnings) => Ok(()),
+            _ => Err(record::refused(
+                "is from another upgrade, and may lack changes that the earlier version has made on these disks. To keep \
+                 those, name a new archive with `ledgerproof set-archive`. To give them up, move every node's data folder away",
+            )),
+        }
+    }
 }
 
 /// The request that begins the generation after `before`, as the last of entry `entry`.
@@ -162,6 +181,7 @@ impl LocalNode {
             Some(last) => match own.level_with(&self.record, &last.header).await? {
                 (state, false) => (state.into(), own.requests),
                 (state, true) => {
+                    own.check_began(&self.record, &last.header).await?;
                     tracing::warn!(entry = end.last, "the members' disks are behind the record, and catch up from it");
                     (state.into(), Vec::new())
                 }

@@ -12,7 +12,7 @@ mod whole;
 
 use crate::archives::setting_up::remove_archive;
 use crate::backups::{cluster_keys, restore_with};
-use crate::operations::{assert_refused, cli_as, start_nodes, text};
+use crate::operations::{assert_refused, cli, cli_as, start_nodes, text, verdict};
 use crate::world::{NoSource, Turn};
 use anyhow::{Context, Result, bail, ensure};
 use harness::chain::Site;
@@ -64,31 +64,10 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
     let _addresses = lock_addresses()?;
     for archive in archives()?.into_iter().filter(|it| !is_whole(it)) {
         let turn = Turn::take().await?;
-        let (site, dir) = (&turn.site, turn.site.dir.join("cluster"));
-        run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&site.dir))?;
-        // This gives configuration and credentials. No source answers, so nothing can be fetched again.
-        let no_source = NoSource::new()?;
-        run(Command::new(&site.binary)
-            .arg("restore")
-            .arg(site.dir.join("backup.json"))
-            .args(["--source", &no_source.url])
-            .args(layout(&dir)))?;
-        let manifest = Manifest::read(&dir)?;
-        // The log is to come from the data folders, and not from the backup.
-        fs::remove_dir_all(dir.join("archive/query-log"))?;
+        let (site, no_source) = (&turn.site, NoSource::new()?);
+        let manifest = lay_out(site, &archive, &no_source)?;
         let name = archive.file_name().unwrap_or_default().to_string_lossy();
         let is_first_format = name.starts_with("0.1.") || name.starts_with("0.2.");
-        for node in &manifest.nodes {
-            fs::remove_dir_all(&node.dir)?;
-            fs::rename(site.dir.join(&node.name), &node.dir)?;
-            keep_cluster_id(&dir.join(format!("{}.toml", node.name)), &node.dir)?;
-            if !is_first_format {
-                fs::copy(site.dir.join("wrapping.key"), dir.join(format!("{}.keys/wrapping.key", node.name)))?;
-            }
-        }
-        // The nodes are on loopback, so they give themselves an archive.
-        remove_archive(&dir)?;
-        fs::remove_file(dir.join("wrapping.key"))?;
         let started = Timestamp::now();
         let format = if is_first_format { b'1' } else { b'2' };
         ensure!(files_in_format(&manifest, format)? > 0, "no segment is in its release's format");
@@ -167,6 +146,78 @@ async fn every_released_data_folder_opens_and_gives_the_same_answers() -> Result
         assert_eq!(named, doubted, "{}", archive.display());
         let first = &then["first_log_entry"];
         assert_eq!(&without_new_fields(first_stored_entry(&log, started)?.clone(), first), first);
+    }
+    Ok(())
+}
+
+/// The machines went back to the earlier release, and ran on. Another cluster's folders stand for what it then wrote.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_archive_of_an_abandoned_upgrade_does_not_replace_a_later_ledger() -> Result<()> {
+    let _addresses = lock_addresses()?;
+    let (turn, no_source) = (Turn::take().await?, NoSource::new()?);
+    let (site, archives) = (&turn.site, Path::new(ARCHIVES));
+    let stored_token = || {
+        let then: Value = serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?;
+        then["token"].as_str().map(String::from).context("a token")
+    };
+    let mut manifest = lay_out(site, &archives.join("0.1.0.tar.gz"), &no_source)?;
+    manifest.token = stored_token()?;
+    let running = start_nodes(site, &manifest, 0)?;
+    verdict(&manifest, &["users", "add", "abandoned"]).await?;
+    drop(running);
+
+    unpack(site, &archives.join("0.1.0-snapshot.tar.xz"))?;
+    move_data_folders(site, &manifest)?;
+    manifest.token = stored_token()?;
+    let running = start_nodes(site, &manifest, 0)?;
+    let has_decided = || async {
+        match cli(&manifest, &["status"]).await {
+            Err(error) if !["another upgrade", "[unauthorized]"].iter().any(|it| error.to_string().contains(it)) => {
+                Err(error)
+            }
+            decided => Ok(decided),
+        }
+    };
+    assert_refused(until("a start or a refusal", has_decided).await?, "another upgrade");
+    drop(running);
+
+    run(Command::new(&site.binary).args(["set-archive", "--dir=cluster", "--archive=new"]).current_dir(&site.dir))?;
+    let _running = start_nodes(site, &manifest, 0)?;
+    assert!(!verdict(&manifest, &["users", "list"]).await?.to_string().contains("abandoned"));
+    Ok(())
+}
+
+fn unpack(site: &Site, archive: &Path) -> Result<()> {
+    run(Command::new("tar").arg("-xf").arg(archive).current_dir(&site.dir)).map(drop)
+}
+
+/// Sets a cluster up as its release left it. No source answers, so nothing can be fetched again.
+fn lay_out(site: &Site, archive: &Path, no_source: &NoSource) -> Result<Manifest> {
+    let (dir, wrapping_key) = (site.dir.join("cluster"), site.dir.join("wrapping.key"));
+    unpack(site, archive)?;
+    // This gives configuration and credentials.
+    run(Command::new(&site.binary)
+        .arg("restore")
+        .arg(site.dir.join("backup.json"))
+        .args(["--source", &no_source.url])
+        .args(layout(&dir)))?;
+    let manifest = Manifest::read(&dir)?;
+    move_data_folders(site, &manifest)?;
+    for node in manifest.nodes.iter().filter(|_| wrapping_key.exists()) {
+        fs::copy(&wrapping_key, dir.join(format!("{}.keys/wrapping.key", node.name)))?;
+    }
+    // The nodes are on loopback, so they give themselves an archive.
+    remove_archive(&dir)?;
+    fs::remove_file(dir.join("wrapping.key"))?;
+    Ok(manifest)
+}
+
+/// Gives the nodes the folders that were unpacked.
+fn move_data_folders(site: &Site, manifest: &Manifest) -> Result<()> {
+    for node in &manifest.nodes {
+        fs::remove_dir_all(&node.dir)?;
+        fs::rename(site.dir.join(&node.name), &node.dir)?;
+        keep_cluster_id(&node.dir.with_extension("toml"), &node.dir)?;
     }
     Ok(())
 }

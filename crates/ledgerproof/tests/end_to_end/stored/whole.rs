@@ -35,7 +35,7 @@ pub async fn ask(site: &Site, manifest: &Manifest, command: &[String]) -> Result
 
 fn unpack(site: &Site, archive: &Path) -> Result<Stored> {
     println!("{}", archive.display());
-    run(Command::new("tar").arg("-xf").arg(archive).current_dir(&site.dir))?;
+    super::unpack(site, archive)?;
     Ok(serde_json::from_slice(&fs::read(site.dir.join("answers.json"))?)?)
 }
 
