@@ -5,7 +5,7 @@ use crate::naive::{self, Naive};
 use crate::{Trial, world::World};
 use alloy_primitives::{Address, U256};
 use corvid::token::{TRANSFER, TRANSFER_BATCH, TRANSFER_SINGLE};
-use corvid::{Block, Header, Span, body};
+use corvid::{Block, Header, Span, body, echo};
 use holdings::Subject;
 use ledger::{Command, FundsVersion, Token, TokenRule};
 
@@ -90,4 +90,28 @@ async fn a_move_that_is_reported_in_two_standards_counts_once() {
         }
         trial.check_reconciliation(&as_of, &transfers).await;
     }
+}
+
+/// Each has its sender, its recipient, and whether it is of ERC-1155.
+fn echoes_among<const N: usize>(moves: [(Address, Address, bool); N]) -> Vec<usize> {
+    echo::echoes(&moves.map(|(sender, recipient, has_amount)| echo::ItemMove {
+        token: TOKEN,
+        id: U256::ONE,
+        sender,
+        recipient,
+        amount: has_amount.then_some(U256::ONE),
+    }))
+}
+
+#[test]
+#[should_panic(expected = "it counts twice")]
+fn known_issue_a_move_whose_two_reports_name_other_parties_counts_twice() {
+    let mint = [(Address::ZERO, A, false), (A, B, false), (Address::ZERO, B, true)];
+    assert!(!echoes_among(mint).is_empty(), "it counts twice");
+}
+
+#[test]
+#[should_panic(expected = "a move is lost")]
+fn known_issue_a_round_in_one_standard_and_a_move_in_the_other_look_like_an_echo() {
+    assert!(echoes_among([(A, B, false), (B, C, false), (C, A, false), (A, B, true)]).is_empty(), "a move is lost");
 }
