@@ -6,7 +6,7 @@
 use crate::{AsOf, HoldingsError, keepers};
 use corvid::{Address, Height, Span};
 use futures::future::{self, BoxFuture, FutureExt, Shared};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use holdings_index::definition::{EMITTER_SHARDS, Name};
 use holdings_index::first_blocks::{Emitter, Fact, FirstBlocks};
 use holdings_index::gather::{Gatherer, Order, PATIENCE};
@@ -18,7 +18,7 @@ use itertools::Itertools;
 use ledger::{DecoderVersion, IndexGeneration, Node, State, View};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 use store::{Cache, Patience, blocking};
 use tokio::task::JoinError;
 
@@ -31,6 +31,10 @@ const LIST_WEIGHT: usize = 64 << 10;
 /// A list is read a rollup of this level at a time, or a higher one, so that memory does not follow the length of history.
 const LEVEL_READ: usize = 1;
 const READS_AT_ONCE: usize = 3;
+
+/// A keeper is given as long for more segments than this as for a scan. When a whole cluster starts, every node asks it at
+/// once, and each that gave up would read the same files itself.
+const MANY_SEGMENTS: usize = 64;
 
 /// Facts that are added to a list together.
 const FACTS_AT_ONCE: usize = 1 << 16;
@@ -52,9 +56,12 @@ impl List {
         Self { decoder, shard: None }
     }
 
+    fn shard_numbers(self) -> Range<u8> {
+        self.shard.map_or(0..EMITTER_SHARDS, |shard| shard..shard + 1)
+    }
+
     fn shards(self) -> impl Iterator<Item = Self> {
-        let shards = self.shard.map_or(0..EMITTER_SHARDS, |shard| shard..shard + 1);
-        shards.map(move |shard| Self { shard: Some(shard), ..self })
+        self.shard_numbers().map(move |shard| Self { shard: Some(shard), ..self })
     }
 
     /// That of its first shard.
@@ -95,12 +102,16 @@ pub struct Emitters {
 struct Known {
     firsts: FirstBlocks,
     progress: Mutex<Progress>,
+    /// Held by the one question that reads by itself, after an extension has failed them all.
+    reading_alone: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Progress {
     /// Every fact from below this block is known.
     end: Height,
+    /// The same for each shard, where an extension has got further. One that fails is taken up from there.
+    shard_ends: [Height; EMITTER_SHARDS as usize],
     /// The last extension that is under way, and the block that it goes up to. Each ends after the one before.
     extending: Option<(Height, Extension)>,
     /// What the last reads added. Every known fact from `recent_from` on is among it.
@@ -167,7 +178,8 @@ impl Emitters {
         let provisional = Span::new(certified_end, block + 1);
         let above_watermark = (!provisional.is_empty()).then(Arc::<Known>::default);
         let list = async |list| {
-            let certified = self.known_through(list, view.index_generation, certified_end, Route::Keeper);
+            let certified =
+                in_time(list, self.known_through(list, view.index_generation, certified_end, Route::Keeper));
             let above = above_watermark.as_ref().map(|known| self.reader(view, list, known).read(provisional).boxed());
             Ok::<_, HoldingsError>(future::try_join(certified, future::try_join_all(above)).await?.0)
         };
@@ -183,7 +195,8 @@ impl Emitters {
             self.reader(&view, list, &part).read(span).await?;
             part
         } else {
-            self.known_through(list, generation, span.end, Route::Files).await?
+            let known = self.known_through(list, generation, span.end, Route::Files);
+            if is_long(&view, span) { known.await? } else { in_time(list, known).await? }
         };
         Ok(blocking(move || known.first_in(span)).await)
     }
@@ -252,17 +265,38 @@ impl Emitters {
         // Going on to W spares the questions that follow. An older version is scanned, so it goes no further than asked.
         let furthest = if list.decoder(&view) == view.decoders.active { view.log.watermark_end() } else { end };
         let reader = self.reader(&view, list, &known);
-        let reached = async {
-            match reader.clone().reach(end, furthest, route).await {
-                // What could not be read may lie above `end`.
-                Err(HoldingsError::Unavailable(_)) => reader.reach_alone(end).await,
-                result => result,
-            }
-        };
-        tokio::time::timeout(PATIENCE, reached)
-            .await
-            .map_err(|_| HoldingsError::NotReady(list.name().to_string()))??;
+        match reader.clone().reach(end, furthest, route).await {
+            // What could not be read may lie above `end`.
+            Err(HoldingsError::Unavailable(_)) => reader.reach_alone(end).await?,
+            result => result?,
+        }
         Ok(known)
+    }
+}
+
+async fn in_time<T>(list: List, read: impl Future<Output = Result<T, HoldingsError>>) -> Result<T, HoldingsError> {
+    tokio::time::timeout(PATIENCE, read).await.map_err(|_| HoldingsError::NotReady(list.name().to_string()))?
+}
+
+fn is_long(view: &State, span: Span) -> bool {
+    view.log.segments_in(span).nth(MANY_SEGMENTS).is_some()
+}
+
+impl Progress {
+    /// What is left to read of `span` for some shard of `list`.
+    fn rest(&self, list: List, span: Span) -> Span {
+        let ends = list.shard_numbers().map(|shard| self.shard_ends[usize::from(shard)].max(self.end));
+        Span::new(ends.fold(span.end, Height::min).max(span.start), span.end)
+    }
+
+    /// Notes that the facts of `span` have been added. That counts only for a shard that has all earlier ones.
+    fn note(&mut self, list: List, span: Span) {
+        for shard in list.shard_numbers() {
+            let end = &mut self.shard_ends[usize::from(shard)];
+            if span.start <= self.end.max(*end) {
+                *end = span.end.max(*end);
+            }
+        }
     }
 }
 
@@ -312,8 +346,8 @@ impl Reader {
     /// Reads the blocks below `end` that are not known, and no others, whoever else is reading them.
     async fn reach_alone(self, end: Height) -> Result<(), HoldingsError> {
         let known = self.known.clone();
-        let start = known.progress.lock().end.min(end);
-        self.read(Span::new(start, end)).await?;
+        let _turn = known.reading_alone.lock().await;
+        self.learn(Span::new(0, end), Route::Files).await?;
         known.finish(end, true);
         Ok(())
     }
@@ -340,17 +374,26 @@ impl Reader {
         progress.extending.insert((furthest, task.map(ended).boxed().shared())).1.clone().boxed()
     }
 
+    fn rest(&self, span: Span) -> Span {
+        self.known.progress.lock().rest(self.list, span)
+    }
+
     async fn learn(&self, span: Span, route: Route) -> Result<(), HoldingsError> {
         if route == Route::Files || self.list.keeper(&self.view).is_none() {
-            return self.clone().read(span).await;
+            return self.clone().read(self.rest(span)).await;
         }
         let shards = self.list.shards().map(|list| Self { list, ..self.clone() }.ask_keeper(span).boxed());
-        future::try_join_all(shards.collect_vec()).await.map(drop)
+        // One that fails does not end the others.
+        future::join_all(shards.collect_vec()).await.into_iter().collect()
     }
 
     async fn ask_keeper(self, span: Span) -> Result<(), HoldingsError> {
-        let Self { gatherer, view, list, .. } = &self;
-        let patience = if list.decoder(view) == view.decoders.active { Patience::LookUp } else { Patience::Scan };
+        let (Self { gatherer, view, list, .. }, span) = (&self, self.rest(span));
+        if span.is_empty() {
+            return Ok(());
+        }
+        let is_look_up = list.decoder(view) == view.decoders.active && !is_long(view, span);
+        let patience = if is_look_up { Patience::LookUp } else { Patience::Scan };
         let here = async { self.clone().read(span).await.map(|()| Vec::new()) }.boxed();
         let call = || News { list: *list, span, generation: view.index_generation };
         let (news, known) =
@@ -358,6 +401,7 @@ impl Reader {
         if !news.is_empty() {
             blocking(move || known.add(&news)).await;
         }
+        self.known.progress.lock().note(*list, span);
         Ok(())
     }
 
@@ -370,8 +414,10 @@ impl Reader {
             (block < span.end).then(|| first.map_or(span.end, |(_, rollup)| rollup.span.end))
         };
         let parts = std::iter::successors(Some(span.start), end_of_widest).tuple_windows();
-        let reads: Vec<_> = parts.map(|(start, end)| self.read_part(Span::new(start, end)).boxed()).collect();
-        stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await
+        let read = |part| self.read_part(part).map_ok(move |()| part).boxed();
+        let reads = parts.map(|(start, end)| read(Span::new(start, end))).collect_vec();
+        let note = |part| self.known.progress.lock().note(self.list, part);
+        stream::iter(reads).buffered(READS_AT_ONCE).map_ok(note).try_collect().await
     }
 
     async fn read_part(&self, span: Span) -> Result<(), HoldingsError> {
@@ -388,5 +434,23 @@ impl Reader {
             Ok(())
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_is_taken_up_where_its_unbroken_reads_end() {
+        let (whole, mut progress) = (List::whole(None), Progress { end: 10, ..Progress::default() });
+        let [one, other] = [0, 1].map(|shard| List { shard: Some(shard), ..whole });
+        let starts = |progress: &Progress| [one, other, whole].map(|list| progress.rest(list, Span::new(0, 50)).start);
+        progress.note(one, Span::new(10, 30));
+        progress.note(other, Span::new(11, 40));
+        assert_eq!(starts(&progress), [30, 10, 10]);
+        progress.note(whole, Span::new(10, 20));
+        progress.note(whole, Span::new(30, 60));
+        assert_eq!(starts(&progress), [50, 20, 20]);
     }
 }
