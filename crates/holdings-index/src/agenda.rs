@@ -33,15 +33,15 @@ impl Agenda {
     }
 
     /// `view` as jobs are chosen from it: a file whose holders stay down counts as destroyed. Pure CPU.
-    pub(crate) fn outlook(&self, view: &State) -> State {
-        view.without_copies_of(self.lost.lock().given_up(view, Instant::now(), self.patience))
+    pub(crate) fn outlook(&self, view: &State, now: Instant) -> State {
+        view.without_copies_of(self.lost.lock().given_up(view, now, self.patience))
     }
 
     /// The newest view, and every job that is ready in it. Pure CPU.
     pub fn look(&self) -> (View, Vec<Job>) {
         let mut last = self.last.lock();
         let newest = self.ledger.view();
-        let view = self.outlook(&newest);
+        let view = self.outlook(&newest, Instant::now());
         let before = last.take();
         let known = before.as_ref().filter(|before| before.state.funds.version == view.funds.version);
         let oldest_to_patch = known.map_or_else(|| schedule::oldest_to_patch(&view.funds), |it| it.oldest_to_patch);

@@ -139,8 +139,8 @@ impl RollupWorker {
     /// Decides again what is needed, since the view that chose the job may have been behind.
     async fn perform_under(&self, grant: &Grant, job: Job) -> Result<(), JobError> {
         let view = self.ledger.view();
-        let (agenda, newest) = (self.agenda.clone(), view.clone());
-        let scheduled = blocking(move || agenda.outlook(&newest)).await;
+        let (agenda, newest, now) = (self.agenda.clone(), view.clone(), tokio::time::Instant::now());
+        let scheduled = blocking(move || agenda.outlook(&newest, now)).await;
         let segments_per_rollup = self.agenda.segments_per_rollup;
         let job = blocking(move || match job {
             // More imports may have come since. They are left to the next patch, or none would ever start.

@@ -21,6 +21,13 @@ async fn a_file_of_the_index_is_made_again_once_its_only_holder_has_been_down_fo
     tokio::time::pause();
     tokio::time::sleep(Duration::from_secs(50)).await;
     assert_eq!(index(), stranded, "its holder may be restarting");
-    tokio::time::sleep(Duration::from_secs(70)).await;
-    assert_ne!(index(), stranded);
+    // A paused clock would not wait for the threads that do the job.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    tokio::time::resume();
+    let made_again = async {
+        while index() == stranded {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), made_again).await.expect("it is made again");
 }
