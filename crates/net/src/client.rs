@@ -5,6 +5,7 @@
 //! and goes on reaching that node for as long as the connection is used. So nodes always name one another.
 
 use crate::credentials::PEER_NAME;
+use crate::handshakes::Handshakes;
 use crate::pool::Pool;
 use crate::shares::{Place, Shares};
 use crate::socket::{BATCH_BYTES, Socket};
@@ -64,6 +65,7 @@ impl Pulse {
 pub struct Peers {
     connector: TlsConnector,
     idle: Arc<Pool<Connection>>,
+    handshakes: Arc<Handshakes>,
     shares: Option<Arc<Shares>>,
 }
 
@@ -73,7 +75,12 @@ impl Peers {
         config.alpn_protocols = vec![wire::CALLS.to_vec()];
         // All peers go by one name, so a ticket would mostly be shown to a node that did not issue it.
         config.resumption = rustls::client::Resumption::disabled();
-        Ok(Self { connector: TlsConnector::from(Arc::new(config)), idle: Pool::new(), shares: None })
+        Ok(Self {
+            connector: TlsConnector::from(Arc::new(config)),
+            idle: Pool::new(),
+            handshakes: Arc::default(),
+            shares: None,
+        })
     }
 
     /// Keeps about so many connections in all, for which further calls wait.
@@ -166,7 +173,9 @@ impl Peers {
         if let Some(shares) = &self.shares {
             self.idle.trim(address, shares.free(address));
         }
-        let mut connection = Box::pin(connect(&self.connector, address)).await?;
+        let (connector, peer) = (self.connector.clone(), address.to_owned());
+        let connecting = Box::pin(async move { connect(&connector, &peer).await });
+        let mut connection = Box::pin(self.handshakes.connection(&self.idle, address, connecting)).await?;
         let frame = exchange(&mut connection, request, body, pulse).await?;
         Ok((connection, frame))
     }

@@ -6,6 +6,7 @@
 mod client;
 mod credentials;
 pub mod durable;
+mod handshakes;
 mod names;
 pub mod on_disk;
 mod pool;
