@@ -38,3 +38,9 @@ and 472 for a pause, of which only the last had an entry under way. So the gain 
 ## A wrong turn
 
 The first test paused the leader for 400 ms at a time, and passed without the change. A leader that starved is replaced by the older rules. With pauses of 90 ms it fails without.
+
+## The mirror's feed
+
+A paused leader still held questions up for 0.7 s, which is a mirror's patience with its feed. Any paused member did that to the mirrors that it fed.
+A shorter patience would have starved clusters change feeds all the time, so a mirror compares its member with the others, as the voters do.
+In the benchmark, its longest read while each follower was paused fell from 685 and 789 ms to 38 and 116. With the leader paused it is 210 to 405 ms, nearly all of it the election.
