@@ -1,5 +1,7 @@
 # What transactions were rounded by was in no total
 
+*Partly reversed: [rows that cancel are now breaks, and more rows no longer widen the tolerance](errors-that-cancel-pass.md).*
+
 **Found by.** An independent test, run by a model.
 
 **How it showed.** One row of books that were kept to two places was raised by 5 tokens, worth 13,250. With `--places 2 --threshold 1000` that was one break. After 1,001 rows of `0.00` were added under the same hash, the command

@@ -1,5 +1,7 @@
 # A verdict could be silent on breaks, and on doubtful matches
 
+*Partly reversed: [rows that cancel are now breaks, and more rows no longer widen the tolerance](errors-that-cancel-pass.md).*
+
 **Found by.** An independent test, run by a model.
 
 **How it showed.** A package that included a reconciliation with a break was `ACCEPTED` with no warning. So was that certificate alone, by `verify.py`.

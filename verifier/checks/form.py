@@ -115,9 +115,7 @@ ANSWERS = {
         terms=record({"after_ms": NUMBER}, from_block=NUMBER, to_block=NUMBER, at_ms=NUMBER, window_days=below(2**16)),
         until_block=NUMBER,
         until_hash=HASH,
-        counts=record(
-            matched=NUMBER, without_hash=NUMBER, offsetting=NUMBER, outside_period=NUMBER, need_no_row=NUMBER
-        ),
+        counts=record(matched=NUMBER, without_hash=NUMBER, outside_period=NUMBER, need_no_row=NUMBER),
         decimals=array(record(token=ADDRESS, decimals=below(256))),
         rows=array(lambda value: PLACED(value) or UNPLACED(value)),
         bridges=array(

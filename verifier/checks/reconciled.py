@@ -117,6 +117,5 @@ def doubts(answer: Json) -> dict[str, int]:
     counts = {
         "breaks": sum(row.get("class") not in CLASSES[2:] for row in answer["rows"]),
         "rows that match by amount and date alone": matches.get("without_hash", 0),
-        "rows that match only by offsetting one another": matches.get("offsetting", 0),
     }
     return counts | (set_aside(**answer["materiality"]) if "materiality" in answer else {})

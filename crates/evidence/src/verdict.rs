@@ -209,11 +209,6 @@ fn warnings(report: &Report, replayed: Option<&Replayed>) -> impl Iterator<Item 
     let counts = [
         (if has_books { report.breaks() } else { 0 }, "Breaks", "The books differ from the chain"),
         (matches.without_hash, "Rows that match by amount and date alone", "Errors that cancel may pass among them"),
-        (
-            matches.offsetting,
-            "Rows that match only by offsetting one another",
-            "They have more going in and out than their transaction did",
-        ),
         (report.other_funds().len() as u64, "Funds that the file names and does not certify", "Its page lists them"),
         (
             report.shared_wallets.iter().flatten().count() as u64,

@@ -26,6 +26,18 @@ impl Rounding {
         books % unit == BigInt::ZERO && (books - chain).magnitude() <= self.most_lost(terms).magnitude()
     }
 
+    /// Whether `books` is what the amounts add up to, if each is rounded first.
+    pub(crate) fn is_sum_of_rounded<'a>(
+        &self,
+        books: &BigInt,
+        chain: impl Iterator<Item = &'a BigInt> + Clone,
+    ) -> bool {
+        let rounded = || chain.clone().map(|amount| self.forms(amount.clone()).skip(1));
+        self.unit.as_ref().is_some_and(|unit| books % unit == BigInt::ZERO)
+            && rounded().filter_map(Iterator::min).sum::<BigInt>() <= *books
+            && *books <= rounded().filter_map(Iterator::max).sum()
+    }
+
     /// The most by which so many terms can be out together.
     pub(crate) fn most_lost(&self, terms: usize) -> BigInt {
         let each = |unit: &BigInt| if self.is_truncated { unit - 1 } else { unit / 2 };

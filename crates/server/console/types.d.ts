@@ -247,7 +247,7 @@ type Reconciled<Row> = Answer & {
 };
 type Reconciliation = Reconciled<Break>;
 type Matched = Reconciled<Unmatched> & { zone: string; bridges: Bridge[] } & Record<
-    "from_block" | "until_block" | "window_days" | "without_hash" | "offsetting" | "outside_period" | "need_no_row",
+    "from_block" | "until_block" | "window_days" | "without_hash" | "outside_period" | "need_no_row",
     number
   >;
 

@@ -89,11 +89,11 @@ impl Shown {
         if !reply["bridges"].is_array() {
             return summary + &behind_first_break(reply).unwrap_or_default();
         }
-        let [without_hash, offsetting] = ["without_hash", "offsetting"].map(|field| &reply[field]);
+        let without_hash = &reply["without_hash"];
         format!(
             "The period starts with block {first}. Dates are in {zone}, and the window is {window} days. To get this answer \
              again later, add --until {until}.\nRows dated outside the period: {outside}. Movements that need no row: {idle}.\n\
-             Rows that match by amount and date alone: {without_hash}. Only by offsetting one another: {offsetting}.\n{summary}"
+             Rows that match by amount and date alone: {without_hash}.\n{summary}"
         )
     }
 

@@ -50,7 +50,7 @@ fn by_hand() -> Value {
         "books_sha256": B256::repeat_byte(0xbc), "zone": "UTC", "decimals": [], "entries": [entries],
         "terms": {"from_block": 100, "to_block": BOUND, "after_ms": WORLD.time(99), "at_ms": WORLD.time(BOUND), "window_days": 0},
         "until_block": 260, "until_hash": WORLD.log.headers[260].hash(),
-        "counts": {"matched": 6, "without_hash": 5, "offsetting": 0, "outside_period": 0, "need_no_row": 1},
+        "counts": {"matched": 6, "without_hash": 5, "outside_period": 0, "need_no_row": 1},
         "rows": [
             row("duplicate", &[4], [-50, 0], json!({"duplicate_of": 3})),
             row("not_on_chain", &[6], [3000, 0], json!({})),
@@ -83,7 +83,6 @@ pub fn rounded(value: &str) -> Draft {
     answer["bridges"][0] =
         merged([answer["bridges"][0].take(), kinds.map(|it| (it, "0")).into_iter().collect(), rounding]);
     let total = json!({"class": "rounding", "count": 1, "without_price": 0, "net_value": value, "gross_value": value});
-    answer["counts"]["offsetting"] = json!(1);
     let materiality = json!({"policy": {"places": 0, "threshold": "10"}, "totals": [total]});
     draft(merged([answer, json!({"rows": [], "materiality": materiality})]))
 }
@@ -149,7 +148,7 @@ fn a_verdict_counts_the_breaks_and_warns_of_what_is_set_aside() {
 #[test]
 fn a_verdict_with_no_break_warns_of_what_rounding_is_worth_and_of_doubtful_matches() {
     let warnings = verify(&file(rounded("15")), &WORLD.keys()).unwrap().verdict(None).warnings.concat();
-    let expected = ["with a price is 15.00", "reach the threshold", "date alone: 5.", "one another: 1."];
+    let expected = ["with a price is 15.00", "reach the threshold", "date alone: 5."];
     assert!(expected.iter().all(|it| warnings.contains(it)) && !warnings.contains("Breaks"), "{warnings}");
     assert!(verify(&file(rounded("1")), &WORLD.keys()).unwrap_err().0.contains("totals"));
 }

@@ -2,7 +2,11 @@
 
 use super::{Counts, Entry, Kind, Leg, Terms};
 use crate::Rounding;
-use num_bigint::{BigInt, BigUint};
+use num_bigint::{BigInt, Sign};
+
+/// The most rows that are added up for one movement, unless a hash or their date ties them together. The rounding of no more is
+/// allowed for even then, or enough rows would hide any error.
+pub const MOST_PARTS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -101,10 +105,18 @@ impl<'a> Account<'a> {
 
     /// The books may have rounded each row, or each movement before they added those up. A row of zero excuses nothing.
     pub fn agree(&self, rows: &[usize], legs: &[usize]) -> bool {
-        let external = legs.iter().filter(|&&leg| !self.legs[leg].is_internal()).count();
-        let booked = rows.iter().filter(|&&row| !self.rows[row].amount.is_zero()).count();
-        let terms = if rows.is_empty() { 1 } else { booked.max(external) };
-        self.rounding.agrees(&self.sum_booked(rows), &self.sum_moved(legs), terms)
+        let parts = rows.iter().filter(|&&row| !self.rows[row].amount.is_zero()).count();
+        let external = legs.iter().filter(|&&leg| !self.legs[leg].is_internal()).map(|&leg| self.moved(leg));
+        let booked = self.sum_booked(rows);
+        let adds_up = self.rounding.agrees(&booked, &self.sum_moved(legs), parts.min(MOST_PARTS))
+            || (parts > 0 && self.rounding.is_sum_of_rounded(&booked, external));
+        adds_up && !self.overstate_flows(rows, legs)
+    }
+
+    /// Whether rows cancel one another by more than their movements do.
+    pub fn overstate_flows(&self, rows: &[usize], legs: &[usize]) -> bool {
+        let moved = || cancelled(legs.iter().map(|&leg| self.moved(leg))) + self.rounding.most_lost(legs.len());
+        rows.len() > 1 && cancelled(rows.iter().map(|&row| self.booked(row))) > moved()
     }
 
     /// Records that rows stand for movements, of which there is at least one, and all on one side of the period's edge.
@@ -120,21 +132,11 @@ impl<'a> Account<'a> {
         }
         if is_inside {
             self.rounded_off += self.sum_booked(rows) - self.sum_moved(legs);
-            let (count, has_hash) = (rows.len() as u64, self.rows[rows[0]].tx_hash.is_some());
-            if !has_hash && legs.iter().any(|&leg| self.legs[leg].event.is_some()) {
-                self.counts.without_hash += count;
-            } else if count > 1 && self.overstate_flows(rows, legs) {
-                self.counts.offsetting += count;
+            if self.rows[rows[0]].tx_hash.is_none() && legs.iter().any(|&leg| self.legs[leg].event.is_some()) {
+                self.counts.without_hash += rows.len() as u64;
             }
         }
         self.mark(State::Settled, rows, legs);
-    }
-
-    /// Whether rows have more going in and out than their movements do.
-    fn overstate_flows(&self, rows: &[usize], legs: &[usize]) -> bool {
-        let booked: BigUint = rows.iter().map(|&row| self.booked(row).magnitude()).sum();
-        let moved: BigUint = legs.iter().map(|&leg| self.moved(leg).magnitude()).sum();
-        booked > moved + self.rounding.most_lost(rows.len().max(legs.len())).magnitude()
     }
 
     /// Records that movements of the period add up to nothing that the books could show.
@@ -178,4 +180,10 @@ impl<'a> Account<'a> {
         };
         Counts { matched: settled(true), outside_period: settled(false), ..self.counts }
     }
+}
+
+/// The smaller of all receipts and all payments.
+fn cancelled<'a>(amounts: impl Iterator<Item = &'a BigInt> + Clone) -> BigInt {
+    let total = |sign| amounts.clone().filter(|amount| amount.sign() == sign).sum::<BigInt>();
+    total(Sign::Plus).min(-total(Sign::Minus))
 }

@@ -30,8 +30,6 @@ pub struct Counts {
     pub matched: u64,
     /// Those of them that only an amount and a date tie to a transaction.
     pub without_hash: u64,
-    /// Those that agree with their transaction only because they cancel in part, as an entry and its reversal do.
-    pub offsetting: u64,
     /// Rows that are dated outside the period, and are in no break.
     pub outside_period: u64,
     /// Movements of the period that have no row and need none, since they leave the books' balance as it was.
@@ -42,7 +40,6 @@ impl std::ops::AddAssign for Counts {
     fn add_assign(&mut self, other: Self) {
         self.matched += other.matched;
         self.without_hash += other.without_hash;
-        self.offsetting += other.offsetting;
         self.outside_period += other.outside_period;
         self.need_no_row += other.need_no_row;
     }

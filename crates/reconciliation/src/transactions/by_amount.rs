@@ -3,16 +3,13 @@
 //! A row may stand for a transfer, a transaction or a day, and several rows for one transfer. No other sums are tried:
 //! among enough amounts some always add up, and that would hide errors.
 
-use super::account::{Account, State};
+use super::account::{Account, MOST_PARTS, State};
 use super::{DAY_MS, When, pairing};
 use corvid::Millis;
 use foldhash::HashMap;
 use num_bigint::BigInt;
 use std::collections::BTreeSet;
 use std::ops::Range;
-
-/// The most rows that are added up for one movement, unless they are all that is left of their date.
-const MOST_PARTS: usize = 8;
 
 /// The most movements of nearly a sum's amount that are looked at for it.
 const MOST_TRIED: usize = 32;

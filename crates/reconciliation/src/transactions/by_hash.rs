@@ -1,7 +1,7 @@
 //! Compares the rows that name a transaction with that transaction's movements. No such row is left free.
 
 use super::Kind;
-use super::account::{Account, State};
+use super::account::{Account, MOST_PARTS, State};
 use foldhash::HashMap;
 use num_bigint::BigInt;
 
@@ -40,6 +40,10 @@ fn compare(account: &mut Account, mut rows: Vec<usize>, legs: &[usize]) {
     }
     external.retain(|&leg| account.leg_states[leg] == State::Free);
     rows.retain(|&row| account.row_states[row] == State::Free);
+    if account.overstate_flows(&rows, &external) {
+        report_round_trips(account, &rows);
+        rows.retain(|&row| account.row_states[row] == State::Free);
+    }
     for copy in duplicates(account, &rows, &external, &originals) {
         account.report_duplicate(copy, originals[account.booked(copy)], Some(first));
     }
@@ -47,8 +51,33 @@ fn compare(account: &mut Account, mut rows: Vec<usize>, legs: &[usize]) {
     match (&rows[..], &external[..]) {
         ([], _) => {}
         (_, []) => compare_internal(account, rows, &internal),
-        _ if account.agree(&rows, &external) => account.settle(&rows, &external),
-        _ => account.report(Kind::WrongAmount, &rows, &external),
+        _ if account.overstate_flows(&rows, &external) => {
+            let (received, paid): (Vec<_>, Vec<_>) = rows.iter().partition(|&&row| *account.booked(row) > BigInt::ZERO);
+            let (came, went): (Vec<_>, Vec<_>) = external.iter().partition(|&&leg| *account.moved(leg) > BigInt::ZERO);
+            compare_sums(account, &received, &came);
+            compare_sums(account, &paid, &went);
+        }
+        _ => compare_sums(account, &rows, &external),
+    }
+}
+
+fn compare_sums(account: &mut Account, rows: &[usize], legs: &[usize]) {
+    match legs {
+        [] => report_absent(account, rows),
+        _ if account.agree(rows, legs) => account.settle(rows, legs),
+        _ => account.report(Kind::WrongAmount, rows, legs),
+    }
+}
+
+/// Reports each row that another undoes, and that other. An honest reversal cannot be told from an invented round trip.
+fn report_round_trips(account: &mut Account, rows: &[usize]) {
+    let mut equals = Equals::of(account, rows);
+    for &row in rows {
+        if *account.booked(row) < BigInt::ZERO
+            && let Some(opposite) = equals.take_opposite(account, row)
+        {
+            report_absent(account, &[opposite, row]);
+        }
     }
 }
 
@@ -86,7 +115,8 @@ fn duplicates(account: &Account, rows: &[usize], legs: &[usize], originals: &Has
     let is_copy = |&row: &usize| originals[account.booked(row)] != row && !account.rows[row].amount.is_zero();
     let (copies, others): (Vec<_>, Vec<_>) = rows.iter().copied().partition(is_copy);
     let (booked, moved) = (account.sum_booked(rows), account.sum_moved(legs));
-    let terms = rows.len().saturating_sub(1).max(legs.len());
+    // This only picks the copy. The rows that stay are compared again.
+    let terms = rows.len().saturating_sub(1).min(MOST_PARTS).max(legs.len());
     let is_excess = |&&row: &&usize| account.rounding.agrees(&(&booked - account.booked(row)), &moved, terms);
     match legs {
         [] => copies,
@@ -113,5 +143,10 @@ impl<'a> Equals<'a> {
 
     fn take(&mut self, account: &Account<'a>, leg: usize) -> Option<usize> {
         self.0.get_mut(account.booked(self.find(account, leg)?))?.pop()
+    }
+
+    fn take_opposite(&mut self, account: &Account<'a>, row: usize) -> Option<usize> {
+        let opposite = *self.0.get(&-account.booked(row))?.last()?;
+        self.0.get_mut(account.booked(opposite))?.pop()
     }
 }

@@ -28,7 +28,10 @@ fn an_error_within_a_transaction_is_named_alone() {
         (&[700, 500, 700], "Duplicate [3] @20 700"),
         (&[1200, 1200], "Duplicate [2] @20 1200"),
         (&[600, 600, 600], "Duplicate [3] @20 600"),
-        (&[1300, -1300, 1200], ""),
+        (&[1300, -1300, 1200], "NotOnChain [1] 1300; NotOnChain [2] -1300"),
+        (&[700, 500, 9000, -9000], "NotOnChain [3] 9000; NotOnChain [4] -9000"),
+        (&[9700, 500, -9000], "NotOnChain [3] -9000; WrongAmount [1] @20 9000"),
+        (&[9701, 500, -9000], "NotOnChain [3] -9000; WrongAmount [1] @20 9001"),
     ] {
         expect(&Vec::from_iter(amounts.iter().map(|&amount| booked(20, 1, amount))), &legs, breaks);
     }
@@ -45,7 +48,7 @@ fn what_leaves_the_balance_as_it_was_needs_no_row_but_may_not_have_half() {
     let sweep = [moved(20, 1, 90), internal(20, 2, 90), moved(30, 3, 40), moved(30, 3, -40), moved(40, 4, 0)];
     assert_eq!(
         reconcile(&[booked(20, 0, 90)], &sweep).counts,
-        Counts { matched: 1, without_hash: 1, offsetting: 0, outside_period: 0, need_no_row: 3 }
+        Counts { matched: 1, without_hash: 1, outside_period: 0, need_no_row: 3 }
     );
     expect(&[booked(20, 0, 90), booked(20, 0, 90), booked(20, 0, -90)], &sweep, "");
     expect(&[booked(20, 0, 90), booked(20, 0, 90)], &sweep, "Duplicate [2] 90");
@@ -151,19 +154,44 @@ fn rows_of_zero_do_not_turn_an_error_into_rounding() {
 }
 
 #[test]
-fn matches_that_could_hide_an_error_are_counted() {
+fn neither_many_rows_nor_many_transfers_turn_an_error_into_rounding() {
+    let differences = |entries: &[Entry], legs: &[Leg]| {
+        let result = reconcile_under(TERMS, Policy { places: Some(0), ..Policy::default() }, entries, legs);
+        Vec::from_iter(result.rows.iter().map(|row| row.difference.to_string())).join(" ")
+    };
+    assert_eq!(differences(&vec![booked(20, 1, 100); 1000], &[moved(20, 1, 70_000)]), "30000");
+    let transfers = vec![moved(20, 1, 101); 1000];
+    for (amount, breaks) in [(101_000, ""), (100_000, ""), (140_000, "39000")] {
+        assert_eq!(differences(&[booked(20, 1, amount)], &transfers), breaks);
+    }
+    assert_eq!(differences(&[3300, 3300, 3300].map(|it| booked(20, 1, it)), &[moved(20, 1, 10_000)]), "");
+}
+
+#[test]
+fn matches_with_no_hash_are_counted() {
     let joined = Leg { event: None, direction: Direction::Joined, ..moved(20, 0, 800) };
     let legs = [moved(20, 1, 700), moved(20, 1, -30), internal(20, 1, 90), joined];
-    for (tx, amounts, doubtful) in [
-        (1, &[700, -30, 90, -90][..], (0, 0)),
-        (1, &[600, 70], (0, 0)),
-        (0, &[700, -30], (2, 0)),
-        (1, &[670, 9000, -9000], (0, 3)),
-    ] {
+    for (tx, amounts, doubtful) in [(1, &[700, -30, 90, -90][..], 0), (1, &[600, 70], 0), (0, &[700, -30], 2)] {
         let entries = amounts.iter().map(|&amount| booked(20, tx, amount)).chain([booked(20, 0, 800)]);
         let Reconciled { counts, rows, .. } = reconcile(&Vec::from_iter(entries), &legs);
-        assert_eq!((rows.len(), (counts.without_hash, counts.offsetting)), (0, doubtful), "{amounts:?}");
+        assert_eq!((rows.len(), counts.without_hash), (0, doubtful), "{amounts:?}");
     }
+}
+
+#[test]
+fn known_issue_without_hashes_errors_that_cancel_within_a_day_match() {
+    expect(&[booked(20, 0, 950)], &[moved(20, 1, 1000), moved(20, 2, -50)], "");
+}
+
+#[test]
+fn known_issue_a_wrong_amount_that_equals_a_nearby_row_is_called_a_duplicate() {
+    let legs = [moved(20, 1, 700), moved(20, 2, 710)];
+    expect(&[booked(20, 0, 700), booked(20, 0, 700)], &legs, "Duplicate [2] 700; Unrecorded [] @20 -710");
+}
+
+#[test]
+fn known_issue_an_error_before_the_period_is_in_no_bridge() {
+    assert_eq!(reconcile(&[booked(8, 1, 900)], &[moved(8, 1, 700)]).bridges, []);
 }
 
 #[test]

@@ -122,7 +122,6 @@ export const TRANSACTIONS = {
       `Blocks ${span(answer.from_block, answer.block ?? 0)}, with dates in ${answer.zone} and a window of ${plural(answer.window_days, "day")}.`,
       `Rows that match: ${count(answer.matched)}.`,
       `By amount and date alone: ${count(answer.without_hash)}.`,
-      `Only by offsetting one another: ${count(answer.offsetting)}.`,
       `Rows dated outside the period: ${count(answer.outside_period)}.`,
       `Movements that need no row: ${count(answer.need_no_row)}.`,
     ];

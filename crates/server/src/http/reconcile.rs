@@ -136,7 +136,7 @@ async fn reconcile(
         description = "Transactions, as CSV or .xlsx. Or a form with those as `books`, and `prices` or `exclude` or both."),
     responses(
         (status = OK, body = Object, description = "As for balances, with `bridges`, `from_block`, `until_block`, `zone`, \
-            `window_days`, `without_hash`, `offsetting`, `outside_period` and `need_no_row`. A break also has its \
+            `window_days`, `without_hash`, `outside_period` and `need_no_row`. A break also has its \
             `lines`, `date`, `tx_hash` and `block`, or else `candidates`. See docs/transactions.md."),
         ApiError,
     ),
