@@ -82,7 +82,7 @@ pub use periods::{Period, PeriodName, PeriodTerms, Periods};
 pub use record::{COUNTS_PER_GENERATION, Generation, Mark, RecordStep, Recording, Urgency, Voters};
 pub use salvage::Salvage;
 pub use segment::{BlockSummary, Decoding, Segment, Summary};
-pub use sessions::{Session, SessionChange, Sessions, ShortLived};
+pub use sessions::{RefreshToken, Session, SessionChange, Sessions, ShortLived};
 pub use sign_in::{Rights, Sealed, SignIn};
 pub use staging::{FundsPart, StagedImport};
 pub use stamp::Stamp;

@@ -28,9 +28,16 @@ pub struct Session {
     pub confirmed: Timestamp,
     pub expires: Timestamp,
     /// With none, the provider is not asked again.
-    pub refresh_token: Option<Sealed>,
+    pub refresh_token: Option<RefreshToken>,
     /// When a node took the refresh token, if it is still asking with it.
     pub claimed: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RefreshToken {
+    Here(Sealed),
+    /// In the archive's batch with this ID. Unlike an entry of the record, that is deleted once no session needs it.
+    Archived(u64),
 }
 
 impl Session {

@@ -149,7 +149,8 @@ fn a_change_does_not_outlive_the_group_that_made_its_sender_an_admin() {
 
 #[test]
 fn a_renewal_need_not_repeat_a_refresh_token_that_stays() {
-    let (mut ledger, sealed) = (signed_in(&["north"]), |byte: u8| ledger::Sealed(vec![byte]));
+    let (mut ledger, sealed) =
+        (signed_in(&["north"]), |byte: u8| ledger::RefreshToken::Here(ledger::Sealed(vec![byte])));
     for (given, kept) in [(Some(1), 1), (None, 1), (Some(2), 2)] {
         let session = Session { refresh_token: given.map(sealed), ..Session::clone(&of_ann(&["north"], 0, 8)) };
         change(&mut ledger, renew(session.into()));

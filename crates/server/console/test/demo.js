@@ -45,7 +45,7 @@ export async function startDemo(profile = join(import.meta.dirname, "chain.toml"
   await once(child, "spawn");
   const file = join(dir, "demo/cluster.json");
   await until("the demo is up", () => (assert.equal(child.exitCode, null, log), existsSync(file)));
-  /** @type {{ corvid: string, token: string, nodes: { name: string, pid: number, http: string, pg: string }[] }} */
+  /** @type {{ corvid: string, token: string, nodes: { name: string, dir: string, pid: number, http: string, pg: string }[] }} */
   const cluster = JSON.parse(readFileSync(file, "utf8"));
   const [url, headers] = [cluster.nodes[0].http, { authorization: `Bearer ${cluster.token}` }];
   return {

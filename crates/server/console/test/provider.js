@@ -38,6 +38,8 @@ const configuration = (people, redirect, { kid, privateKey }) => ({
   cookies: { keys: ["for the tests"] },
   ttl: Object.fromEntries(KINDS.map((kind) => [kind, 3600])),
   rotateRefreshToken: true,
+  // Each is then long enough for the cluster to keep it in the archive.
+  formats: { bitsOfOpaqueRandomness: (_context, token) => (token.kind === "RefreshToken" ? 30_000 : 256) },
   findAccount: (_context, sub) =>
     people.get(sub) && { accountId: sub, claims: () => ({ sub, email: `${sub}@firm.example`, ...people.get(sub) }) },
   extraTokenClaims: () => ({ groups: ["north", ...Array.from({ length: 250 }, () => randomUUID())] }),

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, statSync, writeFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, beforeEach, test } from "node:test";
 import { until } from "./demo.js";
@@ -197,6 +197,14 @@ test("access follows the provider: a change of groups, an outage, and a person w
   await user.sees("You are not logged in");
   await until("the other has become an analyst", async () => (await ask(ida)).role === "analyst");
   await until("the ended session is gone", async () => !JSON.stringify(await demo.api("sessions")).includes("ann@"));
+
+  const batches = join(demo.nodes[0].dir, "..", "archive", "sign-in");
+  const seen = new Set();
+  await until("a batch of refresh tokens has come and gone", () => {
+    const present = existsSync(batches) ? readdirSync(batches).filter((name) => /^\d+$/.test(name)) : [];
+    for (const name of present) seen.add(name);
+    return seen.size > present.length;
+  });
 
   firm.isDown = true;
   await until("the provider's word has lapsed", () => isRefused(ida));

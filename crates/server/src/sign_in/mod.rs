@@ -3,6 +3,7 @@
 //! The cluster is the provider's client. Whoever the provider vouches for gets a session in the ledger, and from then on
 //! their token is checked as any user's is. `renewal` keeps asking the provider about them.
 
+mod batches;
 mod person;
 mod provider;
 pub mod renewal;

@@ -3,7 +3,7 @@
 use super::provider::Claims;
 use super::{Failure, Result};
 use jiff::Timestamp;
-use ledger::{Sealed, Session, SignIn};
+use ledger::{RefreshToken, Sealed, Session, SignIn};
 use serde_json::Value;
 use std::collections::BTreeSet;
 
@@ -61,7 +61,7 @@ impl Person {
             groups: self.groups,
             confirmed,
             expires,
-            refresh_token,
+            refresh_token: refresh_token.map(RefreshToken::Here),
             claimed: None,
         }
     }
