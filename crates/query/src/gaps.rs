@@ -7,7 +7,7 @@ use serde::Serialize;
 use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 
-/// Asks the source for every fault in some blocks of one checkpoint's window, given the hash if it is a single block's.
+/// Finds every fault in some blocks of one checkpoint's window, given the hash if it is a single block's.
 pub type Examine = Arc<dyn Fn(Span, Option<B256>) -> BoxFuture<'static, Option<Vec<Gap>>> + Send + Sync>;
 
 /// A page ends after so many examinations, however few rows they gave.
@@ -85,9 +85,7 @@ pub fn reported_gaps(view: &State, after: Option<GapCursor>, limit: usize) -> Ga
 pub(crate) async fn gaps(view: &State, examine: Option<&Examine>, after: Option<GapCursor>, limit: usize) -> GapPage {
     let first = after.map_or(GapCursor { block: 0, place: LOST }, GapCursor::next);
     let from = first.block;
-    let lost = view.losses_in(Span::new(from, Height::MAX));
-    let lost = lost.map(|loss| (GapCursor { block: loss.0.start, place: LOST }, row_of_loss(loss)));
-    let lost = lost.filter(|(place, _)| *place >= first).take(limit.saturating_add(1)).collect();
+    let lost = view.losses_in(Span::new(from, Height::MAX)).take(limit.saturating_add(2)).collect();
     let mut pager = Pager { first, limit, examine, examinations: 0, lost, rows: Vec::new(), ends_at: None };
     if let Some((_, [gap])) = view.log.gaps.range(..from).next_back().map(|(block, gaps)| (block, &gaps[..]))
         && gap.reason == Some(GapReason::Unexamined)
@@ -95,6 +93,7 @@ pub(crate) async fn gaps(view: &State, examine: Option<&Examine>, after: Option<
         pager.add_unexamined(gap).await;
     }
     for (&block, gaps) in view.log.gaps.range(from..) {
+        pager.add_lost_through(view, block).await;
         if pager.ends_at.is_some() {
             break;
         }
@@ -104,7 +103,7 @@ pub(crate) async fn gaps(view: &State, examine: Option<&Examine>, after: Option<
             _ => pager.add_block(block, gaps),
         }
     }
-    pager.add_lost_through(GapCursor { block: Height::MAX, place: LAST });
+    pager.add_lost_through(view, Height::MAX).await;
     GapPage { next: pager.ends_at.map(|it| it.to_string()), gaps: pager.rows.into_iter().map(|it| it.1).collect() }
 }
 
@@ -115,25 +114,28 @@ struct Pager<'a> {
     examine: Option<&'a Examine>,
     examinations: usize,
     /// The lost segments that are still to be listed.
-    lost: VecDeque<(GapCursor, GapRow)>,
+    lost: VecDeque<(Span, Loss)>,
     rows: Vec<(GapCursor, GapRow)>,
     /// The next page's `after`, once this one is known not to be the last.
     ends_at: Option<GapCursor>,
 }
 
 impl Pager<'_> {
-    fn add(&mut self, place: GapCursor, row: GapRow) {
-        self.add_lost_through(place);
-        self.push(place, row);
-    }
-
-    fn add_lost_through(&mut self, last: GapCursor) {
-        while let Some((place, row)) = self.lost.pop_front_if(|(place, _)| *place <= last) {
-            self.push(place, row);
+    /// Each gets a row for its blocks. On Ethereum one for each event follows, if the blocks' records have outlived them.
+    async fn add_lost_through(&mut self, view: &State, last: Height) {
+        while let Some((blocks, loss)) = self.lost.pop_front_if(|(blocks, _)| blocks.start <= last) {
+            let place = GapCursor { block: blocks.start, place: LOST };
+            if place >= self.first {
+                self.add(place, row_of_loss(blocks, loss));
+            }
+            let has_records = view.log.segment_at(blocks.start).is_some_and(|it| view.file_loss(it.records).is_none());
+            if has_records && !view.chain_kind.is_corvid() {
+                self.add_windows(blocks).await;
+            }
         }
     }
 
-    fn push(&mut self, place: GapCursor, row: GapRow) {
+    fn add(&mut self, place: GapCursor, row: GapRow) {
         if self.ends_at.is_none() && self.rows.len() == self.limit {
             self.ends_at = self.rows.last().map(|&(place, _)| place);
         } else if self.ends_at.is_none() {
@@ -177,22 +179,28 @@ impl Pager<'_> {
     }
 
     async fn add_unexamined(&mut self, summary: &Gap) {
-        let (mut start, end) = (summary.blocks.start.max(self.first.block), summary.blocks.end);
+        if let Some(blocks) = self.add_windows(summary.blocks).await {
+            self.add_summary(&Gap { blocks, ..summary.clone() });
+        }
+    }
+
+    /// Examines `blocks` a window at a time. If that fails, it gives those that are left.
+    async fn add_windows(&mut self, blocks: Span) -> Option<Span> {
+        let (mut start, end) = (blocks.start.max(self.first.block), blocks.end);
         while start < end && self.ends_at.is_none() {
             let window = Span::new(start, (start + 1).next_multiple_of(CHECKPOINT_INTERVAL).min(end));
             if !self.add_examined(window, None).await {
-                return self.add_summary(&Gap { blocks: Span::new(start, end), ..summary.clone() });
+                return Some(Span::new(start, end));
             }
             start = window.end;
         }
+        None
     }
 
     /// Adds the faults of `blocks`, or leaves them to the next page. Returns false if the source cannot name them.
     async fn add_examined(&mut self, blocks: Span, hash: Option<B256>) -> bool {
         if self.examinations == EXAMINATIONS_PER_PAGE {
-            let end = GapCursor { block: blocks.start - 1, place: LAST };
-            self.add_lost_through(end);
-            self.ends_at.get_or_insert(end);
+            self.ends_at.get_or_insert(GapCursor { block: blocks.start - 1, place: LAST });
             return true;
         }
         let Some(examine) = self.examine.take() else { return false };
@@ -203,7 +211,7 @@ impl Pager<'_> {
     }
 }
 
-fn row_of_loss((blocks, loss): (Span, Loss)) -> GapRow {
+fn row_of_loss(blocks: Span, loss: Loss) -> GapRow {
     GapRow {
         block: blocks.start,
         tx_index: None,

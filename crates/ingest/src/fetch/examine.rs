@@ -7,7 +7,7 @@ use crate::reports::{self, Named};
 use crate::{Class, Ingest};
 use corvid::{B256, Span};
 use futures::{StreamExt, stream};
-use ledger::Gap;
+use ledger::{EventRun, Gap, GapKind, Segment, State};
 use std::sync::Arc;
 
 impl Ingest {
@@ -15,6 +15,11 @@ impl Ingest {
     ///
     /// `None` if the endpoints do not give enough to tell.
     pub async fn examine(self: &Arc<Self>, blocks: Span, hash: Option<B256>) -> Option<Vec<Gap>> {
+        let view = self.ledger.view();
+        if let Some(segment) = view.log.segment_at(blocks.start).filter(|segment| segment.span().covers(blocks)) {
+            return self.lost_events(&view, segment, blocks).await;
+        }
+        drop(view);
         if !self.has_tasks() {
             let ingest = self.clone();
             self.tending.call_once(|| drop(tokio::spawn(async move { ingest.source.tend().await })));
@@ -37,5 +42,19 @@ impl Ingest {
             (hash.is_none() || !faults.iter().any(|gaps| reports::is_unserved(gaps))).then(|| faults.concat())
         };
         self.cpu.driven(Class::Upkeep, job).await
+    }
+
+    /// Those that the records count in stored `blocks`, if their file has been lost since.
+    async fn lost_events(&self, view: &State, segment: &Segment, blocks: Span) -> Option<Vec<Gap>> {
+        if view.file_loss(segment.events).is_none() {
+            return Some(Vec::new());
+        }
+        let records = segment::Reader::new(&*self.store, view, segment).records(blocks).await.ok()?;
+        let of_block = |record: segment::Record| {
+            let block = Named { height: record.header.height, hash: record.hash };
+            let runs = (0..).zip(record.counts).map(|(tx_index, count)| EventRun { tx_index, event_index: 0, count });
+            runs.filter(|run| run.count > 0).map(move |run| block.gap(GapKind::Missing, Some(run), None))
+        };
+        Some(records.into_iter().flat_map(of_block).collect())
     }
 }
