@@ -7,6 +7,7 @@
 | Under one real hash, the chain had | The books had |
 |---|---|
 | A receipt of 700 | That, and an invented receipt and payment of 9,000 |
+| Nothing | One row with a debit and a credit of 9,000, which was read as 0 |
 | A receipt of 7.00, with `--places 2` | A thousand rows of 0.01 |
 | A thousand receipts of 0.0101, with `--places 2` | One row of 14.00 |
 
@@ -20,7 +21,7 @@
 | **Report what the chain does not have** | Each break has its lines and its value. An honest reversal costs the auditor a look |
 
 **Fix.** Rows may cancel by no more than their transfers do. Beyond that, opposite rows are `not_on_chain`, and the other receipts and payments are compared apart. The count `offsetting` is gone.
-The rounding of at most eight rows is allowed for. Many transfers widen nothing: the books must have their rounded sum, or the sum of their rounded amounts.
+A debit and a credit in one row are two entries. The rounding of at most eight rows is allowed for. Many transfers widen nothing: the books must have their rounded sum, or the sum of their rounded amounts.
 
 Without hashes, an invented row still matches an omitted movement of its amount. The file is then that of right books.
 

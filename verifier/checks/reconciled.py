@@ -14,9 +14,9 @@ def account(row: Json) -> tuple[str, str, int]:
     return row["fund"], row["token"], int(row.get("token_id", -1))
 
 
-def entry_key(entry: str) -> tuple[str, int, int]:
-    line, *_, token, token_id, _ = entry.split(" ")
-    return token, -1 if token_id == "-" else int(token_id), int(line)
+def entry_key(entry: str) -> tuple[str, int, int, bool]:
+    line, *_, token, token_id, amount = entry.split(" ")
+    return token, -1 if token_id == "-" else int(token_id), int(line), int(amount) < 0
 
 
 def check_transactions(answer: Json, funds: list[Json]) -> None:

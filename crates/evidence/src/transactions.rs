@@ -43,7 +43,7 @@ pub struct Decimals {
 
 impl Transactions {
     pub(crate) fn check(&self, funds: &[Fund]) -> Result<(), Rejection> {
-        let is_in_order = |rows: &Vec<Entry>| rows.is_sorted_by(|a, b| (a.asset, a.line) < (b.asset, b.line));
+        let is_in_order = |rows: &Vec<Entry>| rows.is_sorted_by(|a, b| a.place() < b.place());
         require!(
             self.entries.len() == funds.len() && self.entries.iter().all(is_in_order),
             "the entries are repeated, out of order, or not those of the funds"

@@ -100,7 +100,7 @@ pub fn transactions(
     }
     let first_lines = funds.iter().map(|(fund, rows)| (fund, rows.iter().map(|row| row.line)));
     let left_out = LeftOut::check(file, &header, (totals, &shared.amounts), first_lines, lists)?;
-    map_in_parallel(input.threads(), funds.values_mut(), |rows| rows.sort_unstable_by_key(|row| (row.asset, row.line)));
+    map_in_parallel(input.threads(), funds.values_mut(), |rows| rows.sort_unstable_by_key(Entry::place));
     Ok(TransactionsFile {
         funds,
         left_out,
@@ -170,7 +170,8 @@ impl<'a> Reader<'a> {
         }
         let (nth, token) = (self.funds.number(fund)?, self.tokens.identify(token, symbol, decimals)?);
         let asset = Asset { token, token_id: token_id.token_id()? };
-        let ((date, when), amount) = (self.date(date)?, self.signed(asset, [amount, debit, credit, direction])?);
+        let ((date, when), (amount, paid)) =
+            (self.date(date)?, self.signed(asset, [amount, debit, credit, direction])?);
         let entry = Entry {
             line: u32::try_from(line).map_err(|_| "the file has too many lines")?,
             date,
@@ -180,6 +181,7 @@ impl<'a> Reader<'a> {
             amount: holdings::unbounded(amount),
         };
         self.entries.resize_with(self.entries.len().max(nth + 1), Vec::new);
+        self.entries[nth].extend(paid.map(|paid| Entry { amount: holdings::unbounded(paid), ..entry }));
         self.entries[nth].push(entry);
         Ok(())
     }
@@ -193,7 +195,13 @@ impl<'a> Reader<'a> {
     }
 
     /// What a row adds to the balance. It may say so in several ways, if they agree.
-    fn signed(&mut self, asset: Asset, [amount, debit, credit, direction]: [Cell; 4]) -> Result<Amount, String> {
+    ///
+    /// With both a debit and a credit it gives both, since their net amount would hide an invented pair.
+    fn signed(
+        &mut self,
+        asset: Asset,
+        [amount, debit, credit, direction]: [Cell; 4],
+    ) -> Result<(Amount, Option<Amount>), String> {
         let [net, received, paid] = [amount, debit, credit].map(|cell| self.amount(asset, cell));
         let (net, received, paid) = (net?, received?, paid?);
         if let Some((cell, _)) =
@@ -222,7 +230,10 @@ impl<'a> Reader<'a> {
         };
         match (net, received.or(paid).map(|_| received.unwrap_or_default() - paid.unwrap_or_default())) {
             (Some(net), Some(other)) if net != other => Err(amount.complaint("is not the row's debit less its credit")),
-            (Some(net), _) | (_, Some(net)) => Ok(net),
+            _ if let Some((received, paid)) = received.zip(paid).filter(|it| !it.0.is_zero() && !it.1.is_zero()) => {
+                Ok((received, Some(-paid)))
+            }
+            (Some(net), _) | (_, Some(net)) => Ok((net, None)),
             (None, None) => Err("there is no amount, debit or credit".into()),
         }
     }

@@ -80,7 +80,8 @@ fn a_sign_may_be_written_in_several_ways_but_not_in_two_that_differ() {
         ("amount", &["7", "(3)", "=4"][..]),
         ("amount", &["+7", "3-"]),
         ("Debit,Credit", &["7,", "-,3", "=7,3"]),
-        ("In,Out,amount", &["7,0,7", "2,5,-3"]),
+        ("In,Out,amount", &["7,0,7", "0,3,-3"]),
+        ("In,Out,amount", &["7,3,4"]),
         ("amount,direction", &["7,IN", "3,Withdrawal"]),
     ] {
         assert_eq!(signed(headings, rows).unwrap(), ["7", "-3"], "{headings}");

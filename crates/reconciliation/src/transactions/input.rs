@@ -78,6 +78,13 @@ pub struct Entry {
     pub amount: Amount,
 }
 
+impl Entry {
+    /// In the order of a fund's entries. One line may have a receipt and then a payment.
+    pub fn place(&self) -> impl Ord + use<> {
+        (self.asset, self.line, self.amount.0.sign() == num_bigint::Sign::Minus)
+    }
+}
+
 impl fmt::Display for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fn or_dash(value: &Option<impl fmt::Display>) -> &dyn fmt::Display {
