@@ -1,12 +1,14 @@
 """A package: a folder whose signed manifest lists every other file in it."""
 
 import hashlib
+import sys
 from pathlib import Path
 
 from .basics import Json, Rejected, raw, require, sha256
 from .document import Keys, read, verify
 
 MANIFEST = "manifest.json"
+FILE_MANAGERS_FILES = ".DS_Store", "Thumbs.db", "desktop.ini", ".directory"
 VERSIONS = "funds_version", "tokens_version", "decoder_version"
 
 
@@ -32,9 +34,19 @@ def verify_listed(name: Path, entry: Json, manifest: Json, keys: Keys) -> list[J
     return [document]
 
 
+def names_in(folder: Path) -> set[str]:
+    """All but the files that a file manager leaves."""
+    names = {name.name for name in folder.iterdir()}
+    usual = {*FILE_MANAGERS_FILES, *(f"._{name}" for name in names)}
+    left = {name for name in names & usual if (folder / name).is_file()}
+    if left:
+        print(f"not checked: a file manager's files, such as {min(left)!a}: {len(left)}", file=sys.stderr)
+    return names - left
+
+
 def verify_package(folder: Path, keys: Keys) -> list[Json]:
     """The manifest, and then the certificates."""
-    names = {name.name for name in folder.iterdir()}
+    names = names_in(folder)
     require(MANIFEST in names, f"the file {MANIFEST!r} is missing")
     manifest = verify(read(folder / MANIFEST), keys)
     require("package" in manifest, f"{MANIFEST} is not a manifest")

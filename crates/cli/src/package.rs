@@ -13,6 +13,8 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
+const FILE_MANAGERS_FILES: [&str; 4] = [".DS_Store", "Thumbs.db", "desktop.ini", ".directory"];
+
 /// What a package has, beside the fund or the wallet that `certify` names.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Options of a package")]
@@ -41,7 +43,7 @@ impl PackageOptions {
             String::from_utf8(read_upload(path)?).with_context(|| format!("{} is not text in UTF-8", path.display()))
         };
         let listed = self.funds.as_ref().map(text).transpose()?;
-        let lines = listed.iter().flat_map(|text| text.trim_start_matches('\u{feff}').lines());
+        let lines = listed.iter().flat_map(|text| text.trim_start_matches('\u{feff}').split(['\r', '\n']));
         let names = lines.map(str::trim).filter(|name| !name.is_empty()).chain(fund.as_deref());
         let order = json!({
             "period": period,
@@ -93,11 +95,29 @@ fn unpack(zip: File, folder: &Path) -> Result<()> {
     Ok(())
 }
 
+/// All but the files that a file manager leaves in a folder that it opens or copies.
+fn names_in(folder: &Path) -> Result<BTreeSet<String>> {
+    let name = |file: std::io::Result<fs::DirEntry>| Ok(file?.file_name().to_string_lossy().into_owned());
+    let all: BTreeSet<String> = fs::read_dir(folder)?.map(name).collect::<Result<_>>()?;
+    let is_left = |name: &String| {
+        // macOS keeps a file's attributes so on a disk that has none.
+        let is_companion = name.strip_prefix("._").is_some_and(|other| all.contains(other));
+        (is_companion || FILE_MANAGERS_FILES.contains(&name.as_str())) && folder.join(name).is_file()
+    };
+    let (left, names): (BTreeSet<_>, _) = all.iter().cloned().partition(is_left);
+    if let Some(first) = left.first() {
+        eprintln!(
+            "A file manager's files, such as {first:?}, are not part of the package and were not checked: {}.",
+            left.len()
+        );
+    }
+    Ok(names)
+}
+
 /// Checks a package's folder. Gives its manifest, and then its certificates.
 pub fn check(folder: &Path, keys: &Keys) -> Result<Vec<(PathBuf, Signed)>, Failure> {
-    let name = |file: std::io::Result<fs::DirEntry>| Ok(file?.file_name().to_string_lossy().into_owned());
-    let names: std::io::Result<BTreeSet<String>> = fs::read_dir(folder).and_then(|files| files.map(name).collect());
-    let (names, path) = (names.with_context(|| format!("cannot read {}", folder.display()))?, folder.join(MANIFEST));
+    let (names, path) =
+        (names_in(folder).with_context(|| format!("cannot read {}", folder.display()))?, folder.join(MANIFEST));
     if !names.contains(MANIFEST) {
         return Err(Failure::of(folder, Rejection(format!("the file {MANIFEST:?} is missing"))));
     }
