@@ -32,7 +32,7 @@ struct FundRow {
 
 impl FundChanges {
     /// If `keeps_others`, `import` first gets those of its funds' rows that it does not replace.
-    pub fn of(import: &mut Import, registry: &Funds, keeps_others: bool) -> Self {
+    pub fn of(import: &mut Import, registry: &Funds, keeps_others: bool) -> Result<Self, String> {
         let mut changes = Self::default();
         for (fund, rows) in import {
             let known = registry.get(fund, registry.version).map(|(_, known)| known);
@@ -41,21 +41,34 @@ impl FundChanges {
             rows.sort_unstable();
             rows.dedup();
             if keeps_others {
-                rows.extend(Vec::from_iter(known.iter().filter(|row| !is_replaced(row, rows))));
+                known.iter().try_for_each(|row| check_start_is_kept(fund, row, rows))?;
+                rows.extend(Vec::from_iter(known.iter().filter(|row| replacing(row, rows).is_none())));
                 rows.sort_unstable();
             }
             changes.rows_added += list(fund, ledger::rows_without(rows, &known), &mut changes.added);
             changes.rows_removed += list(fund, ledger::rows_without(&known, rows), &mut changes.removed);
         }
-        changes
+        Ok(changes)
     }
 }
 
-/// Whether one of the `sorted` rows has its wallet at one of its blocks. A fund may have owned the wallet at other times too.
-fn is_replaced(known: &Ownership, sorted: &[Ownership]) -> bool {
+/// The first of the `sorted` rows that has its wallet at one of its blocks. A fund may have owned the wallet at other times too.
+fn replacing<'a>(known: &Ownership, sorted: &'a [Ownership]) -> Option<&'a Ownership> {
     let first = sorted.partition_point(|row| row.wallet < known.wallet);
     let mut of_wallet = sorted[first..].iter().take_while(|row| row.wallet == known.wallet);
-    of_wallet.any(|row| row.covers(known.from_block) || known.covers(row.from_block))
+    of_wallet.find(|row| row.covers(known.from_block) || known.covers(row.from_block))
+}
+
+/// An empty `from_block` is read as 0, so a row that only names a wallet again, or ends it, would change all earlier balances.
+fn check_start_is_kept(fund: &str, known: &Ownership, sorted: &[Ownership]) -> Result<(), String> {
+    let Ownership { wallet, from_block, .. } = *known;
+    match replacing(known, sorted) {
+        Some(row) if row.from_block == 0 && from_block > 0 => Err(format!(
+            "{fund:?} has the wallet {wallet:#x} from block {from_block}, and adding this row would move that to block 0. \
+             Give the row its from_block. If 0 is meant, import the whole fund in place of adding to it"
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// Adds as many of `rows` as there is room for, and counts them all.

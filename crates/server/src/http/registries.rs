@@ -91,7 +91,8 @@ async fn import_funds(
     let options = params.options_for(&change.view.log);
     let (mut import, titles) = block_in_place(|| import::funds_from(file.input(), &options, &change.view.funds))?;
     let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
-    let changes = block_in_place(|| FundChanges::of(&mut import, &change.view.funds, add));
+    let changes =
+        block_in_place(|| FundChanges::of(&mut import, &change.view.funds, add)).map_err(ApiError::invalid)?;
     let request = with_sha256(params.noted_on(if add { "add to funds" } else { "import funds" }), file.sha256);
     let subjects = import.keys().map(|fund| Subject::Fund(import::plain_name(fund))).collect();
     let names: BTreeSet<String> = import.keys().cloned().collect();
