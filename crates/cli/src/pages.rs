@@ -15,7 +15,7 @@ use std::io::Write;
 const GAP_COLUMNS: &str = "block tx_index event_index kind last_block note";
 /// For reading on a screen, what matters most comes first.
 const SHOWN_MOVEMENT_COLUMNS: &str = "time block tx_index event_index kind symbol whole_amount whole_balance \
-    token amount balance sender recipient tx_hash token_id";
+    token amount balance sender recipient tx_hash token_id wallet_count wallets";
 const EVENT_COLUMNS: &str = "block tx_index event_index token topics data tx_hash";
 const GROUP_COLUMNS: &str = "token symbol event cause rule events funds first_block last_block topic0";
 

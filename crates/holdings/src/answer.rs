@@ -249,6 +249,16 @@ pub struct Movement {
     pub balance: Amount,
     #[serde(flatten)]
     pub label: Label,
+    #[serde(flatten)]
+    pub carriers: Option<Box<Carriers>>,
+}
+
+/// The wallets that join at one block, or that leave at it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carriers {
+    /// The first few, by address.
+    pub wallets: Vec<Address>,
+    pub wallet_count: u64,
 }
 
 impl Movement {

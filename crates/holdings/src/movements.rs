@@ -1,5 +1,6 @@
 //! Pages of movements. The index gives the balances and says where to look, and the stored events give the rows.
 
+mod carriers;
 mod many;
 
 use crate::cursor::{List, MAX_PAGE_SEGMENTS};
@@ -102,6 +103,7 @@ impl Outline {
         }
         let carried = self.carried_movements(times).take(count);
         let mut rows: Vec<Movement> = carried.merge_by(transfers, |a, b| a.block <= b.block).take(count).collect();
+        carriers::name(&mut rows, definition);
         let mut balances = self.balances;
         for row in &mut rows {
             let balance = balances.entry(row.asset()).or_default();
@@ -309,5 +311,6 @@ fn row(block: Height, times: &Times, kind: MovementKind, Asset { token, token_id
         token_id,
         balance: Amount::ZERO,
         label: Label::default(),
+        carriers: None,
     }
 }

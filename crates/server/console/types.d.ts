@@ -157,6 +157,8 @@ interface Movement extends Token {
   recipient: string | null;
   amount: string;
   balance: string;
+  wallets?: string[];
+  wallet_count?: number;
 }
 
 interface UnexplainedEvent {

@@ -117,6 +117,9 @@ fn of_movements(rows: &[Movement]) -> Vec<Cells> {
         MovementKind::Joined => "joined",
         MovementKind::Left => "left",
     };
+    let wallets = |row: &Movement| {
+        Some(Vec::from_iter(row.carriers.as_ref()?.wallets.iter().map(|wallet| format!("{wallet:#x}"))).join(", "))
+    };
     let columns = [
         Cells::integers(rows.iter().map(|row| Some(row.block))),
         Cells::integers(rows.iter().map(|row| row.tx_index.map(u64::from))),
@@ -129,6 +132,8 @@ fn of_movements(rows: &[Movement]) -> Vec<Cells> {
         Cells::texts(rows.iter().map(|row| row.token_id)),
         amounts(rows, |row| row.balance),
         Cells::times(rows.iter().map(|row| row.time)),
+        Cells::integers(rows.iter().map(|row| Some(row.carriers.as_ref()?.wallet_count))),
+        Cells::texts(rows.iter().map(wallets)),
     ];
     marked(rows, |row| (row.token, &row.label), columns)
 }

@@ -30,6 +30,14 @@ async fn both_verifiers_judge_a_package_with_an_item_alike() -> Result<()> {
     world.both_verifiers_say(0, "fy", "native coin")?;
     world.says(0, &format!("verify fy KEYS --replay {}", world.anvil.url), "ACCEPTED")?;
 
+    for name in [".DS_Store", "._index.csv", "Thumbs.db"] {
+        world.site.write(&format!("fy/{name}"), "")?;
+    }
+    world.both_verifiers_say(0, "fy", ".DS_Store")?;
+    let stranger = world.site.write("fy/._more.json", "")?;
+    world.both_verifiers_say(1, "fy", "is not in the manifest")?;
+    fs::remove_file(stranger)?;
+
     let table = world.site.dir.join("fy/index.csv");
     fs::write(&table, "")?;
     world.both_verifiers_say(1, "fy", "not the file that the manifest lists")?;
@@ -37,4 +45,23 @@ async fn both_verifiers_judge_a_package_with_an_item_alike() -> Result<()> {
     world.both_verifiers_say(1, "fy", "is not in the manifest")?;
     fs::remove_file(table)?;
     world.both_verifiers_say(1, "fy", "is missing")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs anvil"]
+async fn a_balance_that_joins_or_leaves_names_its_wallets() -> Result<()> {
+    let (mut world, [first, second]) = (World::new().await?, [1, 2].map(wallet));
+    world.pay(1, 5).await?;
+    world.anvil.mine_to(80, 1).await?;
+    let client = world.index(&format!("--rpc {}", world.anvil.url)).await?;
+    client.certified(63).await?;
+    let funds = format!("fund,wallet,from_block,to_block\noak,{first},10,20\noak,{first},20,30\noak,{second},10,\n");
+    world.site.write("funds.csv", &funds)?;
+    world.says(0, "funds import funds.csv", "")?;
+    world.site.write("funds.csv", &format!("fund,wallet,to_block\noak,{second},50\n"))?;
+    world.says(2, "funds import funds.csv --add", "would move that to block 0")?;
+    let sql = "SELECT block, kind, wallet_count, wallets FROM movements('oak') ORDER BY block";
+    let rows = harness::wait::until("the fund's movements", || client.rows(sql)).await?;
+    assert_eq!(rows, json!([[10, "joined", 2, format!("{first}, {second}")], [30, "left", 1, first]]));
+    world.says(0, "statement oak --movements --format csv", &format!(",1,{first}"))
 }

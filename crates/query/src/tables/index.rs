@@ -141,6 +141,7 @@ impl List {
                     .chain(parties)
                     .chain(amounts(&["amount", "token_id", "balance"]))
                     .chain(time)
+                    .chain([("wallet_count", Int64), ("wallets", Utf8)])
                     .collect()
             }
         };

@@ -34,7 +34,7 @@ impl Uneven {
         let column = |(name, _): (&str, _)| match name {
             "token" => Cells::addresses(tokens.iter().copied()),
             "block" => Cells::integers(rows().map(|row| Some(first + row / 3))),
-            "tx_index" | "event_index" => Cells::integers(rows().map(|row| row.checked_sub(1))),
+            "tx_index" | "event_index" | "wallet_count" => Cells::integers(rows().map(|row| row.checked_sub(1))),
             "tx_hash" | "sender" | "recipient" => Cells::bytes(rows().map(|_| None::<B256>)),
             "block_time" => Cells::times(rows().map(|_| jiff::Timestamp::UNIX_EPOCH)),
             "undecoded" | "unexplained" => Cells::flags(rows().map(|_| false)),

@@ -1,10 +1,17 @@
 // The movements of a fund or an address, in chain order.
 
 import { h } from "./dom.js";
-import { capital, clock, day } from "./format.js";
+import { capital, clock, count, day } from "./format.js";
 import { addressLink, transactionLink } from "./links.js";
 import { POSITION_COLUMN, cursorPages, stack } from "./paging.js";
 import { amount, tokenColumn } from "./values.js";
+
+/** @type {(row: Movement) => HTMLElement} */
+const parties = ({ sender, recipient, wallets, wallet_count: all = 0 }) => {
+  const named = wallets ?? [sender, recipient];
+  const more = all > named.length && h("small", {}, `and ${count(all - named.length)} more`);
+  return stack(...named.map((address) => addressLink(address)), more);
+};
 
 /** @type {(stamp: Stamp) => Column<Movement>[]} */
 const columns = (stamp) => [
@@ -13,7 +20,7 @@ const columns = (stamp) => [
   { title: "Time", cell: (row) => stack(h("span", {}, day(row.time)), h("small", {}, clock(row.time))) },
   { title: "Kind", cell: (row) => capital(row.kind) },
   tokenColumn(stamp),
-  { title: "From, to", cell: (row) => stack(addressLink(row.sender), addressLink(row.recipient)) },
+  { title: "From, to", cell: parties },
   { title: "Amount", numeric: true, cell: (row) => amount(row.amount, row) },
   { title: "Balance after", numeric: true, cell: (row) => amount(row.balance, row) },
 ];
