@@ -42,7 +42,6 @@ Five nodes of a debug build shared three cores of a busy machine, with `oidc-pro
 
 ## Costs
 
-- Renewals go through the ledger, and so into the archive's record. With rotating refresh tokens of 1 KB, 1,000 sessions added 1.25 KB for each renewal,
-  which is 30 MB an hour at the default five minutes. A token that stays is not written again. Nothing trims the record.
+- Renewals go through the ledger, and so into the archive's record, which nothing trims. So [long refresh tokens are kept apart](refresh-tokens-in-batches.md).
 - A longer outage of the provider than that time locks out everyone but users with tokens.
 - The promise rests on clocks, as no other here does. A confirmation counts only within the time on either side of it, so a node whose clock is a day ahead cannot grant a day.
