@@ -1,5 +1,7 @@
 # History in the archive
 
+**Partly changed:** [a backfill that will not fit twice](backfill-larger-than-the-disks.md) writes to one store. And 11B events turned out to have 21,000 segments, not 7,060.
+
 Every byte was on three disks for ever, and a restored cluster answered nothing until it had fetched the whole chain again. [The design](../docs/internals/archived-files.md)
 puts settled files in the archive. These are the choices behind it.
 

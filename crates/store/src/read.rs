@@ -8,7 +8,7 @@ use crate::{StoreError, chunks, interface::check_range};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledger::{ArchiveCopy, File, NodeName};
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 /// The wait before another copy is tried beside one that has not answered, plus a microsecond for every
@@ -27,7 +27,7 @@ const PIECES_IN_FLIGHT: usize = 4;
 
 enum Source<'a> {
     Store(Holder),
-    Archive(&'a Archived, ArchiveCopy),
+    Archive(&'a Arc<Archived>, ArchiveCopy),
 }
 
 struct Holder {
@@ -73,7 +73,15 @@ impl Local {
                         }
                     }
                 };
-                let read = timeout(limit, read).await.unwrap_or_else(|_| Err("no answer".into()));
+                let mut read = std::pin::pin!(read);
+                let read = loop {
+                    match (timeout(limit, &mut read).await, source) {
+                        (Ok(read), _) => break read,
+                        // It may be waiting for its turn. Each request has a limit of its own.
+                        (Err(_), Source::Archive(archived, _)) if archived.is_replying() => {}
+                        (Err(_), _) => break Err("no answer".into()),
+                    }
+                };
                 let name = source.node().map_or("archive", NodeName::as_str);
                 read.map(|bytes| (nth, bytes)).map_err(|cause| format!("{name}: {cause}"))
             }
@@ -108,7 +116,7 @@ impl Local {
             })
             .collect();
         // After the stores that are up. A damaged copy is the last hope, since it may be whole in this range.
-        let archived = self.archived.as_deref().zip(newest.archived);
+        let archived = self.archived.as_ref().zip(newest.archived);
         sources.extend(archived.map(|(it, copy)| ((copy.is_damaged, true, true, true), Source::Archive(it, copy))));
         sources.sort_by_key(|(rank, _)| *rank);
         sources.into_iter().map(|(_, source)| source).collect()

@@ -59,6 +59,7 @@ pub(crate) struct Archived {
     bulk_reader: OnceCell<Packs>,
     hedges: Hedges,
     requests: Semaphore,
+    large_requests: Semaphore,
     last_reply: Mutex<Instant>,
     chunks: Cache<(B256, u64), Bytes>,
     sums: Cache<B256, Sums>,
@@ -80,6 +81,7 @@ impl Archived {
             bulk_reader: OnceCell::new(),
             hedges: Hedges::after(read::HEDGE_AFTER),
             requests: Semaphore::new(read::MOST_REQUESTS),
+            large_requests: Semaphore::new(read::MOST_LARGE_REQUESTS),
             last_reply: Instant::now().into(),
             chunks: cache(CHUNK_CACHE_BYTES, |_, chunk| chunk.len()),
             sums: cache(SUMS_CACHE_BYTES, |_, sums| sums.chunks.len()),
@@ -116,6 +118,11 @@ impl Archived {
         self.writer.get().and_then(Packs::problem).is_some()
     }
 
+    /// Whether it has lately finished a transfer. If it is slow, it is then only busy.
+    pub fn is_replying(&self) -> bool {
+        self.last_reply.lock().elapsed() < read::LONG_SILENCE
+    }
+
     pub fn traffic(&self) -> Traffic {
         Traffic { file_reads: self.heat.total(), ..*self.traffic.lock() }
     }
@@ -131,6 +138,7 @@ impl Archived {
         }
         let writer = self.writer.get_or_try_init(async || self.archive.packs()).await?;
         writer.create(&path(&self.folder(name)?, name), contents).await?;
+        *self.last_reply.lock() = Instant::now();
         let traffic = &mut *self.traffic.lock();
         (traffic.writes, traffic.written_bytes) = (traffic.writes + 1, traffic.written_bytes + offset);
         Ok(copies)

@@ -8,9 +8,10 @@ use archive::{Error, Part, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{ArchiveCopy, File};
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep};
-use tokio::{sync::SemaphorePermit, task::unconstrained};
 
 /// The wait before a request is made again beside the first, plus a microsecond for every [`HEDGE_BYTES_PER_MICROSECOND`].
 /// It is about the 95th percentile of a bucket's first byte.
@@ -28,11 +29,16 @@ const SHORT_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 /// The requests that one node's questions may have under way. Thousands would only queue in the bucket, ahead of the record's.
 pub(super) const MOST_REQUESTS: usize = 128;
 
-/// An archive that has replied within this time is only busy, however slow some requests are.
-const SILENCE: Duration = Duration::from_secs(2);
+/// The same for a scan's large ones. More would share the bucket's links until each ran out of time.
+pub(super) const MOST_LARGE_REQUESTS: usize = 8;
+const LARGE_BYTES: u64 = 512 << 10;
 
-/// A request of the store's own upkeep is so many times more patient before it is made again.
-const UPKEEP_PATIENCE: u32 = 20;
+/// An archive that has replied within this time is only busy, however slow some requests are. The second is for large transfers.
+const SILENCE: Duration = Duration::from_secs(2);
+pub(super) const LONG_SILENCE: Duration = Duration::from_secs(15);
+
+/// A large request, or one of the store's own upkeep, is so many times more patient before it is made again.
+const BULK_PATIENCE: u32 = 20;
 
 /// Who waits for a read.
 #[derive(Clone, Copy)]
@@ -42,7 +48,18 @@ enum Reader {
 }
 
 impl Archived {
-    pub async fn read(&self, file: &File, copy: ArchiveCopy, range: Range<u64>) -> Result<Bytes> {
+    /// It runs as a task, so that a caller who pauses it keeps no turn from others. Dropping it ends the task.
+    pub async fn read(self: &Arc<Self>, file: &File, copy: ArchiveCopy, range: Range<u64>) -> Result<Bytes> {
+        let (this, file, mut task) = (self.clone(), file.clone(), JoinSet::new());
+        task.spawn(async move { this.read_range(&file, copy, range).await });
+        match task.join_next().await.expect("it was spawned above") {
+            Ok(read) => read,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_runtime_is_ending) => std::future::pending().await,
+        }
+    }
+
+    async fn read_range(&self, file: &File, copy: ArchiveCopy, range: Range<u64>) -> Result<Bytes> {
         self.traffic.lock().cache_misses += 1;
         self.missed.lock().extend(self.is_bucket().then_some(file.id));
         let whole = covering(&range, file.bytes);
@@ -115,10 +132,10 @@ impl Archived {
     }
 
     /// No caller queues behind requests that hang. It would keep its place in the node from questions that need no archive.
-    async fn turn(&self) -> Result<SemaphorePermit<'_>> {
+    async fn turn<'a>(&self, turns: &'a Semaphore, silence: Duration) -> Result<SemaphorePermit<'a>> {
         let trouble = async {
             loop {
-                match self.reader.problem().filter(|_| self.last_reply.lock().elapsed() >= SILENCE) {
+                match self.reader.problem().filter(|_| self.last_reply.lock().elapsed() >= silence) {
                     Some(problem) => return Error::Unreachable(problem),
                     None => sleep(HEDGE_AFTER).await,
                 }
@@ -126,7 +143,7 @@ impl Archived {
         };
         tokio::select! {
             biased;
-            turn = unconstrained(self.requests.acquire()) => Ok(turn.expect("it is never closed")),
+            turn = unconstrained(turns.acquire()) => Ok(turn.expect("it is never closed")),
             error = trouble => Err(error),
         }
     }
@@ -135,8 +152,11 @@ impl Archived {
         let (folder, length) = (self.folder(copy.pack)?, range.end - range.start);
         let name = path(&folder, copy.pack);
         let (packs, patience, _turn) = match reader {
-            Reader::Caller => (&self.reader, 1, Some(self.turn().await?)),
-            Reader::Upkeep => (self.bulk_reader.get().unwrap_or(&self.reader), UPKEEP_PATIENCE, None),
+            Reader::Caller if length < LARGE_BYTES => {
+                (&self.reader, 1, Some(self.turn(&self.requests, SILENCE).await?))
+            }
+            Reader::Caller => (&self.reader, BULK_PATIENCE, Some(self.turn(&self.large_requests, LONG_SILENCE).await?)),
+            Reader::Upkeep => (self.bulk_reader.get().unwrap_or(&self.reader), BULK_PATIENCE, None),
         };
         let attempt = || async {
             {

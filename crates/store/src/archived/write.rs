@@ -33,7 +33,9 @@ impl Local {
             false => set,
         };
         let on_stores = |most, receipts| self.replicate(parcel, sums, set, most, receipts);
-        let is_passed_over = |it: &Archived| it.is_troubled() && self.config.slack.is_zero() && !is_crowded;
+        let is_passed_over = |it: &Archived| {
+            it.is_troubled() && self.config.slack.is_zero() && !is_crowded && !(is_for_cache && it.is_replying())
+        };
         let Some(archived) = self.archived.as_ref().filter(|it| must_archive || (is_large && !is_passed_over(it)))
         else {
             return Ok((on_stores(COPIES, Vec::new()).await?, Vec::new()));
@@ -46,9 +48,9 @@ impl Local {
             let copies = upload.await.map_err(StoreError::NotArchived)?;
             return Ok((on_stores(most, Vec::new()).await?, copies));
         }
-        // Crowded stores cannot stand in for a bucket that is merely slow, and a second upload would slow it more.
+        // A busy bucket sets the pace. A second upload would slow it more, and W would wait for that.
         let upload =
-            async { Ok(if is_crowded { Ok(upload.await) } else { timeout(parcel.allowance(), upload).await }) };
+            async { Ok(if is_for_cache { Ok(upload.await) } else { timeout(parcel.allowance(), upload).await }) };
         match tokio::try_join!(on_stores(most, Vec::new()), upload)? {
             (receipts, Ok(Ok(copies))) => Ok((on_stores(most, receipts).await?, copies)),
             (receipts, _) => Ok((on_stores(COPIES, receipts).await?, Vec::new())),

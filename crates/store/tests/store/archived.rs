@@ -250,6 +250,19 @@ async fn reads_do_not_queue_behind_those_that_hang_in_the_bucket() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes() {
+    let (bucket, bytes) = (Memory::new(), noise(2 * BYTES));
+    let cluster = Cluster::beside(bucket.archive(), Some(0)).await;
+    let id = cluster.store_segment(None, &bytes).await;
+    until("it is evicted", || cluster.file(id).copies.is_empty()).await;
+    bucket.set(Fault::Slow(Duration::from_secs(1)));
+    let (file, began) = (cluster.file(id), std::time::Instant::now());
+    let reads = futures::future::join_all((0..13 * 8).map(|_| cluster.store("n1").read_all(&file))).await;
+    assert!(reads.into_iter().all(|read| read.unwrap() == bytes));
+    assert!(began.elapsed() >= Duration::from_secs(13), "only eight are under way at once");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_index_that_no_store_has_takes_the_place_of_old_blocks() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), Some(4 * BYTES as u64)).await;
