@@ -8,6 +8,7 @@
 | `prepared_statements_are_charged_to_their_user` got 57P03 | `strace` delaying each `fdatasync` by 6 s | The query log rightly refuses an answer after 5 s without a sync. That has the same code as the refusal for memory that the test looks for | The log of those tests waits 180 s, so only memory can give that code |
 | `an_archive_that_goes_back_is_noticed_after…` named a loss too many | | Most likely [a bug in the product](returning-witnesses-name-a-loss.md). But an answer does not wait for its third copy or its witnesses either, so those could appear after the round that was to remove them | Such tests wait until each node has its file |
 | `known_issue_holders_go_back_to_images…` found the loss named, in 3 of 240 runs | 16 copies on three cores | The writer of a stopped node lived on in the test's process, and sent its mark to the restarted node | A stopped node is cut off from all |
+| `two_removals_in_a_row_lose_no_entry…` was not refused, in 4 of 4 runs | Two or three cores of an overloaded machine | Not proved. Most likely n4 passed over n5 for being slow, so the log did not depend on n5 | It asks until the log waits for those two nodes, and also demands that no loss is named at the end |
 
 Reading found two more races in the query log's tests, and neither was seen to fail. `cp` of a spool fails if a witness renames its mark meanwhile, and one test counted rounds while a third copy could still be on its way.
 

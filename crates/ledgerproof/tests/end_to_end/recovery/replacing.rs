@@ -1,10 +1,11 @@
 //! Disks and machines are replaced as the manual says, with no more care than it asks for.
 
 use crate::operations::{assert_refused, cli};
+use crate::query_log_faults::spooled;
 use crate::world::{SMALL_CHAIN, THREE_NODES, World};
 use anyhow::{Context, Result};
 use harness::cluster::Cluster;
-use harness::wait::until;
+use harness::wait::{require, until};
 use std::fs;
 
 async fn await_ready(cluster: &Cluster) -> Result<()> {
@@ -64,16 +65,31 @@ async fn two_removals_in_a_row_lose_no_entry_of_the_query_log() -> Result<()> {
     cluster.start()?;
     await_ready(cluster).await?;
     let admin = &cluster.manifest;
-    // It is in the spools of n4 and n5, which both die before the next collection.
-    cli(admin, &["log"]).await?;
-    cluster.clients[3].post("/v1/sql", &serde_json::json!({"sql": "SELECT 'only on two'"})).await?.ok()?;
-    cluster.nodes[3..].iter().for_each(|node| node.process.kill());
+    // It is to be in the spools of n4 and n5, which both die before the next collection. But n4 passes over a holder
+    // that is slow, and a round may come first, so the question is asked until the log waits for those two.
+    for attempt in 1.. {
+        until("n5 to hold it", || async {
+            cli(admin, &["log"]).await?;
+            let sql = format!("SELECT 'only on two', {attempt}");
+            cluster.clients[3].post("/v1/sql", &serde_json::json!({"sql": sql})).await?.ok()?;
+            let holders = cluster.nodes.iter().map(|node| Ok(spooled(node)?.contains(&sql)));
+            require(holders.skip(1).collect::<Result<Vec<_>>>()? == [false, false, true, true], "others do")
+        })
+        .await?;
+        cluster.nodes[3..].iter().for_each(|node| node.process.kill());
+        if until("the log", || cli(admin, &["log"])).await?["losses"][0]["node"] == "n4" {
+            break;
+        }
+        assert!(attempt < 10, "the log never waits for n4 and n5");
+        cluster.nodes[3..].iter().try_for_each(|node| node.process.start())?;
+        await_ready(cluster).await?;
+    }
 
     until("n4 to go", || cli(admin, &["nodes", "remove", "n4"])).await?;
     assert_refused(cli(admin, &["nodes", "remove", "n5"]).await, "last copies of entries");
     cluster.nodes[4].process.start()?;
     until("n5 to go", || cli(admin, &["nodes", "remove", "n5"])).await?;
     let log = cli(admin, &["log"]).await?;
-    assert!(log["entries"].to_string().contains("only on two"), "{log}");
+    assert!(log["entries"].to_string().contains("only on two") && log["losses"][0].is_null(), "{log}");
     Ok(())
 }
