@@ -138,6 +138,30 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | `restore` often failed on a healthy bucket | Fixed before any release | [restore-fails-on-a-reset](bugs/restore-fails-on-a-reset.md) | `a_conditional_write_is_repeated_if_its_connection_is_reset` |
 | On a starved machine the ledger is founded again and again | Open | [starved-start-founds-again](bugs/starved-start-founds-again.md) | None: it needs a starved machine |
 
+### Found at full size, and before the release
+
+| Bug | Outcome | Entry | Test |
+|---|---|---|---|
+| Answers by time were certified after the chain's clock had gone back | Fixed | [clock-set-back](bugs/clock-set-back.md) | `once_the_clock_is_set_back…` |
+| `status` showed an endpoint's key that came as a field's name | Fixed | [key-as-a-fields-name](bugs/key-as-a-fields-name.md) | `false_logs_stop_w…` |
+| Errors that cancel, or are spread over many rows, passed a reconciliation | Fixed | [errors-that-cancel-pass](bugs/errors-that-cancel-pass.md) | `an_error_within_a_transaction…`, `neither_many_rows…` |
+| `funds import --add` moved a wallet's start to block 0 | Fixed | [add-moves-a-wallets-start](bugs/add-moves-a-wallets-start.md) | `a_balance_that_joins_or_leaves…` |
+| A user's table of text lost its first row, and `9 USD` sorted after `10 USD` | Refused now; in no release | [own-table-loses-its-first-row](bugs/own-table-loses-its-first-row.md) | `numbers_with_units_are_not_left_to_sort_as_text` |
+| W and changes stop if only the leader cannot reach the archive | Fixed before any release | [leader-keeps-its-place-without-the-archive](bugs/leader-keeps-its-place-without-the-archive.md) | `a_leader_that_alone_cannot_reach_the_archive_hands_over` |
+| A user who loses one fund is told that the token is revoked | Fixed; SQL still gives 403 with that text | [narrowed-user-is-told-token-is-revoked](bugs/narrowed-user-is-told-token-is-revoked.md) | `a_question_whose_user_loses_a_fund_is_to_be_asked_again_and_the_token_is_not_refused` |
+| A starved cluster founds its ledger again and again | Fixed before any release | [starved-start-founds-again](bugs/starved-start-founds-again.md) | `a_bare_quorum_keeps_its_generation_while_one_of_it_stalls` |
+| Two mirrors relay to each other and get no state | Fixed | [mirrors-relay-to-each-other](bugs/mirrors-relay-to-each-other.md) | `a_mirror_leaves_a_relay_that_only_ever_begins_a_snapshot` |
+| Retries bury a slow peer | Bounded; not retimed at size | [retries-bury-a-slow-peer](bugs/retries-bury-a-slow-peer.md) | `impatient_callers_begin_few_handshakes_and_leave_them_to_the_next` |
+| Two voters that return one after the other name a loss that is not real | Fixed | [returning-witnesses-name-a-loss](bugs/returning-witnesses-name-a-loss.md) | `witnesses_that_return_one_by_one_name_no_loss_of_a_stream_that_was_archived_meanwhile` |
+| Four tests fail on a starved machine | Fixed | [tests-on-a-starved-machine](bugs/tests-on-a-starved-machine.md) | Those tests |
+| One slow batch costs each node ten seconds of its own marks | Fixed | [fewer-requests](fewer-requests.md) | `one_failed_batch_costs_a_writer_one_write` |
+| A move in two standards counted twice | Fixed before any release | [a-move-in-two-standards](bugs/a-move-in-two-standards.md) | `holdings/tests/model/echoes.rs` |
+| A second upgrade on an abandoned one's archive lost the changes between them | Fixed, unless only some voters went back | [abandoned-upgrade](bugs/abandoned-upgrade.md) | `the_archive_of_an_abandoned_upgrade_does_not_replace_a_later_ledger` |
+| The manual's query for breaks took one item for another | Fixed | [manual-compares-by-token](bugs/manual-compares-by-token.md) | `the_manuals_queries_agree_with_statements_and_holdings` |
+| A backfill larger than the disks never ended | Fixed | [backfill-larger-than-the-disks](backfill-larger-than-the-disks.md) | `backfill_waits_for_room_and_leaves_the_last_of_it_to_the_tip` |
+| A scan of history that only a busy bucket had always failed | See [full-size](full-size.md) | [backfill-larger-than-the-disks](backfill-larger-than-the-disks.md) | `large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes` |
+| Proposals for the contract dictionary flooded a large cluster | See [full-size](full-size.md) | [backfill-at-size](backfill-at-size.md) | Only of the turns |
+
 ## Admins' changes, tokens, backups and the tip
 
 | Bug | Outcome | Journal | Test |
@@ -583,4 +607,4 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | K49 | No promise is broken, by an independent review: theft is outside the fault model. A removed node's key stays valid until a rotation, as the manual says. |
 | K58 | No promise is broken, by an independent review: the refusal is documented. The README's limits name it. |
 | Leads that were not followed | A store that drops large packets flaps between writable and not. Seed 7 of the holdings model's uneven layout twice did not end on a busy machine. After overlapping faults one node's writes failed for 16 s past its cut (seen once). A burst of silent connections closes users' idle ones first. A link that passes pings and stalls large reads is never relayed. Nested joins with no equality may swap their sides many times. If only an endpoint on a shorter branch answers, stored blocks above W are rolled back and fetched again. With `token`, movements count every token's unexplained events. With asyncpg, a parameter is refused in `generate_series`, `AT TIME ZONE` and as the format of `to_char`. A lateral join whose only outer condition is always true can be refused in DataFusion's words. |
-| K72, K82 | Open: they need separate machines, which this round did not have. Independent tests on one machine covered K82's upgrade, disk faults, rules, Parquet, restores, members and clocks. |
+| K72, K82 | A zone was cut off and lost power under load [on separate machines](full-size.md#a-zone-lost). No answer was wrong, but many questions got none. Independent tests on one machine covered K82's upgrade, disk faults, rules, Parquet, restores, members and clocks. |
