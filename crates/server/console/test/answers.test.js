@@ -66,7 +66,7 @@ test("a break leads to its movements and its wallets, and is still there afterwa
   const exported = (await user.download("Export CSV")).bytes.toString();
   const words = ["statement", "known", "--movements", "--of-token", "KEPT", "--at", "120", "--format", "csv"];
   assert.equal(exported, execFileSync(BINARY, [...words, "--url", demo.url, "--token", demo.token]).toString());
-  assert.ok(exported.endsWith(`,${time},7,7,\n`), exported);
+  assert.ok(exported.endsWith(`,${time},7,7,,,\n`), exported);
   await page.goBack();
   await user.follow("Its wallets");
   await user.sees(/^Holdings 1$/);
