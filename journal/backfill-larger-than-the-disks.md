@@ -13,7 +13,7 @@ The changes were timed only together.
 
 | Cause | Change |
 |---|---|
-| Backfill wrote two copies, and each was read back before it went | It writes one once two will not fit. A second copy goes with no request. |
+| Backfill wrote two copies, and each was read back before it went | It writes one once two will not fit. A second copy goes unread. At first it also went while the bucket was gone, which a review showed could leave one copy anywhere. |
 | Backfill outran eviction. Stores stopped taking writes, and uploaded work was thrown away | It waits at 90% of the disk. |
 | Any old view kept evicted copies on the disk | A full disk deletes them, since such a view lists the bucket's copy too. |
 | Copies that awaited collection filled a disk whose listed copies were under the limit | They count too. |

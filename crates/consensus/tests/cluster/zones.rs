@@ -65,6 +65,8 @@ fn a_standby_fills_in_for_a_lost_zone_and_the_next_zone_may_go_once_that_is_back
 #[should_panic(expected = "two zones of three do not answer")]
 fn known_issue_a_node_never_takes_the_ledger_role_that_its_zone_lacks() {
     let mut cluster = in_zones("aaabb");
+    // The first three to start found the ledger, and two of those may be in zone b.
+    await_votes(&cluster, |voters| voters.range(..3).count() * 2 > voters.len());
     let mirror = cluster.add(false);
     cluster.set_zone(mirror, "c");
     cluster.start(mirror);

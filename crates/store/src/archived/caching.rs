@@ -258,7 +258,9 @@ fn round<'a>(files: impl Iterator<Item = &'a File>, bytes: u64) -> Vec<File> {
 
 /// Gives up its copies of `files` as far as that is safe, and says how many they were.
 async fn evict(node: &Local, archived: &Archived, mut files: Vec<File>) -> Result<usize, Setback> {
-    let dropped = drop_second_copies(node, &files).await?;
+    // A bucket that does not answer may be lost, and then the stores' copies are all that there is.
+    let is_there = archived.archive.check().await.is_ok();
+    let dropped = if is_there { drop_second_copies(node, &files).await? } else { Vec::new() };
     files.retain(|file| !dropped.contains(&file.id));
     Ok(dropped.len() + drop_last_copies(node, archived, &files).await?)
 }

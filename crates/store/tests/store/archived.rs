@@ -225,16 +225,17 @@ async fn a_disk_that_unlisted_copies_fill_evicts_and_waits_for_no_reader_who_can
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn second_copies_are_evicted_with_no_request_to_the_bucket_and_last_ones_are_not() {
+async fn no_copy_is_evicted_while_the_bucket_is_gone() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), None).await;
     let id = cluster.store_segment(None, &noise(BYTES)).await;
     bucket.set(Fault::Gone);
     cluster.restart_with_cache(Some(0)).await;
-    until("one copy is evicted", || cluster.file(id).copies.len() < 2).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(cluster.file(id).copies.len() >= 2);
     assert_eq!(cluster.store("n3").read_all(&cluster.file(id)).await.unwrap(), noise(BYTES));
     bucket.set(Fault::None);
-    until("the other is evicted", || cluster.file(id).copies.is_empty()).await;
+    until("they are evicted", || cluster.file(id).copies.is_empty()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

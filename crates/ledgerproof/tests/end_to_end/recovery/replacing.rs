@@ -67,13 +67,15 @@ async fn two_removals_in_a_row_lose_no_entry_of_the_query_log() -> Result<()> {
     let admin = &cluster.manifest;
     // It is to be in the spools of n4 and n5, which both die before the next collection. But n4 passes over a holder
     // that is slow, and a round may come first, so the question is asked until the log waits for those two.
+    let mut asked = String::new();
     for attempt in 1.. {
-        until("n5 to hold it", || async {
+        asked = until("n5 to hold it", || async {
             cli(admin, &["log"]).await?;
-            let sql = format!("SELECT 'only on two', {attempt}");
+            let sql = format!("SELECT 'only on two', {}", std::time::UNIX_EPOCH.elapsed()?.as_micros());
             cluster.clients[3].post("/v1/sql", &serde_json::json!({"sql": sql})).await?.ok()?;
             let holders = cluster.nodes.iter().map(|node| Ok(spooled(node)?.contains(&sql)));
-            require(holders.skip(1).collect::<Result<Vec<_>>>()? == [false, false, true, true], "others do")
+            require(holders.skip(1).collect::<Result<Vec<_>>>()? == [false, false, true, true], "others do")?;
+            Ok(sql)
         })
         .await?;
         cluster.nodes[3..].iter().for_each(|node| node.process.kill());
@@ -90,6 +92,6 @@ async fn two_removals_in_a_row_lose_no_entry_of_the_query_log() -> Result<()> {
     cluster.nodes[4].process.start()?;
     until("n5 to go", || cli(admin, &["nodes", "remove", "n5"])).await?;
     let log = cli(admin, &["log"]).await?;
-    assert!(log["entries"].to_string().contains("only on two") && log["losses"][0].is_null(), "{log}");
+    assert!(log["entries"].to_string().contains(&asked) && log["losses"][0].is_null(), "{log}");
     Ok(())
 }
