@@ -16,7 +16,7 @@ A rented machine has 23 GB of free disk whatever its cores, so disks decide the 
 | 11B, for the first two. A copy is 0.55 TB | 63 of 3 cores, which hold two copies, and 6 of 2 cores for the ledger | 40 of 1 core, to keep up with them | 72 cores |
 | 100B. A copy is 5 TB | The target's 192 cores as 24 of 8, and workers that make it 400 cores until the backfill ends | About 250 of 1 core, for their disks | About 130 cores |
 
-The second starts only once the first has worked. Chains, oracles and scripts are prepared on one machine, where the scripts have run with ten processes and 5M events.
+Only the first ran. Its chain, oracle and scripts were prepared on one machine, where the scripts had run with ten processes and 5M events.
 
 ## An oracle that fits
 
@@ -25,7 +25,10 @@ It now adds up [a fingerprint](../docs/internals/testing.md#the-oracle) that is 
 The 11B oracle took 68 CPU-minutes, or 370 ns an event, and is 9 MB. We had expected 190 ns. A third is the generator, and most of the rest is cache misses in three hash tables.
 
 The 100B chain's checkpoints took 395 CPU-minutes. Its oracle would have taken about 730 more, while the machine's host was taking a quarter to a half of its time away.
-We stopped it after 158, and prepared 30B events with the target's funds and density. **So 100B was not run, for want of CPU to prepare it, and not of machines to hold it.**
+We gave it up after 200, and turned to 30B events with the target's 5M wallets. Those checkpoints took 150 CPU-minutes. That oracle had not ended after 440, where we had expected 220, and its
+26 threads mostly kept only seven cores busy. The locks of the marks and of the largest fund are the suspects. It prints no progress, so each estimate was a guess from its profile.
+
+**So neither 100B nor 30B was run, for want of an oracle and not of machines.** Next time, time the oracle on a hundredth of the chain with the real funds first, and let it run in parts that can be added up.
 
 ## A bucket of many machines
 
@@ -89,3 +92,8 @@ so that run measures little. W moved again within a second of the bucket's retur
 
 Every disk was emptied and every source stopped. `restore` took 10.5 s. From the nodes' start, the old W was back after 10 s and all funds were right after 75 s, most of it for the lists of emitters.
 A sum over all history then failed for 240 s, since reads that queued behind the busy bucket were given up.
+
+## What was changed after it
+
+Workers now [propose contracts in turns](backfill-at-size.md), a failed load of the lists of emitters goes on where it ended, [a busy bucket sets the pace](backfill-larger-than-the-disks.md) of
+writes and scans, and [handshakes to a peer are bounded](bugs/retries-bury-a-slow-peer.md). Each cause was read from the logs and the code. None of these has run between machines.

@@ -69,6 +69,14 @@ The trials had four cores of a busy machine. Some waited in vain, though no repl
 | Random faults, on the debug build | The same, after a restore | `check` and decoding run at a low priority, and decoding went on as soon as the clients stopped. On one core, three busy loops took `check` from 3 s to 35 s |
 | Two with several total losses in a row, on fa30e264 | After the third restore, W did not advance within 75 s, and `check` did not reply. The nodes said that MinIO was slow or silent | Both slowed at the same moment, as the load went from 76 to 230. **That starvation alone caused it was not shown** |
 
+A repeat with four restores and no earlier faults passed at a lower load.
+
+## Again, on e87bf6e2
+
+Another checker ran it twice with seed 718573, at loads of 175 to 888. It found no lost change and no wrong answer, but neither run passed. In the first, 15 promises held, 11 were untested, and
+three waits for healing ran out. In the second, 22 held, and the archive's outage and the take-over were untested. Healing and small disks failed: W stood for 154 s while the bucket was slow or silent.
+Starvation is likely, and not shown. Its reading found that second copies were evicted while the bucket was gone, which is fixed.
+
 ## Limits
 
 The judge's first three alarms were its own mistakes: two about wording, and a query that is refused by design.

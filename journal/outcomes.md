@@ -159,8 +159,8 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | A second upgrade on an abandoned one's archive lost the changes between them | Fixed, unless only some voters went back | [abandoned-upgrade](bugs/abandoned-upgrade.md) | `the_archive_of_an_abandoned_upgrade_does_not_replace_a_later_ledger` |
 | The manual's query for breaks took one item for another | Fixed | [manual-compares-by-token](bugs/manual-compares-by-token.md) | `the_manuals_queries_agree_with_statements_and_holdings` |
 | A backfill larger than the disks never ended | Fixed | [backfill-larger-than-the-disks](backfill-larger-than-the-disks.md) | `backfill_waits_for_room_and_leaves_the_last_of_it_to_the_tip` |
-| A scan of history that only a busy bucket had always failed | See [full-size](full-size.md) | [backfill-larger-than-the-disks](backfill-larger-than-the-disks.md) | `large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes` |
-| Proposals for the contract dictionary flooded a large cluster | See [full-size](full-size.md) | [backfill-at-size](backfill-at-size.md) | Only of the turns |
+| A scan of history that only a busy bucket had always failed | Changed, and [not run again at size](full-size.md) | [backfill-larger-than-the-disks](backfill-larger-than-the-disks.md) | `large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes` |
+| Proposals for the contract dictionary flooded a large cluster | Changed, and [not run again at size](full-size.md) | [backfill-at-size](backfill-at-size.md) | Only of the turns |
 
 ## Admins' changes, tokens, backups and the tip
 
