@@ -97,3 +97,9 @@ A sum over all history then failed for 240 s, since reads that queued behind the
 
 Workers now [propose contracts in turns](backfill-at-size.md), a failed load of the lists of emitters goes on where it ended, [a busy bucket sets the pace](backfill-larger-than-the-disks.md) of
 writes and scans, and [handshakes to a peer are bounded](bugs/retries-bury-a-slow-peer.md). Each cause was read from the logs and the code. None of these has run between machines.
+
+## The release on one machine
+
+[Its figures](../docs/performance.md) come from a contended host. 18e2b1a1, on a quiet one, made 959,000 events per CPU-second against 0.4.0's 781,000, which is the same ratio. Its sums took 0.57 and 0.88 of DuckDB's CPU by day and by token.
+But at 2,000 questions a second its p99 was 79 ms for funds and 844 for wallets, and e87bf6e2 left 4% of wallets unanswered. We do not know whether that is the host, or
+[the changes for a long history](questions-in-a-long-history.md), which move work to the background and let merges run without rests. The baseline was not timed again.
