@@ -8,7 +8,7 @@ use crate::stand_ins::{NO_NAME, is_stand_in, may_be_stand_in};
 use crate::{ImportError, Input, Options, TitleLines};
 use corvid::Height;
 use foldhash::HashMap;
-use ledger::{Funds, Ownership};
+use ledger::{Funds, MAX_FUNDS, Ownership};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -51,9 +51,14 @@ pub fn funds_from(input: Input, options: &Options, registry: &Funds) -> Result<(
         }
     };
     let mut by_written = HashMap::<String, (String, Vec<Ownership>)>::default();
+    let mut new_funds = 0;
     let read_row = |_, [fund, wallet, from, to]: [Cell<'_>; 4]| {
         if !by_written.contains_key(fund.text) {
             let name = name_of(if is_registered(fund.text) { fund.text } else { fund.parse(cell::name)? })?;
+            new_funds += usize::from(!is_registered(&name));
+            if new_funds > MAX_FUNDS {
+                return Err(format!("a cluster may hold {MAX_FUNDS} funds, and this file has more"));
+            }
             by_written.insert(fund.text.to_owned(), (name, Vec::new()));
         }
         [from, to].into_iter().try_for_each(|cell| check_two_blocks(cell, options))?;

@@ -124,6 +124,10 @@ impl LastChanges {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn set(&mut self, subjects: &[Subject], revision: Revision) {
         self.0.extend(subjects.iter().map(|subject| (subject.clone(), revision)));
     }
@@ -236,7 +240,8 @@ impl State {
         (!is_newest || self.record.held().any(changes_it)).then_some(registry)
     }
 
-    /// Refuses a command that nothing has overtaken, if it would fail once it is recorded or clashes with another subject.
+    /// Refuses a command that nothing has overtaken, if it would fail once it is recorded, clashes with another subject
+    /// or does not fit.
     fn ready_to_apply(&self, command: Command) -> Result<Command, Refusal> {
         match &command {
             Command::ImportStagedFunds(import) if !self.staging.has_all_of(*import) => {
@@ -249,7 +254,7 @@ impl State {
             }
             _ => {}
         }
-        Ok(command)
+        self.check_room(&command).map(|()| command)
     }
 
     /// Whether `command` would change nothing after those that are held back, as when it repeats one of them.

@@ -275,6 +275,9 @@ pub enum Refusal {
     /// Send all of its parts again.
     #[error("nothing was imported, since other imports came between the parts of this one: send it again")]
     Interrupted,
+    /// Ask for less, or remove something first.
+    #[error("nothing was changed: a cluster may hold {0}")]
+    Full(String),
 }
 
 impl Refusal {

@@ -1,10 +1,15 @@
 //! The versioned registry of which fund owns which wallet.
 
-use crate::{FundsVersion, digest::digest, numbering::Numbering};
+use crate::{FundsVersion, digest::digest, numbering::Numbering, size::Size};
 use corvid::{Address, B256, Height};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
+
+/// What a fund takes in memory beside its name and rows, what each of its changes takes, and each row.
+pub(crate) const FUND_BYTES: usize = 1024;
+const CHANGE_BYTES: usize = 256;
+pub(crate) const ROW_BYTES: usize = 48;
 
 /// A fund's hold on a wallet over a span of blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -152,6 +157,32 @@ impl Funds {
         self.digests.len()
     }
 
+    pub(crate) fn ever_listed(&self) -> usize {
+        self.by_name.len()
+    }
+
+    /// It counts the funds of the newest version.
+    pub(crate) fn size(&self) -> Size {
+        let of_change = |it: &Arc<Change>| CHANGE_BYTES + (it.added.len() + it.removed.len()) * ROW_BYTES;
+        let of_fund = |(name, fund): (&String, &Fund)| {
+            let history: usize = fund.changes.values().map(of_change).sum();
+            let bytes = FUND_BYTES + name.len() + fund.wallets.len() * ROW_BYTES + history;
+            Size { count: fund.since(self.version).iter().count(), bytes }
+        };
+        self.by_name.iter().map(of_fund).sum()
+    }
+
+    /// What a definition would add to that. One that only takes rows away is free, so that it is never refused.
+    pub(crate) fn growth(&self, name: &str, Wallets(rows, _): &Wallets) -> Size {
+        let Some(fund) = self.by_name.get(name) else {
+            return Size { count: 1, bytes: FUND_BYTES + name.len() + rows.len() * ROW_BYTES + CHANGE_BYTES };
+        };
+        match (fund.since(self.version).is_none().into(), rows_without(rows, &fund.wallets).len()) {
+            (0, 0) => Size::default(),
+            (count, added) => Size { count, bytes: CHANGE_BYTES + 2 * added * ROW_BYTES },
+        }
+    }
+
     /// Whether making its imports again gives the same, digests included.
     pub(crate) fn is_intact(&self) -> bool {
         let mut imports = BTreeMap::<FundsVersion, Vec<_>>::new();
@@ -213,5 +244,23 @@ impl Funds {
         self.digests.push_back(if funds.is_empty() { B256::ZERO } else { digest(&funds) });
         self.version = version;
         version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_list_grows_by_what_was_foreseen_and_its_history_counts() {
+        let mut funds = Funds::default();
+        for wallets in [0..100, 50..150, 50..150, 0..100] {
+            let row = |nth| Ownership { wallet: Address::with_last_byte(nth), from_block: 0, to_block: None };
+            let rows = Wallets::new(wallets.map(row).collect());
+            let foreseen: Size = [funds.size(), funds.growth("oak", &rows)].into_iter().sum();
+            funds.redefine([("oak".into(), rows)]);
+            assert_eq!(funds.size(), foreseen);
+        }
+        assert!(funds.size().bytes > 300 * size_of::<Ownership>());
     }
 }

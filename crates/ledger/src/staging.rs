@@ -4,7 +4,8 @@
 //! part arrives, so the last step has little to do. Staged funds are in no version, and no answer reads them.
 
 use crate::digest::digest;
-use crate::funds::Wallets;
+use crate::funds::{FUND_BYTES, ROW_BYTES, Wallets};
+use crate::stored::Rules;
 use crate::{Command, FundsVersion, Outcome, Ownership, Refusal, Revision, State};
 use corvid::B256;
 use imbl::{OrdMap, Vector};
@@ -14,9 +15,17 @@ use std::{collections::BTreeMap, sync::Arc};
 /// A request of so many rows has less than a megabyte.
 const ROWS_PER_PART: usize = 1 << 15;
 
-/// An import whose sender has gone is dropped after this many requests, or once this many others are staged.
+/// An import whose sender has gone is dropped after this many requests, or once this many others are staged, or once
+/// it takes this much together with others.
 const STALE_AFTER: u64 = 50_000;
 const MOST_IMPORTS: usize = 8;
+const MOST_BYTES: usize = 512 << 20;
+
+impl Rules {
+    fn bounds_staged_bytes(self) -> bool {
+        self > Self::V0_5
+    }
+}
 
 /// Names an import by a digest of its rows, so that a retry stages nothing twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -113,6 +122,10 @@ impl Staging {
         Ok(())
     }
 
+    pub fn funds_of(&self, import: StagedImport) -> impl Iterator<Item = (&String, &Wallets)> {
+        self.0.get(&import).into_iter().flat_map(|staged| &staged.funds)
+    }
+
     pub fn has_all_of(&self, import: StagedImport) -> bool {
         self.0.get(&import).is_some_and(|staged| staged.rows == import.rows)
     }
@@ -125,8 +138,11 @@ impl State {
             self.rules.serialises_changes() && self.record.held().any(|it| *it.0 == Command::ImportStagedFunds(import))
         };
         let loose = Vec::from_iter(self.staging.0.iter().filter(|(import, _)| !is_held(import)));
+        let bytes: usize = loose.iter().map(|(_, it)| it.rows * ROW_BYTES + it.funds.len() * FUND_BYTES).sum();
+        let is_crowded =
+            loose.len() > MOST_IMPORTS || (self.rules.bounds_staged_bytes() && loose.len() > 1 && bytes > MOST_BYTES);
         if let Some(&(&import, oldest)) = loose.iter().min_by_key(|(_, staged)| staged.last_part)
-            && (loose.len() > MOST_IMPORTS || oldest.last_part.0 + STALE_AFTER < self.revision.0)
+            && (is_crowded || oldest.last_part.0 + STALE_AFTER < self.revision.0)
         {
             self.staging.0.remove(&import);
         }
@@ -179,6 +195,18 @@ mod tests {
         state.revision.0 += STALE_AFTER;
         (0..2).for_each(|_| _ = apply(&mut state, Command::Noop).unwrap());
         assert!(state.staging.0.is_empty());
+    }
+
+    #[test]
+    fn large_imports_that_were_given_up_do_not_pile_up() {
+        let mut state = State::default();
+        for nth in 1..=3 {
+            let staged = Staged { rows: nth * MOST_BYTES / ROW_BYTES, last_part: state.revision, ..Staged::default() };
+            let import = StagedImport { digest: B256::ZERO, rows: staged.rows };
+            state.staging.0.insert(import, staged);
+            apply(&mut state, Command::Noop).unwrap();
+            assert!(state.staging.0.keys().eq([&import]));
+        }
     }
 
     #[test]

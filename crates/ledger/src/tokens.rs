@@ -1,10 +1,14 @@
 //! The versioned list of tokens: how each is displayed, and which of its events move balances.
 
-use crate::{TokensVersion, digest::digest, numbering::Numbering};
+use crate::{TokensVersion, digest::digest, numbering::Numbering, size::Size};
 use corvid::{Address, B256, token::Form};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// What a token takes in memory, and each of its descriptions beside the symbol.
+const TOKEN_BYTES: usize = 96;
+const DESCRIPTION_BYTES: usize = 64;
 
 /// How a token's events enter balances.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -139,6 +143,22 @@ impl Tokens {
         self.digests.len()
     }
 
+    pub(crate) fn size(&self) -> Size {
+        let (count, descriptions) = (self.by_address.len(), self.by_address.values().flatten());
+        let described: usize = descriptions.map(|(_, token)| DESCRIPTION_BYTES + token.symbol.len()).sum();
+        Size { count, bytes: count * TOKEN_BYTES + described }
+    }
+
+    /// What a description would add to that.
+    pub(crate) fn growth(&self, address: &Address, token: &Token) -> Size {
+        let bytes = DESCRIPTION_BYTES + token.symbol.len();
+        match self.get(address, self.version) {
+            None => Size { count: 1, bytes: TOKEN_BYTES + bytes },
+            Some(known) if known != token => Size { count: 0, bytes },
+            Some(_) => Size::default(),
+        }
+    }
+
     /// Whether making its imports again gives the same, digests included.
     pub(crate) fn is_intact(&self) -> bool {
         let mut imports = BTreeMap::<TokensVersion, Vec<_>>::new();
@@ -162,7 +182,7 @@ impl Tokens {
         for (address, token) in tokens {
             if self.get(&address, after) != Some(&token) {
                 self.ever_ruled.extend((token.rule != TokenRule::Standard).then_some(address));
-                self.by_address.entry(address).or_default().push((after, token));
+                self.by_address.entry(address).or_insert_with(|| Vec::with_capacity(1)).push((after, token));
                 self.version = after;
             }
         }

@@ -87,6 +87,7 @@ impl Registries {
                 genesis.decoders.add(abi);
             }
         }
+        genesis.check_size()?;
         Ok(Backup::new(genesis))
     }
 }

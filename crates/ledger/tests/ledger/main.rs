@@ -19,6 +19,7 @@ mod record;
 mod registries;
 mod removal;
 mod sessions;
+mod size;
 mod tip;
 mod waiting;
 mod zones;

@@ -15,6 +15,7 @@ use ledger::{
 };
 use serde::Serialize;
 use std::sync::Arc;
+use tokio::task::block_in_place;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -100,8 +101,12 @@ impl Change {
             return Err(ApiError::revision_required());
         }
         let checked_at = named.unwrap_or(view.revision);
+        let may_be_repeat = basis.id.is_some_and(|id| view.receipt(id).is_some());
+        // The commit checks this too, but only after every node has taken in an import's parts.
+        let room = block_in_place(|| if may_be_repeat { Ok(()) } else { view.check_room(&command) });
         drop(view);
         entry.note(node, &admin.name, request).await?;
+        room.map_err(LedgerError::from)?;
         let (parts, command) = store::blocking(move || command.in_parts()).await;
         for part in parts {
             node.ledger.submit(part).await?;

@@ -132,6 +132,7 @@ impl From<LedgerError> for ApiError {
                 Self { retry_after: Some(BUSY_SECONDS), ..Self::unavailable(error) }
             }
             LedgerError::Refused(Refusal::TooLarge { most, .. }) => Self::too_large("a change, as it is stored,", most),
+            LedgerError::Refused(refusal @ Refusal::Full(_)) => Self::limit(refusal),
             LedgerError::Refused(refusal) => Self::invalid(refusal),
             LedgerError::Unavailable(_) => Self::unavailable(error),
         }

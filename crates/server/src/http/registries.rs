@@ -14,7 +14,7 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 use corvid::{Height, Span};
 use holdings::{HoldingsError, SharedWallet};
-use ledger::{Abi, Command, DecoderVersion, Ledger, Outcome, Subject};
+use ledger::{Abi, Command, DecoderVersion, Ledger, LedgerError, Outcome, Subject};
 use segment::Decoder;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -103,6 +103,7 @@ async fn import_funds(
     let request = with_sha256(params.noted_on(if add { "add to funds" } else { "import funds" }), file.sha256);
     let names: BTreeSet<String> = import.keys().cloned().collect();
     let (current, version) = if dry_run {
+        block_in_place(|| change.view.check_room(&Command::ImportFunds(import.clone()))).map_err(LedgerError::from)?;
         (registry.version, block_in_place(|| registry.import(import)))
     } else {
         let outcome = change.make(&node, request, subjects, Command::ImportFunds(import)).await?;
