@@ -6,7 +6,7 @@ use crate::error::{Error, Result};
 use crate::params::check_copies;
 use crate::rows::{Columns, Rows};
 use crate::statement::Statement;
-use crate::transaction::describe;
+use crate::transaction::{check_undisputed, describe};
 use crate::wire::Formats;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::Statement as Ast;
@@ -192,9 +192,9 @@ impl Connection {
         }
     }
 
-    /// This node's own view may be older than a revocation, so it will do only for a statement that confirms a view as it
-    /// starts, and for the end of a transaction, which gives nothing away and must work without a quorum.
-    async fn check_token(&mut self, portal: &mut Portal) -> Result<()> {
+    /// This node's own view may be older than a revocation or a dispute, so it will do only for a statement that confirms a view
+    /// as it starts, and for the end of a transaction, which gives nothing away and must work without a quorum.
+    async fn check_standing(&mut self, portal: &mut Portal) -> Result<()> {
         use Statement::{Copy, Declare, Empty, End, Query, RollBackTo};
         let view = match portal.stage {
             Stage::Bound(Query(_) | Copy(..) | Declare { .. } | End { .. } | RollBackTo(_) | Empty, _) => {
@@ -202,12 +202,20 @@ impl Connection {
             }
             _ => self.backend.server.confirmed_view().await?,
         };
-        self.backend.user(&view).map(drop)
+        self.backend.user(&view)?;
+        let bound_of = |portal: &Portal| if let Stage::Started(started) = &portal.stage { started.bound } else { None };
+        let bound = match &portal.stage {
+            Stage::Bound(Statement::Fetch { cursor: name, .. }, _) | Stage::Fetching(name) => {
+                self.cursors.get(name).map_or_else(|| self.portals.get(name).and_then(bound_of), |cursor| cursor.bound)
+            }
+            _ => bound_of(portal),
+        };
+        check_undisputed(bound, &view)
     }
 
     /// Returns the portal if it may have more rows.
     pub async fn execute(&mut self, name: &str, mut portal: Portal, max_rows: Option<usize>) -> Result<Option<Portal>> {
-        self.check_token(&mut portal).await?;
+        self.check_standing(&mut portal).await?;
         portal.promised = portal.promised.or_else(|| portal.heard.lock().clone());
         let mut portal = self.start(portal).await?;
         match portal.stage {

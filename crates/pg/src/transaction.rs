@@ -157,13 +157,10 @@ impl Transaction {
 
     /// The transaction's snapshot. On return, this node's ledger is as new as any when the call began.
     pub async fn snapshot(&mut self, backend: &Backend) -> Result<Snapshot> {
-        let gone = || Error::new("40001", "unavailable", "this transaction's bound is gone: start another");
         if let Some(bound) = self.bound {
             let view = backend.server.confirmed_view().await?;
             backend.user(&view)?;
-            if bound.certified && bound.block >= Some(view.log.undisputed_end()) {
-                return Err(gone());
-            }
+            check_undisputed(Some(bound), &view)?;
         }
         if let Some((snapshot, _)) = self.view.as_ref().filter(|(_, expiry)| Instant::now() < *expiry) {
             return Ok(snapshot.clone());
@@ -180,7 +177,7 @@ impl Transaction {
         match self.bound {
             None => (self.bound, self.horizon) = (Some(snapshot.stamp), snapshot.horizon),
             Some(bound) if bound == snapshot.stamp => snapshot.horizon = self.horizon,
-            Some(_) => return Err(gone()),
+            Some(_) => return Err(gone("another history has replaced its block")),
         }
         self.view = Some((snapshot.clone(), Instant::now() + VIEW_LIFETIME));
         Ok(snapshot)
@@ -200,6 +197,18 @@ impl Transaction {
         }
         std::future::pending().await
     }
+}
+
+/// Nothing more is given under a certified bound once a dispute has withdrawn its block.
+pub fn check_undisputed(bound: Option<Stamp>, view: &ledger::State) -> Result<()> {
+    match bound.is_some_and(|bound| bound.certified && bound.block >= Some(view.log.undisputed_end())) {
+        true => Err(gone("its block is disputed")),
+        false => Ok(()),
+    }
+}
+
+fn gone(why: &str) -> Error {
+    Error::new("40001", "unavailable", format_args!("this transaction's bound is gone, since {why}: start another"))
 }
 
 async fn pin(backend: &Backend, ask: Ask) -> Result<Snapshot> {

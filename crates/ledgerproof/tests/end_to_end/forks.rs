@@ -84,3 +84,39 @@ async fn a_dispute_of_checkpoints_outlives_a_restore() -> Result<()> {
     assert_eq!(cli(&resolved, &undisputed).await?, answer);
     cli(&resolved, &disputed).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dispute_ends_the_cursors_of_its_blocks() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (mut session, connection) =
+        tokio_postgres::connect(&world.cluster.manifest.nodes[0].pg, tokio_postgres::NoTls).await?;
+    tokio::spawn(connection);
+    let (client, mut cursors) = (world.client(), Vec::new());
+    for block in [1151, 1152] {
+        let path = format!("/v1/movements?fund=fund-0001&limit=1&at={block}");
+        let page = until("the first page", || async { client.get(&path, &[]).await?.ok() }).await?;
+        cursors.push([("cursor", serde_json::from_value::<String>(page["next"].clone())?)]);
+        let declare =
+            format!("SET ledgerproof.at = {block}; DECLARE at_{block} CURSOR WITH HOLD FOR SELECT block FROM blocks");
+        session.batch_execute(&declare).await?;
+    }
+    let transaction = session.transaction().await?;
+    let portal = transaction.bind("SELECT block FROM blocks", &[]).await?;
+    transaction.query_portal(&portal, 1).await?;
+    world.chain.control("conflicting_checkpoint", &json!({"block": 1215})).await?;
+    let is_disputed = || async {
+        let watermark = client.get("/v1/watermark", &[]).await?.ok()?;
+        require(watermark["disputed_from"] == 1152, watermark.to_string())
+    };
+    until("the dispute", is_disputed).await?;
+
+    let resumed = transaction.query_portal(&portal, 1).await.err();
+    transaction.rollback().await?;
+    let fetched = session.batch_execute("FETCH 1 FROM at_1152").await.err();
+    let codes = [resumed, fetched].map(|error| Some(error?.code()?.code().to_owned()));
+    let page = client.get("/v1/movements", &cursors[1]).await?;
+    assert_eq!(json!([codes, page.error_code()]), json!([["40001", "40001"], "past_watermark"]));
+    session.batch_execute("FETCH 1 FROM at_1151").await?;
+    assert_eq!(client.get("/v1/movements", &cursors[0]).await?.ok()?["certified"], true);
+    Ok(())
+}

@@ -187,8 +187,10 @@ impl Question {
         if let Some(Subject::Fund(fund)) = &cursor.subject {
             caller.check_fund(fund)?;
         }
+        // Earlier pages of a block that W has passed may have been called certified, so a dispute ends that list.
+        let log = &caller.view.log;
         let ask = Ask {
-            provisional: cursor.block >= caller.view.log.certified_end(),
+            provisional: cursor.block >= if self.provisional { log.certified_end() } else { log.watermark_end() },
             funds_version: Some(cursor.funds),
             tokens_version: Some(cursor.tokens),
             decoder_version: Some(cursor.decoder),
