@@ -75,6 +75,6 @@ pub(super) fn check_outside_text<const N: usize>(
     Ignored::by(options).check(remarks, doubt)?;
     let tokens = TokenNames::new(lists);
     let formats = header.formats.iter().filter(|format| !format.only_adds_a_unit(|word| tokens.knows(word)));
-    let doubt = "may show another amount than its cell holds, as one in thousands does";
+    let doubt = "may show another amount than its cell holds, as one in thousands or with another sign does";
     Ignored::by(options).check(formats.map(|format| (format.line, format.name())), doubt)
 }

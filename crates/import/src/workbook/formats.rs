@@ -1,43 +1,48 @@
-//! The formats under which a number shows as more than itself: scaled, as by `#,##0,`, or with words, as by `0"k"`.
+//! The formats under which a number shows as more than itself: scaled, as by `#,##0,`, with another sign, as by `\-0`, or
+//! with words, as by `0"k"`.
 
 use crate::header;
 use crate::quantities::{is_currency, is_scale};
 use crate::unread::says_something;
+
+/// Currencies as the formats of their own countries write them.
+const LOCAL_CURRENCIES: &str = "zł Kč Ft lei лв грн руб р R RM Rp TL SFr ISK BGN 元 円 원 ฿";
+
+/// What may stand with a currency's sign, as in `US$`. Any other letters could be a scale, as in `T€`.
+const COUNTRIES: &str = "A AU C CA CN GB HK JP MX NT NZ R S SG US";
+
+/// Stands for a digit in what a section shows.
+const DIGIT: char = '#';
+
+const MINUSES: [char; 6] = ['-', '\u{2212}', '\u{2013}', '(', '\u{25b2}', '\u{25b3}'];
 
 #[derive(Clone)]
 pub struct NumberFormat {
     /// The last that has it.
     pub line: u64,
     code: String,
-    is_scaled: bool,
+    /// Whether its digits and sign alone make another number.
+    alters: bool,
     /// What it adds to the digits.
-    text: String,
+    words: Vec<String>,
 }
 
 impl NumberFormat {
     /// `None` if it shows the number alone.
     pub fn parse(code: &str, line: u64) -> Option<Self> {
-        let (mut is_scaled, mut text, mut section) = (false, String::new(), 0);
-        let (plain, mut follows_digit) = (code.replace("General", "0").replace("GENERAL", "0"), false);
-        let (mut rest, is_digit) = (plain.chars().peekable(), |c: &char| "0#?".contains(*c));
-        // The third section is for zero, and the fourth for text.
-        while let Some(c) = rest.next().filter(|_| section < 2) {
-            match c {
-                '"' => text.extend(rest.by_ref().take_while(|&c| c != '"')),
-                '\\' => text.extend(rest.next()),
-                // A colour, a condition or a currency.
-                '[' => _ = rest.find(|&c| c == ']'),
-                // Padding.
-                '_' | '*' => _ = rest.next(),
-                'E' | 'e' if rest.next_if(|c| "+-".contains(*c)).is_some() => {}
-                ';' => (section, text) = (section + 1, text + " "),
-                '%' => is_scaled = true,
-                ',' => is_scaled |= follows_digit && !rest.peek().is_some_and(is_digit),
-                _ => text.push(if is_digit(&c) { ' ' } else { c }),
-            }
-            follows_digit = is_digit(&c) || (follows_digit && c == '.');
-        }
-        (is_scaled || says_something(&text)).then(|| Self { line, code: code.into(), is_scaled, text })
+        let mut sections = Section::all(code);
+        // Unless conditions say otherwise, they are for positive numbers, negative ones, zero and text.
+        let has_conditions = sections.iter().any(|it| it.has_condition);
+        sections.truncate(if has_conditions { 3 } else { 2 });
+        let has_wrong_sign = |(nth, it): (usize, &Section)| match nth == 1 && !has_conditions {
+            true => !it.shown.contains(MINUSES) && !it.is_coloured && !it.shown.contains('@'),
+            false => it.shown.contains(MINUSES),
+        };
+        let alters = sections.iter().any(Section::scales) || sections.iter().enumerate().any(has_wrong_sign);
+        let words = sections.iter().flat_map(|it| it.shown.split([DIGIT, ' ', '(', ')', '\u{a0}']));
+        let words = words.filter(|word| says_something(word)).map(|word| word.trim_matches(['-', '+', '.']).into());
+        Some(Self { line, code: code.into(), alters, words: words.collect() })
+            .filter(|it| alters || !it.words.is_empty())
     }
 
     /// By which the user can have it ignored.
@@ -47,10 +52,66 @@ impl NumberFormat {
 
     /// Whether it shows the amount as it is, beside a currency or a token's symbol.
     pub fn only_adds_a_unit(&self, is_symbol: impl Fn(&str) -> bool) -> bool {
-        let mut words = self.text.split([' ', '(', ')', '\u{a0}']).filter(|word| says_something(word));
-        // As in `T€` and `$000`.
-        let is_marked = |word: &str| word.contains(header::is_unit) && word.contains(['T', '0']);
-        let is_unit = |word: &str| !is_scale(word) && (is_symbol(word) || (is_currency(word) && !is_marked(word)));
-        !self.is_scaled && words.all(|word| is_unit(word.trim_matches(['-', '+', '.'])))
+        !self.alters && self.words.iter().all(|word| !is_scale(word) && (is_symbol(word) || is_only_a_currency(word)))
+    }
+}
+
+fn is_only_a_currency(word: &str) -> bool {
+    match word.trim_matches(header::is_unit) {
+        _ if word.contains('%') => false,
+        "" => true,
+        country if word.contains(header::is_unit) => COUNTRIES.split(' ').any(|it| it == country),
+        _ => is_currency(word) || LOCAL_CURRENCIES.split(' ').any(|it| it == word),
+    }
+}
+
+/// The part of a format that is for one range of numbers.
+#[derive(Default)]
+struct Section {
+    /// With a space for the decimal mark, and nothing for the separator of thousands.
+    shown: String,
+    is_scaled: bool,
+    is_coloured: bool,
+    has_condition: bool,
+}
+
+impl Section {
+    fn all(code: &str) -> Vec<Self> {
+        let (mut all, mut section) = (Vec::new(), Self::default());
+        let (plain, mut follows_digit) = (code.replace("General", "0").replace("GENERAL", "0"), false);
+        let (mut rest, is_digit) = (plain.chars().peekable(), |c: &char| "0#?".contains(*c));
+        while let Some(c) = rest.next().filter(|_| all.len() < 3) {
+            match c {
+                '"' => section.shown.extend(rest.by_ref().take_while(|&c| c != '"')),
+                '\\' => section.shown.extend(rest.next()),
+                '[' => section.add_bracketed(&String::from_iter(rest.by_ref().take_while(|&c| c != ']'))),
+                // Padding.
+                '_' | '*' => _ = rest.next(),
+                'E' | 'e' if rest.next_if(|c| "+-".contains(*c)).is_some() => {}
+                ';' => all.push(std::mem::take(&mut section)),
+                '%' => section.is_scaled = true,
+                ',' => section.is_scaled |= follows_digit && !rest.peek().is_some_and(is_digit),
+                '.' => section.shown.push(' '),
+                _ => section.shown.push(if is_digit(&c) { DIGIT } else { c }),
+            }
+            follows_digit = is_digit(&c) || (follows_digit && c == '.');
+        }
+        all.push(section);
+        all
+    }
+
+    /// A currency with its locale, as in `[$€-407]`, a condition or a colour.
+    fn add_bracketed(&mut self, text: &str) {
+        match text.strip_prefix('$') {
+            Some(currency) => self.shown.extend(currency.split('-').next()),
+            None if text.starts_with(['<', '>', '=']) => self.has_condition = true,
+            None => self.is_coloured = true,
+        }
+    }
+
+    /// A mark that is only text moves the point too: `0\.00` shows 500 as 5.00.
+    fn scales(&self) -> bool {
+        let last_group = self.shown.rsplit_once("#,").map(|(_, rest)| rest.chars().take_while(|&c| c == DIGIT).count());
+        self.is_scaled || self.shown.contains("#.#") || last_group.is_some_and(|digits| !matches!(digits, 0 | 3))
     }
 }

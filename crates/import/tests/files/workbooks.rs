@@ -326,7 +326,7 @@ fn a_comment_a_text_box_or_a_page_header_of_books_is_refused_until_it_is_named()
 fn a_format_that_scales_an_amount_is_refused_until_it_is_named() {
     let formatted = |code: &str, rows: &str| {
         let mut parts = parts(&[sheet(&rows.replace('@', r#"<c s="1"><v>5000</v></c>"#))]);
-        let code = code.replace('"', "&quot;");
+        let code = code.replace('"', "&quot;").replace('<', "&lt;");
         parts.iter_mut().find(|part| part.0 == "xl/styles.xml").unwrap().1 = format!(
             r#"<styleSheet><numFmts><numFmt numFmtId="164" formatCode="{code}"/></numFmts>
             <cellStyleXfs><xf numFmtId="0"/></cellStyleXfs><cellXfs><xf numFmtId="0"/><xf numFmtId="164"/></cellXfs></styleSheet>"#
@@ -336,6 +336,15 @@ fn a_format_that_scales_an_amount_is_refused_until_it_is_named() {
     let of_amount = |code| formatted(code, "fund|token|amount\nYew|CASH|@");
     for code in ["#,##0,", "0.0,,", "0\"k\"", "0\\K", "#,##0\",000\"", "0 \"Tsd.\"", "0 \"T€\"", "0%", "0;(0,)"] {
         assert_refused(books(of_amount(code)), 2, "may show another amount");
+    }
+    let in_brackets = ["#,##0 [$TEUR]", "[$kUSD] #,##0", "0 [$T€-407]", "0 [$Mio€]", "[<10]0;[<1000]0;0,"];
+    for code in in_brackets.into_iter().chain([r"\-#,##0", "(0);0", "0-", "0;0", "0;;", r"0\.00", r"0\,00"]) {
+        assert_refused(books(of_amount(code)).map(|_| code), 2, "may show another amount");
+    }
+    let currencies = ["[$-409]0", "[$USD] 0", "0 [$zł-415]", "[$NT$-404]0", "0 [$kr.-406];-0 [$kr.-406]", "0 \"Kč\""];
+    let lakhs = r"[>=10000000]##\,##\,##\,##0;[>=100000]##\,##\,##0;##,##0";
+    for code in currencies.into_iter().chain(["0;[Red]0", r#"_-* #,##0_-;\-* #,##0_-;_-* "-"_-;_-@_-"#, lakhs]) {
+        assert_eq!(amounts(books(of_amount(code))), ["5000"], "{code}");
     }
     for code in ["General", "#,##0.00_);[Red](#,##0.00);\"nil\"", "[$€-407] 0", "\"$\"0", "0 \"CASH\"", "0.00E+00", "@"]
     {

@@ -87,6 +87,7 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
     for (books, options, cause) in [
         (&dated("200"), &["--at", "300"][..], "but block 300 was asked for"),
         (&dated("2026-12-31"), &[], "with its zone"),
+        (&dated(&local[..10]), &["--at", &format!("{local}+01:00")], "the books' as_of is"),
         (&dated("2025-03-31"), &["--at", "2025-03-30Z"], "with its zone"),
         (&titled.clone().into(), &[], "line 1: \"Quarter end\" is not read"),
         (&b"fund,token,amount,as_of\nOak I,CASH,2,500".into(), &[], "line 2: amount 2,500 may be one number"),

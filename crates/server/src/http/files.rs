@@ -231,13 +231,11 @@ pub async fn dated(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, fil
     if let (None, Some(doubt)) = (ask.at, &file.as_of_doubt) {
         return Err(doubt.clone().into());
     }
-    if at.is_some_and(|at| adds_a_zone(at, as_of, file.as_of_heading)) {
-        return Ok(ask);
-    }
+    let read = at.and_then(|at| in_zone_of(at, as_of, file.as_of_heading)).or_else(|| as_of.parse().ok());
     // Beside a block, the zone decides nothing: it only has to be one in which the two agree.
     let in_utc = || format!("{as_of}Z").parse().ok().filter(|_| matches!(ask.at, Some(At::Block(_))));
     let unread = || refuse("which is no block, and no date or time with its zone: write it as in 2026-12-31Z".into());
-    let of_books = Ask { at: Some(as_of.parse::<At>().ok().or_else(in_utc).ok_or_else(unread)?), ..ask };
+    let of_books = Ask { at: Some(read.or_else(in_utc).ok_or_else(unread)?), ..ask };
     if let (None, Some(At::Block(number))) = (ask.at, of_books.at)
         && may_be_a_date(number, file.as_of_heading, &caller.view.log)
     {
@@ -249,22 +247,33 @@ pub async fn dated(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, fil
         return Ok(of_books);
     }
     let block = async |ask| Bound::resolve(caller.view.clone(), &*node.store, ask).await.map(|bound| bound.block);
-    match (block(of_books).await?, block(ask).await?) {
-        (booked, asked) if booked == asked => Ok(ask),
-        (booked, asked) => {
+    match (block(ask).await?, block(of_books).await) {
+        (asked, Ok(booked)) if booked == asked => Ok(ask),
+        (_, Err(error)) => {
+            let mut error = ApiError::from(error);
+            error.message.insert_str(0, &format!("the books' as_of is {as_of:?}, which is not the bound: "));
+            Err(error)
+        }
+        (asked, Ok(booked)) => {
             Err(refuse(format!("which is block {booked}, but block {asked} was asked for: leave that out")))
         }
     }
 }
 
-/// Whether `as_of` is a date or time with no zone, as a spreadsheet holds it, and `at` is the same with one.
-fn adds_a_zone(at: &str, as_of: &str, heading: AsOfHeading) -> bool {
-    let Some(Ok(at)) = api::split_zone(at).map(|(local, _)| Pieces::parse(local)) else { return false };
+/// The moment of an `as_of` with no zone, as a spreadsheet holds it, if it has the time or the date of `at`. A date stands for
+/// the end of that day in the zone of `at`.
+fn in_zone_of(at: &str, as_of: &str, heading: AsOfHeading) -> Option<At> {
+    let (local, zone) = api::split_zone(at)?;
+    let local = Pieces::parse(local).ok()?;
     let is_same = |as_of: Pieces| {
         let has_zone = as_of.offset().is_some() || as_of.time_zone_annotation().is_some();
-        !has_zone && as_of.date() == at.date() && as_of.time().is_none_or(|time| at.time() == Some(time))
+        !has_zone && (as_of.date(), as_of.time()) == (local.date(), local.time())
     };
-    Pieces::parse(as_of).is_ok_and(is_same) || (heading != AsOfHeading::Block && import::may_be_day(as_of, at.date()))
+    if Pieces::parse(as_of).is_ok_and(is_same) {
+        return at.parse().ok();
+    }
+    let is_its_day = heading != AsOfHeading::Block && import::may_be_day(as_of, local.date());
+    is_its_day.then(|| format!("{} {zone}", local.date()).parse().ok())?
 }
 
 /// Under a heading that does not tell, whether `number` is a day of the chain's life or of the year after W, written as
