@@ -30,5 +30,4 @@ just its amount. Nothing in either file shows the error. The answer and the cert
 **Test.** Those in `netting.rs` of the matching tests.
 
 **What an independent test of the fix found,** run by a model. A row of 0 for a real transfer of zero passed for proof of netting, and so hid an omitted round trip of 5,000,000. It no longer counts in a token that has
-such a transfer (`the_row_of_a_transfer_of_zero_does_not_show_that_books_are_netted`). One fund's net rows also vouch for the file's other funds. That stays: judging each fund alone would refuse right books in which one fund's
-only net row equals a single transfer, which is the case that began this entry.
+such a transfer. One fund's net rows also vouched for the file's other funds. [Both rules have since been replaced](one-fund-vouched-for-another.md).

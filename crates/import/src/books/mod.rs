@@ -32,6 +32,7 @@ use left_out::check_outside_text;
 use lists::{FundNames, TokenNames};
 use parking_lot::Mutex;
 use reconciliation::Class;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -77,13 +78,11 @@ impl BooksFile {
         let small = differences.iter().filter(|row| row.assessment.class.is_some_and(Class::is_small)).map(|row| {
             Small { fund: &row.fund, token: row.token, decimals: row.label.decimals, is_booked: !row.books.is_zero() }
         });
-        let is_proved = || {
-            let far = differences.iter().filter(|row| !unit::nearly_agrees(row)).map(|row| (&*row.fund, row.asset()));
-            let (far, tokens) = (foldhash::HashSet::from_iter(far), TokenNames::new(lists));
-            self.books.funds.iter().any(|(fund, books)| {
-                let mut agreeing = books.totals().filter(|it| !far.contains(&(fund.as_str(), it.0)));
-                agreeing.any(|(asset, amount)| tokens.has_two_units(asset) && unit::is_telling(amount))
-            })
+        let far = differences.iter().filter(|row| !unit::nearly_agrees(row)).map(|row| (&*row.fund, row.asset()));
+        let (far, tokens) = (LazyCell::new(|| foldhash::HashSet::from_iter(far)), TokenNames::new(lists));
+        let is_proved = |fund: &str| {
+            let mut agreeing = self.books.funds[fund].totals().filter(|it| !far.contains(&(fund, it.0)));
+            agreeing.any(|(asset, amount)| tokens.has_two_units(asset) && unit::is_telling(amount))
         };
         self.assumed_unit.map_or(Ok(()), |unit| unit.judge_assumed(small, is_proved))
     }

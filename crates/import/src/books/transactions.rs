@@ -59,8 +59,8 @@ pub struct TransactionsFile {
 #[derive(Debug)]
 pub struct Doubts {
     assumed_unit: Option<Unit>,
-    /// How many rows would not prove that unit by matching.
-    silent_rows: u64,
+    /// How many of each fund's rows would not prove that unit by matching.
+    silent_rows: BTreeMap<String, u64>,
     states_netting: bool,
     /// How many amounts have more digits than a spreadsheet keeps.
     long_amounts: usize,
@@ -81,11 +81,13 @@ impl Doubts {
         if let Some(assumed) = self.assumed_unit {
             let booked = result.counts.matched as usize + wrong.len();
             UnitCheck { assumed, booked }.judge(wrong.iter().map(|it| it.1))?;
-            assumed.judge_assumed(small_differences(result), || result.counts.matched > self.silent_rows)?;
+            let is_proved = |fund: &str| result.matched_by_fund.get(fund) > self.silent_rows.get(fund);
+            assumed.judge_assumed(small_differences(result), is_proved)?;
         }
-        if let Some(line) = result.net_rows.in_doubt().filter(|_| !self.states_netting) {
+        if let Some(line) = result.doubtful_net_row.filter(|_| !self.states_netting) {
             let cause = "this row matches only as the net amount of a day's receipts and payments, which could also hide an \
-                         error: state whether a row may net a day (--netting day) or only one transaction (--netting transaction)";
+                         omission, and its fund's other rows do not show that it is kept so: state whether a row may net \
+                         a day (--netting day) or only one transaction (--netting transaction)";
             return Err(ImportError::at(line.into(), cause));
         }
         let cut = wrong.into_iter().filter(|(_, it)| !has_exact_digits && digits::may_be_cut(it.books, it.chain));
@@ -122,8 +124,9 @@ pub fn transactions(
     map_in_parallel(input.threads(), funds.values_mut(), |rows| rows.sort_unstable_by_key(Entry::place));
     let tokens = TokenNames::new(lists);
     let is_silent = |row: &&Entry| !tokens.has_two_units(row.asset) || !is_telling(&row.amount);
-    let in_doubt = funds.values().filter(|_| shared.amounts.assumed_unit() == Some(Unit::Base));
-    let silent_rows = in_doubt.flatten().filter(is_silent).count() as u64;
+    let in_doubt = funds.iter().filter(|_| shared.amounts.assumed_unit() == Some(Unit::Base));
+    let silent_rows =
+        in_doubt.map(|(fund, rows)| (fund.clone(), rows.iter().filter(is_silent).count() as u64)).collect();
     Ok(TransactionsFile {
         funds,
         left_out,

@@ -19,13 +19,16 @@ impl Unit {
     /// Refuses books that were taken to be in this unit, if one of the differences that are `small` may be so only for that.
     ///
     /// A fraction proves that amounts are whole tokens, but only the chain can prove that they are base units:
-    /// `is_proved` says whether it has an amount of the books that is [telling](is_telling).
+    /// `is_proved` says whether it has an amount of a fund that is [telling](is_telling). A file may join several funds'
+    /// books, so none speaks for another.
     pub(super) fn judge_assumed<'a>(
         self,
-        mut small: impl Iterator<Item = Small<'a>>,
-        is_proved: impl FnOnce() -> bool,
+        small: impl Iterator<Item = Small<'a>>,
+        is_proved: impl Fn(&str) -> bool,
     ) -> Result<(), ImportError> {
-        match small.find(|it| self == Self::Base && it.is_booked && it.decimals > Some(0)).filter(|_| !is_proved()) {
+        let mut in_doubt = small.filter(|it| self == Self::Base && it.is_booked && it.decimals > Some(0));
+        let mut funds = foldhash::HashSet::default();
+        match in_doubt.find(|it| funds.insert(it.fund) && !is_proved(it.fund)) {
             Some(Small { fund, token, .. }) => Err(ImportError::of_file(format!(
                 "the unit is in doubt, and the difference of {token:#x} in {fund} could be set aside only if the amounts are \
                  base units: {}",

@@ -1,6 +1,7 @@
 //! One fund's rows and movements of one asset, and what has become of each. Both are named by their places in it.
 
-use super::{Counts, Entry, Kind, Leg, NetRows, Terms};
+use super::netting::{NetRows, offset_without_round_trips};
+use super::{Counts, Entry, Kind, Leg, Terms};
 use crate::{Parts, Rounding, Version};
 use num_bigint::{BigInt, Sign};
 
@@ -35,8 +36,6 @@ pub struct Context {
     /// Whether some row is dated outside the period, so that the file was not cut to it.
     pub goes_beyond: bool,
     pub has_daily_rows: bool,
-    /// Whether the asset has a transfer of zero. Those are left out of its movements.
-    pub moves_zero: bool,
 }
 
 pub struct Account<'a> {
@@ -152,9 +151,10 @@ impl<'a> Account<'a> {
 
     /// Notes a row that stands for transactions which offset one another.
     pub fn note_net_row(&mut self, row: usize, legs: &[usize]) {
-        let may_be_transfer = self.context.moves_zero && self.rows[row].amount.is_zero();
-        let has_own_amount = !may_be_transfer && !self.by_transaction(legs).any(|legs| self.agree(&[row], legs));
-        self.net_rows.add(NetRows::one(&self.rows[row], has_own_amount, self.context.has_daily_rows));
+        let is_telling = !self.rows[row].amount.is_zero()
+            && !self.by_transaction(legs).any(|legs| self.agree(&[row], legs))
+            && offset_without_round_trips(self.needing_rows(legs).map(|legs| self.sum_moved(&legs)));
+        self.net_rows.add(self.rows[row].line, is_telling);
         self.counts.netted += u64::from(self.is_booked_inside[row]);
     }
 

@@ -1,11 +1,12 @@
 //! The result, as it is sent to clients and signed.
 
-use super::{Direction, NetRows};
+use super::Direction;
 use crate::materiality::value_of;
 use crate::{Amount, Assessed, Assessment, Class, Materiality, Money, Policy};
 use corvid::{Address, Asset, B256, Height, TokenId};
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Reconciled {
@@ -14,7 +15,10 @@ pub struct Reconciled {
     pub rows: Vec<Break>,
     /// One for each fund and asset that has a break or a difference, in that order.
     pub bridges: Vec<Bridge>,
-    pub net_rows: NetRows,
+    /// The line of the first row that matches only as a day's net amount, in books that do not show that they are kept so.
+    pub doubtful_net_row: Option<u32>,
+    /// Each fund's part of [`Counts::matched`].
+    pub matched_by_fund: BTreeMap<String, u64>,
 }
 
 impl Reconciled {

@@ -16,7 +16,7 @@ mod rivals;
 
 pub use answer::{Break, Bridge, Candidates, Counts, Kind, Place, Reconciled};
 pub use input::{DAY_MS, Direction, Entry, Leg, Terms, When};
-pub use netting::{NetRows, Netting};
+pub use netting::Netting;
 
 use crate::{Amount, Valuation};
 use account::{Account, Context};
@@ -55,29 +55,30 @@ pub fn compare<E>(
     mut facts: impl FnMut(Asset) -> Facts,
     mut make_room: impl FnMut(usize) -> Result<(), E>,
 ) -> Result<Compared, E> {
-    let with_zero = foldhash::HashSet::from_iter(legs.iter().filter(|leg| leg.amount.is_zero()).map(|leg| leg.asset));
     let legs = input::in_order(legs);
     let (mut rows, mut legs, mut compared) = (entries, &legs[..], Compared::default());
     let goes_beyond = entries.iter().any(|entry| !terms.overlaps(entry.when));
-    let (version, has_daily_rows) = (valuation.version, netting::has_daily_rows(entries));
+    let context = Context { version: valuation.version, goes_beyond, has_daily_rows: netting::has_daily_rows(entries) };
+    let mut net_rows = Vec::new();
     while let Some(asset) = rows.first().map(|it| it.asset).into_iter().chain(legs.first().map(|it| it.asset)).min() {
         let (own_rows, own_legs);
         (own_rows, rows) = rows.split_at(rows.iter().take_while(|it| it.asset == asset).count());
         (own_legs, legs) = legs.split_at(legs.iter().take_while(|it| it.asset == asset).count());
         let facts = facts(asset);
-        let context = Context { version, goes_beyond, has_daily_rows, moves_zero: with_zero.contains(&asset) };
-        let mut account =
-            Account::new(terms, valuation.policy.rounding(facts.decimals, version), own_rows, own_legs, context);
+        let rounding = valuation.policy.rounding(facts.decimals, valuation.version);
+        let mut account = Account::new(terms, rounding, own_rows, own_legs, context);
         by_hash::run(&mut account);
         by_amount::run(&mut account);
         leftovers::run(&mut account);
         compared.result.counts += account.counts();
-        compared.result.net_rows.add(account.net_rows);
+        net_rows.push(account.net_rows);
         if !account.is_exact() {
             make_room(account.findings.len() + 1)?;
             report::add(&account, (fund, asset, facts), valuation, &mut compared);
         }
     }
+    compared.result.doubtful_net_row = netting::first_in_doubt(&net_rows, context.has_daily_rows);
+    compared.result.matched_by_fund.insert(fund.into(), compared.result.counts.matched);
     Ok(compared)
 }
 
@@ -85,7 +86,8 @@ impl Compared {
     /// Adds a fund whose name comes later.
     pub fn append(&mut self, mut other: Self) {
         self.result.counts += other.result.counts;
-        self.result.net_rows.add(other.result.net_rows);
+        self.result.doubtful_net_row = self.result.doubtful_net_row.or(other.result.doubtful_net_row);
+        self.result.matched_by_fund.extend(other.result.matched_by_fund);
         self.result.rows.append(&mut other.result.rows);
         self.result.bridges.append(&mut other.result.bridges);
         self.dates.append(&mut other.dates);

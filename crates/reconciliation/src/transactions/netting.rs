@@ -3,7 +3,8 @@
 //! A row of 950 for a receipt of 1,000 and a payment of 50 could be either. So the user must say which, or the books show it.
 
 use super::Entry;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use num_bigint::{BigInt, BigUint, Sign};
 use serde::{Deserialize, Serialize};
 
 /// The most over which one row may set receipts against payments.
@@ -22,36 +23,43 @@ pub(super) fn has_daily_rows(entries: &[Entry]) -> bool {
     })
 }
 
-/// What the rows that were matched as a day's net amount show of the books.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct NetRows {
+/// One net amount may be a slip.
+const LEAST_TELLING_ROWS: u64 = 2;
+
+/// The rows of one fund and asset that were matched as a day's net amount.
+#[derive(Clone, Copy, Default)]
+pub(super) struct NetRows {
     first_line: Option<u32>,
-    /// The first in a fund that also has several rows of a day.
-    first_exception: Option<u32>,
-    /// How many have an amount that none of their transactions has.
-    with_own_amount: u64,
-    has_zero: bool,
+    /// The first that would be the same if the books omitted some of its day's transactions, and netted none.
+    first_silent: Option<u32>,
+    /// How many would not.
+    telling: u64,
 }
 
 impl NetRows {
-    pub(super) fn one(row: &Entry, has_own_amount: bool, has_daily_rows: bool) -> Self {
-        Self {
-            first_line: Some(row.line),
-            first_exception: (!has_daily_rows).then_some(row.line),
-            with_own_amount: has_own_amount.into(),
-            has_zero: has_own_amount && row.amount.is_zero(),
+    pub fn add(&mut self, line: u32, is_telling: bool) {
+        let earlier = |first: Option<u32>| Some(first.map_or(line, |first| first.min(line)));
+        self.first_line = earlier(self.first_line);
+        match is_telling {
+            true => self.telling += 1,
+            false => self.first_silent = earlier(self.first_silent),
         }
     }
+}
 
-    pub(super) fn add(&mut self, later: Self) {
-        self.first_line = self.first_line.or(later.first_line);
-        self.first_exception = self.first_exception.or(later.first_exception);
-        self.with_own_amount += later.with_own_amount;
-        self.has_zero |= later.has_zero;
+/// The line of a fund's first net row that its own books do not vouch for. Another fund's may be kept in another way.
+pub(super) fn first_in_doubt(assets: &[NetRows], has_daily_rows: bool) -> Option<u32> {
+    if !has_daily_rows || assets.iter().map(|rows| rows.telling).sum::<u64>() < LEAST_TELLING_ROWS {
+        return assets.iter().filter_map(|rows| rows.first_line).min();
     }
+    assets.iter().filter(|rows| rows.telling == 0).filter_map(|rows| rows.first_silent).min()
+}
 
-    /// The line of one, unless the books show that they are kept so. One such amount may be a slip, but no slip makes a row of zero.
-    pub fn in_doubt(&self) -> Option<u32> {
-        self.first_exception.or(self.first_line.filter(|_| self.with_own_amount < 2 && !self.has_zero))
+/// Whether both a receipt and a payment remain of `amounts`, once each has cancelled an equal one of the other sign.
+pub(super) fn offset_without_round_trips(amounts: impl Iterator<Item = BigInt>) -> bool {
+    let mut surplus = HashMap::<BigUint, i64>::default();
+    for (sign, size) in amounts.map(BigInt::into_parts) {
+        *surplus.entry(size).or_default() += i64::from(sign == Sign::Plus) - i64::from(sign == Sign::Minus);
     }
+    surplus.values().any(|&count| count > 0) && surplus.values().any(|&count| count < 0)
 }

@@ -53,13 +53,17 @@ fn reconcile_under(terms: Terms, policy: Policy, entries: &[Entry], legs: &[Leg]
     reconcile_valued(terms, &Valuation { policy, ..Valuation::default() }, entries, legs)
 }
 
-/// The token has 2 decimals, and the rows are numbered from 1.
 fn reconcile_valued(terms: Terms, valuation: &Valuation, entries: &[Entry], legs: &[Leg]) -> Reconciled {
+    compared(terms, valuation, entries, legs).finish(&terms, |time| Some((time + DAY_MS / 2 - 1) / DAY_MS))
+}
+
+/// The token has 2 decimals, and the rows are numbered from 1.
+fn compared(terms: Terms, valuation: &Valuation, entries: &[Entry], legs: &[Leg]) -> Compared {
     let entries = Vec::from_iter(entries.iter().zip(1..).map(|(entry, line)| Entry { line, ..entry.clone() }));
     let sides = Sides { fund: "oak", entries: &entries, legs: legs.into() };
     let facts = |_| Facts { decimals: Some(2), ..Facts::default() };
     let Ok(compared) = compare(sides, (&terms, valuation), facts, |_| Ok::<_, Infallible>(()));
-    compared.finish(&terms, |time| Some((time + DAY_MS / 2 - 1) / DAY_MS))
+    compared
 }
 
 fn reconcile(entries: &[Entry], legs: &[Leg]) -> Reconciled {

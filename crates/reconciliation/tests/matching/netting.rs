@@ -5,14 +5,20 @@ use crate::*;
 /// The breaks, and the line of a row that passes only if the user says that the books are netted.
 fn judge(netting: Option<Netting>, entries: &[Entry], legs: &[Leg]) -> (String, Option<u32>) {
     let result = reconcile_under(Terms { netting, ..TERMS }, Policy::default(), entries, legs);
-    (summary(&result), result.net_rows.in_doubt())
+    (summary(&result), result.doubtful_net_row)
+}
+
+fn two_netted_days() -> (Vec<Entry>, Vec<Leg>) {
+    let legs = vec![moved(50, 11, 1000), moved(50, 12, -50), moved(60, 13, 700), moved(60, 14, -20)];
+    (vec![booked(50, 0, 950), booked(60, 0, 680)], legs)
 }
 
 #[test]
 fn a_days_net_row_stands_for_what_came_and_went() {
     let legs = [moved(20, 1, 900), moved(20, 2, -900), moved(30, 3, 900), moved(30, 4, -900), moved(30, 5, 25)];
-    assert_eq!(judge(None, &[booked(20, 0, 0), booked(30, 0, 25)], &legs), ("".into(), None));
-    assert_eq!(judge(None, &[booked(20, 0, 0)], &legs[..2]), ("".into(), None));
+    let (rows, (more_rows, more_legs)) = ([booked(20, 0, 0), booked(30, 0, 25)], two_netted_days());
+    assert_eq!(judge(None, &rows, &legs), ("".into(), Some(1)));
+    assert_eq!(judge(None, &[&rows, &more_rows[..]].concat(), &[&legs, &more_legs[..]].concat()), ("".into(), None));
     assert_eq!(judge(None, &[booked(20, 0, 0)], &legs[..1]), ("Unrecorded [] @20 -900".into(), None));
 }
 
@@ -62,6 +68,34 @@ fn the_sum_of_a_transaction_or_of_a_days_receipts_may_equal_a_single_transfer() 
 
 #[test]
 fn the_row_of_a_transfer_of_zero_does_not_show_that_books_are_netted() {
-    let legs = [moved(20, 1, -900), moved(20, 2, 0), moved(20, 3, 900)];
-    assert_eq!(judge(None, &[booked(20, 0, 0)], &legs).1, Some(1));
+    // The row may be of an internal transfer too, or of a transaction that failed.
+    for other in [Some(moved(20, 2, 0)), Some(internal(20, 2, 40)), None] {
+        let legs = Vec::from_iter([moved(20, 1, -900), moved(20, 3, 900)].into_iter().chain(other));
+        assert_eq!(judge(None, &[booked(20, 0, 0)], &legs).1, Some(1));
+    }
+}
+
+#[test]
+fn one_tokens_net_rows_do_not_excuse_a_round_trip_in_another() {
+    let ((mut rows, mut legs), asset) = (two_netted_days(), Address::repeat_byte(1).into());
+    rows.push(Entry { asset, ..booked(20, 0, 25) });
+    legs.extend([moved(20, 1, -900), moved(20, 2, 25), moved(20, 3, 900)].map(|leg| Leg { asset, ..leg }));
+    assert_eq!(judge(None, &rows, &legs).1, Some(3));
+}
+
+#[test]
+fn sums_of_receipts_beside_omitted_round_trips_do_not_show_that_books_are_netted() {
+    let day = |day, tx| [900, -900, 20, 5].into_iter().zip(tx..).map(move |(amount, tx)| moved(day, tx, amount));
+    let legs = Vec::from_iter(day(20, 1).chain(day(30, 5)));
+    assert_eq!(judge(None, &[booked(20, 0, 25), booked(30, 0, 25)], &legs).1, Some(1));
+}
+
+#[test]
+fn one_funds_net_rows_do_not_vouch_for_another_fund() {
+    let omitting = (vec![booked(20, 0, -25)], vec![moved(20, 1, -900), moved(20, 2, -25), moved(20, 3, 900)]);
+    for funds in [[two_netted_days(), omitting.clone()], [omitting.clone(), two_netted_days()]] {
+        let mut all = Compared::default();
+        funds.iter().for_each(|(rows, legs)| all.append(compared(TERMS, &Valuation::default(), rows, legs)));
+        assert_eq!(all.finish(&TERMS, |_| None).doubtful_net_row, Some(1));
+    }
 }

@@ -98,6 +98,15 @@ fn with_an_error(mut rows: Vec<Row>, layout: Layout, random: &mut StdRng) -> Vec
     rows
 }
 
+/// How many have both a receipt and a payment, apart from amounts that came and went.
+fn days_that_net(transfers: &[Row]) -> usize {
+    let nets = |day: &&[Row]| {
+        let stays = |row: &&Row| day.iter().all(|other| other.amount != -row.amount);
+        [1, -1].iter().all(|&sign| day.iter().filter(stays).any(|row| row.amount.signum() == sign))
+    };
+    transfers.chunk_by(|a, b| a.date == b.date).filter(nets).count()
+}
+
 /// Any, but that no false unit is stated.
 fn any_options(Style(layout, digits, _): Style, random: &mut StdRng) -> String {
     let shared: [&[&str]; 5] = [
@@ -123,7 +132,13 @@ async fn right_books_pass_in_every_style_and_no_options_pass_a_material_error() 
             let (style, rows) = (Style(layout, digits, signs), layout.rows(&transfers));
             let (books, stated) =
                 (style.write(&fund, &rows), format!("--at=450 {} {}", digits.unit(), digits.policy()));
-            let outcome = desk.reconcile(&books, &stated).await;
+            let mut outcome = desk.reconcile(&books, &stated).await;
+            // Cut to whole tokens, the net amounts of small transfers may all equal single ones.
+            let is_blurred = seed % 2 == 1 && matches!(digits, Digits::Truncated);
+            let may_look_unnetted = matches!(layout, Layout::Day) && (is_blurred || days_that_net(&transfers) < 2);
+            if may_look_unnetted && outcome.as_ref().is_err_and(|it| it.to_string().contains("--netting day")) {
+                outcome = desk.reconcile(&books, &format!("{stated} --netting=day")).await;
+            }
             assert!(outcome.is_ok(), "seed {seed}, {style:?}: {outcome:?}\n{books}");
             for _ in 0..3 {
                 let books = style.write(&fund, &with_an_error(rows.clone(), layout, random));
@@ -162,6 +177,15 @@ async fn nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_
         rows[0].amount += 7;
         let books = Style(layout, Digits::BaseUnits, Signs::Minus).write("F0", &rows);
         assert_eq!(desk.reconcile(&books, &format!("--at=450 {THRESHOLD}")).await?["set_aside"][0]["difference"], "7");
+
+        // That says nothing of another fund, whose 5000000 may be whole tokens.
+        let other =
+            Style(layout, Digits::BaseUnits, Signs::Minus).write("F1", &[Row { amount: 5_000_000, ..rows[0].clone() }]);
+        let joined = Vec::from_iter(books.lines().chain(other.lines().skip(1))).join("\n");
+        assert_refused(
+            desk.reconcile(&joined, &format!("--at=450 {THRESHOLD}")).await,
+            "in F1 could be set aside only",
+        );
     }
     Ok(())
 }
