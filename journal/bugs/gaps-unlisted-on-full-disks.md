@@ -16,7 +16,7 @@ No worker took the tip or a range while fewer than two stores took writes. So no
 **Fix.** The tip has an owner all the same. It checks each block once, lists the gaps, and stores nothing. It starts over when the stores' state changes,
 which also ends a write that can no longer succeed. `status` names the stores before a gap, since no gap clears without them.
 
-Ranges still wait. A disk that fills during a backfill would otherwise have all the rest of history fetched for nothing.
+Ranges [were mended later](gaps-in-history-on-full-disks.md).
 
 **Cost.** The blocks of that time are fetched twice.
 

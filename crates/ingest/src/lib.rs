@@ -24,7 +24,9 @@ pub use upkeep::audit::{AuditFinding, AuditReport, audit};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ledger::{DecoderVersion, Decoders, Grant, Incarnation, Ledger, LedgerError, NodeName, Refusal, State, Task, View};
+use ledger::{
+    DecoderVersion, Decoders, Epoch, Grant, Incarnation, Ledger, LedgerError, NodeName, Refusal, State, Task, View,
+};
 use locator::Locator;
 use segment::{AbiError, Decode, Decoder};
 use source::{EthereumEndpoint, Source};
@@ -224,6 +226,10 @@ impl Ingest {
             tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
         }
         result.ok()
+    }
+
+    fn has_lost(&self, lease: Epoch) -> bool {
+        self.ledger.view().leases.get(lease).is_none()
     }
 
     /// Waits for a view of which `holds` is true.

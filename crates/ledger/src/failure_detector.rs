@@ -1,23 +1,18 @@
 //! The leader's judgement of who cannot do their work. Its clock decides when to reassign, never whether a write is valid.
 
+mod stragglers;
+
 use crate::health::{Hearing, NODE_TIMEOUT};
-use crate::{Command, Epoch, Heartbeat, Incarnation, Lease, Node, NodeName, State, Task};
-use corvid::Height;
+use crate::{Command, Epoch, Heartbeat, Incarnation, Node, NodeName, State, Task};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use stragglers::{Stragglers, Watched};
 
 /// How often nodes send heartbeats, and the leader calls [`FailureDetector::decide`].
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Silence after which any lease but the tip's ends. It is longer than [`NODE_TIMEOUT`], because ending one throws work away.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Time without a commit after which a range goes to another worker, if one is idle or later ranges have overtaken the one
-/// that W waits for. Likewise the tip, if W has waited this long for it. It doubles each time for the same blocks.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// How long W waits for an owner that stores blocks too slowly, and has had [`STRAGGLER_TIMEOUT`] to catch up.
-const SLOW_OWNER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Time without a commit after which the tip leaves an owner whose writes fail, if another worker's do not.
 const HINDERED_TIMEOUT: Duration = Duration::from_secs(3);
@@ -35,23 +30,13 @@ pub struct FailureDetector {
     last_decision: Duration,
     last_floor: Duration,
     leases: BTreeMap<Epoch, Watched>,
-    takeovers: BTreeMap<Height, u32>,
-    /// The tip's lease and the frontier, with the time since which a checkpoint above that has been known.
-    tip_awaited: Option<((Epoch, Height), Duration)>,
-}
-
-#[derive(Debug)]
-struct Watched {
-    lease: Lease,
-    granted: Duration,
-    heard: Duration,
-    progressed: Duration,
+    stragglers: Stragglers,
 }
 
 impl FailureDetector {
     pub fn new(now: Duration) -> Self {
-        let (leases, takeovers, tip_awaited) = Default::default();
-        Self { hearing: Hearing::new(now), last_decision: now, last_floor: now, leases, takeovers, tip_awaited }
+        let (leases, stragglers) = Default::default();
+        Self { hearing: Hearing::new(now), last_decision: now, last_floor: now, leases, stragglers }
     }
 
     /// Gives `node`, the leader before this one, less time for its first heartbeat.
@@ -62,6 +47,11 @@ impl FailureDetector {
     pub fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
         for epoch in &heartbeat.leases {
             self.leases.entry(*epoch).and_modify(|watched| watched.heard = now);
+        }
+        for &(epoch, reached) in &heartbeat.progress {
+            if let Some(watched) = self.leases.get_mut(&epoch).filter(|watched| watched.reached != Some(reached)) {
+                (watched.reached, watched.progressed) = (Some(reached), now);
+            }
         }
         self.hearing.hear(heartbeat, now);
     }
@@ -84,38 +74,17 @@ impl FailureDetector {
     }
 
     fn judge_leases(&mut self, state: &State, nodes: &[Node], now: Duration) -> Vec<Command> {
-        let log = &state.log;
-        self.leases.retain(|&epoch, _| state.leases.get(epoch).is_some());
-        self.takeovers.retain(|&start, _| start >= log.watermark_end());
-        let is_awaited = log.settled_tip().is_some_and(|newest| newest.end() > log.frontier) && !state.is_frozen();
-        let awaited = state.leases.tip().filter(|_| is_awaited).map(|tip| (tip.epoch, log.frontier));
-        self.tip_awaited = awaited.map(|it| self.tip_awaited.filter(|(before, _)| *before == it).unwrap_or((it, now)));
-        let workers_are_idle = log.fresh_ranges().next().is_none();
+        self.watch_leases(state, now);
         let mut commands = Vec::new();
-        for lease in state.leases.iter() {
-            let fresh = || Watched { lease: lease.clone(), granted: now, heard: now, progressed: now };
-            let watched = self.leases.entry(lease.epoch).or_insert_with(fresh);
-            if watched.lease != *lease {
-                *watched = Watched { granted: watched.granted, ..fresh() };
-            }
-            let (silence, standstill) = (now - watched.heard, now - watched.progressed);
+        for watched @ Watched { lease, .. } in self.leases.values() {
+            let (silence, standstill) = (now - watched.heard, now - watched.committed);
             let is_over = match lease.task {
                 Task::Tip => {
-                    let is_late = |since| now - since > SLOW_OWNER_TIMEOUT && watched.progressed > since;
-                    let is_slow = now - watched.granted > STRAGGLER_TIMEOUT
-                        && self.tip_awaited.is_some_and(|(_, since)| is_late(since))
-                        && log.gaps.range(log.frontier..).next().is_none()
-                        && nodes.iter().any(|node| node.works() && node.info.name != lease.holder);
-                    is_slow
-                        || silence > self.hearing.timeout_for(&lease.holder)
+                    silence > self.hearing.timeout_for(&lease.holder)
                         || (standstill > HINDERED_TIMEOUT && self.is_worse_placed(&lease.holder, nodes))
-                        || self.tip_awaited.is_some_and(|(_, since)| self.takes_over(log.frontier, now - since))
+                        || self.stragglers.loses_tip(watched, state, now)
                 }
-                Task::Range(span) => {
-                    let is_overtaken = || log.segments.range(span.end..log.frontier).next().is_some();
-                    let is_wanted = workers_are_idle || (span.start == log.watermark_end() && is_overtaken());
-                    (is_wanted && self.takes_over(span.start, standstill)) || silence > LEASE_TIMEOUT
-                }
+                Task::Range(span) => silence > LEASE_TIMEOUT || self.stragglers.loses_range(watched, span, state, now),
                 _ => silence > LEASE_TIMEOUT,
             };
             commands.extend(is_over.then_some(Command::Revoke(lease.epoch)));
@@ -123,12 +92,18 @@ impl FailureDetector {
         commands
     }
 
-    /// Whether the blocks from `start` have had their time with one holder. If so, the next gets twice as much.
-    fn takes_over(&mut self, start: Height, standstill: Duration) -> bool {
-        let takeovers = self.takeovers.entry(start).or_default();
-        let is_late = standstill > STRAGGLER_TIMEOUT * 2u32.saturating_pow(*takeovers);
-        *takeovers += u32::from(is_late);
-        is_late
+    fn watch_leases(&mut self, state: &State, now: Duration) {
+        for (_, ended) in self.leases.extract_if(.., |&epoch, _| state.leases.get(epoch).is_none()) {
+            self.stragglers.note_change(&ended, state, now);
+        }
+        for lease in state.leases.iter() {
+            let watched = self.leases.entry(lease.epoch).or_insert_with(|| Watched::new(lease, now));
+            if watched.lease != *lease {
+                self.stragglers.note_change(watched, state, now);
+                *watched = Watched { granted: watched.granted, reached: watched.reached, ..Watched::new(lease, now) };
+            }
+        }
+        self.stragglers.observe(state, self.leases.values(), now);
     }
 
     /// Whether the writes of `holder` fail, and those of some worker do not.

@@ -3,6 +3,7 @@
 mod slow_peers;
 
 use crate::{Epoch, Incarnation, NodeName, Revision, SourceState, Standstills};
+use corvid::Height;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,8 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// The leases that it is working on.
     pub leases: Vec<Epoch>,
+    /// The block that the work under each range or the tip has come to. Any change counts as progress.
+    pub progress: Vec<(Epoch, Height)>,
     pub writable: bool,
     pub problems: Vec<String>,
     pub source: SourceState,
@@ -35,7 +38,7 @@ pub struct Vitals {
 #[derive(Debug, Default)]
 struct Current {
     incarnation: Incarnation,
-    leases: BTreeSet<Epoch>,
+    leases: BTreeMap<Epoch, Option<Height>>,
     unwritable: bool,
     has_failed_sync: bool,
     is_cut_from_leader: bool,
@@ -114,10 +117,15 @@ impl Vitals {
     pub(crate) fn set_held(&self, epoch: Epoch, held: bool) {
         let leases = &mut self.current.lock().leases;
         if held {
-            leases.insert(epoch)
+            leases.insert(epoch, None)
         } else {
             leases.remove(&epoch)
         };
+    }
+
+    /// Notes that the work under a lease has `reached` a block, so that the leader leaves it to this node.
+    pub fn note_progress(&self, lease: Epoch, reached: Height) {
+        self.current.lock().leases.entry(lease).and_modify(|progress| *progress = Some(reached));
     }
 
     pub fn heartbeat(&self, oldest_view: Revision) -> Heartbeat {
@@ -125,7 +133,8 @@ impl Vitals {
         Heartbeat {
             node: self.node.clone(),
             incarnation: current.incarnation,
-            leases: current.leases.iter().copied().collect(),
+            leases: current.leases.keys().copied().collect(),
+            progress: current.leases.iter().filter_map(|(&epoch, &reached)| Some((epoch, reached?))).collect(),
             writable: !current.unwritable && !current.has_failed_sync,
             problems: current.problems.values().cloned().collect(),
             source: current.source.clone(),

@@ -9,6 +9,7 @@ mod density;
 mod findings;
 mod retry;
 mod streamed;
+mod survey;
 pub(crate) mod taper;
 
 use crate::fetch::{Batch, window_of};
@@ -18,7 +19,7 @@ use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use findings::Findings;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
-use ledger::{File, Gap, Grant, Segment, State, Task, Work};
+use ledger::{Epoch, File, Gap, Grant, Segment, State, Task, Work};
 use parking_lot::Mutex;
 use segment::Buffers;
 use std::collections::{BTreeSet, VecDeque};
@@ -68,7 +69,7 @@ pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
         buffers: Mutex::default(),
     });
     let tasks = (0..batches + storing).map(|_| backfill.clone().store_ranges().boxed());
-    tasks.chain([backfill.clone().retry_faulty().boxed()]).collect()
+    tasks.chain([backfill.clone().retry_faulty().boxed(), backfill.clone().survey().boxed()]).collect()
 }
 
 /// The tasks for each worker that may be fetching or sealing, which bounds memory.
@@ -76,11 +77,6 @@ pub(crate) fn tasks(ingest: &Arc<Ingest>) -> Vec<BoxFuture<'static, ()>> {
 /// A second one uses the core while the first waits for the source, unless the source is using it.
 fn batches_per_worker(ingest: &Ingest) -> usize {
     if ingest.source.is_local() { 1 } else { 2 }
-}
-
-/// Whether the ledger lists enough stores for any commit to succeed.
-pub(crate) fn can_commit(view: &State) -> bool {
-    view.nodes.iter().filter(|node| node.takes_writes()).nth(1).is_some()
 }
 
 /// Whether ranges are being stored or wait for a worker.
@@ -132,7 +128,7 @@ impl Backfill {
             let view = ledger.view();
             let retryable = std::iter::from_fn(|| self.retryable.lock().pop_first());
             let is_pending = |span: &Span| view.log.pending.get(&span.start).is_some_and(|it| it.span == *span);
-            if let Some(span) = retryable.filter(is_pending).find(|_| can_commit(&view)) {
+            if let Some(span) = retryable.filter(is_pending).find(|_| view.nodes.can_commit()) {
                 break (Some(Task::Range(span)), permit);
             }
             let (seen, wait) = (view.revision, self.wait_for_turn(&view));
@@ -153,28 +149,30 @@ impl Backfill {
 
     /// How long to leave the fresh ranges to other nodes, unless there is none to ask for.
     fn wait_for_turn(&self, view: &State) -> Option<Duration> {
-        let span = view.log.fresh_ranges().next().filter(|_| can_commit(view))?;
+        let span = view.log.fresh_ranges().next().filter(|_| view.nodes.can_commit())?;
         let place = jobs::place(view, self.ingest.name(), span.start);
         let spare = view.log.fresh_ranges().skip(self.asking.load(Ordering::Relaxed)).take(place + 1).count();
         place.checked_div(spare).map(jobs::head_start)
     }
 
     /// Fetches and seals the first part of `span`: streamed while the source has been faultless, and else buffered.
-    async fn fetch_and_seal(&self, mut span: Span, buffers: &Arc<Buffers>) -> SealedBatch {
+    ///
+    /// If the lease ends meanwhile, so does the batch at its next checkpoint, and the ledger then refuses it.
+    async fn fetch_and_seal(&self, lease: Epoch, mut span: Span, buffers: &Arc<Buffers>) -> SealedBatch {
         let ingest = &self.ingest;
         let must_buffer = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < BUFFERING_TIME);
         let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
         let has_gaps = ingest.ledger.view().log.gaps.range(span.heights()).next().is_some();
         let mut served = VecDeque::new();
         if !must_buffer && is_whole_windows && !has_gaps {
-            match streamed::fetch_and_seal(ingest, span, buffers).await {
+            match streamed::fetch_and_seal(ingest, lease, span, buffers).await {
                 Ok(batch) => return batch,
                 // A gap is reported with its batch, which therefore ends soon after it.
                 Err(fault) => (span.end, served) = (span.end.min(window_of(fault.next).end), fault.served),
             }
             *self.last_fault.lock() = Some(Instant::now());
         }
-        let Batch { through, runs, mut gaps, .. } = ingest.fetch_after(span, served).await;
+        let Batch { through, runs, mut gaps, .. } = ingest.fetch_after(Some(lease), span, served).await;
         let signers = runs.iter().flat_map(|run| run.checkpoints.iter().copied()).collect();
         let (packed, unsealed) = ingest.pack_runs(Class::Backfill, runs, CHECKPOINT_INTERVAL).await;
         gaps.extend(unsealed);
@@ -191,9 +189,10 @@ impl Backfill {
                 Some(permit) => permit,
                 None => self.permit().await,
             };
-            let batch = self.fetch_and_seal(rest, &buffers).await;
+            let batch = self.fetch_and_seal(grant.lease().epoch, rest, &buffers).await;
             tracing::debug!(lease = grant.lease().epoch.0, from = rest.start, "sealed");
             drop(permit);
+            ingest.ledger.vitals().note_progress(grant.lease().epoch, batch.through);
             let (packed, gaps) = (batch.packed, batch.gaps);
             if !ends_on_checkpoint(batch.through) && gaps.is_empty() {
                 pieces.add(ingest, grant, &packed).await?;

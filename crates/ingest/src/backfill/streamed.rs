@@ -13,6 +13,7 @@ use corvid::wire::{Compression, PackedEvents};
 use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
 use futures::StreamExt;
 use holdings_index::Indexer;
+use ledger::Epoch;
 use segment::{Buffers, Decode, Sealer};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -30,12 +31,14 @@ pub(super) struct Interrupted {
 /// Fetches and seals the first windows of `span`, which consists of whole ones.
 pub(super) async fn fetch_and_seal(
     ingest: &Arc<Ingest>,
+    lease: Epoch,
     span: Span,
     buffers: &Arc<Buffers>,
 ) -> Result<SealedBatch, Interrupted> {
     let mut intake = Intake {
         ingest: ingest.clone(),
         buffers: buffers.clone(),
+        lease,
         span,
         next: span.start,
         held: Vec::new(),
@@ -64,6 +67,7 @@ impl Arrived {
 struct Intake {
     ingest: Arc<Ingest>,
     buffers: Arc<Buffers>,
+    lease: Epoch,
     span: Span,
     /// The block that must come next.
     next: Height,
@@ -113,7 +117,7 @@ impl Intake {
                 self.served.extend(window.replace(Served::by(endpoint)).filter(|_| follows_on));
                 let (bytes, took) = (self.bytes - bytes_before, asked.elapsed());
                 let is_whole = self.next == self.span.end;
-                if is_whole || self.signed_bytes >= ingest.sizes.segment_bytes {
+                if is_whole || self.signed_bytes >= ingest.sizes.segment_bytes || ingest.has_lost(self.lease) {
                     source.paces.note(bytes, took);
                     if is_whole {
                         // Finding the reply's end frees its connection for another request.
@@ -153,6 +157,7 @@ impl Intake {
             return None;
         }
         self.next += 1;
+        self.ingest.ledger.vitals().note_progress(self.lease, self.next);
         self.held.push(block);
         if self.awaits_checkpoint() || (self.sealer.is_none() && self.bytes < SAMPLE_BYTES) {
             return Some(());

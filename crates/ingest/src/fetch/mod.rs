@@ -18,8 +18,8 @@ use crate::{Class, Ingest, reports};
 use chain::{Frame, VerifiedBlock};
 use corvid::wire::{Compression, Request};
 use corvid::{Checkpoint, Height, Span};
-use futures::{StreamExt, stream};
-use ledger::{Command, Gap, GapReason};
+use futures::{FutureExt, StreamExt, stream};
+use ledger::{Command, Epoch, Gap, GapReason};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,13 +71,18 @@ pub(crate) fn weight(block: &chain::Block) -> usize {
 impl Ingest {
     /// Fetches as much of `span` as fits in memory, and at least one block.
     pub(crate) async fn fetch(self: &Arc<Self>, span: Span) -> Batch {
-        self.fetch_after(span, VecDeque::new()).await
+        self.fetch_after(None, span, VecDeque::new()).await
     }
 
-    /// The same, if the first windows have been `served` already. They are checked like any other.
-    pub(crate) async fn fetch_after(self: &Arc<Self>, span: Span, served: VecDeque<Served>) -> Batch {
+    /// The same under a `lease`, if the first windows have been `served` already. They are checked like any other.
+    pub(crate) async fn fetch_after(
+        self: &Arc<Self>,
+        lease: Option<Epoch>,
+        span: Span,
+        served: VecDeque<Served>,
+    ) -> Batch {
         let ingest = self.clone();
-        let job = async move { Fetch { ingest: &ingest, span, served, reply: None }.run().await };
+        let job = async move { Fetch { ingest: &ingest, lease, span, served, reply: None }.run().await };
         let mut batch = self.cpu.driven(Class::Backfill, job).await;
         if !batch.conflict.is_empty() {
             let checkpoints = std::mem::take(&mut batch.conflict);
@@ -96,6 +101,7 @@ impl Ingest {
 
 struct Fetch<'a> {
     ingest: &'a Ingest,
+    lease: Option<Epoch>,
     span: Span,
     served: VecDeque<Served>,
     /// A reply that has been read exactly to the end of the last window, and its endpoint.
@@ -124,12 +130,19 @@ impl Fetch<'_> {
             if !is_whole || is_unanswered || batch.through == start || batch.gaps.len() >= reports::PER_COMMIT {
                 break;
             }
+            if self.lease.is_some_and(|lease| self.ingest.has_lost(lease)) {
+                break;
+            }
         }
         if let Some((_, mut reply)) = self.reply.filter(|_| batch.through == self.span.end) {
             // Finding the reply's end frees its connection for another request.
             reply.next().await;
         }
         batch
+    }
+
+    fn note_progress(ingest: &Ingest, lease: Option<Epoch>, block: Height) {
+        lease.inspect(|&lease| ingest.ledger.vitals().note_progress(lease, block + 1));
     }
 
     /// Reads a window from what was served or from the open reply, or else from a new one on each endpoint in turn.
@@ -147,7 +160,13 @@ impl Fetch<'_> {
                 Some(open) => open,
                 None => {
                     let Some(endpoint) = round.get_or_insert_with(|| source.round(1)).next().await else { return };
-                    (endpoint, source.blocks(endpoint, span, Compression::None))
+                    let (ingest, lease) = (self.ingest, self.lease);
+                    let note = move |frame: &Result<Frame, _>| {
+                        if let Ok(Frame::Block(block)) = frame {
+                            Self::note_progress(ingest, lease, block.header.height);
+                        }
+                    };
+                    (endpoint, source.blocks(endpoint, span, Compression::None).inspect(note).boxed())
                 }
             };
             match read_window(source, endpoint, &mut reply, window, self.ingest.sizes.segment_bytes).await {
@@ -182,11 +201,15 @@ impl Fetch<'_> {
         let unsigned = Span::new(wanted.start, signed.first().map_or(wanted.end, |block| block.height));
         let (checkpoint, why_unsigned) = (window.checkpoints.first().copied(), window.why_unsigned());
         let obtaining = stream::iter(signed).map(|named| {
-            let served = window.take(named);
+            let (served, ingest, lease) = (window.take(named), self.ingest, self.lease);
             async move {
                 match served {
                     Some(block) => Ok(block),
-                    None => Box::pin(saved.obtain(named)).await,
+                    None => {
+                        Box::pin(saved.obtain(named))
+                            .inspect(|_| Self::note_progress(ingest, lease, named.height))
+                            .await
+                    }
                 }
             }
         });

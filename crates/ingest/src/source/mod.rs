@@ -7,6 +7,7 @@ mod problems;
 mod reply;
 mod resolver;
 mod round;
+mod spans;
 mod suspects;
 
 pub use ethereum::EthereumEndpoint;

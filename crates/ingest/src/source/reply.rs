@@ -22,26 +22,9 @@ pub(crate) type Reply<'a> = BoxStream<'a, Result<Frame, SourceError>>;
 
 impl Source {
     /// The blocks of `span` and their checkpoints, as they arrive. A failure makes the endpoint rest.
-    ///
-    /// An endpoint may refuse a span for its size or for one of its blocks. So after an HTTP error half as many are
-    /// asked for, down to one, and after a reply twice as many.
     pub fn blocks(&self, endpoint: usize, span: Span, compression: Compression) -> Reply<'_> {
-        let parts = stream::unfold((span, span.len()), move |(rest, mut most): (Span, u64)| async move {
-            while !rest.is_empty() {
-                let span = Span::new(rest.start, rest.start + most.min(rest.len()));
-                let request = Request::Blocks { span, compression };
-                let mut reply = self.checked(endpoint, request, Priority::Bulk).fuse();
-                match reply.next().await {
-                    Some(Err(SourceError::Status(_))) if span.len() > 1 => most = span.len() / 2,
-                    first => {
-                        let next = (Span::new(span.end, rest.end), 2 * span.len());
-                        return Some((stream::iter(first).chain(reply), next));
-                    }
-                }
-            }
-            None
-        });
-        self.watched(endpoint, parts.flatten().boxed(), LONGEST_REPLY_SECONDS)
+        let reply = self.in_parts(endpoint, Request::Blocks { span, compression }, Priority::Bulk);
+        self.watched(endpoint, reply, LONGEST_REPLY_SECONDS)
     }
 
     /// A whole reply, cut to as many frames as the request can rightly have. Of blocks, ask only for one.
@@ -60,7 +43,7 @@ impl Source {
             Request::Blocks { span, .. } | Request::Headers { span } | Request::Checkpoints { span } => 2 * span.len(),
             _ => 1,
         } as usize;
-        let mut reply = self.watched(endpoint, self.checked(endpoint, request, priority).boxed(), seconds);
+        let mut reply = self.watched(endpoint, self.in_parts(endpoint, request, priority), seconds);
         // Reading one frame further finds the reply's end, which frees its connection for another request. That is not
         // worth holding a large frame for as long as the endpoint likes.
         let mut frames = Vec::new();

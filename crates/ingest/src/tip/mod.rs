@@ -12,7 +12,6 @@ mod mend;
 mod step;
 mod trace;
 
-use crate::backfill::can_commit;
 use crate::pack::Unpublished;
 use crate::{Class, Ingest, PAUSE_AFTER_FAILURE};
 use branch::Branch;
@@ -36,11 +35,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// How long an owner with no endpoint to follow keeps the tip.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// The same while some endpoint has yet to give its first branch, which takes two replies.
+/// The same while some endpoint has yet to give its first branch, which takes up to four replies. It is four times as
+/// long for each earlier owner since blocks last settled, as the source may be slow for all.
 const FIRST_PATIENCE: Duration = Duration::from_secs(6);
 
-/// The same for a fallback owner. It allows for the slowest endpoint that is used at all.
-const FALLBACK_PATIENCE: Duration = Duration::from_secs(64);
+/// How many such owners count at most, which allows for the slowest endpoint that is used at all. A fallback counts as many.
+const MOST_EARLIER_OWNERS: u32 = 3;
 
 /// How long an owner fails to get one block before it lets another worker try. By then a hole is listed.
 const STUCK: Duration = GRACE.saturating_add(Duration::from_secs(1));
@@ -59,11 +59,14 @@ enum Exit {
 /// Takes the tip whenever it is free, and follows it for as long as it can.
 pub(crate) async fn run(ingest: Arc<Ingest>) {
     let mut gave_up: Option<(Instant, Exit)> = None;
+    let (mut last_frontier, mut earlier_owners) = (None, 0);
     loop {
         ingest.source.until_any_ready().await;
         let view = ingest.view_where(is_free).await;
         let exit = gave_up.filter(|(at, _)| at.elapsed() < FALLBACK_TIME).map(|(_, exit)| exit);
         let is_fallback = ingest.source.is_tardy() || exit.is_some();
+        let is_same_window = last_frontier.replace(view.log.frontier) == last_frontier;
+        earlier_owners = if is_same_window { MOST_EARLIER_OWNERS.min(earlier_owners + 1) } else { 0 };
         let wait = jobs::head_start(jobs::place(&view, ingest.name(), view.log.frontier));
         drop(view);
         // One that was behind lets even the other fallbacks go first, since it would not list a hole.
@@ -74,11 +77,12 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
         }
         let Some(grant) = ingest.acquire(Some(Task::Tip)).await else { continue };
         tracing::info!(epoch = %grant.lease().epoch, "this node owns the tip");
-        let can_store = can_commit(&ingest.ledger.view());
+        let can_store = ingest.ledger.view().nodes.can_commit();
         let owner = Owner {
             ingest: ingest.clone(),
             grant,
             is_fallback,
+            first_patience: FIRST_PATIENCE * 4u32.pow(if is_fallback { MOST_EARLIER_OWNERS } else { earlier_owners }),
             can_store,
             checked: Mutex::default(),
             followed: Mutex::default(),
@@ -104,6 +108,8 @@ struct Owner {
     grant: Grant,
     /// Its endpoints are slow or it has lately given the tip up, and no other worker has taken it.
     is_fallback: bool,
+    /// See [`FIRST_PATIENCE`].
+    first_patience: Duration,
     /// It gives the tip up when that changes.
     can_store: bool,
     /// The hashes of the blocks that it has found whole, and could not store.
@@ -123,7 +129,7 @@ impl Owner {
         let mut exit = Some(Exit::Other);
         {
             let tracing = join_all(source.endpoints().map(|endpoint| self.trace(endpoint, &branches)));
-            let stores_change = pin!(self.ingest.view_where(|view| can_commit(view) != self.can_store));
+            let stores_change = pin!(self.ingest.view_where(|view| view.nodes.can_commit() != self.can_store));
             match select(select(stores_change, tracing), pin!(self.follow(branches.subscribe()))).await {
                 Either::Right((Ok(why), _)) => exit = Some(why),
                 Either::Right((Err(error), _)) => tracing::warn!(%error, "the tip was not committed"),
@@ -131,7 +137,7 @@ impl Owner {
                 Either::Left(_) => {}
             }
         }
-        let gives_up = self.ingest.ledger.view().leases.get(self.grant.lease().epoch).is_some();
+        let gives_up = !self.ingest.has_lost(self.grant.lease().epoch);
         self.grant.release().await;
         exit.filter(|_| gives_up)
     }
@@ -182,7 +188,7 @@ impl Owner {
                 if has_stored || has_mended {
                     continue;
                 }
-            } else if last_followed.elapsed() >= self.patience(has_heard_all) {
+            } else if last_followed.elapsed() >= if has_heard_all { PATIENCE } else { self.first_patience } {
                 break;
             }
             timeout(RETRY_INTERVAL / 2, branches.changed()).await.ok();
@@ -198,12 +204,8 @@ impl Owner {
         heights.find(|&height| log.segment_at(height).is_none() && !is_checked(height))
     }
 
-    fn patience(&self, has_heard_all: bool) -> Duration {
-        match has_heard_all {
-            true => PATIENCE,
-            false if self.is_fallback => FALLBACK_PATIENCE,
-            false => FIRST_PATIENCE,
-        }
+    fn note_progress(&self, reached: Height) {
+        self.ingest.ledger.vitals().note_progress(self.grant.lease().epoch, reached);
     }
 }
 

@@ -107,6 +107,7 @@ impl Owner {
                 (unserved, last_served) = (0, Instant::now());
             }
             let Ok(block) = result.map_err(|fault| faults.push(fault)) else { continue };
+            self.note_progress(block.header.height + 1);
             bytes += weight(&block);
             let is_border = ends_on_checkpoint(block.header.height) || fork == Some(block.header.height);
             if is_border || runs.last().is_none_or(|run| !run.is_parent_of(&block)) {

@@ -35,6 +35,9 @@ impl Owner {
             if branch.as_ref().is_some_and(|branch| !branch.is_possible(&log)) {
                 self.ingest.source.complain(endpoint, SourceError::Unlinked);
             }
+            if let Some(first) = branch.as_ref().filter(|_| branches.borrow().values().all(Option::is_none)) {
+                self.note_progress(first.span().start);
+            }
             branches.send_if_modified(|all| all.insert(endpoint, branch.clone()).as_ref() != Some(&branch));
         }
     }

@@ -6,7 +6,7 @@ pub(crate) mod audit;
 mod handover;
 mod plan;
 
-use crate::backfill::{can_commit, is_busy};
+use crate::backfill::is_busy;
 use crate::fetch::{BLOCKS_AT_ONCE, Window, obtain, weight, window_of};
 use crate::pack::{Packed, Run, Unpublished};
 use crate::{Class, Ingest};
@@ -115,7 +115,7 @@ async fn keep_planning(ingest: &Arc<Ingest>, runner: &Runner<'_, Upkeep>) {
     let (mut stranded, mut progress, mut queues) = (LostSince::default(), Progress::default(), Queues::default());
     let mut last_busy = Instant::now();
     loop {
-        let view = ingest.view_where(|view| can_commit(view) && !view.is_frozen()).await;
+        let view = ingest.view_where(|view| view.nodes.can_commit() && !view.is_frozen()).await;
         let is_backfilling = is_busy(&view);
         if is_backfilling {
             last_busy = Instant::now();

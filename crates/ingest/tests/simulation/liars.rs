@@ -7,7 +7,7 @@ use crate::world::World;
 use crate::{invariants, on_virtual_time};
 use corvid::Span;
 use ingest::SourceError;
-use ledger::{Command, Ledger, State};
+use ledger::{Command, Health, Ledger, State};
 use rayon::prelude::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -155,18 +155,42 @@ fn known_issue_a_fork_that_outlasts_the_tips_owner_is_listed_from_its_segments_s
     });
 }
 
-/// Backfill takes no range that it could not store.
 #[test]
-#[should_panic(expected = "never listed it")]
-fn known_issue_no_gap_in_history_is_listed_while_no_store_takes_writes() {
-    on_virtual_time(async {
-        let (world, replicas) = world(0);
-        replicas.iter().for_each(|replica| _ = replica.mood.lock().lies.insert(100, Lie::Skip));
-        for node in crate::standstills::start(&world, &replicas) {
-            world.command(Command::SetDraining { node: node.vitals().node().clone(), draining: true }).unwrap();
-        }
-        world.until("listed it", MINUTE, |state| !state.log.gaps.is_empty()).await;
-    });
+fn gaps_in_history_and_at_the_tip_are_listed_while_the_stores_that_take_writes_are_too_few_or_in_one_zone() {
+    for full in [0..4, 2..4] {
+        on_virtual_time(async {
+            let (world, replicas) = world(0);
+            let has_events = |&block: &u64| world.canon.blocks[block as usize].header.event_count > 0;
+            let withheld = [100, 700, HISTORY].map(|from| (from..).find(has_events).unwrap());
+            for replica in &replicas {
+                replica.mood.lock().lies = withheld.map(|block| (block, Lie::WithholdFirst)).into();
+            }
+            let nodes = [("n0", "a"), ("n1", "a"), ("n2", "b"), ("n3", "c")]
+                .map(|(name, zone)| Node::start_in(Some(zone), &world, name, &replicas, true));
+            let set_full = |is_full: bool| {
+                for vitals in nodes[full.clone()].iter().map(|node| node.vitals()) {
+                    vitals.set_writable(!is_full);
+                    let (node, incarnation) = (vitals.node().clone(), vitals.incarnation());
+                    let health = Health { up: true, writable: !is_full, ..Health::DOWN };
+                    world.command(Command::SetHealth { node, incarnation, health }).unwrap();
+                }
+            };
+            set_full(true);
+            for node in &nodes {
+                node.confirmed_view().await.unwrap();
+            }
+            let is_named = |state: &State, block| state.log.gaps.get(block).is_some_and(|it| it[0].events.is_some());
+            world.until("made the block", MINUTE, |_| world.canon.end() > withheld[2]).await;
+            world.until("listed the tip's", MINUTE / 12, |state| is_named(state, &withheld[2])).await;
+            world.until("listed them", MINUTE, |state| withheld.iter().all(|block| is_named(state, block))).await;
+            assert_eq!(Vec::from_iter(world.state().log.gaps.keys().copied()), withheld);
+            assert!(world.state().log.segments.is_empty());
+
+            replicas.iter().for_each(|replica| replica.mood.lock().lies.clear());
+            set_full(false);
+            world.until("certified", MINUTE, |state| state.log.watermark_end() == HISTORY + 128).await;
+        });
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod invariants;
 mod lag;
 mod liars;
 mod node;
+mod slowness;
 mod standstills;
 mod traffic;
 mod world;

@@ -46,7 +46,17 @@ impl Node {
         replicas: &[impl Endpoint + Clone + 'static],
         watch_checkpoints: bool,
     ) -> Arc<Self> {
-        let info = NodeInfo { name: name.into(), address: name.into(), zone: None, roles: Roles::ALL };
+        Self::start_in(None, world, name, replicas, watch_checkpoints)
+    }
+
+    pub fn start_in(
+        zone: Option<&str>,
+        world: &Arc<World>,
+        name: &str,
+        replicas: &[impl Endpoint + Clone + 'static],
+        watch_checkpoints: bool,
+    ) -> Arc<Self> {
+        let info = NodeInfo { name: name.into(), address: name.into(), zone: zone.map(Into::into), roles: Roles::ALL };
         let vitals = Vitals::new(info.name.clone());
         let Ok(Outcome::Registered(incarnation)) = world.command(Command::Register(info)) else { unreachable!() };
         vitals.set_incarnation(incarnation);

@@ -21,13 +21,13 @@ use store::Priority;
 use tokio::time::{sleep, timeout};
 
 const SEED: u64 = 1;
-const HISTORY: Height = 1024;
-const NODES: [&str; 3] = ["n0", "n1", "n2"];
+pub const HISTORY: Height = 1024;
+pub const NODES: [&str; 3] = ["n0", "n1", "n2"];
 
 /// Virtual time, and many times what any fault may cost.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
-type Reply = BoxStream<'static, Result<Frame, SourceError>>;
+pub type Reply = BoxStream<'static, Result<Frame, SourceError>>;
 
 /// An endpoint whose replies pass through a function. It estimates no events, so that ranges span many checkpoints.
 #[derive(Clone)]
@@ -58,12 +58,12 @@ fn failure(error: SourceError, after: Duration) -> Reply {
 }
 
 /// A chain whose history is settled, and which stops after `growth` more blocks.
-fn world(growth: u64) -> Arc<World> {
+pub fn world(growth: u64) -> Arc<World> {
     let dice = Dice::new(SEED);
     World::start(dice.clone(), Canon::new(&dice, HISTORY + 30, growth))
 }
 
-fn honest(world: &World) -> Replica {
+pub fn honest(world: &World) -> Replica {
     world.replicas(1).remove(0)
 }
 
@@ -160,6 +160,41 @@ fn an_endpoint_that_refuses_long_replies_is_asked_for_short_ones() {
     assert_eq!(after_backfill(|_| None, None).log.watermark_end(), HISTORY);
     let state = after_backfill(|span| (span.len() > 32).then_some(413), None);
     assert_eq!(state.log.watermark_end(), HISTORY);
+}
+
+/// An endpoint that refuses every request for more than `most` blocks.
+fn limiting_spans(replica: Replica, most: u64) -> Proxy {
+    Proxy::new(replica, move |request, reply| match request {
+        Request::Blocks { span, .. } | Request::Headers { span } | Request::Checkpoints { span }
+            if span.len() > most =>
+        {
+            failure(SourceError::Status(413), Duration::from_millis(9))
+        }
+        _ => reply,
+    })
+}
+
+#[test]
+fn the_tip_is_followed_although_the_endpoint_limits_spans() {
+    for most in [100, 50, 5] {
+        on_virtual_time(async {
+            let world = world(80);
+            start(&world, &[limiting_spans(honest(&world), most)]);
+            world.until("followed the tip", PATIENCE / 4, |state| state.log.linked_end() == HISTORY + 110).await;
+        });
+    }
+}
+
+#[test]
+fn a_block_that_is_left_out_is_named_although_the_endpoint_limits_spans() {
+    on_virtual_time(async {
+        let (world, block) = (world(80), HISTORY + 50);
+        let replica = honest(&world);
+        replica.mood.lock().lies.insert(block, Lie::Skip);
+        start(&world, &[limiting_spans(replica, 50)]);
+        let is_named = |state: &State| state.log.gaps.values().flatten().map(|it| it.blocks).eq([Span::single(block)]);
+        world.until("named it", PATIENCE, is_named).await;
+    });
 }
 
 #[test]

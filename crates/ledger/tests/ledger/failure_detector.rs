@@ -28,6 +28,7 @@ impl Leader {
                     node: node.info.name.clone(),
                     incarnation: node.incarnation,
                     leases: held.map(|lease| lease.epoch).collect(),
+                    progress: Vec::new(),
                     writable: true,
                     problems: Vec::new(),
                     source: Default::default(),
