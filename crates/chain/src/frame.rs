@@ -53,6 +53,8 @@ pub enum Flaw {
     Transactions,
     #[error("it was not served with one well-formed receipt for each transaction")]
     Receipts,
+    #[error("its receipts do not match its header, and lack the `root` that those from before Byzantium need")]
+    NoStateRoots,
 }
 
 impl Flaw {

@@ -6,12 +6,16 @@ use alloy_primitives::U64;
 use chain::{Block, Unreadable};
 use corvid::{B256, CHECKPOINT_INTERVAL, Height, Span};
 use ethereum::Header;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use serde_json::value::RawValue;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Transactions and logs to ask for in one batch. Each takes about a kilobyte, so the reply stays in the cache.
 const BATCH_ITEMS: u64 = 2000;
+
+/// An endpoint that keeps giving receipts only one by one is asked for a block's again once in so many times.
+const BLOCK_RECEIPTS_TRIAL: u64 = 16;
 
 /// What an endpoint says of a block, unchecked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
@@ -22,6 +26,10 @@ pub struct Head {
 
 pub(crate) fn block_call(height: Height, with_transactions: bool) -> Call {
     ("eth_getBlockByNumber", json!([U64::from(height), with_transactions]))
+}
+
+fn receipt_call(transaction: &B256) -> Call {
+    ("eth_getTransactionReceipt", json!([transaction]))
 }
 
 impl Client {
@@ -77,13 +85,42 @@ impl Client {
 
     /// They are asked for by hash, so that a fork between two requests cannot pass for a lie.
     async fn receipts(&self, blocks: &[&Served]) -> Result<Vec<Option<Receipts>>, Error> {
-        let calls = Vec::from_iter(blocks.iter().map(|block| ("eth_getBlockReceipts", json!([block.hash]))));
-        match self.call_all(&calls).await {
-            Err(error) if error.is_unknown_method() => {}
-            result => return result,
+        let (calls, singles) =
+            (blocks.iter().map(|it| ("eth_getBlockReceipts", json!([it.hash]))), &self.single_receipts);
+        let (calls, mut refusal) = (Vec::from_iter(calls), None);
+        if calls.is_empty() {
+            return Ok(Vec::new());
         }
-        let hashes = blocks.iter().flat_map(|block| block.tx_hashes());
-        let calls = Vec::from_iter(hashes.map(|hash| ("eth_getTransactionReceipt", json!([hash]))));
+        // One refusal may be for one block's size.
+        if singles.load(Relaxed) == 1 || singles.load(Relaxed).is_multiple_of(BLOCK_RECEIPTS_TRIAL) {
+            match self.call_all(&calls).await {
+                Ok(all) if !self.has_more_singly(blocks, &all).await => {
+                    singles.store(0, Relaxed);
+                    return Ok(all);
+                }
+                Err(error) if error.is_outage() || error == Error::RateLimited => return Err(error),
+                other => refusal = other.err().filter(|error| !error.is_unknown_method()),
+            }
+        }
+        let all = self.receipts_singly(blocks).await;
+        match &all {
+            Ok(all) if all.iter().all(Option::is_some) => _ = singles.fetch_add(1, Relaxed),
+            _ => singles.store(0, Relaxed),
+        }
+        all.map_err(|error| refusal.unwrap_or(error))
+    }
+
+    /// Whether it gives a single receipt of the first block that `served` has none for.
+    async fn has_more_singly(&self, blocks: &[&Served], served: &[Option<Receipts>]) -> bool {
+        let Some(absent) = served.iter().position(|it| it.as_ref().is_none_or(Receipts::is_empty)) else {
+            return false;
+        };
+        let (method, params) = receipt_call(&blocks[absent].tx_hashes()[0]);
+        matches!(self.call(method, params).await, Ok(Some(IgnoredAny)))
+    }
+
+    async fn receipts_singly(&self, blocks: &[&Served]) -> Result<Vec<Option<Receipts>>, Error> {
+        let calls = Vec::from_iter(blocks.iter().flat_map(|block| block.tx_hashes()).map(receipt_call));
         let mut each = self.call_all::<Box<RawValue>>(&calls).await?.into_iter();
         let join = |block: &&Served| {
             let own = Vec::from_iter(each.by_ref().take(block.tx_hashes().len()));

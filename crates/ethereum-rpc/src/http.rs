@@ -3,19 +3,19 @@
 use crate::Error;
 use flate2::write::GzDecoder;
 use parking_lot::Mutex;
-use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING, DATE, RETRY_AFTER};
 use reqwest::{Certificate, Client, ClientBuilder, RequestBuilder, Response, Url, redirect};
 use std::collections::HashMap;
 use std::io::Write;
 use std::net::IpAddr;
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 /// The largest reply. Sixty million gas buys 160,000 logs, which take about 70 MB.
-const MOST_BYTES: usize = 256 << 20;
+pub(crate) const MOST_BYTES: usize = 256 << 20;
 /// Only so many of an endpoint's replies may be larger than this at once, so that endless ones cannot fill a node.
 const LARGE_REPLIES: usize = 2;
 const LARGE_BYTES: usize = 16 << 20;
@@ -27,6 +27,9 @@ const LEAST_BYTES: usize = 1 << 10;
 
 /// A time-out that is noticed this late shows that the node was paused or starved, and says nothing of the endpoint.
 const LATE_TIMER: Duration = Duration::from_millis(200);
+
+/// The longest that an endpoint can ask to be left alone.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// The system's, or those that `SSL_CERT_FILE` or `SSL_CERT_DIR` names.
 static AUTHORITIES: LazyLock<Vec<Certificate>> = LazyLock::new(|| {
@@ -44,6 +47,14 @@ pub fn origin(url: &Url) -> String {
 pub fn is_loopback(url: &Url) -> bool {
     let host = url.host_str().unwrap_or_default();
     host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
+/// The pause that a reply asks for. A date counts by the sender's own clock, if the reply shows that.
+pub fn retry_after(response: &Response) -> Option<Duration> {
+    let text = |name| response.headers().get(name)?.to_str().ok();
+    let date = |name| httpdate::parse_http_date(text(name)?).ok();
+    let until_date = || date(RETRY_AFTER)?.duration_since(date(DATE).unwrap_or_else(SystemTime::now)).ok();
+    Some(text(RETRY_AFTER)?.parse().ok().map(Duration::from_secs).or_else(until_date)?.min(LONGEST_PAUSE))
 }
 
 pub struct Http {
@@ -84,6 +95,9 @@ impl Http {
             request = request.header(ACCEPT_ENCODING, "gzip");
         }
         within(silence, request.send()).await?.map_err(|error| {
+            if !error.is_connect() {
+                return Error::CutShort;
+            }
             // The TLS library's error is wrapped in ones that do not give it as their source.
             let is_untrusted = format!("{:?}", error.without_url()).contains("InvalidCertificate");
             if is_untrusted { Error::Untrusted } else { Error::Unreachable }

@@ -4,6 +4,7 @@
 //! its origin, more of a refusal than its code, or any other text that an endpoint chose.
 
 mod blocks;
+mod choice;
 mod client;
 mod http;
 mod json;
@@ -12,8 +13,9 @@ mod state;
 mod throttle;
 
 pub use blocks::Head;
+pub use choice::Choice;
 pub use client::{Call, Client};
-pub use http::{Http, is_loopback, origin};
+pub use http::{Http, is_loopback, origin, retry_after};
 pub use reqwest::Url;
 pub use state::StateError;
 
@@ -42,5 +44,19 @@ impl Error {
     /// By the standard's code, or by EIP-1474's for a method that is not supported.
     fn is_unknown_method(self) -> bool {
         matches!(self, Self::Refused(-32601 | -32004))
+    }
+
+    /// Whether the same request may well succeed a moment later.
+    fn may_pass(self) -> bool {
+        match self {
+            Self::Status(status) => status == 408 || status >= 500,
+            Self::Refused(code) => !matches!(code, -32600 | -32602) && !self.is_unknown_method(),
+            _ => true,
+        }
+    }
+
+    /// Whether it would befall any other request too.
+    fn is_outage(self) -> bool {
+        matches!(self, Self::Unreachable | Self::Untrusted | Self::Silent)
     }
 }

@@ -1,6 +1,7 @@
 //! What events cannot tell: balances in the chain's state.
 
 use crate::client::NoResult;
+use crate::json::AtMost;
 use crate::{Client, Error};
 use alloy_primitives::{Address, Bytes, U64, U256, keccak256};
 use alloy_trie::nodes::TrieNode;
@@ -11,10 +12,13 @@ use serde_json::json;
 
 const BALANCE_OF: &str = "0x70a08231";
 
+/// One for each nibble of a key, and the leaf.
+const MOST_PROOF_NODES: usize = 65;
+
 #[derive(serde::Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Proof {
-    account_proof: Vec<Bytes>,
+    account_proof: AtMost<Bytes, MOST_PROOF_NODES>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,7 +36,7 @@ impl Client {
     pub async fn native_balances(&self, header: &Header, wallets: &[Address]) -> Result<Vec<U256>, StateError> {
         let calls = wallets.iter().map(|wallet| ("eth_getProof", json!([wallet, [], U64::from(header.number)])));
         let balance = |(proof, wallet): (Option<Proof>, _)| {
-            proved_balance(header.state_root, wallet, &proof.ok_or(StateError::Pruned)?.account_proof)
+            proved_balance(header.state_root, wallet, &proof.ok_or(StateError::Pruned)?.account_proof.0)
                 .ok_or(StateError::FalseProof)
         };
         self.call_all(&Vec::from_iter(calls)).await?.into_iter().zip(wallets).map(balance).collect()
@@ -47,16 +51,26 @@ impl Client {
         let calls = pairs.iter().map(|(token, wallet)| {
             ("eth_call", json!([{"to": token, "data": format!("{BALANCE_OF}{:x}", wallet.into_word())}, {"blockHash": header.hash}]))
         });
-        let results = self.answers::<Bytes>(&Vec::from_iter(calls)).await?;
+        let calls = Vec::from_iter(calls);
+        let results = self.answers::<Bytes>(&calls).await?;
         if results.contains(&Err(NoResult::Lacking)) {
             return Err(StateError::Pruned);
         }
         // A node may answer for state that it has dropped as it does for an address with no code.
         if results.contains(&Ok(Bytes::new())) {
-            self.native_balances(header, &[Address::ZERO]).await?;
+            // Not every archive node gives old proofs. A contract that still answers shows as much.
+            match results.iter().position(has_output) {
+                Some(nth) if has_output(&self.answers(&calls[nth..=nth]).await?[0]) => {}
+                Some(_) => return Err(StateError::Pruned),
+                None => drop(self.native_balances(header, &[Address::ZERO]).await?),
+            }
         }
         Ok(results.into_iter().map(|result| Some(U256::from_be_bytes(*result.ok()?.first_chunk::<32>()?))).collect())
     }
+}
+
+fn has_output(result: &Result<Bytes, NoResult>) -> bool {
+    result.as_ref().is_ok_and(|output| !output.is_empty())
 }
 
 /// Follows a proof from the root until it reaches the account, or shows that there is none. One that stops short shows nothing.

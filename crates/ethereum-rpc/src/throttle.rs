@@ -4,7 +4,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Calls in one request, until the endpoint refuses that many.
-const MOST_CALLS: usize = 64;
+pub const MOST_CALLS: usize = 64;
 /// How long a lowered limit stands before twice as many calls are tried.
 const LIMIT_STANDS: Duration = Duration::from_secs(10);
 
@@ -13,8 +13,8 @@ const FIRST_SPACING: Duration = Duration::from_millis(1);
 const MOST_SPACING: Duration = Duration::from_secs(1);
 /// What an answered request leaves of the spacing.
 const EASING: f64 = 0.9;
-/// The least and the most that a refusal for the rate holds up all calls.
-const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(60)];
+/// The least that a refusal for the rate holds up all calls.
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long a reply may be silent. A node reads a whole batch from its disk before it sends a byte.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -33,6 +33,10 @@ impl Throttle {
     pub fn new() -> Self {
         let (now, spacing) = (Instant::now(), Duration::ZERO);
         Self { calls: MOST_CALLS, calls_since: now, spacing, slowed: now, next_start: now, silence: SILENCE }
+    }
+
+    pub fn calls(&self) -> usize {
+        self.calls
     }
 
     pub fn silence(&self) -> Duration {
@@ -58,12 +62,15 @@ impl Throttle {
         self.silence = self.silence.mul_f64(EASING).max(2 * sent.elapsed()).clamp(SILENCE, MOST_SILENCE);
     }
 
-    pub fn note_silence(&mut self, waited: Duration) {
+    pub fn note_silence(&mut self, waited: Duration, calls: usize) {
+        if waited == MOST_SILENCE && calls > 2 {
+            self.limit_to(calls.div_ceil(2));
+        }
         self.silence = self.silence.max(2 * waited).min(MOST_SILENCE);
     }
 
-    pub fn note_too_many(&mut self, calls: usize) {
-        (self.calls, self.calls_since) = (self.calls.min(calls.div_ceil(2)), Instant::now());
+    pub fn limit_to(&mut self, calls: usize) {
+        (self.calls, self.calls_since) = (self.calls.min(calls), Instant::now());
     }
 
     /// Requests that were under way together count once.
@@ -75,6 +82,6 @@ impl Throttle {
     }
 
     pub fn pause(&mut self, asked: Duration) {
-        self.next_start = self.next_start.max(Instant::now() + asked.clamp(PAUSES[0], PAUSES[1]));
+        self.next_start = self.next_start.max(Instant::now() + asked.max(LEAST_PAUSE));
     }
 }

@@ -64,6 +64,11 @@ impl Header {
         Self::read(bytes).ok_or(MalformedHeader)
     }
 
+    pub fn is_before_london(&self) -> bool {
+        let fields = alloy_rlp::Header::decode_raw(&mut &self.rlp[..]);
+        matches!(fields, Ok(PayloadView::List(fields)) if fields.len() == LEAST_HEADER_FIELDS)
+    }
+
     fn read(rest: &mut &[u8]) -> Option<Self> {
         let all = *rest;
         let PayloadView::List(fields) = alloy_rlp::Header::decode_raw(rest).ok()? else { return None };

@@ -109,7 +109,7 @@ impl Parts {
     pub fn new(config: Config, ledger: Arc<dyn Ledger>, store: Arc<dyn Store>) -> io::Result<Self> {
         let endpoints = match &config.signers[..] {
             [] => config.sources.iter().map(|url| Arc::new(HttpEndpoint::new(url, config.compress)) as _).collect(),
-            signers => EthereumEndpoint::all(&config.sources, signers).map(|it| Arc::new(it) as _).collect(),
+            signers => EthereumEndpoint::all(&config.sources, signers, &ledger).map(|it| Arc::new(it) as _).collect(),
         };
         Ok(Self {
             ledger,

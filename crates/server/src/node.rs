@@ -60,7 +60,7 @@ pub struct Node {
     pub admission: Admission,
     pub sign_in: crate::sign_in::Cache,
     /// Ethereum's, for questions about its state. Corvid has none.
-    pub endpoints: Vec<ethereum_rpc::Client>,
+    pub endpoints: ethereum_rpc::Choice<ethereum_rpc::Client>,
     /// The folder of its credentials.
     pub keys: PathBuf,
 }

@@ -27,6 +27,9 @@ const NUMBERS: [&str; 9] = [
 /// Members of a block that are known not to be in its header.
 const BESIDE_HEADER: [&str; 5] = ["hash", "size", "totalDifficulty", "uncles", "withdrawals"];
 
+/// Several times as many as any chain's blocks have.
+const MOST_MEMBERS: usize = 256;
+
 /// A reply to `eth_getBlockByNumber`.
 pub struct Served {
     /// As the endpoint names it.
@@ -107,6 +110,7 @@ impl<'de> Visitor<'de> for Members<'de> {
         while let Some(name) = members.next_key()? {
             match name {
                 "transactions" => transactions = members.next_value::<Encoded>()?.0,
+                _ if self.0.len() == MOST_MEMBERS => return Err(A::Error::custom("too many members")),
                 _ => drop(self.0.insert(name, members.next_value()?)),
             }
         }

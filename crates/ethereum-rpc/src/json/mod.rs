@@ -1,12 +1,15 @@
 //! From JSON-RPC's objects to the bytes that Ethereum hashes, in one pass over the text.
 //!
 //! Only what a hash covers is read. Indexes, transactions' hashes and blooms are derived, whatever a reply says of them.
+//! What is read takes at most a few times the memory of its text: each list is short, or has items with long texts.
 
 mod block;
+mod bounded;
 mod receipts;
 mod transactions;
 
 pub use block::Served;
+pub use bounded::AtMost;
 pub use receipts::Receipts;
 
 use alloy_primitives::hex;

@@ -1,11 +1,17 @@
 //! A block's receipts, with their logs laid out as a body.
 
+use super::bounded::Long;
 use super::transactions::known_type;
 use super::{Hex, decode};
 use chain::{Block, Flaw};
-use corvid::{B256, body};
-use ethereum::{Header, Outcome, Receipt};
+use corvid::{B256, Height, body};
+use ethereum::{Header, Outcome, Receipt, encode_receipts};
+use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use std::fmt;
+
+/// Mainnet's first block whose receipts have a status. Other chains got there sooner.
+const BYZANTIUM: Height = 4_370_000;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", bound = "'de: 'a")]
@@ -23,14 +29,16 @@ struct Object<'a> {
 #[derive(Deserialize)]
 #[serde(bound = "'de: 'a")]
 struct Log<'a> {
-    address: Hex<'a>,
-    topics: Vec<Hex<'a>>,
+    address: Long<'a>,
+    topics: Vec<Long<'a>>,
     data: Hex<'a>,
 }
 
 #[derive(Default)]
 pub struct Receipts {
     receipts: Vec<Receipt>,
+    /// Of the receipts that were served with one.
+    state_roots: Vec<B256>,
     counts: Vec<u32>,
     /// Its transactions' hashes are still zeros.
     body: Vec<u8>,
@@ -41,9 +49,22 @@ pub struct Receipts {
 
 impl<'de> Deserialize<'de> for Receipts {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        let mut all = Self::default();
-        all.flaw = Vec::<Object<'de>>::deserialize(input)?.iter().try_for_each(|object| all.push(object)).err();
-        Ok(all)
+        input.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Receipts {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a list of receipts")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
+        while let Some(object) = items.next_element()? {
+            self.flaw = self.flaw.take().or_else(|| self.push(&object).err());
+        }
+        Ok(self)
     }
 }
 
@@ -54,12 +75,14 @@ impl Receipts {
 
     fn push(&mut self, object: &Object<'_>) -> Result<(), Flaw> {
         let kind = known_type(object.r#type.kind().ok_or(Flaw::Receipts)?, self.receipts.len() as u32)?;
+        let state_root = object.root.array().map(B256::new);
         let outcome = match object.status.number() {
             Some(status @ (0 | 1)) => Outcome::Status(status == 1),
-            _ => Outcome::StateRoot(B256::new(object.root.array().ok_or(Flaw::Receipts)?)),
+            _ => Outcome::StateRoot(state_root.ok_or(Flaw::Receipts)?),
         };
         let cumulative_gas = object.cumulative_gas_used.number().ok_or(Flaw::Receipts)?;
         self.push_logs(&object.logs).ok_or(Flaw::Receipts)?;
+        self.state_roots.extend(state_root);
         self.receipts.push(Receipt { kind, outcome, cumulative_gas });
         Ok(())
     }
@@ -76,12 +99,12 @@ impl Receipts {
             body::put_event_head(
                 out,
                 event_index,
-                &log.address.array()?,
+                &log.address.0.array()?,
                 log.topics.len() as u8,
                 (data.len() / 2) as u32,
             );
             for topic in &log.topics {
-                out.extend_from_slice(&topic.array::<32>()?);
+                out.extend_from_slice(&topic.0.array::<32>()?);
             }
             decode(data, out)?;
         }
@@ -89,12 +112,22 @@ impl Receipts {
     }
 
     pub(super) fn into_block(self, header: Header, tx_hashes: &[B256]) -> Result<Block, Flaw> {
-        let Self { receipts, counts, mut body, hash_ends, flaw } = self;
+        let Self { mut receipts, state_roots, counts, mut body, hash_ends, flaw } = self;
         if let Some(flaw) = flaw.or((receipts.len() != tx_hashes.len()).then_some(Flaw::Receipts)) {
             return Err(flaw);
         }
         for (end, tx_index) in hash_ends {
             body[end - size_of::<B256>()..end].copy_from_slice(tx_hashes[tx_index].as_slice());
+        }
+        let is_proved = |receipts: &[Receipt]| {
+            encode_receipts(receipts, &counts, &body).is_some_and(|list| list.root() == header.receipts_root)
+        };
+        // A receipt holds a status or a root. Some nodes serve both, on either side of Byzantium.
+        let has_status = receipts.iter().any(|it| matches!(it.outcome, Outcome::Status(_)));
+        if has_status && state_roots.len() == receipts.len() && !is_proved(&receipts) {
+            receipts.iter_mut().zip(state_roots).for_each(|(it, root)| it.outcome = Outcome::StateRoot(root));
+        } else if has_status && header.number < BYZANTIUM && header.is_before_london() && !is_proved(&receipts) {
+            return Err(Flaw::NoStateRoots);
         }
         Ok(Block { header: header.into(), counts, body: body.into(), receipts })
     }

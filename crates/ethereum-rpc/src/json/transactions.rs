@@ -1,5 +1,6 @@
 //! A block's transactions, which are encoded only to get their hashes and their root.
 
+use super::bounded::Long;
 use super::{Hex, put_list};
 use chain::Flaw;
 use corvid::B256;
@@ -28,32 +29,34 @@ struct Transaction<'a> {
     input: Hex<'a>,
     access_list: Option<Vec<Access<'a>>>,
     max_fee_per_blob_gas: Hex<'a>,
-    blob_versioned_hashes: Option<Vec<Hex<'a>>>,
+    blob_versioned_hashes: Option<Vec<Long<'a>>>,
     authorization_list: Option<Vec<Authorization<'a>>>,
-    blobs: Option<Vec<Hex<'a>>>,
-    commitments: Option<Vec<Hex<'a>>>,
-    proofs: Option<Vec<Hex<'a>>>,
-    cell_proofs: Option<Vec<Hex<'a>>>,
+    blobs: Option<Vec<Long<'a>>>,
+    commitments: Option<Vec<Long<'a>>>,
+    proofs: Option<Vec<Long<'a>>>,
+    cell_proofs: Option<Vec<Long<'a>>>,
     y_parity: Hex<'a>,
     v: Hex<'a>,
     r: Hex<'a>,
     s: Hex<'a>,
 }
 
-#[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase", bound = "'de: 'a")]
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", bound = "'de: 'a")]
 struct Access<'a> {
-    address: Hex<'a>,
-    storage_keys: Option<Vec<Hex<'a>>>,
+    address: Long<'a>,
+    storage_keys: Option<Vec<Long<'a>>>,
 }
 
-#[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase", bound = "'de: 'a")]
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", bound = "'de: 'a")]
 struct Authorization<'a> {
     chain_id: Hex<'a>,
-    address: Hex<'a>,
+    address: Long<'a>,
     nonce: Hex<'a>,
+    #[serde(default)]
     y_parity: Hex<'a>,
+    #[serde(default)]
     v: Hex<'a>,
     r: Hex<'a>,
     s: Hex<'a>,
@@ -84,18 +87,18 @@ impl Transaction<'_> {
         }
         put_each(&self.access_list, out, |access, out| {
             put_list(out, |out| {
-                access.address.put_bytes(out)?;
-                put_each(&access.storage_keys, out, |key, out| key.put_bytes(out))
+                access.address.0.put_bytes(out)?;
+                put_each(&access.storage_keys, out, |key, out| key.0.put_bytes(out))
             })
         })?;
         if kind == 3 {
             self.max_fee_per_blob_gas.put_number(out)?;
-            put_each(&self.blob_versioned_hashes, out, |hash, out| hash.put_bytes(out))?;
+            put_each(&self.blob_versioned_hashes, out, |hash, out| hash.0.put_bytes(out))?;
         } else if kind == 4 {
             put_each(&self.authorization_list, out, |it, out| {
                 put_list(out, |out| {
                     it.chain_id.put_number(out)?;
-                    it.address.put_bytes(out)?;
+                    it.address.0.put_bytes(out)?;
                     put_numbers(&[it.nonce, Hex(it.y_parity.0.or(it.v.0)), it.r, it.s], out)
                 })
             })?;
@@ -108,7 +111,7 @@ impl Transaction<'_> {
         let mut out =
             Vec::from_iter(self.blobs.as_ref().map(|_| self.cell_proofs.is_some().then_some(CELL_PROOFS_VERSION))?);
         for list in [&self.blobs, &self.commitments, if out.is_empty() { &self.proofs } else { &self.cell_proofs }] {
-            put_each(list, &mut out, |bytes, out| bytes.put_bytes(out))?;
+            put_each(list, &mut out, |bytes, out| bytes.0.put_bytes(out))?;
         }
         Some(out)
     }

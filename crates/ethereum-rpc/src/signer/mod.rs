@@ -3,13 +3,15 @@
 //! It saves nothing but its key, and asks its endpoints again for each checkpoint. So if a signed block changes, it signs
 //! the new one too, and the two signatures prove the dispute to the cluster and to anyone who holds a certificate.
 
+mod lineage;
 mod remote;
 mod server;
 mod witness;
 
 pub use remote::{SignerError, Signers};
+pub use witness::{NoVote, Witness};
 
-use crate::Url;
+use crate::{Client, Url};
 use corvid::{B256, Chain, Checkpoint, FinalityRule, Height};
 use ed25519_dalek::SigningKey;
 use futures::StreamExt;
@@ -17,7 +19,6 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::timeout;
-use witness::{NoVote, Witness};
 
 /// How long an endpoint may take over one vote. The links that it has given by then are remembered for the next.
 const LONGEST_VOTE: Duration = Duration::from_secs(120);
@@ -36,6 +37,10 @@ impl Key {
         SigningKey::from_bytes(&self.secret.0)
     }
 
+    fn sign(&self, height: Height, hash: B256) -> Checkpoint {
+        Checkpoint::sign(&self.signing(), self.chain_id, height, hash)
+    }
+
     pub fn chain(&self) -> Chain {
         Chain { id: self.chain_id, key: self.signing().verifying_key().to_bytes().into() }
     }
@@ -46,9 +51,19 @@ impl Key {
 }
 
 /// Why nothing can be signed, for the operator to read.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{0}")]
 pub struct NoQuorum(String);
+
+/// The highest checkpoint that a quorum has finalized.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Newest {
+    #[serde(flatten)]
+    pub checkpoint: Checkpoint,
+    /// Why a higher one that is due cannot be signed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub no_quorum_above: Option<NoQuorum>,
+}
 
 /// Endpoints, and how many of them must agree: always more than half.
 pub struct Quorum {
@@ -64,7 +79,7 @@ impl Quorum {
         } else if given < needed {
             Err(NoQuorum(format!("a quorum of {needed} needs as many endpoints, and has {given}")))
         } else {
-            Ok(Self { endpoints: urls.iter().cloned().map(Witness::new).collect(), needed })
+            Ok(Self { endpoints: urls.iter().cloned().map(Client::new).map(Witness::new).collect(), needed })
         }
     }
 
@@ -117,7 +132,7 @@ impl Signer {
 
     /// Signs the block at `height`, which must be a checkpoint's, if enough endpoints have the same one finalized.
     async fn sign(&self, height: Height) -> Result<Checkpoint, NoQuorum> {
-        let hash = self.quorum.agree(|endpoint| endpoint.vote(self.key.chain_id, height)).await?;
-        Ok(Checkpoint::sign(&self.key.signing(), self.key.chain_id, height, hash))
+        let hash = self.quorum.agree(|endpoint| endpoint.vote(Some(self.key.chain_id), height)).await?;
+        Ok(self.key.sign(height, hash))
     }
 }

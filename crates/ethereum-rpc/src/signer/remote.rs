@@ -1,70 +1,161 @@
-//! Asking a finality signer. Its replies count only by their signatures, which the caller checks.
+//! Asking the finality signers. Their replies count only by their signatures.
 
-use crate::Http;
-use corvid::{Checkpoint, FinalityRule, Height};
+use super::Newest;
+use super::lineage::Progress;
+use crate::{Choice, Client, Http};
+use corvid::{Chain, Checkpoint, FinalityRule, Height};
 use reqwest::StatusCode;
 use serde::de::DeserializeOwned;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 /// How long a signer may take over what it knows, and over what it must ask its endpoints.
 const SHORT_WAIT: Duration = Duration::from_secs(3);
 const LONG_WAIT: Duration = Duration::from_secs(20);
 
+const LONGEST_REPLY: usize = 64 << 10;
+
+/// Batches of headers that a signer is brought at once, and the pause while another worker brings them.
+const BATCHES_BROUGHT: usize = 4;
+const BRINGING_PAUSE: Duration = Duration::from_millis(500);
+
+/// How often a signer that is being brought headers is asked whether its own endpoints have the block after all.
+const VOTE_INTERVAL: Duration = Duration::from_secs(5);
+
 /// The later is the more telling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum SignerError {
+    #[default]
     #[error("no finality signer answers")]
     Unreachable,
+    #[error("the finality signer has another chain ID or chain key")]
+    OtherKey,
     #[error("too few of the finality signer's endpoints answer and agree")]
     NoQuorum,
+    #[error("the finality signer gets old headers neither from its own endpoints nor from this one")]
+    NoHeaders,
 }
 
-/// Signers that share a key. The last that answered is asked first.
-pub struct Signers {
-    all: Vec<Http>,
-    first: AtomicUsize,
-}
+/// Signers that should share a key. Any one that is sound is enough.
+pub struct Signers(Choice<Http>);
 
 impl Signers {
     pub fn new(all: impl IntoIterator<Item: Into<Http>>) -> Self {
-        Self { all: all.into_iter().map(Into::into).collect(), first: AtomicUsize::new(0) }
+        Self(all.into_iter().map(Into::into).collect())
     }
 
     pub async fn rule(&self) -> Result<FinalityRule, SignerError> {
-        self.get("rule", LONG_WAIT).await
+        let rule = self.0.first(|signer| ask(signer, "rule", None, LONG_WAIT)).await;
+        rule.map(|(_, rule)| rule).map_err(|all| all.into_iter().map(|it| it.1).max().unwrap_or_default())
     }
 
-    pub async fn newest(&self) -> Result<Option<Checkpoint>, SignerError> {
-        self.get("checkpoints/newest", SHORT_WAIT).await
+    /// The highest that any of them has, since one whose node has stopped following the chain goes on answering.
+    pub async fn newest(&self, chain: &Chain) -> Result<Option<Newest>, SignerError> {
+        let replies = self.0.each(|signer| newest_of(signer, chain)).await;
+        let worst = replies.iter().filter_map(|it| it.as_ref().err().copied()).max().unwrap_or_default();
+        let rank = |it: &Newest| (it.checkpoint.height, it.no_quorum_above.is_some());
+        replies.into_iter().flatten().max_by_key(|newest| newest.as_ref().map(rank)).ok_or(worst)
     }
 
     /// `None` unless a finalized checkpoint stands there.
-    pub async fn at(&self, height: Height) -> Result<Option<Checkpoint>, SignerError> {
-        self.get(&format!("checkpoints/{height}"), LONG_WAIT).await
+    pub async fn at(&self, chain: &Chain, height: Height) -> Result<Option<Checkpoint>, SignerError> {
+        let asking = self.0.first(|signer| async move {
+            let signed: Option<_> = ask(signer, &format!("checkpoints/{height}"), None, LONG_WAIT).await?;
+            Ok::<_, Option<SignerError>>(checked(signed.ok_or(None)?, chain)?)
+        });
+        let problems = match asking.await {
+            Ok((_, signed)) => return Ok(Some(signed)),
+            Err(problems) => Vec::from_iter(problems.into_iter().map(|it| it.1)),
+        };
+        let worst = problems.iter().flatten().copied().max().unwrap_or_default();
+        if worst < SignerError::NoQuorum && problems.contains(&None) { Ok(None) } else { Err(worst) }
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: &str, wait: Duration) -> Result<T, SignerError> {
-        let (first, mut worst) = (self.first.load(Ordering::Relaxed), SignerError::Unreachable);
-        for nth in (first..self.all.len()).chain(0..first) {
-            match get(&self.all[nth], path, wait).await {
-                Ok(reply) => {
-                    self.first.store(nth, Ordering::Relaxed);
-                    return Ok(reply);
-                }
+    /// The same, but a signer whose own endpoints lack the block is brought the headers down to it from `endpoint`.
+    pub async fn at_with_headers(
+        &self,
+        chain: &Chain,
+        height: Height,
+        endpoint: &Client,
+    ) -> Result<Option<Checkpoint>, SignerError> {
+        let mut worst = match self.at(chain, height).await {
+            Err(error @ SignerError::NoQuorum) => error,
+            signed => return signed,
+        };
+        for signer in self.0.all() {
+            match self.bring_headers(signer, chain, height, endpoint).await {
+                Ok(signed) => return Ok(Some(signed)),
                 Err(error) => worst = worst.max(error),
             }
         }
         Err(worst)
     }
+
+    async fn bring_headers(
+        &self,
+        signer: &Http,
+        chain: &Chain,
+        height: Height,
+        endpoint: &Client,
+    ) -> Result<Checkpoint, SignerError> {
+        newest_of(signer, chain).await?;
+        let (path, mut headers) = (format!("checkpoints/{height}"), Vec::new());
+        let (mut needed, mut voted) = (None, Instant::now());
+        loop {
+            match ask(signer, &path, Some(std::mem::take(&mut headers)), LONG_WAIT).await? {
+                None => return Err(SignerError::NoQuorum),
+                Some(Progress::Signed(signed)) => return checked(signed, chain),
+                Some(Progress::Wait) => sleep(BRINGING_PAUSE).await,
+                Some(Progress::Needs(top)) if needed == Some(top) => return Err(SignerError::NoHeaders),
+                Some(Progress::Needs(top)) => {
+                    (needed, headers) = (Some(top), headers_down(endpoint, top, height).await)
+                }
+            }
+            if voted.elapsed() > VOTE_INTERVAL {
+                if let Ok(Some(signed)) = self.at(chain, height).await {
+                    return Ok(signed);
+                }
+                voted = Instant::now();
+            }
+        }
+    }
 }
 
-async fn get<T: DeserializeOwned>(signer: &Http, path: &str, wait: Duration) -> Result<T, SignerError> {
+/// The RLP of the first few headers from `top` down towards `bottom`, as far as the endpoint has them.
+async fn headers_down(endpoint: &Client, top: Height, bottom: Height) -> Vec<u8> {
+    let mut heights = Vec::from_iter((bottom + 1..=top).rev().take(BATCHES_BROUGHT * endpoint.batch_calls()));
+    loop {
+        match endpoint.headers(&heights).await {
+            Err(error) if !error.is_outage() => heights.truncate(heights.len() / 2),
+            served => return served.into_iter().flatten().map_while(Result::ok).flat_map(|it| it.rlp).collect(),
+        }
+    }
+}
+
+fn checked(checkpoint: Checkpoint, chain: &Chain) -> Result<Checkpoint, SignerError> {
+    checkpoint.is_signed_by(chain).then_some(checkpoint).ok_or(SignerError::OtherKey)
+}
+
+async fn newest_of(signer: &Http, chain: &Chain) -> Result<Option<Newest>, SignerError> {
+    let newest: Option<Newest> = ask(signer, "checkpoints/newest", None, SHORT_WAIT).await?;
+    newest.map(|it| checked(it.checkpoint, chain).map(|_| it)).transpose()
+}
+
+async fn ask<T: DeserializeOwned>(
+    signer: &Http,
+    path: &str,
+    body: Option<Vec<u8>>,
+    wait: Duration,
+) -> Result<T, SignerError> {
     let url = format!("{}/v1/{path}", signer.url().as_str().trim_end_matches('/'));
-    let response = signer.send(signer.client().get(url), wait).await.or(Err(SignerError::Unreachable))?;
+    let request = match body {
+        Some(body) => signer.client().post(url).body(body),
+        None => signer.client().get(url),
+    };
+    let response = signer.send(request, wait).await.or(Err(SignerError::Unreachable))?;
     if response.status() == StatusCode::SERVICE_UNAVAILABLE {
         return Err(SignerError::NoQuorum);
     }
-    let text = signer.read(response, wait).await.ok();
+    let text = signer.read(response, wait).await.ok().filter(|text| text.len() <= LONGEST_REPLY);
     text.and_then(|text| serde_json::from_str(&text).ok()).ok_or(SignerError::Unreachable)
 }

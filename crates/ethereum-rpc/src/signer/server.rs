@@ -1,6 +1,8 @@
 //! Follows the endpoints' finalized blocks, and serves checkpoints over HTTP.
 
-use super::{NoQuorum, Signer};
+use super::lineage::{Lineage, Progress};
+use super::{Newest, NoQuorum, Signer};
+use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -27,24 +29,26 @@ type Vote = Shared<BoxFuture<'static, Result<Checkpoint, NoQuorum>>>;
 type Ends = Vec<Option<Result<Height, String>>>;
 
 /// `None` on a chain that has not finalized 64 blocks.
-type Newest = Result<Option<Checkpoint>, NoQuorum>;
+type Finding = Result<Option<Newest>, NoQuorum>;
 
 struct Server {
     signer: Signer,
     /// `None` until enough endpoints have been heard.
-    newest: watch::Sender<Option<Newest>>,
+    newest: watch::Sender<Option<Finding>>,
     /// Those on earlier checkpoints that are under way, or have just succeeded.
     votes: Mutex<BTreeMap<Height, Vote>>,
+    lineage: Mutex<Lineage>,
 }
 
 impl Signer {
     pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
+        let (votes, lineage) = Default::default();
         let (rule, server) =
-            (self.key.rule(), Arc::new(Server { signer: self, newest: Default::default(), votes: Mutex::default() }));
+            (self.key.rule(), Arc::new(Server { signer: self, newest: Default::default(), votes, lineage }));
         let routes = Router::new()
             .route("/v1/rule", get(Json(rule)))
             .route("/v1/checkpoints/newest", get(newest))
-            .route("/v1/checkpoints/{height}", get(at_height));
+            .route("/v1/checkpoints/{height}", get(at_height).post(take_headers));
         let count = server.signer.quorum.endpoints.len();
         let ends = watch::Sender::new(vec![None; count]);
         let following = async {
@@ -83,19 +87,27 @@ impl Server {
             let due = known.iter().nth_back(quorum.needed - 1).map(last_checkpoint);
             let newest = match due {
                 None if heard.len() < quorum.endpoints.len() => continue,
-                None => Err(quorum.missed(heard.into_iter().filter_map(Result::err).collect())),
+                None => Err(quorum.missed(heard.iter().cloned().filter_map(Result::err).collect())),
                 Some(None) => Ok(None),
                 Some(Some(height))
                     if voted.is_some_and(|(last, at)| last == height && at.elapsed() < RECHECK_INTERVAL) =>
                 {
                     continue;
                 }
-                Some(Some(height)) => self.sign_highest(height, &known).await.map(Some),
+                Some(Some(height)) => self.sign_highest(height, &known).await.map(|newest| {
+                    Some(Newest {
+                        no_quorum_above: newest.no_quorum_above.or_else(|| self.missed_above(height, &heard)),
+                        ..newest
+                    })
+                }),
             };
             voted = due.flatten().filter(|_| newest.is_ok()).map(|height| (height, Instant::now()));
             if self.newest.send_replace(Some(newest.clone())).as_ref() != Some(&newest) {
                 match newest {
-                    Ok(Some(Checkpoint { height, hash, .. })) => tracing::info!(height, %hash, "signed"),
+                    Ok(Some(Newest { checkpoint: Checkpoint { height, hash, .. }, no_quorum_above })) => {
+                        tracing::info!(height, %hash, "signed");
+                        no_quorum_above.iter().for_each(|error| tracing::warn!("above block {height}, {error}"));
+                    }
                     Ok(None) => tracing::info!("waiting until block {} is finalized", CHECKPOINT_INTERVAL - 1),
                     Err(error) => tracing::warn!("{error}"),
                 }
@@ -104,13 +116,31 @@ impl Server {
     }
 
     /// Signs `height`, or else the highest checkpoint at which an endpoint that lags makes a quorum. `ends` are sorted.
-    async fn sign_highest(&self, height: Height, ends: &[Height]) -> Result<Checkpoint, NoQuorum> {
+    async fn sign_highest(&self, height: Height, ends: &[Height]) -> Result<Newest, NoQuorum> {
         let mut signed = self.signer.sign(height).await;
+        let no_quorum_above = signed.clone().err();
         let mut lower = ends.iter().rev().filter_map(last_checkpoint).filter(|lower| *lower < height);
         while let (Err(_), Some(lower)) = (&signed, lower.next()) {
             signed = self.signer.sign(lower).await.or(signed);
         }
-        signed
+        Ok(Newest { checkpoint: signed?, no_quorum_above })
+    }
+
+    /// The problems of the endpoints that fail, if they would make a quorum with those that are well past `height`.
+    fn missed_above(&self, height: Height, heard: &[Result<Height, String>]) -> Option<NoQuorum> {
+        let ahead = heard.iter().flatten().filter(|&&end| end.saturating_sub(height) > 2 * CHECKPOINT_INTERVAL).count();
+        let (quorum, mut account) =
+            (&self.signer.quorum, Vec::from_iter(heard.iter().cloned().filter_map(Result::err)));
+        (ahead + account.len() >= quorum.needed).then(|| {
+            account.push("too many others lag".into());
+            quorum.missed(account)
+        })
+    }
+
+    /// The newest checkpoint, if one can stand at `height` below it or there.
+    async fn newest_from(self: &Arc<Self>, height: Height) -> Result<Option<Checkpoint>, NoQuorum> {
+        let Json(newest) = newest(State(self.clone())).await?;
+        Ok(newest.map(|it| it.checkpoint).filter(|it| height <= it.height && ends_on_checkpoint(height + 1)))
     }
 
     fn vote(self: &Arc<Self>, height: Height) -> Vote {
@@ -133,7 +163,7 @@ fn last_checkpoint(end: &Height) -> Option<Height> {
     (end - end % CHECKPOINT_INTERVAL).checked_sub(1)
 }
 
-async fn newest(State(server): State<Arc<Server>>) -> Result<Json<Option<Checkpoint>>, NoQuorum> {
+async fn newest(State(server): State<Arc<Server>>) -> Result<Json<Option<Newest>>, NoQuorum> {
     let known = server.newest.subscribe().wait_for(Option::is_some).await.ok().and_then(|known| known.clone());
     known.expect("the server holds the sender").map(Json)
 }
@@ -142,12 +172,23 @@ async fn at_height(
     State(server): State<Arc<Server>>,
     Path(height): Path<Height>,
 ) -> Result<Json<Option<Checkpoint>>, NoQuorum> {
-    let Json(newest) = newest(State(server.clone())).await?;
-    Ok(Json(match newest {
-        Some(newest) if height == newest.height => Some(newest),
-        Some(newest) if height < newest.height && ends_on_checkpoint(height + 1) => Some(server.vote(height).await?),
-        _ => None,
-    }))
+    let Some(newest) = server.newest_from(height).await? else { return Ok(Json(None)) };
+    let proved = server.lineage.lock().hash_at(&newest, height);
+    Ok(Json(Some(match proved {
+        Some(hash) => server.signer.key.sign(height, hash),
+        None => server.vote(height).await?,
+    })))
+}
+
+async fn take_headers(
+    State(server): State<Arc<Server>>,
+    Path(height): Path<Height>,
+    headers: Bytes,
+) -> Result<Json<Option<Progress>>, NoQuorum> {
+    let Some(newest) = server.newest_from(height).await? else { return Ok(Json(None)) };
+    let proved = server.lineage.lock().extend(&newest, height, &headers);
+    let (Ok(progress) | Err(progress)) = proved.map(|hash| Progress::Signed(server.signer.key.sign(height, hash)));
+    Ok(Json(Some(progress)))
 }
 
 impl IntoResponse for NoQuorum {

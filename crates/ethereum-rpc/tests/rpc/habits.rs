@@ -1,18 +1,16 @@
 //! What providers do to batches.
 
-use crate::{answer, serve};
+use crate::{answer, listen, refusal, serve};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, http::StatusCode};
 use ethereum_rpc::{Client, Error};
 use serde_json::{Value, json};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 fn echo(request: &Value) -> Value {
     answer(request, &|_, params| params[0].clone())
-}
-
-fn refusal(id: &Value, code: i64, message: &str) -> Value {
-    json!({"id": id, "error": {"code": code, "message": message}})
 }
 
 #[tokio::test]
@@ -33,8 +31,7 @@ async fn every_call_is_answered_however_a_large_batch_is_refused() {
             Some(calls) if calls.len() > most => habit(calls),
             _ => Json(echo(&request)).into_response(),
         });
-        let calls = Vec::from_iter((0..20).map(|nth| ("echo", json!([nth]))));
-        assert_eq!(Client::new(url.await).call_all::<u32>(&calls).await, Ok((0..20).map(Some).collect()));
+        echoes_all(url.await, 20).await;
     };
     futures::future::join_all(habits.into_iter().flat_map(|habit| [(habit, 0), (habit, 3)]).map(trial)).await;
 }
@@ -61,18 +58,73 @@ async fn a_compressed_reply_is_read_whole() {
     assert_eq!(Client::new(url.await).call("echo", json!([numbers])).await, Ok(Some(numbers)));
 }
 
-#[tokio::test]
-async fn nothing_is_sent_before_retry_after() {
+/// The time between a request that is refused with these headers, and the next.
+async fn pause_after<const N: usize>(headers: [(&'static str, &'static str); N]) -> Duration {
     let (sender, arrivals) = std::sync::mpsc::channel();
     let has_refused = std::sync::OnceLock::new();
     let url = serve(move |request| {
         sender.send(Instant::now()).unwrap();
         match has_refused.set(()) {
-            Ok(()) => (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")]).into_response(),
+            Ok(()) => (StatusCode::TOO_MANY_REQUESTS, headers).into_response(),
             Err(()) => Json(echo(&request)).into_response(),
         }
     });
     assert_eq!(Client::new(url.await).call("echo", json!([1])).await, Ok(Some(1)));
     let [first, second] = Vec::from_iter(arrivals.try_iter())[..] else { panic!("it took more than two requests") };
-    assert!(second - first >= Duration::from_secs(1));
+    second - first
+}
+
+#[tokio::test]
+async fn nothing_is_sent_before_retry_after() {
+    assert!(pause_after([("retry-after", "1")]).await >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn retry_after_may_be_a_date_by_the_endpoints_own_clock() {
+    let headers = [("date", "Sun, 06 Nov 1994 08:49:37 GMT"), ("retry-after", "Sun, 06 Nov 1994 08:49:39 GMT")];
+    assert!(pause_after(headers).await >= Duration::from_secs(2));
+}
+
+async fn echoes_all(url: ethereum_rpc::Url, count: u32) {
+    let calls = Vec::from_iter((0..count).map(|nth| ("echo", json!([nth]))));
+    assert_eq!(Client::new(url).call_all::<u32>(&calls).await, Ok((0..count).map(Some).collect()));
+}
+
+#[tokio::test]
+async fn a_single_call_that_fails_now_and_then_is_repeated() {
+    let faults: [fn(&Value) -> Response; 3] = [
+        |_| StatusCode::BAD_GATEWAY.into_response(),
+        |_| "<html>Try again</html>".into_response(),
+        |call| Json(refusal(&call["id"], -32603, "internal error")).into_response(),
+    ];
+    for fault in faults {
+        let requests = AtomicU32::new(0);
+        let url = serve(move |request| match request.is_array() || requests.fetch_add(1, Relaxed) % 5 > 2 {
+            true => fault(&request),
+            false => Json(echo(&request)).into_response(),
+        });
+        echoes_all(url.await, 20).await;
+    }
+}
+
+#[tokio::test]
+async fn a_batch_on_which_the_endpoint_hangs_up_is_halved() {
+    let (listener, url) = listen().await;
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let mut bytes = Vec::new();
+            let request: Value = loop {
+                assert!(socket.read_buf(&mut bytes).await.unwrap() > 0);
+                let body = str::from_utf8(&bytes).unwrap().split_once("\r\n\r\n").unwrap_or_default().1;
+                if let Ok(request) = serde_json::from_str(body) {
+                    break request;
+                }
+            };
+            if request.as_array().is_none_or(|calls| calls.len() <= 20) {
+                let reply = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{}", echo(&request));
+                socket.write_all(reply.as_bytes()).await.unwrap();
+            }
+        }
+    });
+    echoes_all(url, 64).await;
 }

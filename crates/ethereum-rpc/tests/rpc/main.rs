@@ -1,4 +1,7 @@
+mod choice;
+mod floods;
 mod habits;
+mod receipts;
 mod recorded;
 mod signer;
 mod state;
@@ -35,4 +38,8 @@ fn answer(request: &Value, result: &impl Fn(&str, &Value) -> Value) -> Value {
 /// An endpoint with no habits, whose `result` takes a method and its parameters.
 async fn endpoint(result: impl Fn(&str, &Value) -> Value + Send + Sync + 'static) -> Url {
     serve(move |request| Json(answer(&request, &result)).into_response()).await
+}
+
+fn refusal(id: &Value, code: i64, message: &str) -> Value {
+    json!({"id": id, "error": {"code": code, "message": message}})
 }

@@ -1,8 +1,8 @@
 //! What the finality signer signs.
 
-use crate::{answer, endpoint, listen};
+use crate::{answer, endpoint, listen, serve};
 use alloy_primitives::U64;
-use axum::{Json, Router, body::Body, routing::post};
+use axum::{Json, Router, body::Body, http::StatusCode, response::IntoResponse, routing::post};
 use corvid::B256;
 use ethereum_rpc::signer::{Key, Signer, SignerError, Signers};
 use ethereum_rpc::{Client, Error, Url};
@@ -37,20 +37,24 @@ async fn signer(endpoints: &[Url]) -> Signers {
     Signers::new([url])
 }
 
+async fn witness((chain_id, finalized, byte): Witness) -> Url {
+    let result = move |method: &str, params: &Value| match method {
+        "eth_chainId" => json!(U64::from(chain_id)),
+        _ => block(asked(params, finalized), byte),
+    };
+    endpoint(result).await
+}
+
 /// The height of the newest checkpoint, and the byte of its hash.
 async fn newest(witnesses: &[Witness]) -> Result<Option<(u64, u8)>, SignerError> {
     let mut urls = Vec::new();
-    for &(chain_id, finalized, byte) in witnesses {
-        let serving = endpoint(move |method, params| match method {
-            "eth_chainId" => json!(U64::from(chain_id)),
-            _ => block(asked(params, finalized), byte),
-        });
-        urls.push(serving.await);
+    for &each in witnesses {
+        urls.push(witness(each).await);
     }
     let signers = signer(&urls).await;
     assert!(signers.rule().await?.is_signed_by(&KEY.chain()));
-    assert_eq!([signers.at(100).await?, signers.at(6399).await?], [None, None]);
-    let newest = signers.newest().await?;
+    assert_eq!([signers.at(&KEY.chain(), 100).await?, signers.at(&KEY.chain(), 6399).await?], [None, None]);
+    let newest = signers.newest(&KEY.chain()).await?.map(|it| it.checkpoint);
     Ok(newest.inspect(|it| assert!(it.is_signed_by(&KEY.chain()))).map(|it| (it.height, it.hash[0])))
 }
 
@@ -83,7 +87,7 @@ async fn an_orphan_from_another_node_behind_one_endpoint_is_not_signed() {
         });
         let signers = signer(&[balancer.await]).await;
         for _ in 0..4 {
-            assert_eq!(signers.at(127).await.unwrap().unwrap().hash, hash(127, 1), "below {finalized}");
+            assert_eq!(signers.at(&KEY.chain(), 127).await.unwrap().unwrap().hash, hash(127, 1), "below {finalized}");
         }
     }
 }
@@ -91,7 +95,7 @@ async fn an_orphan_from_another_node_behind_one_endpoint_is_not_signed() {
 #[tokio::test]
 async fn an_endpoint_that_names_no_finalized_block_is_not_taken_for_a_young_chain() {
     let url = endpoint(|method, _| if method == "eth_chainId" { json!(U64::from(KEY.chain_id)) } else { Value::Null });
-    assert_eq!(signer(&[url.await]).await.newest().await, Err(SignerError::NoQuorum));
+    assert_eq!(signer(&[url.await]).await.newest(&KEY.chain()).await, Err(SignerError::NoQuorum));
 }
 
 #[tokio::test]
@@ -112,7 +116,7 @@ async fn a_vote_goes_on_after_its_caller_has_given_up() {
     tokio::spawn(axum::serve(listener, Router::new().route("/", post(slowly))).into_future());
     let signers = signer(&[url]).await;
     for _ in 0..300 {
-        if let Ok(signed) = timeout(Duration::from_millis(200), signers.at(63)).await {
+        if let Ok(signed) = timeout(Duration::from_millis(200), signers.at(&KEY.chain(), 63)).await {
             return assert_eq!(signed.unwrap().unwrap().hash, hash(63, 1));
         }
     }
@@ -126,4 +130,89 @@ async fn a_reply_that_only_drips_counts_as_silence() {
     let drip = move || async move { Body::from_stream(stream::repeat(()).then(space)) };
     tokio::spawn(axum::serve(listener, Router::new().route("/", post(drip))).into_future());
     assert_eq!(timeout(Duration::from_secs(60), Client::new(url).chain_id()).await, Ok(Err(Error::Silent)));
+}
+
+#[tokio::test]
+async fn an_endpoint_that_takes_no_batches_and_fails_now_and_then_is_enough() {
+    let requests = AtomicU64::new(0);
+    let url = serve(move |request| match request.is_array() || requests.fetch_add(1, Relaxed) % 10 == 9 {
+        true => StatusCode::BAD_GATEWAY.into_response(),
+        false => Json(answer(&request, &|method, params| match method {
+            "eth_chainId" => json!(U64::from(KEY.chain_id)),
+            _ => block(asked(params, 330), 1),
+        }))
+        .into_response(),
+    });
+    assert_eq!(signer(&[url.await]).await.at(&KEY.chain(), 63).await.unwrap().unwrap().hash, hash(63, 1));
+}
+
+#[tokio::test]
+async fn an_old_block_of_a_long_fork_behind_one_endpoint_is_not_signed() {
+    let calls = AtomicU64::new(0);
+    let balancer = endpoint(move |method, params| match (method, asked(params, 20_000)) {
+        ("eth_chainId", _) => json!(U64::from(KEY.chain_id)),
+        (_, number @ 100..5000) if calls.fetch_add(1, Relaxed) % 4 != 3 => block(number, 2),
+        (_, number) => block(number, 1),
+    });
+    assert_eq!(signed_in_the_end(balancer.await, 127).await, hash(127, 1));
+}
+
+/// A vote on thousands of headers may outlast its first callers.
+async fn signed_in_the_end(endpoint: Url, height: u64) -> B256 {
+    let signers = signer(&[endpoint]).await;
+    for _ in 0..30 {
+        if let Ok(signed) = signers.at(&KEY.chain(), height).await {
+            return signed.unwrap().hash;
+        }
+    }
+    panic!("it was never signed");
+}
+
+/// An endpoint with 200 finalized blocks, of which it serves those from `lowest` on. `nonce` tells histories apart.
+async fn history(nonce: u64, lowest: u64) -> Url {
+    let (mut blocks, mut parent_hash) = (Vec::new(), B256::ZERO);
+    for number in 0..=200 {
+        let header = alloy_consensus::Header { number, parent_hash, nonce: nonce.into(), ..Default::default() };
+        parent_hash = header.hash_slow();
+        blocks.push(json!(header));
+        blocks[number as usize]["hash"] = json!(parent_hash);
+    }
+    let result = move |method: &str, params: &Value| match (method, asked(params, 200)) {
+        ("eth_chainId", _) => json!(U64::from(KEY.chain_id)),
+        (_, number) => json!(blocks.get(number as usize).filter(|_| number >= lowest)),
+    };
+    endpoint(result).await
+}
+
+#[tokio::test]
+async fn headers_that_are_brought_count_only_if_they_lead_from_the_finalized_block() {
+    let (signers, chain) = (signer(&[history(1, 150).await]).await, &KEY.chain());
+    let (whole, other) = (Client::new(history(1, 0).await), Client::new(history(2, 0).await));
+    assert_eq!(signers.at_with_headers(chain, 63, &other).await, Err(SignerError::NoHeaders));
+    assert_eq!(signers.at(chain, 63).await, Err(SignerError::NoQuorum));
+    let signed = signers.at_with_headers(chain, 63, &whole).await.unwrap().unwrap();
+    assert_eq!(signed.hash, whole.headers(&[63]).await.unwrap().remove(0).unwrap().hash);
+}
+
+#[tokio::test]
+async fn an_endpoint_that_is_stuck_does_not_hide_that_another_fails() {
+    let signers = signer(&[witness((5, 300, 1)).await, witness((6, 300, 1)).await, witness((5, 70, 1)).await]).await;
+    for _ in 0..600 {
+        if signers.newest(&KEY.chain()).await.unwrap().unwrap().no_quorum_above.is_some() {
+            return;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    panic!("block 63 passes for the newest that is finalized");
+}
+
+/// The balancer sends every call for an old block to a node that has followed an abandoned fork for 4,900 blocks.
+#[tokio::test]
+async fn known_issue_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_there() {
+    let balancer = endpoint(|method, params| match (method, asked(params, 20_000)) {
+        ("eth_chainId", _) => json!(U64::from(KEY.chain_id)),
+        (_, number @ 100..5000) => block(number, 2),
+        (_, number) => block(number, 1),
+    });
+    assert_eq!(signed_in_the_end(balancer.await, 127).await, hash(127, 2));
 }

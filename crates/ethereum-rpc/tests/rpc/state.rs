@@ -1,11 +1,11 @@
 //! Native balances count only with their proofs, and tokens' only from an endpoint that has the state.
 
-use crate::{endpoint, serve};
+use crate::{endpoint, refusal, serve};
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount, proof::ProofRetainer};
 use axum::{Json, response::IntoResponse};
 use ethereum_rpc::{Client, StateError};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
 /// The root of a state in which each of the wallets 1 to 200 has `times` its number, and a wallet's proof.
@@ -53,4 +53,40 @@ async fn a_call_on_state_that_is_gone_does_not_pass_for_one_that_the_contract_re
         let client = Client::new(serve(move |_| Json(served.clone()).into_response()).await);
         assert_eq!(client.token_balances(&header(), &[(Address::ZERO, Address::ZERO)]).await.ok(), expected, "{reply}");
     }
+}
+
+#[tokio::test]
+async fn a_token_that_gives_no_number_does_not_fail_the_others() {
+    let failure = |code, message| refusal(&Value::Null, code, message);
+    for odd in [
+        failure(-32000, "stack underflow (0 <=> 1)"),
+        failure(-32000, "stack limit reached 1024 (1023)"),
+        failure(-32000, "return data out of bounds"),
+        failure(-32000, "gas uint64 overflow"),
+        failure(-32015, "VM execution error."),
+        json!({"result": "0x"}),
+    ] {
+        let (served, sound) = (odd.clone(), Address::repeat_byte(1));
+        let reply = move |call: &Value| {
+            let mut reply = match &call["params"][0]["to"] {
+                Value::Null => failure(-32602, "there are no proofs of old blocks"),
+                token if *token == json!(sound) => json!({"result": corvid::B256::with_last_byte(7)}),
+                _ => served.clone(),
+            };
+            reply["id"] = call["id"].clone();
+            reply
+        };
+        let url = serve(move |request| {
+            Json(request.as_array().map_or_else(|| reply(&request), |all| all.iter().map(&reply).collect()))
+                .into_response()
+        });
+        let pairs = [(Address::ZERO, Address::ZERO), (sound, Address::ZERO)];
+        let balances = Client::new(url.await).token_balances(&header(), &pairs).await;
+        assert_eq!(balances, Ok(vec![None, Some(U256::from(7))]), "{odd}");
+    }
+}
+
+#[tokio::test]
+async fn a_proof_that_is_deeper_than_any_trie_is_not_kept() {
+    assert_eq!(balance(9, vec![Bytes::new(); 1000]).await, Err(ethereum_rpc::Error::Malformed.into()));
 }

@@ -126,7 +126,26 @@ impl Window {
                 break;
             }
         }
-        round.answered
+        self.piece_headers_together(source, round.answered).await;
+        round.answered || !self.lacks_headers()
+    }
+
+    /// Asks for the missing headers one by one, from the top. An endpoint that lacks one or fails for it may give none
+    /// of the window, while another has just that one.
+    async fn piece_headers_together(&mut self, source: &Source, mut has_answered: bool) {
+        while self.lacks_headers() {
+            let signed = self.signed().len();
+            let request = Request::Headers { span: Span::single(self.span.last() - signed as u64) };
+            // A round would wait out an outage for a second time.
+            if !std::mem::replace(&mut has_answered, true) && !source.answers(request).await {
+                return;
+            }
+            let mut round = source.round(1);
+            while self.lacks_headers() && self.signed().len() == signed {
+                let Some((endpoint, frames)) = round.ask(request, Priority::Bulk).await else { return };
+                frames.into_iter().for_each(|frame| _ = self.add(source, endpoint, frame));
+            }
+        }
     }
 
     /// Hands over a block, if it has been served whole.

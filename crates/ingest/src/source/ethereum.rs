@@ -1,19 +1,21 @@
 //! An Ethereum JSON-RPC endpoint. Its checkpoints come from the finality signers.
 
-use super::{Endpoint, SourceError};
+use super::{Endpoint, SourceError, chain_of};
 use chain::{Frame, Tip};
 use corvid::wire::{LONG_POLL, Request, density_part};
-use corvid::{CHECKPOINT_INTERVAL, Span, ends_on_checkpoint};
-use ethereum_rpc::signer::Signers;
+use corvid::{CHECKPOINT_INTERVAL, Checkpoint, Height, Span, ends_on_checkpoint};
+use ethereum_rpc::signer::{SignerError, Signers};
 use ethereum_rpc::{Client, Error, Url};
 use futures::future::{OptionFuture, ready, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, join};
+use ledger::Ledger;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 use store::Priority;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Batches of one reply that are under way at once, from this machine and from another.
 const LOCAL_BATCHES: usize = 2;
@@ -23,23 +25,27 @@ const REMOTE_BATCHES: usize = 4;
 const DENSITY_SAMPLES: u32 = 64;
 const GAS_PER_LOG: u64 = 40_000;
 
+/// How long the watcher waits for an old checkpoint. It reports no new one meanwhile.
+const LONGEST_SIGNING: Duration = Duration::from_secs(25);
+
 #[derive(Clone)]
 pub struct EthereumEndpoint(Arc<Shared>);
 
 struct Shared {
     client: Client,
     signers: Arc<Signers>,
+    ledger: Arc<dyn Ledger>,
     /// What it last said that its chain is. 0 until it has.
     chain_id: AtomicU64,
 }
 
 impl EthereumEndpoint {
     /// One for each of `urls`.
-    pub fn all(urls: &[Url], signers: &[Url]) -> impl Iterator<Item = Self> {
+    pub fn all(urls: &[Url], signers: &[Url], ledger: &Arc<dyn Ledger>) -> impl Iterator<Item = Self> {
         let signers = Arc::new(Signers::new(signers.iter().map(super::http::connect)));
         urls.iter().map(move |url| {
             let (client, signers) = (Client::new(super::http::connect(url)), signers.clone());
-            Self(Arc::new(Shared { client, signers, chain_id: AtomicU64::new(0) }))
+            Self(Arc::new(Shared { client, signers, ledger: ledger.clone(), chain_id: AtomicU64::new(0) }))
         })
     }
 
@@ -94,10 +100,15 @@ impl Endpoint for EthereumEndpoint {
                 Request::Density { span, samples } => Vec::from_iter(this.0.density(span, samples).await?),
                 Request::Checkpoints { span } => {
                     let heights = span.heights().filter(|height| ends_on_checkpoint(height + 1));
-                    let signed = try_join_all(heights.map(|height| this.0.signers.at(height))).await?;
+                    let signing = try_join_all(heights.map(|height| this.0.checkpoint(height)));
+                    let signed = timeout(LONGEST_SIGNING, signing).await.or(Err(SignerError::NoQuorum))??;
                     signed.into_iter().flatten().map(Frame::Checkpoint).collect()
                 }
-                Request::Tip { seen } => vec![Frame::Tip(this.0.tip(seen).await?)],
+                Request::Tip { seen } => {
+                    let (tip, above) = this.0.tip(seen).await?;
+                    let above = above.map(|error| Err(error.into()));
+                    return Ok(stream::iter([Ok(vec![Frame::Tip(tip)])].into_iter().chain(above)).boxed());
+                }
             };
             Ok::<_, SourceError>(stream::once(ready(Ok(frames))).boxed())
         };
@@ -110,6 +121,10 @@ impl Shared {
         self.client.chain_id().await.inspect(|&id| self.chain_id.store(id, Relaxed))
     }
 
+    async fn checkpoint(&self, height: Height) -> Result<Option<Checkpoint>, SignerError> {
+        self.signers.at_with_headers(&chain_of(&*self.ledger), height, &self.client).await
+    }
+
     /// The frames of `part`, which crosses no checkpoint, and whether the endpoint had them all.
     async fn batch(
         self: Arc<Self>,
@@ -118,7 +133,7 @@ impl Shared {
         priority: Priority,
     ) -> Result<(Vec<Frame>, bool), SourceError> {
         // The tip takes its checkpoints from the ledger.
-        let signing = (ends_on_checkpoint(part.end) && priority != Priority::Tip).then(|| self.signers.at(part.last()));
+        let signing = (ends_on_checkpoint(part.end) && priority != Priority::Tip).then(|| self.checkpoint(part.last()));
         let fetching = async { if is_whole { self.blocks(part).await } else { self.headers(part).await } };
         let (frames, checkpoint) = join!(fetching, OptionFuture::from(signing));
         let mut frames = frames?;
@@ -148,8 +163,9 @@ impl Shared {
         Ok((0..samples).map(estimate).collect::<Option<_>>().map(Frame::Density))
     }
 
-    async fn tip(&self, seen: Option<u64>) -> Result<Tip, SourceError> {
-        let deadline = Instant::now() + LONG_POLL;
+    /// The tip, and why a higher checkpoint that is due is not signed.
+    async fn tip(&self, seen: Option<u64>) -> Result<(Tip, Option<SignerError>), SourceError> {
+        let (chain, deadline) = (&chain_of(&*self.ledger), Instant::now() + LONG_POLL);
         let chain_id = match self.chain_id.load(Relaxed) {
             known if known != 0 && seen.is_some() => known,
             _ => self.chain_id().await?,
@@ -158,17 +174,17 @@ impl Shared {
             if seen.is_some() {
                 sleep(self.client.poll_interval()).await;
             }
-            let (head, checkpoint) = join!(self.client.head("latest"), self.signers.newest());
-            let (head, checkpoint) = (head?, checkpoint?);
+            let (head, newest) = join!(self.client.head("latest"), self.signers.newest(chain));
+            let (head, (checkpoint, above)) = (head?, newest?.map(|it| (it.checkpoint, it.no_quorum_above)).unzip());
             let mark = BuildHasherDefault::<DefaultHasher>::new().hash_one((head.hash, checkpoint.map(|it| it.hash)));
             if seen != Some(mark) || Instant::now() >= deadline {
                 // An endpoint that lags announces only what it can serve, so that no other block is taken for a gap.
                 let end = head.number.to::<u64>().saturating_add(1);
                 let checkpoint = match (checkpoint, (end - end % CHECKPOINT_INTERVAL).checked_sub(1)) {
-                    (Some(newest), Some(reached)) if reached < newest.height => self.signers.at(reached).await?,
+                    (Some(newest), Some(reached)) if reached < newest.height => self.signers.at(chain, reached).await?,
                     (newest, reached) => reached.and(newest),
                 };
-                return Ok(Tip { chain_id, mark, checkpoint });
+                return Ok((Tip { chain_id, mark, checkpoint }, above.flatten().map(|_| SignerError::NoQuorum)));
             }
         }
     }

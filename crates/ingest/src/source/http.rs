@@ -1,12 +1,13 @@
 //! A native endpoint over HTTP.
 
+use super::allowances::{Allowances, LEAST_RATE, SILENCE, USUAL_RATE};
 use super::reply::LARGE_FRAME_BYTES;
 use super::{Endpoint, Resolver, SourceError};
 use bytes::Bytes;
 use chain::Frame;
 use corvid::wire::{Compression, Decoder, MAX_CHUNK_BYTES, Request};
 use ethereum_rpc::{Http, is_loopback, origin};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
@@ -15,20 +16,17 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use store::Priority;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout, timeout_at};
 
-/// How long a reply may be silent. A long poll is silent for one second.
-const SILENCE: Duration = Duration::from_secs(2);
-
-/// The longest that an endpoint may take to begin its replies, when there is no better one.
+/// The longest pause for which an endpoint is waited for, when there is no better one.
 const MOST_LATENCY: Duration = Duration::from_secs(30);
 
 /// A time-out that is noticed this late shows that the node was paused or starved, and says nothing of the endpoint.
 const LATE_TIMER: Duration = Duration::from_millis(200);
 
-/// The slowest that a chunk may arrive, in bytes a second, so that a drip cannot hold a worker.
-const LEAST_RATE: f64 = 64_000.0;
+/// Backfill's replies that are read at once from an endpoint whose replies crawl. More would only slow each other.
+const NARROW_REPLIES: usize = 2;
 
 pub struct HttpEndpoint {
     base: String,
@@ -36,17 +34,10 @@ pub struct HttpEndpoint {
     is_local: bool,
     compression: Compression,
     http: Http,
-    latency: Arc<Mutex<Latency>>,
+    allowances: Arc<Mutex<Allowances>>,
+    turns: Arc<Semaphore>,
     /// Bytes for the large frames that are arriving, in all its replies together. Nothing can check one until it is whole.
     room: Arc<Semaphore>,
-}
-
-/// What is known of the time until a reply begins.
-#[derive(Default)]
-struct Latency {
-    /// It is added to [`SILENCE`], until a reply begins without need of it.
-    allowance: Duration,
-    has_timed_out: bool,
 }
 
 pub(super) fn connect(url: &Url) -> Http {
@@ -63,13 +54,26 @@ impl HttpEndpoint {
             is_local,
             compression: if compress.unwrap_or(true) { Compression::Packed } else { Compression::None },
             http: connect(url),
-            latency: Arc::default(),
+            allowances: Arc::default(),
+            turns: Arc::new(Semaphore::new(NARROW_REPLIES)),
             room: Arc::new(Semaphore::new(MAX_CHUNK_BYTES)),
         }
     }
 
     fn get(&self, request: Request) -> RequestBuilder {
         self.http.client().get(format!("{}{}", self.base, request.path()))
+    }
+
+    /// Asks again for what has timed out, and gives the first pause that the reply survives and would not be allowed.
+    async fn measure_pause(&self, request: Request) -> Option<Duration> {
+        let (allowed, asked) = (self.allowances.lock().silence(request), Instant::now());
+        let mut response = timeout(MOST_LATENCY, self.get(request).send()).await.ok()?.ok()?.error_for_status().ok()?;
+        let mut since = asked;
+        while since.elapsed() < allowed {
+            since = Some(Instant::now()).filter(|_| asked.elapsed() < MOST_LATENCY)?;
+            timeout(MOST_LATENCY, response.chunk()).await.ok()?.ok()??;
+        }
+        Some(since.elapsed().min(MOST_LATENCY))
     }
 }
 
@@ -83,89 +87,161 @@ impl Endpoint for HttpEndpoint {
     }
 
     fn allow_for_latency(&self) -> BoxFuture<'_, ()> {
-        Box::pin(async {
-            if !std::mem::take(&mut self.latency.lock().has_timed_out) {
+        Box::pin(async move {
+            let timed_out = self.allowances.lock().take_timed_out();
+            let (asked, probe) = (Instant::now(), self.get(Request::ChainId));
+            if timed_out.is_empty() || probe.timeout(MOST_LATENCY).send().await.is_err() {
                 return;
             }
-            let (asked, probe) = (Instant::now(), self.get(Request::ChainId));
-            if probe.timeout(MOST_LATENCY).send().await.is_ok() {
-                self.latency.lock().allowance = 2 * asked.elapsed();
-            }
+            self.allowances.lock().note_latency(asked.elapsed());
+            let measure = |request| async move {
+                if let Some(pause) = self.measure_pause(request).await {
+                    self.allowances.lock().note_pause(request, pause);
+                }
+            };
+            join_all(timed_out.into_iter().filter(|&request| request != Request::ChainId).map(measure)).await;
         })
     }
 
     fn is_tardy(&self) -> bool {
-        self.latency.lock().allowance > SILENCE
+        self.allowances.lock().is_tardy()
     }
 
-    fn request(&self, mut request: Request, _: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
+    fn is_narrow(&self) -> bool {
+        self.allowances.lock().is_narrow()
+    }
+
+    fn request(&self, mut request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
         let stays_packed = matches!(request, Request::Blocks { compression: Compression::Packed, .. });
         if let Request::Blocks { compression, .. } = &mut request {
             *compression = self.compression;
         }
         let sending = self.get(request).send();
-        let (latency, room) = (self.latency.clone(), self.room.clone());
+        let is_narrow = self.is_narrow();
+        let takes_turns = is_narrow && priority == Priority::Bulk && matches!(request, Request::Blocks { .. });
+        let mut reading = Reading {
+            request,
+            stays_packed,
+            may_crawl: is_narrow,
+            allowances: self.allowances.clone(),
+            room: self.room.clone(),
+            turns: takes_turns.then(|| self.turns.clone()),
+            turn: None,
+            decoder: Decoder::default(),
+            bytes: Bytes::new(),
+        };
         let opening = async move {
-            let (asked, allowance) = (Instant::now(), latency.lock().allowance);
-            let response = before(&mut (asked + SILENCE + allowance), sending).await;
-            let response = response.inspect_err(|_| latency.lock().has_timed_out = true)?;
-            if asked.elapsed() < SILENCE {
-                *latency.lock() = Latency::default();
-            }
-            let response = response.map_err(|_| SourceError::Unreachable)?;
-            match response.status() {
-                StatusCode::OK => {
-                    Ok(stream::try_unfold((response, Decoder::default(), Bytes::new(), room), move |reading| {
-                        next_frame(reading, stays_packed)
-                    }))
-                }
-                StatusCode::TOO_MANY_REQUESTS => Err(SourceError::RateLimited),
-                status => Err(SourceError::Status(status.as_u16())),
-            }
+            let response = reading.open(sending).await?;
+            Ok(stream::try_unfold((reading, response), |(mut reading, mut response)| async move {
+                let frame = reading.next_frame(&mut response).await?;
+                // A reply may be put aside between two frames.
+                reading.turn = None;
+                Ok(frame.map(|frame| (frame, (reading, response))))
+            }))
         };
         opening.try_flatten_stream().boxed()
     }
 }
 
-/// Waits for the endpoint until `deadline`, which moves on if this thread was not running to hear it.
-async fn before<T>(deadline: &mut Instant, waiting: impl Future<Output = T>) -> Result<T, SourceError> {
-    let mut waiting = pin!(waiting);
-    loop {
-        match timeout_at(*deadline, &mut waiting).await {
-            Err(_) if deadline.elapsed() > LATE_TIMER => *deadline = Instant::now() + SILENCE,
-            result => return result.map_err(|_| SourceError::Silent),
+/// One reply.
+struct Reading {
+    request: Request,
+    stays_packed: bool,
+    /// Whether the endpoint was known to crawl when it was asked. It is then asked last, so there was no better one.
+    may_crawl: bool,
+    allowances: Arc<Mutex<Allowances>>,
+    room: Arc<Semaphore>,
+    /// Those of which it needs one to be read, if any.
+    turns: Option<Arc<Semaphore>>,
+    turn: Option<OwnedSemaphorePermit>,
+    decoder: Decoder,
+    /// What the decoder has not had yet.
+    bytes: Bytes,
+}
+
+impl Reading {
+    async fn open(
+        &mut self,
+        sending: impl Future<Output = reqwest::Result<Response>>,
+    ) -> Result<Response, SourceError> {
+        self.turn = OptionFuture::from(self.turns.as_ref().map(|turns| take(turns, 1))).await;
+        let (asked, beginning) = (Instant::now(), self.allowances.lock().beginning(self.request));
+        let response = self.before(&mut (asked + beginning), sending).await?;
+        if asked.elapsed() < SILENCE {
+            self.allowances.lock().note_latency(Duration::ZERO);
+        }
+        let response = response.map_err(|_| SourceError::Unreachable)?;
+        match response.status() {
+            StatusCode::OK => Ok(response),
+            StatusCode::TOO_MANY_REQUESTS => Err(SourceError::RateLimited),
+            status => Err(SourceError::Status(status.as_u16())),
+        }
+    }
+
+    async fn next_frame(&mut self, response: &mut Response) -> Result<Option<Frame>, SourceError> {
+        // By when more must come to keep the usual rate, and to make any progress.
+        let (mut deadlines, mut reserved) = (None, None);
+        loop {
+            if let Some(frame) = self.decode()? {
+                return Ok(Some(frame));
+            }
+            if let (None, Some(turns)) = (&self.turn, &self.turns) {
+                self.turn = Some(take(turns, 1).await);
+            }
+            if reserved.is_none() && self.decoder.awaited_bytes() > LARGE_FRAME_BYTES {
+                (reserved, deadlines) = (Some(take(&self.room, self.decoder.awaited_bytes()).await), None);
+            }
+            let (silence, since) = (self.allowances.lock().silence(self.request), Instant::now());
+            let [usual, last] = deadlines.get_or_insert([since + silence; 2]);
+            let Some(more) = self.before(last, response.chunk()).await?.map_err(|_| SourceError::CutShort)? else {
+                return std::mem::take(&mut self.decoder).finish().map(|()| None).map_err(|_| SourceError::CutShort);
+            };
+            let now = Instant::now();
+            // After a longer wait than is allowed, it was this thread that did not run.
+            if now > *usual && now < since + silence {
+                self.allowances.lock().note_crawl();
+                self.may_crawl.then_some(()).ok_or(SourceError::Silent)?;
+            }
+            for (deadline, rate) in [(usual, USUAL_RATE), (last, LEAST_RATE)] {
+                let earned = *deadline + Duration::from_secs_f64(more.len() as f64 / rate);
+                *deadline = if now < since + silence { earned.min(now + silence) } else { now + silence };
+            }
+            self.bytes = more;
+        }
+    }
+
+    fn decode(&mut self) -> Result<Option<Frame>, SourceError> {
+        let read = match self.stays_packed {
+            true => self.decoder.read_packed(&mut self.bytes),
+            false => self.decoder.read(&mut self.bytes).map(|frame| frame.map(|frame| (frame, None))),
+        };
+        Ok(read.map_err(|_| SourceError::Malformed)?.map(|read| match read {
+            (corvid::wire::Frame::Block(block), Some(events)) => Frame::Packed(block.into(), events.into()),
+            (frame, _) => frame.into(),
+        }))
+    }
+
+    /// Waits for the endpoint until `deadline`, which moves on if this thread was not running to hear it.
+    async fn before<T>(&mut self, deadline: &mut Instant, waiting: impl Future<Output = T>) -> Result<T, SourceError> {
+        let (mut waiting, since) = (pin!(waiting), Instant::now());
+        loop {
+            match timeout_at(*deadline, &mut waiting).await {
+                Ok(result) => {
+                    if since.elapsed() > SILENCE {
+                        self.allowances.lock().note_need(self.request);
+                    }
+                    return Ok(result);
+                }
+                Err(_) if deadline.elapsed() > LATE_TIMER => *deadline = Instant::now() + SILENCE,
+                Err(_) => {
+                    self.allowances.lock().note_time_out(self.request);
+                    return Err(SourceError::Silent);
+                }
+            }
         }
     }
 }
 
-/// A reply, with the bytes of it that the decoder has not had yet, and its endpoint's room.
-type Reading = (Response, Decoder, Bytes, Arc<Semaphore>);
-
-async fn next_frame(reading: Reading, stays_packed: bool) -> Result<Option<(Frame, Reading)>, SourceError> {
-    let (mut response, mut decoder, mut bytes, room) = reading;
-    let (mut deadline, mut reserved) = (Instant::now() + SILENCE, None);
-    loop {
-        let read = match stays_packed {
-            true => decoder.read_packed(&mut bytes),
-            false => decoder.read(&mut bytes).map(|frame| frame.map(|frame| (frame, None))),
-        };
-        if let Some(read) = read.map_err(|_| SourceError::Malformed)? {
-            let frame = match read {
-                (corvid::wire::Frame::Block(block), Some(events)) => Frame::Packed(block.into(), events.into()),
-                (frame, _) => frame.into(),
-            };
-            return Ok(Some((frame, (response, decoder, bytes, room))));
-        }
-        if reserved.is_none() && decoder.awaited_bytes() > LARGE_FRAME_BYTES {
-            let reserving = room.clone().acquire_many_owned(decoder.awaited_bytes() as u32);
-            reserved = Some(reserving.await.expect("the semaphore is never closed"));
-            deadline = Instant::now() + SILENCE;
-        }
-        let more = before(&mut deadline, response.chunk()).await?;
-        let Some(more) = more.map_err(|_| SourceError::CutShort)? else {
-            return decoder.finish().map(|()| None).map_err(|_| SourceError::CutShort);
-        };
-        deadline = (deadline + Duration::from_secs_f64(more.len() as f64 / LEAST_RATE)).min(Instant::now() + SILENCE);
-        bytes = more;
-    }
+async fn take(semaphore: &Arc<Semaphore>, permits: usize) -> OwnedSemaphorePermit {
+    semaphore.clone().acquire_many_owned(permits as u32).await.expect("the semaphore is never closed")
 }

@@ -1,5 +1,6 @@
 //! The chain's endpoints taken together: which to ask, when to ask again, and what to tell the operator.
 
+mod allowances;
 mod ethereum;
 mod http;
 mod paces;
@@ -21,9 +22,9 @@ use chain::{Block, Flaw, Frame, VerifiedBlock};
 use corvid::wire::Request;
 use corvid::{Chain, Checkpoint, Span};
 use ethereum_rpc::signer::SignerError;
+use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
 use ledger::Ledger;
 use paces::Paces;
 use parking_lot::Mutex;
@@ -116,6 +117,11 @@ pub trait Endpoint: Send + Sync {
         false
     }
 
+    /// Whether its replies have lately crawled, as they do when many share a narrow link.
+    fn is_narrow(&self) -> bool {
+        false
+    }
+
     /// The frames of a reply. If it falls silent, the stream ends with an error.
     fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>>;
 }
@@ -189,7 +195,7 @@ impl Source {
     }
 
     pub fn chain(&self) -> Chain {
-        self.ledger.view().chain.expect("ingest waits until the ledger is founded")
+        chain_of(&*self.ledger)
     }
 
     /// Tries at one thing, starting with the endpoint whose turn it is.
@@ -257,15 +263,21 @@ impl Source {
                 sleep_until(not_before).await;
             }
             let asked = Instant::now();
-            let reply = self.checked(endpoint, Request::Tip { seen }, Priority::Tip).take(2).try_collect::<Vec<_>>();
-            Some(match reply.await.as_deref() {
-                Ok([Frame::Tip(tip)]) => {
+            let mut reply = self.checked(endpoint, Request::Tip { seen }, Priority::Tip);
+            let first = reply.next().await;
+            let second = if let Some(Ok(_)) = first { reply.next().await } else { None };
+            Some(match (first, second) {
+                // A signer may have a checkpoint, and no quorum for the next.
+                (Some(Ok(Frame::Tip(tip))), above @ (None | Some(Err(SourceError::Unsigned(_))))) => {
                     let signed = tip.checkpoint.filter(|checkpoint| self.is_signed(endpoint, checkpoint));
-                    signed.inspect(|_| self.problems.vouch(endpoint));
+                    match above {
+                        Some(Err(error)) => self.complain(endpoint, error),
+                        _ => _ = signed.inspect(|_| self.problems.vouch(endpoint)),
+                    }
                     (Some(Notice { signed }), (Some(tip.mark), 0, asked + POLL_SPACING))
                 }
-                other => {
-                    self.complain(endpoint, other.err().copied().unwrap_or(SourceError::Malformed));
+                (first, second) => {
+                    self.complain(endpoint, second.or(first).and_then(Result::err).unwrap_or(SourceError::Malformed));
                     (None, (None, failures + 1, Instant::now() + rest_after(failures + 1).min(SHORT_REST)))
                 }
             })
@@ -375,6 +387,10 @@ impl Source {
             timeout(rest.saturating_sub(SHORT_REST), is_needed).await.ok();
         }
     }
+}
+
+fn chain_of(ledger: &dyn Ledger) -> Chain {
+    ledger.view().chain.expect("ingest waits until the ledger is founded")
 }
 
 fn rest_after(failures: u32) -> Duration {

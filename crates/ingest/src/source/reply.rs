@@ -7,6 +7,8 @@ use corvid::Span;
 use corvid::wire::{Compression, Request};
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{Stream, StreamExt, TryStreamExt};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use store::Priority;
 use tokio::time::sleep;
@@ -68,7 +70,9 @@ impl Source {
 
     /// Ends a reply that takes over `seconds` while another endpoint is ready. A failure makes the endpoint rest.
     fn watched<'a>(&'a self, endpoint: usize, reply: Reply<'a>, seconds: u32) -> Reply<'a> {
-        let mut reply = reply.take_until(Box::pin(self.until_overdue(endpoint, seconds)));
+        let has_moved = Arc::new(AtomicBool::new(false));
+        let overdue = Box::pin(self.until_overdue(endpoint, seconds, has_moved.clone()));
+        let mut reply = reply.inspect(move |_| has_moved.store(true, Relaxed)).take_until(overdue);
         let reply = stream::poll_fn(move |context| {
             reply.poll_next_unpin(context).map(|frame| frame.or_else(|| reply.take_result().map(Err)))
         });
@@ -76,10 +80,14 @@ impl Source {
     }
 
     /// It counts second by second, so that a pause of this node is not held against the endpoint.
-    async fn until_overdue(&self, endpoint: usize, mut seconds: u32) -> SourceError {
-        while seconds > 0 || !self.has_other_than(endpoint) {
+    ///
+    /// Where the others crawl too, the link is to blame, and leaving would gain nothing. Each frame then begins the count anew.
+    async fn until_overdue(&self, endpoint: usize, seconds: u32, has_moved: Arc<AtomicBool>) -> SourceError {
+        let (mut left, mut quiet) = (seconds, 0);
+        let is_better = |other| other != endpoint && self.is_ready(other) && !self.endpoints[other].is_narrow();
+        while left > 0 || !(self.endpoints().any(is_better) || (quiet >= seconds && self.has_other_than(endpoint))) {
             sleep(Duration::from_secs(1)).await;
-            seconds = seconds.saturating_sub(1);
+            (left, quiet) = (left.saturating_sub(1), if has_moved.swap(false, Relaxed) { 0 } else { quiet + 1 });
         }
         SourceError::Slow
     }

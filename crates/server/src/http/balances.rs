@@ -121,14 +121,11 @@ async fn from_any<'a, T, F>(node: &'a Node, ask: impl Fn(&'a Client) -> F) -> Re
 where
     F: Future<Output = std::result::Result<T, StateError>>,
 {
-    let mut problems = Vec::new();
-    for endpoint in &node.endpoints {
-        match ask(endpoint).await {
-            Ok(answer) => return Ok((endpoint.name(), answer)),
-            Err(problem) => problems.push(format!("source {} {problem}", endpoint.name())),
-        }
-    }
-    Err(ApiError::unavailable(problems.join("; ")))
+    let (endpoint, answer) = node.endpoints.first(ask).await.map_err(|problems| {
+        let problems = problems.iter().map(|(endpoint, problem)| format!("source {} {problem}", endpoint.name()));
+        ApiError::unavailable(Vec::from_iter(problems).join("; "))
+    })?;
+    Ok((endpoint.name(), answer))
 }
 
 fn total(amounts: &[U256]) -> String {
