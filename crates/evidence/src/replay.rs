@@ -8,11 +8,15 @@ use crate::{Answer, Bound, Rejection, Report};
 use chain::Block;
 use corvid::wire::{Compression, Decoder, Frame, Request};
 use corvid::{B256, ChainKind, Height, Span};
-use futures::{StreamExt, stream};
+use ethereum_rpc::signer::Witness;
+use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeSet;
 use std::error::Error;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
 
 /// The most blocks in one request. A failed request is repeated whole, so it should take seconds at the most.
 const MAX_RANGE_BLOCKS: u64 = 1024;
@@ -27,6 +31,12 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
 /// An endpoint that is silent for this long has failed.
 const SILENCE: Duration = Duration::from_secs(30);
+
+/// How long an Ethereum endpoint may refuse every call for their rate.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Sums and movements that are kept of blocks which may yet turn out to be invented.
+const MOST_UNPROVED: usize = 1 << 20;
 
 type Trouble = Box<dyn Error + Send + Sync>;
 
@@ -47,7 +57,7 @@ pub struct Replayed {
     pub events: u64,
     /// Standard token events that name the report's wallets and are in no balance or counted by a guess, once for each fund.
     pub unexplained: u64,
-    /// Whether the endpoint is Ethereum's, and had finalized the certified block before the replay began.
+    /// Whether the endpoint is Ethereum's, and parent hashes lead from its finalized block to the certified one.
     pub is_finalized: bool,
 }
 
@@ -90,78 +100,170 @@ impl Run {
 
 enum Endpoint {
     Corvid { http: reqwest::Client, url: String },
-    Ethereum(Box<ethereum_rpc::Client>),
+    Ethereum(Box<Witness>),
 }
 
 impl Endpoint {
     fn new(kind: ChainKind, url: &str) -> Result<Self, Trouble> {
         if !kind.is_corvid() {
-            return Ok(Self::Ethereum(ethereum_rpc::Client::new(reqwest::Url::parse(url)?).into()));
+            let client = ethereum_rpc::Client::new(reqwest::Url::parse(url)?).with_patience(PATIENCE);
+            return Ok(Self::Ethereum(Witness::new(client).into()));
         }
         let http = reqwest::Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build()?;
         Ok(Self::Corvid { http, url: url.trim_end_matches('/').into() })
     }
 
-    /// The last block that an Ethereum endpoint calls finalized.
-    async fn finalized(&self) -> Option<u64> {
-        let Self::Ethereum(client) = self else { return None };
-        Some(client.head("finalized").await.ok()?.number.to())
+    /// The highest of these blocks of one chain that an Ethereum endpoint has finalized.
+    async fn finalized(&self, blocks: BTreeSet<(Height, B256)>) -> Option<Height> {
+        let Self::Ethereum(witness) = self else { return None };
+        let last = witness.client.head("finalized").await.ok()?.number.to::<Height>();
+        let &(height, hash) = blocks.iter().rfind(|block| block.0 <= last)?;
+        (witness.vote(None, height).await.ok()? == hash).then_some(height)
+    }
+
+    async fn blocks(&self, span: Span, mut take: impl FnMut(Block) -> Result<(), Trouble>) -> Result<(), Trouble> {
+        let client = match self {
+            Self::Ethereum(witness) => &witness.client,
+            Self::Corvid { http, url } => {
+                let request = Request::Blocks { span, compression: Compression::Packed };
+                let take = |frame| if let Frame::Block(block) = frame { take(block.into()).map(|()| 1) } else { Ok(0) };
+                return read_corvid(http.get(format!("{url}{}", request.path())), span.len(), take).await;
+            }
+        };
+        let mut start = span.start;
+        while start < span.end {
+            let blocks = client.blocks(Span::new(start, span.end.min(start + client.batch_blocks()))).await;
+            let blocks = blocks.map_err(|error| format!("{} {error}", client.name()))?;
+            if blocks.is_empty() {
+                return Err(format!("it lacks block {start} or its receipts").into());
+            }
+            start += blocks.len() as u64;
+            for block in blocks {
+                take(block.map_err(|it| format!("in block {}, {}", it.height, it.flaw))?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The parent and the hash of each block.
+    async fn links(&self, span: Span) -> Result<Vec<(B256, B256)>, Trouble> {
+        let mut links = Vec::new();
+        match self {
+            Self::Ethereum(witness) => {
+                let headers = witness.client.headers(&Vec::from_iter(span.heights())).await;
+                let headers = headers.map_err(|error| format!("{} {error}", witness.client.name()))?;
+                links.extend(headers.iter().flatten().map(|header| (header.parent, header.hash)));
+            }
+            Self::Corvid { http, url } => {
+                let take = |frame| {
+                    let Frame::Header(header) = frame else { return Ok(0) };
+                    links.push((header.parent, header.hash()));
+                    Ok(1)
+                };
+                read_corvid(http.get(format!("{url}{}", Request::Headers { span }.path())), span.len(), take).await?;
+            }
+        }
+        if links.len() as u64 == span.len() { Ok(links) } else { Err(format!("it lacks headers of {span}").into()) }
+    }
+}
+
+/// Passes on a reply's frames, until `take` has counted those that are `wanted`.
+async fn read_corvid(
+    request: reqwest::RequestBuilder,
+    wanted: u64,
+    mut take: impl FnMut(Frame) -> Result<u64, Trouble>,
+) -> Result<(), Trouble> {
+    let reply = request.send().await?;
+    if let Some(pause) = ethereum_rpc::retry_after(&reply).filter(|_| !reply.status().is_success()) {
+        sleep(pause).await;
+    }
+    let (mut reply, mut decoder, mut taken) = (reply.error_for_status()?, Decoder::default(), 0);
+    while taken < wanted {
+        let mut bytes = reply.chunk().await?.ok_or("the reply stopped early")?;
+        while let Some(frame) = decoder.read(&mut bytes)? {
+            taken += take(frame)?;
+        }
+    }
+    Ok(())
+}
+
+async fn repeated<T, F: Future<Output = Result<T, Trouble>>>(attempt: impl Fn() -> F) -> Result<T, Trouble> {
+    for nth in 0..ATTEMPTS - 1 {
+        if let Ok(done) = attempt().await {
+            return Ok(done);
+        }
+        sleep(FIRST_PAUSE * (1 << nth)).await;
+    }
+    attempt().await
+}
+
+/// A byte of each true block's hash, under a secret key. An endpoint cannot go on inventing blocks that have them.
+#[derive(Default)]
+struct Marks(RandomState, Vec<u8>);
+
+impl Marks {
+    /// Reads all the headers through `last`, which has `hash`.
+    async fn read(endpoint: &Endpoint, (last, hash): (Height, B256), streams: usize) -> Result<Self, Trouble> {
+        let (mut marks, mut run) = (Self::default(), Run::default());
+        let read = |start| repeated(move || endpoint.links(Span::new(start, (last + 1).min(start + MAX_RANGE_BLOCKS))));
+        let mut ranges = stream::iter((0..=last).step_by(MAX_RANGE_BLOCKS as usize)).map(read).buffered(streams);
+        while let Some(links) = ranges.try_next().await? {
+            for (parent, hash) in links {
+                run.link(parent, hash, Replayed::default())?;
+                marks.1.push(marks.0.hash_one(hash) as u8);
+            }
+        }
+        if run.ends == Some((B256::ZERO, hash)) {
+            Ok(marks)
+        } else {
+            Err("its headers do not lead to the certified block".into())
+        }
+    }
+
+    fn fit(&self, block: &Block) -> bool {
+        self.1.get(block.header.height as usize) == Some(&(self.0.hash_one(block.header.hash()) as u8))
     }
 }
 
 struct Source {
     endpoint: Endpoint,
     rules: Rules,
+    last: (Height, B256),
+    streams: usize,
+    /// Read once the sums grow large, since only the last block shows that those before it are the chain's.
+    marks: OnceCell<Result<Marks, String>>,
 }
 
 impl Source {
     async fn read(self: Arc<Self>, span: Span) -> Result<Run, Trouble> {
-        for attempt in 0..ATTEMPTS - 1 {
-            if let Ok(run) = self.attempt(span).await {
-                return Ok(run);
-            }
-            tokio::time::sleep(FIRST_PAUSE * (1 << attempt)).await;
-        }
-        self.attempt(span).await
+        repeated(|| self.attempt(span)).await
     }
 
     async fn attempt(&self, span: Span) -> Result<Run, Trouble> {
-        match &self.endpoint {
-            Endpoint::Corvid { http, url } => self.read_corvid(http, url, span).await,
-            Endpoint::Ethereum(client) => self.read_ethereum(client, span).await,
-        }
-    }
-
-    async fn read_ethereum(&self, client: &ethereum_rpc::Client, span: Span) -> Result<Run, Trouble> {
-        let mut run = Run::default();
-        while let start = span.start + run.read.blocks
-            && start < span.end
-        {
-            let blocks = client.blocks(Span::new(start, span.end.min(start + client.batch_blocks()))).await;
-            let blocks = blocks.map_err(|error| format!("{} {error}", client.name()))?;
-            if blocks.is_empty() {
-                return Err(format!("it lacks block {start} or its receipts").into());
-            }
-            for block in blocks {
-                run.push(block.map_err(|it| format!("in block {}, {}", it.height, it.flaw))?, span, &self.rules)?;
-            }
-        }
-        Ok(run)
-    }
-
-    async fn read_corvid(&self, http: &reqwest::Client, url: &str, span: Span) -> Result<Run, Trouble> {
-        let path = Request::Blocks { span, compression: Compression::Packed }.path();
-        let mut reply = http.get(format!("{url}{path}")).send().await?.error_for_status()?;
-        let (mut decoder, mut run) = (Decoder::default(), Run::default());
-        while run.read.blocks < span.len() {
-            let mut bytes = reply.chunk().await?.ok_or("the reply stopped early")?;
-            while let Some(frame) = decoder.read(&mut bytes)? {
-                if let Frame::Block(block) = frame {
-                    run.push(block.into(), span, &self.rules)?;
+        loop {
+            let marks = self.marks.get().map(|marks| marks.as_ref().map_err(String::as_str)).transpose()?;
+            let (mut run, mut uncounted, mut is_too_large) = (Run::default(), 0, false);
+            let (most, rules) = (MOST_UNPROVED / self.streams, &self.rules);
+            let take = |block: Block| {
+                let (height, fits) = (block.header.height, marks.is_none_or(|marks| marks.fit(&block)));
+                uncounted += block.body.len() / size_of::<B256>();
+                run.push(block, span, rules)?;
+                // Counting takes time for each fund.
+                if marks.is_none() && uncounted > most {
+                    (uncounted, is_too_large) = (0, run.tally.size() > most);
                 }
+                if fits && !is_too_large { Ok(()) } else { Err(format!("block {height} is not the chain's").into()) }
+            };
+            match self.endpoint.blocks(span, take).await {
+                Err(_) if is_too_large => self.read_marks().await?,
+                read => return read.map(|()| run),
             }
         }
-        Ok(run)
+    }
+
+    async fn read_marks(&self) -> Result<(), Trouble> {
+        let read = || async { Marks::read(&self.endpoint, self.last, self.streams).await.map_err(|it| it.to_string()) };
+        Ok(self.marks.get_or_init(read).await.as_ref().map(drop).map_err(String::as_str)?)
     }
 }
 
@@ -187,9 +289,9 @@ pub async fn replay(
     let mut ends: BTreeSet<_> = certificates.iter().flat_map(|&it| [it.0.block + 1, last_block(it).0 + 1]).collect();
     let (all, streams) = (Span::new(0, ends.last().copied().unwrap_or(0)), streams.max(1));
     let endpoint = Endpoint::new(kind, url).map_err(|trouble| ReplayError::Source(all, trouble))?;
-    let (finalized, mut rules) = (endpoint.finalized().await, Rules::default());
+    let (last, mut rules) = (certificates.iter().map(|&it| last_block(it)).max().unwrap_or_default(), Rules::default());
     certificates.iter().for_each(|(bound, report)| rules.add(report, bound.block));
-    let source = Arc::new(Source { endpoint, rules });
+    let source = Arc::new(Source { endpoint, rules, last, streams, marks: OnceCell::new() });
     let step = (all.len() / (streams as u64 * RANGES_PER_STREAM)).clamp(1, MAX_RANGE_BLOCKS);
     ends.extend(all.heights().step_by(step as usize));
     let spans = ends.iter().zip(ends.iter().skip(1)).map(|(&start, &end)| Span::new(start, end));
@@ -206,6 +308,9 @@ pub async fn replay(
             whole.link(parent, hash, read)
         });
         joined.map_err(|trouble| ReplayError::Source(span, trouble))?;
+        if whole.tally.size() > MOST_UNPROVED && span.end < all.end {
+            source.read_marks().await.map_err(|trouble| ReplayError::Source(all, trouble))?;
+        }
         progress(whole.read);
         for (nth, &(bound, report)) in certificates.iter().enumerate() {
             let known = [(bound.block, bound.block_hash), last_block((bound, report))];
@@ -220,8 +325,13 @@ pub async fn replay(
             }
             let unexplained =
                 whole.tally.check(&source.rules, nth, report).map_err(|reason| ReplayError::Rejected(nth, reason))?;
-            replayed[nth] = Replayed { unexplained, is_finalized: Some(bound.block) <= finalized, ..whole.read };
+            replayed[nth] = Replayed { unexplained, ..whole.read };
         }
+    }
+    let finalized =
+        source.endpoint.finalized(certificates.iter().map(|it| (it.0.block, it.0.block_hash)).collect()).await;
+    for (replayed, (bound, _)) in replayed.iter_mut().zip(certificates) {
+        replayed.is_finalized = Some(bound.block) <= finalized;
     }
     Ok(replayed)
 }

@@ -308,6 +308,18 @@ impl Sums {
 }
 
 impl Tally {
+    /// How many sums and movements it holds.
+    pub fn size(&self) -> usize {
+        let of_fund = |it: &Sums| {
+            it.balances.len()
+                + it.lines.len()
+                + it.erc_721.len()
+                + it.movements.transfers.len()
+                + it.movements.carried.len()
+        };
+        self.2.len() + self.0.values().map(of_fund).sum::<usize>()
+    }
+
     /// `other` is of the blocks that follow.
     pub fn add(&mut self, other: Tally) {
         self.1.add(other.1);

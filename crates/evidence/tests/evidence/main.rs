@@ -1,5 +1,6 @@
 mod claims;
 mod disclosure;
+mod endpoints;
 mod files;
 mod forgeries;
 mod histories;
