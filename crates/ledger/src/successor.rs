@@ -10,13 +10,16 @@ impl State {
     /// It has this state's catalogue, W and counters, and no node. Each file has only the copy that the archive holds.
     ///
     /// If `genesis` resolves a dispute, it has only the blocks that were certified below that. The others may be of the
-    /// branch that does not stand.
+    /// branch that does not stand. If it has another chain key, there are no blocks, since only the old key vouches for them.
     pub fn successor(&self, id: u128, entry: u64, genesis: Genesis) -> Result<Self, Refusal> {
         let mut next = self.without_nodes();
         let resolved = self.log.conflict.filter(|_| genesis.conflict.is_none());
         if let Some(dispute) = resolved {
             next.go_back_to(genesis.issued.map_or(0, |issued| issued.end()))?;
             next.resolved_disputes.insert(self.revision.next(), dispute.lower.height);
+        }
+        if self.chain != Some(genesis.chain) {
+            next.go_back_to(0)?;
         }
         next.drop_unarchived()?;
         next.revision = self.revision.next();

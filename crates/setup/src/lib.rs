@@ -2,6 +2,7 @@
 
 pub mod archiving;
 mod backup;
+mod chain_key;
 mod checksum;
 mod claim;
 mod config;

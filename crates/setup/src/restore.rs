@@ -4,10 +4,11 @@ use super::archiving::{self, Choice};
 use super::founding::{Admin, Founding, Keys, found};
 use super::predecessor::{MissingBlocks, OtherPlace, Predecessor, UNFOUNDED};
 use super::wrapping::WrappingKey;
-use super::{Backup, ClusterFile, Layout, moving};
+use super::{Backup, ClusterFile, Layout, chain_key, moving};
 use anyhow::{Context, Result, bail, ensure};
 use archive::{Archive, Location};
 use consensus::Record;
+use corvid::B256;
 use jiff::Timestamp;
 use std::path::PathBuf;
 
@@ -24,6 +25,9 @@ const NEEDS_CONSENT: &str = "this backup names no archive, so it lacks every lat
 
 const NO_DISPUTE: &str = "neither the archive nor the backup has a dispute, so nothing says which blocks to give up. Restore \
     without --dispute-resolved, and with it once the new cluster has found the dispute";
+
+const FETCHES_AGAIN: &str = "under a new chain key every stored block is given up, and fetched again. Make sure with \
+    --rehearse that the endpoints still have them all, and then give --accept-missing-blocks";
 
 #[derive(clap::Args)]
 pub struct Restore {
@@ -62,6 +66,9 @@ pub struct Restore {
     /// After a loss was accepted, answers once W is back at the backup's or the record's, and not only at the chain's newest checkpoint. The old cluster may have shown a higher W
     #[arg(long)]
     allow_lower_watermark: bool,
+    /// The public key of a new finality signer, if the old one's is lost or stolen. Every block is fetched again
+    #[arg(long, value_name = "KEY")]
+    chain_key: Option<B256>,
 }
 
 impl Restore {
@@ -82,7 +89,7 @@ impl Restore {
         ensure!(self.accept_loss || self.rehearse, NEEDS_CONSENT);
         backup.genesis.awaits_settled_tip = true;
         let cluster =
-            found(&self.layout, &Choice { archive: self.archive.clone() }, self.revive(backup), ADMIN).await?;
+            found(&self.layout, &Choice { archive: self.archive.clone() }, self.revive(backup).await?, ADMIN).await?;
         eprintln!(
             "note: no archive was read, so this cluster lacks every change since the backup, revocations included"
         );
@@ -97,7 +104,7 @@ impl Restore {
             "a rehearsal cannot be rehearsed: name the real archive"
         );
         self.check_record(old, &record).await?;
-        let mut copy = self.revive(old.backup_of(&record)?);
+        let mut copy = self.revive(old.backup_of(&record)?).await?;
         let founding = Founding::plan(
             &self.layout,
             &Choice { archive: Some(place.clone()) },
@@ -117,8 +124,9 @@ impl Restore {
     async fn take_over(&self, old: &Predecessor) -> Result<ClusterFile> {
         let mut record = old.record().await?;
         let archive = Choice { archive: Some(old.location.clone()) };
-        let founding =
-            Founding::plan(&self.layout, &archive, (record.state.chain.context(UNFOUNDED)?, record.state.chain_kind))?;
+        // A new chain key is checked while the old cluster still runs.
+        let planned = self.revive(Backup::new(record.state.genesis().context(UNFOUNDED)?)).await?.genesis;
+        let founding = Founding::plan(&self.layout, &archive, (planned.chain, planned.chain_kind))?;
         let copies = self.check_other_places(old).await?;
         self.check_record(old, &record).await?;
         if self.take_over {
@@ -130,7 +138,7 @@ impl Restore {
         } else if let Some(node) = old.archive.call_roll().await? {
             bail!("the old cluster is alive: {node} is running on {}. {WAYS_ON}", old.location);
         }
-        let mut backup = self.revive(old.backup_of(&record)?);
+        let mut backup = self.revive(old.backup_of(&record)?).await?;
         let admin = Admin::add(&mut backup, ADMIN, &old.keys.wrapping)?;
         founding.begin()?;
         let has_unmoved_log = !record.state.query_log.pieces.is_empty();
@@ -179,7 +187,9 @@ impl Restore {
     async fn check_record(&self, old: &Predecessor, Record { state, .. }: &Record) -> Result<()> {
         // A restore that was cut short may have resolved it already.
         let has_had_dispute = state.log.conflict.is_some() || !state.resolved_disputes.is_empty();
-        ensure!(has_had_dispute || !self.dispute_resolved, NO_DISPUTE);
+        ensure!(has_had_dispute || !self.dispute_resolved || self.chain_key.is_some(), NO_DISPUTE);
+        let keeps_key = self.chain_key.zip(state.chain).is_none_or(|(key, chain)| key == chain.key);
+        ensure!(keeps_key || self.accept_missing_blocks || self.rehearse, FETCHES_AGAIN);
         let MissingBlocks { all, on_disks } = old.missing_blocks(state).await?;
         ensure!(
             on_disks == 0 || self.accept_missing_blocks || self.rehearse,
@@ -193,11 +203,14 @@ impl Restore {
         Ok(())
     }
 
-    fn revive(&self, mut backup: Backup) -> Backup {
+    async fn revive(&self, mut backup: Backup) -> Result<Backup> {
         backup.genesis.conflict.take_if(|_| self.dispute_resolved);
         backup.genesis.awaits_settled_tip &= !self.allow_lower_watermark;
         backup.genesis.restored = Some(Timestamp::now());
-        backup
+        if let Some(key) = self.chain_key.filter(|&key| key != backup.genesis.chain.key) {
+            chain_key::replace(&mut backup.genesis, key, &self.layout, self.dispute_resolved).await?;
+        }
+        Ok(backup)
     }
 
     /// What the options say counts before what the backup says.

@@ -1,5 +1,6 @@
 //! `demo --rpc` against a real anvil, which must be on the path, as must the Python verifier's packages.
 
+mod chain_key;
 mod loss;
 mod node;
 mod year_end;
