@@ -10,7 +10,7 @@ use crate::pool::Pool;
 use crate::shares::{Place, Shares};
 use crate::socket::{BATCH_BYTES, Socket};
 use crate::wire::{self, Frame, Kind};
-use crate::{Call, Credentials, CredentialsError};
+use crate::{Call, Credentials, CredentialsError, Progress};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
@@ -60,6 +60,16 @@ impl Pulse {
     }
 }
 
+/// What is known of a call that carries many bytes. Calls that share one share their progress.
+#[derive(Default)]
+pub struct Transfer {
+    pub pulse: Pulse,
+    pub progress: Progress,
+}
+
+/// What a call reports to. Without progress, its time is fixed.
+type Signs<'a> = (&'a Pulse, Option<&'a Progress>);
+
 /// This node's connections to the others. Clones share them.
 #[derive(Clone)]
 pub struct Peers {
@@ -104,15 +114,38 @@ impl Peers {
         pulse: &Pulse,
         timeout: Duration,
     ) -> Result<C::Reply, CallError> {
+        self.ask(address, call, body, (pulse, None), timeout).await
+    }
+
+    /// Like [`Self::upload`], but `patience` counts from the last time that bytes moved, in either direction.
+    pub async fn transfer<C: Call>(
+        &self,
+        address: &str,
+        call: &C,
+        body: &[Bytes],
+        transfer: &Transfer,
+        patience: Duration,
+    ) -> Result<C::Reply, CallError> {
+        self.ask(address, call, body, (&transfer.pulse, Some(&transfer.progress)), patience).await
+    }
+
+    async fn ask<C: Call>(
+        &self,
+        address: &str,
+        call: &C,
+        body: &[Bytes],
+        signs @ (pulse, progress): Signs<'_>,
+        timeout: Duration,
+    ) -> Result<C::Reply, CallError> {
         let request = request(address, call, body)?;
         let answered = async {
             let place = match self.shares.as_ref().filter(|_| body.is_empty()) {
                 Some(shares) => Some(shares.take(address, C::NAME, pulse).await),
                 None => None,
             };
-            Ok((self.begin(address, &request, body, pulse).await?, place))
+            Ok((self.begin(address, &request, body, signs).await?, place))
         };
-        let ((connection, frame), place) = self.within(address, timeout, answered).await?;
+        let ((connection, frame), place) = self.within(address, timeout, progress, answered).await?;
         match frame {
             (Kind::Reply, reply) => {
                 self.idle.keep(address, connection);
@@ -138,10 +171,10 @@ impl Peers {
             let next = async {
                 match connection {
                     Some(mut connection) => wire::receive(&mut connection).await.map(|frame| (connection, frame)),
-                    None => peers.begin(&address, first, &[], &Pulse::default()).await,
+                    None => peers.begin(&address, first, &[], (&Pulse::default(), None)).await,
                 }
             };
-            match peers.within(&address, patience, next).await? {
+            match peers.within(&address, patience, None, next).await? {
                 (connection, (Kind::Item, item)) => {
                     Ok(Some((decode(&item)?, (peers, address, request, Some(connection)))))
                 }
@@ -161,10 +194,10 @@ impl Peers {
         address: &str,
         request: &Frame,
         body: &[Bytes],
-        pulse: &Pulse,
+        signs: Signs<'_>,
     ) -> io::Result<(Connection, (Kind, Vec<u8>))> {
         if let Some(mut connection) = self.idle.take(address) {
-            match exchange(&mut connection, request, body, pulse).await {
+            match exchange(&mut connection, request, body, signs).await {
                 Ok(frame) => return Ok((connection, frame)),
                 // The peer has probably restarted since, and is well.
                 Err(_) => self.idle.forget(address),
@@ -176,7 +209,7 @@ impl Peers {
         let (connector, peer) = (self.connector.clone(), address.to_owned());
         let connecting = Box::pin(async move { connect(&connector, &peer).await });
         let mut connection = Box::pin(self.handshakes.connection(&self.idle, address, connecting)).await?;
-        let frame = exchange(&mut connection, request, body, pulse).await?;
+        let frame = exchange(&mut connection, request, body, signs).await?;
         Ok((connection, frame))
     }
 
@@ -184,13 +217,19 @@ impl Peers {
         &self,
         address: &str,
         timeout: Duration,
+        progress: Option<&Progress>,
         work: impl Future<Output = io::Result<T>>,
     ) -> Result<T, CallError> {
-        match tokio::time::timeout(timeout, work).await {
-            Ok(result) => {
+        let work = std::pin::pin!(work);
+        let ended = match progress {
+            Some(progress) => progress.unless_stalled(timeout, work).await,
+            None => tokio::time::timeout(timeout, work).await.ok(),
+        };
+        match ended {
+            Some(result) => {
                 result.map_err(|cause| CallError::Unreachable { address: address.into(), cause: cause.to_string() })
             }
-            Err(_) => {
+            None => {
                 // If the peer lost power, each of its connections would cost one more timeout.
                 self.idle.forget(address);
                 Err(CallError::Timeout { address: address.into() })
@@ -209,8 +248,9 @@ async fn exchange(
     connection: &mut Connection,
     request: &Frame,
     body: &[Bytes],
-    pulse: &Pulse,
+    (pulse, progress): Signs<'_>,
 ) -> io::Result<(Kind, Vec<u8>)> {
+    connection.get_mut().0.progress = progress.cloned();
     let (mut reader, mut writer) = tokio::io::split(connection);
     let listen = async {
         loop {

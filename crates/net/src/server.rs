@@ -178,6 +178,7 @@ impl Serving {
     async fn answer(&self, connection: &mut TlsStream<Socket>, request: Vec<u8>) -> io::Result<()> {
         let (name, callee, upload_bytes, call) = parse(&request)?;
         let (feed, upload) = upload(upload_bytes);
+        connection.get_mut().0.progress = (upload_bytes > 0).then(|| upload.progress());
         let route = self.route(name, callee);
         let pulses = route.as_ref().is_ok_and(|route| route.pulses);
         let replies = route.and_then(|Route { handler, .. }| {

@@ -1,6 +1,6 @@
 //! The bytes that follow a call. The handler lends the buffer, so they arrive where it needs them.
 
-use crate::wire;
+use crate::{Progress, wire};
 use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{mpsc, oneshot};
@@ -8,6 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 /// The caller is held back while this is not read. What is left when it is dropped is discarded.
 pub struct Upload {
     orders: mpsc::Sender<Order>,
+    progress: Progress,
     bytes_left: u64,
 }
 
@@ -25,12 +26,16 @@ pub(crate) struct Feed {
 
 pub(crate) fn upload(bytes: u64) -> (Feed, Upload) {
     let (sender, orders) = mpsc::channel(1);
-    (Feed { orders, bytes_left: bytes }, Upload { orders: sender, bytes_left: bytes })
+    (Feed { orders, bytes_left: bytes }, Upload { orders: sender, progress: Progress::default(), bytes_left: bytes })
 }
 
 impl Upload {
     pub fn bytes_left(&self) -> u64 {
         self.bytes_left
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress.clone()
     }
 
     /// Appends the next `bytes` to `buffer`, which does not move if it has the room. It fails if fewer come.

@@ -5,11 +5,15 @@ use crate::calls::Probe;
 use crate::node::Local;
 use futures::future::join_all;
 use ledger::NodeName;
+use net::Pulse;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A test write carries this much, since a link may pass short messages and lose full packets.
+const PROBE_BYTES: usize = 128 << 10;
 
 impl Local {
     pub fn complain_of(&self, store: &NodeName) {
@@ -39,7 +43,10 @@ impl Local {
         match address {
             None => true,
             Some(_) if store == self.name() => self.probe_here().await,
-            Some(address) => self.peers.call(&address, &Probe, PROBE_TIMEOUT).await == Ok(true),
+            Some(address) => {
+                let body = [vec![0; PROBE_BYTES].into()];
+                self.peers.upload(&address, &Probe, &body, &Pulse::default(), PROBE_TIMEOUT).await == Ok(true)
+            }
         }
     }
 

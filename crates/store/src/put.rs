@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use jobs::rendezvous_hash;
 use ledger::{CopyName, File, FileCopy, Incarnation, Node, NodeName, Nodes};
-use net::Pulse;
+use net::Transfer;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
 
@@ -72,7 +72,7 @@ impl Parcel {
         base + Duration::from_micros(self.size() / 10) + self.slack
     }
 
-    /// The time after which the write fails.
+    /// The time without progress after which the write fails.
     fn limit(&self) -> Duration {
         Duration::from_secs(10) + self.allowance() * 4
     }
@@ -82,7 +82,7 @@ struct Attempt {
     store: Node,
     since: Instant,
     /// `None` for this node's own disk.
-    pulse: Option<Arc<Pulse>>,
+    transfer: Option<Arc<Transfer>>,
     outcome: Option<Result<Incarnation, String>>,
 }
 
@@ -98,7 +98,7 @@ impl Attempt {
     }
 
     fn is_promising(&self, parcel: &Parcel) -> bool {
-        let is_heard = self.pulse.as_ref().is_none_or(|pulse| pulse.silence() < parcel.patience());
+        let is_heard = self.transfer.as_ref().is_none_or(|it| it.pulse.silence() < parcel.patience());
         self.is_running() && is_heard && self.since.elapsed() < parcel.allowance()
     }
 
@@ -109,11 +109,16 @@ impl Attempt {
         let most = parcel.patience() + GRACE;
         match &self.outcome {
             Some(outcome) => outcome.is_err() && waited > most,
-            None if self.pulse.as_ref().is_some_and(|pulse| pulse.silence().min(waited) > most) => true,
+            None if self.transfer.as_ref().is_some_and(|it| it.pulse.silence().min(waited) > most) => true,
             None => {
                 second.is_some_and(|second| self.since.elapsed().min(waited) > 2 * second + parcel.allowance() + GRACE)
             }
         }
+    }
+
+    /// Whether its store has failed this write, in this attempt or another. Sending it the same bytes again is no progress.
+    fn has_failed_at_all(&self, attempts: &[Self]) -> bool {
+        attempts.iter().any(|it| it.store.info.name == self.store.info.name && matches!(it.outcome, Some(Err(_))))
     }
 
     /// Whether its store is not to be tried again now.
@@ -164,24 +169,24 @@ impl Local {
 
     /// Sends to one store, and gives up if that falls silent.
     pub async fn send_while_heard(&self, address: &str, parcel: &Parcel) -> Result<Incarnation, String> {
-        let pulse = Pulse::default();
+        let transfer = Transfer::default();
         let silence = async {
-            while let Some(left) = parcel.patience().checked_sub(pulse.silence()) {
+            while let Some(left) = parcel.patience().checked_sub(transfer.pulse.silence()) {
                 tokio::time::sleep(left).await;
             }
         };
         tokio::select! {
             biased;
-            receipt = self.send(address, parcel, &pulse) => receipt,
+            receipt = self.send(address, parcel, &transfer) => receipt,
             () = silence => Err("it fell silent".into()),
         }
     }
 
-    async fn send(&self, address: &str, parcel: &Parcel, pulse: &Pulse) -> Result<Incarnation, String> {
+    async fn send(&self, address: &str, parcel: &Parcel, transfer: &Transfer) -> Result<Incarnation, String> {
         let (copies, bytes, limit) = (parcel.copies.clone(), &parcel.bytes, parcel.limit());
         let reply = match parcel.priority {
-            Priority::Tip => self.peers.upload(address, &Write::<false>(copies), bytes, pulse, limit).await,
-            Priority::Bulk => self.peers.upload(address, &Write::<true>(copies), bytes, pulse, limit).await,
+            Priority::Tip => self.peers.transfer(address, &Write::<false>(copies), bytes, transfer, limit).await,
+            Priority::Bulk => self.peers.transfer(address, &Write::<true>(copies), bytes, transfer, limit).await,
         };
         reply.map_err(|error| error.to_string())?
     }
@@ -200,7 +205,7 @@ impl Local {
         // This leaves out the time in which the writer itself stood still.
         let (mut waited, mut looked, mut second) = (Duration::ZERO, started, None);
         let done =
-            |(store, incarnation)| Attempt { store, since: started, pulse: None, outcome: Some(Ok(incarnation)) };
+            |(store, incarnation)| Attempt { store, since: started, transfer: None, outcome: Some(Ok(incarnation)) };
         let mut attempts = Vec::from_iter(receipts.into_iter().map(done));
         let mut running = FuturesUnordered::new();
         loop {
@@ -215,10 +220,10 @@ impl Local {
             while running.len() < MOST_RUNNING
                 && let Some(store) = self.next_store(set, &nodes, &attempts, parcel, most)
             {
-                let (nth, pulse) = (attempts.len(), (store.info.name != *self.name()).then(Arc::default));
-                let write = self.write_to(store.info.callee(), pulse.clone(), parcel, sums);
+                let (nth, transfer) = (attempts.len(), (store.info.name != *self.name()).then(Arc::default));
+                let write = self.write_to(store.info.callee(), transfer.clone(), parcel, sums);
                 running.push(write.map(move |outcome| (nth, outcome)));
-                attempts.push(Attempt { store: store.clone(), since: Instant::now(), pulse, outcome: None });
+                attempts.push(Attempt { store: store.clone(), since: Instant::now(), transfer, outcome: None });
             }
             waited += std::mem::replace(&mut looked, Instant::now()).elapsed().min(parcel.patience());
             second = second.or((receipts.len() >= 2).then_some(waited));
@@ -229,7 +234,9 @@ impl Local {
                 late.for_each(|store| self.complain_of(store));
             }
             let is_stuck = running.is_empty() && last_news.elapsed() > LEDGER_PATIENCE;
-            if is_stuck || started.elapsed() > parcel.limit() {
+            let transfers = attempts.iter().filter(|it| !it.has_failed_at_all(&attempts)).flat_map(|it| &it.transfer);
+            let moved = transfers.fold(started, |moved, transfer| transfer.progress.last_since(moved));
+            if is_stuck || moved.elapsed() > parcel.limit() {
                 return Err(shortfall(&attempts, receipts.len(), nodes.copies_required().min(most)));
             }
             if running.is_empty() {
@@ -273,12 +280,12 @@ impl Local {
     async fn write_to(
         &self,
         address: String,
-        pulse: Option<Arc<Pulse>>,
+        transfer: Option<Arc<Transfer>>,
         parcel: &Parcel,
         sums: &[Sums],
     ) -> Result<Incarnation, String> {
-        if let Some(pulse) = pulse {
-            return self.send(&address, parcel, &pulse).await;
+        if let Some(transfer) = transfer {
+            return self.send(&address, parcel, &transfer).await;
         }
         let store = |batch: Batch| batch.store(parcel.bytes.clone(), sums.to_vec());
         self.write_here(parcel.copies.clone(), parcel.priority, store).await
@@ -330,7 +337,7 @@ mod tests {
     async fn a_slow_disk_is_blamed_only_if_two_others_were_much_quicker() {
         let info = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
         let store = LocalLedger::new(info).view().nodes.iter().next().unwrap().clone();
-        let attempt = Attempt { store, since: Instant::now(), pulse: None, outcome: None };
+        let attempt = Attempt { store, since: Instant::now(), transfer: None, outcome: None };
         let parcel = Parcel::empty(Priority::Tip, Duration::ZERO);
         let [quick, slow, waited] = [10, 2000, 4000].map(Duration::from_millis);
         tokio::time::advance(waited).await;

@@ -8,6 +8,7 @@ use crate::{StoreError, chunks, interface::check_range};
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ledger::{ArchiveCopy, File, NodeName};
+use net::Transfer;
 use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -19,7 +20,7 @@ const HEDGE_BYTES_PER_MICROSECOND: u64 = 40;
 /// How long a short read waits for this node's own disk, before it is begun again with other copies at hand.
 const LOCAL_PATIENCE: Duration = Duration::from_millis(25);
 
-/// How long a copy is waited for, beyond a few times that.
+/// How long a copy may send nothing, beyond a few times that.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Pieces of a long read that are asked for at once, to cover the round trip.
@@ -64,24 +65,17 @@ impl Local {
         let attempt = |nth: usize| {
             let (source, range) = (&sources[nth], range.clone());
             async move {
-                let read = async {
-                    match source {
-                        Source::Store(holder) => self.read_from(holder, range).await,
-                        // Boxed, since most reads never need its large future.
-                        Source::Archive(archived, copy) => {
-                            Box::pin(archived.read(file, *copy, range)).await.map_err(|error| error.to_string())
-                        }
+                let read = match source {
+                    Source::Store(holder) => {
+                        let transfer = Transfer::default();
+                        transfer.progress.unless_stalled(limit, self.read_from(holder, range, &transfer)).await
+                    }
+                    // Boxed, since most reads never need its large future.
+                    Source::Archive(archived, copy) => {
+                        Box::pin(read_archived(archived, file, *copy, range, limit)).await
                     }
                 };
-                let mut read = std::pin::pin!(read);
-                let read = loop {
-                    match (timeout(limit, &mut read).await, source) {
-                        (Ok(read), _) => break read,
-                        // It may be waiting for its turn. Each request has a limit of its own.
-                        (Err(_), Source::Archive(archived, _)) if archived.is_replying() => {}
-                        (Err(_), _) => break Err("no answer".into()),
-                    }
-                };
+                let read = read.unwrap_or_else(|| Err("no answer".into()));
                 let name = source.node().map_or("archive", NodeName::as_str);
                 read.map(|bytes| (nth, bytes)).map_err(|cause| format!("{name}: {cause}"))
             }
@@ -122,12 +116,13 @@ impl Local {
         sources.into_iter().map(|(_, source)| source).collect()
     }
 
-    async fn read_from(&self, source: &Holder, range: Range<u64>) -> Result<Bytes, String> {
+    async fn read_from(&self, source: &Holder, range: Range<u64>, transfer: &Transfer) -> Result<Bytes, String> {
         if source.node == *self.name() {
             return self.read_here(source.copy, range).await;
         }
         let fetch = |range| async move {
-            let reply = self.peers.call(&source.address, &Read { copy: source.copy, range }, LONGEST_WAIT).await;
+            let read = Read { copy: source.copy, range };
+            let reply = self.peers.transfer(&source.address, &read, &[], transfer, LONGEST_WAIT).await;
             reply.map_err(|error| error.to_string())?
         };
         let length = range.end - range.start;
@@ -140,5 +135,22 @@ impl Local {
             bytes.extend_from_slice(&piece);
         }
         Ok(bytes.into())
+    }
+}
+
+/// It waits past `limit` for as long as the archive replies. Each request ends by itself.
+async fn read_archived(
+    archived: &Arc<Archived>,
+    file: &File,
+    copy: ArchiveCopy,
+    range: Range<u64>,
+    limit: Duration,
+) -> Option<Result<Bytes, String>> {
+    let mut read = std::pin::pin!(archived.read(file, copy, range));
+    loop {
+        match timeout(limit, &mut read).await {
+            Err(_) if archived.is_replying() => {}
+            read => return Some(read.ok()?.map_err(|error| error.to_string())),
+        }
     }
 }

@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::{fs, sync::Arc, time::Duration};
-use tokio::time::timeout;
 
 /// The threads that sync the tip's files at once. The file system then covers them with one commit of its journal.
 /// Bulk files are synced by one thread, which takes longer and costs less.
@@ -95,7 +94,8 @@ impl Batch {
             let end = start + self.next_piece_bytes();
             buffer.truncate(start);
             for from in (start..end).step_by(BATCH_BYTES) {
-                buffer = timeout(UPLOAD_PATIENCE, upload.fill(buffer, BATCH_BYTES.min(end - from))).await??;
+                let (progress, fill) = (upload.progress(), upload.fill(buffer, BATCH_BYTES.min(end - from)));
+                buffer = progress.unless_stalled(UPLOAD_PATIENCE, fill).await.ok_or(io::ErrorKind::TimedOut)??;
                 // They are still in the core's cache.
                 self.sums.update(&buffer[from..]);
             }

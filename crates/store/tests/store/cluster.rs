@@ -86,7 +86,17 @@ impl Cluster {
         roles: Roles,
         wrap: impl FnOnce(Arc<dyn Ledger>) -> Arc<dyn Ledger>,
     ) {
-        let (listener, address) = net::testing::listener().await;
+        self.start_at(name, roles, net::testing::listener().await, wrap);
+    }
+
+    /// Others call it at `address`, which must lead to `listener`.
+    pub fn start_at(
+        &mut self,
+        name: &str,
+        roles: Roles,
+        (listener, address): (tokio::net::TcpListener, String),
+        wrap: impl FnOnce(Arc<dyn Ledger>) -> Arc<dyn Ledger>,
+    ) {
         let info = NodeInfo { roles, ..info(name, address) };
         let mut config = Config::new(self.dir(name), info.roles.store);
         (self.configure)(&mut config);

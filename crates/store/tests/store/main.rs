@@ -7,6 +7,7 @@ mod contract;
 mod faults;
 mod healing;
 mod last_copies;
+mod links;
 mod placement;
 mod refilling;
 mod regaining;
