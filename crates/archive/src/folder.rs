@@ -8,6 +8,7 @@ use crate::marker;
 use crate::storage::{Blocks, Download, Page, Storage};
 use async_trait::async_trait;
 use bytes::Bytes;
+use net::Progress;
 use rustix::fs::{self, AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::File;
@@ -27,6 +28,8 @@ const RESERVE_BYTES: u64 = 1 << 30;
 /// A large object is written in pieces of about this size, whose addresses and lengths are aligned for the device.
 const WRITE_BYTES: usize = 2 << 20;
 const ALIGNMENT: usize = 4096;
+
+const READ_BYTES: u64 = 512 << 10;
 
 #[cfg(target_os = "linux")]
 const DIRECT: OFlags = OFlags::DIRECT;
@@ -80,11 +83,19 @@ impl Folder {
     }
 
     /// Writes and syncs a file under a temporary name, which `publish` turns into `name`.
-    async fn write(&self, name: &str, bytes: Bytes, publish: fn(&File, &str, &str) -> Result<bool>) -> Result<bool> {
+    async fn write(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        progress: &Progress,
+        publish: fn(&File, &str, &str) -> Result<bool>,
+    ) -> Result<bool> {
+        let progress = progress.clone();
         let written = self.at(name, true, move |dir, name| {
             let temporary = format!(".{:032x}.partial", rand::random::<u128>());
-            let mut file = make_file(dir, &temporary)?;
-            let synced = file.write_all(&bytes).and_then(|()| file.sync_all());
+            let file = make_file(dir, &temporary)?;
+            let written = bytes.chunks(WRITE_BYTES).try_for_each(|piece| write_piece(&file, piece, &progress));
+            let synced = written.and_then(|()| file.sync_all());
             drop(file);
             let published = synced.and_then(|()| publish(dir, &temporary, name));
             let durable = published.and_then(|is_new| dir.sync_all().map(|()| is_new));
@@ -120,8 +131,12 @@ fn make_file(dir: &File, name: &str) -> Result<File> {
     inherit(&file, dir, 0o666).map(|()| file)
 }
 
+fn write_piece(mut file: &File, piece: &[u8], progress: &Progress) -> Result<()> {
+    file.write_all(piece).map(|()| progress.advance(piece.len()))
+}
+
 /// Writes past the kernel's page cache where that is allowed, since filling it costs more CPU than the encryption.
-fn write_blocks(mut file: &File, size: u64, blocks: &mut dyn Blocks) -> Result<()> {
+fn write_blocks(mut file: &File, size: u64, blocks: &mut dyn Blocks, progress: &Progress) -> Result<()> {
     let mut buffer = vec![0; ALIGNMENT + WRITE_BYTES.min(size as usize)];
     let start = buffer.as_ptr().align_offset(ALIGNMENT);
     let (buffer, mut filled) = (&mut buffer[start..], 0);
@@ -129,7 +144,7 @@ fn write_blocks(mut file: &File, size: u64, blocks: &mut dyn Blocks) -> Result<(
     while let added @ 1.. = blocks.fill(&mut buffer[filled..]) {
         filled += added;
         let aligned = filled - filled % ALIGNMENT;
-        file.write_all(&buffer[..aligned])?;
+        write_piece(file, &buffer[..aligned], progress)?;
         buffer.copy_within(aligned..filled, 0);
         filled -= aligned;
     }
@@ -159,20 +174,29 @@ fn inherit(file: &File, dir: &File, bits: u32) -> Result<()> {
 impl Storage for Folder {
     /// A hard link is the one way to publish a whole file only if its name is free that NFS has too. If NFS repeats the
     /// call after a lost reply, it reports that the name is taken, and the caller finds its own bytes there.
-    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
-        self.write(name, bytes, |dir, temporary, name| match fs::linkat(dir, temporary, dir, name, AtFlags::empty()) {
-            Err(Errno::EXIST) => Ok(false),
-            linked => Ok(linked.map(|()| true)?),
+    async fn create(&self, name: &str, bytes: Bytes, progress: &Progress) -> Result<bool> {
+        self.write(name, bytes, progress, |dir, temporary, name| {
+            match fs::linkat(dir, temporary, dir, name, AtFlags::empty()) {
+                Err(Errno::EXIST) => Ok(false),
+                linked => Ok(linked.map(|()| true)?),
+            }
         })
         .await
     }
 
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+    async fn put(&self, name: &str, bytes: Bytes, progress: &Progress) -> Result<()> {
         let rename = |dir: &File, from: &str, to: &str| Ok(fs::renameat(dir, from, dir, to).map(|()| true)?);
-        self.write(name, bytes, rename).await.map(drop)
+        self.write(name, bytes, progress, rename).await.map(drop)
     }
 
-    async fn create_large(&self, name: &str, size: u64, mut blocks: Box<dyn Blocks>) -> Result<()> {
+    async fn create_large(
+        &self,
+        name: &str,
+        size: u64,
+        mut blocks: Box<dyn Blocks>,
+        progress: &Progress,
+    ) -> Result<()> {
+        let progress = progress.clone();
         let write = move |dir: &File, name: &str| {
             let disk = fs::fstatvfs(dir)?;
             let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20);
@@ -180,13 +204,13 @@ impl Storage for Folder {
                 return Err(ErrorKind::StorageFull.into());
             }
             let file = make_file(dir, name)?;
-            let written = write_blocks(&file, size, &mut *blocks).and_then(|()| file.sync_all());
+            let written = write_blocks(&file, size, &mut *blocks, &progress).and_then(|()| file.sync_all());
             written.and_then(|()| dir.sync_all()).inspect_err(|_| _ = fs::unlinkat(dir, name, AtFlags::empty()))
         };
         self.at(name, true, write).await?.ok_or(ErrorKind::NotFound.into())
     }
 
-    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+    async fn get(&self, name: &str, range: Option<Range<u64>>, progress: Progress) -> Result<Option<Download>> {
         let opened = self.at(name, false, move |dir, name| {
             let Some(mut file) = open(dir, name)? else { return Ok(None) };
             let metadata = file.metadata()?;
@@ -202,7 +226,10 @@ impl Storage for Folder {
         let (folder, size) = (self.clone(), file.limit());
         let read = move || {
             let mut bytes = Vec::with_capacity(size as usize);
-            file.read_to_end(&mut bytes).map(|_| bytes.into())
+            while let read @ 1.. = file.by_ref().take(READ_BYTES).read_to_end(&mut bytes)? {
+                progress.advance(read);
+            }
+            Ok(bytes.into())
         };
         Ok(Some(Download { size, bytes: Box::pin(async move { folder.blocking(read).await }) }))
     }

@@ -1,11 +1,13 @@
-//! Encrypted objects, with a limit on the time of every call.
+//! Encrypted objects, and what is known of the archive's troubles.
 
 use crate::bucket::Bucket;
 use crate::folder::Folder;
+use crate::link::{Link, Load};
 use crate::marker::{self, Marker};
 use crate::storage::{Blocks, Page, Storage};
 use crate::{Error, Key, Location, Log, Result};
 use bytes::Bytes;
+use net::Progress;
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use std::io;
@@ -13,13 +15,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
-
-/// A request is called slow after the first of these, and given up after both. Each grows by a second for every
-/// [`SLOWEST_BYTES_A_SECOND`] that it carries.
-pub(crate) const SLOW: Duration = Duration::from_secs(2);
-pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
-const SLOWEST_BYTES_A_SECOND: u64 = 2 << 20;
+use tokio::time::{Instant, sleep};
 
 /// An object is damaged once its reads have failed so often and for so long, and another was read after each of them.
 const ROT_FAILURES: u32 = 3;
@@ -46,6 +42,7 @@ struct Shared {
     location: String,
     storage: Box<dyn Storage>,
     key: Key,
+    link: Link,
     is_probed: AtomicBool,
     problems: Mutex<[Option<String>; 3]>,
 }
@@ -85,7 +82,8 @@ impl Archive {
     }
 
     pub(crate) fn new(location: String, storage: Box<dyn Storage>, key: Key) -> Self {
-        Self(Arc::new(Shared { location, storage, key, is_probed: false.into(), problems: Mutex::default() }))
+        let (link, is_probed, problems) = Default::default();
+        Self(Arc::new(Shared { location, storage, key, link, is_probed, problems }))
     }
 
     pub(crate) fn reopen(&self, levels_up: usize) -> Result<Self> {
@@ -137,21 +135,27 @@ impl Archive {
             _ => self.check().await,
         };
         if checked.is_err() {
-            self.request(Aspect::Writes, 0, self.0.storage.delete(marker::NAME)).await.ok();
+            self.request(Aspect::Writes, self.0.storage.delete(marker::NAME)).await.ok();
         }
         checked
     }
 
     /// Succeeds if the archive is there, is this cluster's, and honours conditional writes. The last is probed once,
-    /// and again after a write has failed.
+    /// and again after a write has failed or was slow.
     pub async fn check(&self) -> Result<()> {
+        self.0.is_probed.fetch_and(self.0.problems.lock()[Aspect::Writes as usize].is_none(), Relaxed);
+        self.check_for_write().await
+    }
+
+    /// The same, but a write that was only slow does not make the next wait for a probe.
+    pub(crate) async fn check_for_write(&self) -> Result<()> {
         self.identify().await?;
         self.probe().await
     }
 
     /// Writes the object if there is none of that name. It is durable when this returns.
     pub async fn create(&self, name: &str, bytes: Bytes) -> Result<Created> {
-        self.check().await?;
+        self.check_for_write().await?;
         if self.create_sealed(name, self.seal(name, bytes.clone()).await).await? {
             return Ok(Created::Yes);
         }
@@ -161,7 +165,7 @@ impl Archive {
 
     /// Replaces whatever has that name.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.check().await?;
+        self.check_for_write().await?;
         self.put_sealed(name, self.seal(name, bytes).await).await
     }
 
@@ -173,12 +177,12 @@ impl Archive {
 
     pub async fn delete(&self, name: &str) -> Result<()> {
         self.identify().await?;
-        self.request(Aspect::Writes, 0, self.0.storage.delete(checked(name))).await
+        self.request(Aspect::Writes, self.0.storage.delete(checked(name))).await
     }
 
     /// The last parts of the objects and folders that are directly in `folder`, sorted.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let page = |from| self.request(Aspect::Reads, 0, self.0.storage.list(checked(folder), from));
+        let page = |from| self.request(Aspect::Reads, self.0.storage.list(checked(folder), from));
         let Page { mut names, mut next } = page(None).await?;
         while next.is_some() {
             let more = page(next).await?;
@@ -192,6 +196,10 @@ impl Archive {
 
     pub(crate) fn key(&self) -> &Key {
         &self.0.key
+    }
+
+    pub(crate) fn link(&self) -> &Link {
+        &self.0.link
     }
 
     async fn seal(&self, name: &str, plain: Bytes) -> Bytes {
@@ -258,6 +266,7 @@ impl Archive {
         self.create_sealed(PROBE, first).await?;
         if self.create_sealed(PROBE, second.clone()).await? || self.download(PROBE, None).await? == Some(second) {
             let error = self.refused("ignores conditional writes (If-None-Match): use a store that honours them");
+            self.0.is_probed.store(false, Relaxed);
             self.note(Aspect::Writes, Some(&error));
             return Err(error);
         }
@@ -266,24 +275,31 @@ impl Archive {
     }
 
     pub(crate) async fn create_sealed(&self, name: &str, sealed: Bytes) -> Result<bool> {
-        self.request(Aspect::Writes, sealed.len() as u64, self.0.storage.create(checked(name), sealed)).await
+        let load = Load::written(sealed.len() as u64);
+        let create = self.0.storage.create(checked(name), sealed, &load.progress);
+        self.timed(Aspect::Writes, &load, create).await.map_err(|error| self.explain(&error))
     }
 
     pub(crate) async fn create_large(&self, name: &str, size: u64, blocks: Box<dyn Blocks>) -> Result<()> {
         self.identify().await?;
-        self.request(Aspect::Writes, size, self.0.storage.create_large(checked(name), size, blocks)).await
+        let load = Load::written(size);
+        let create = self.0.storage.create_large(checked(name), size, blocks, &load.progress);
+        self.0.link.in_turn(size, self.timed(Aspect::Writes, &load, create)).await.map_err(|error| self.explain(&error))
     }
 
     pub(crate) async fn put_sealed(&self, name: &str, sealed: Bytes) -> Result<()> {
-        self.request(Aspect::Writes, sealed.len() as u64, self.0.storage.put(checked(name), sealed)).await
+        let load = Load::written(sealed.len() as u64);
+        let put = self.0.storage.put(checked(name), sealed, &load.progress);
+        self.timed(Aspect::Writes, &load, put).await.map_err(|error| self.explain(&error))
     }
 
     /// A store that checks its own bytes gives an error for a rotten object, and so does a bad sector. Such an object is
     /// given as empty, which every reader takes for damaged.
     pub(crate) async fn download(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
         let (started, mut failures) = (Instant::now(), 0);
+        let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         loop {
-            match self.download_once(name, range.clone()).await {
+            match self.0.link.in_turn(bytes, self.download_once(name, range.clone())).await {
                 Err(error) if may_be_rot(&error) && self.gives_other_than(name).await => failures += 1,
                 result => return result.map_err(|error| self.explain(&error)),
             }
@@ -300,33 +316,39 @@ impl Archive {
     }
 
     async fn download_once(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
-        let Some(download) = self.timed(Aspect::Reads, 0, self.0.storage.get(checked(name), range)).await? else {
-            return Ok(None);
-        };
-        self.timed(Aspect::Reads, download.size, download.bytes).await.map(Some)
+        let progress = Progress::default();
+        let get = self.0.storage.get(checked(name), range, progress.clone());
+        let Some(download) = self.timed(Aspect::Reads, &Load::default(), get).await? else { return Ok(None) };
+        let load = Load { bytes: download.size, progress, is_write: false };
+        self.timed(Aspect::Reads, &load, download.bytes).await.map(Some)
     }
 
-    async fn request<T>(&self, aspect: Aspect, bytes: u64, request: impl Future<Output = io::Result<T>>) -> Result<T> {
-        self.timed(aspect, bytes, request).await.map_err(|error| self.explain(&error))
+    async fn request<T>(&self, aspect: Aspect, request: impl Future<Output = io::Result<T>>) -> Result<T> {
+        self.timed(aspect, &Load::default(), request).await.map_err(|error| self.explain(&error))
     }
 
-    /// Limits the time of `request`, and notes how it went.
+    /// Gives `request` up if it stands still, and notes how it went.
     async fn timed<T>(
         &self,
         aspect: Aspect,
-        bytes: u64,
+        load: &Load,
         request: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
-        let (mut request, transfer) = (std::pin::pin!(request), Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND));
-        let result = match timeout(SLOW + transfer, &mut request).await {
-            Ok(result) => result.inspect(|_| self.note(aspect, None)),
-            Err(_) => {
-                self.note(aspect, Some(&Error::Unreachable(format!("the archive {} is slow", self.0.location))));
-                let silence = |_| Err(io::Error::new(io::ErrorKind::TimedOut, "it does not answer"));
-                timeout(PATIENCE + transfer, request).await.unwrap_or_else(silence)
-            }
+        let mut slowness = None;
+        let on_slow = |is_slow: bool| {
+            slowness = is_slow.then(|| Error::Unreachable(format!("the archive {} is slow", self.0.location)));
+            self.note(aspect, slowness.as_ref());
         };
-        result.inspect_err(|error| self.note(aspect, Some(&self.explain(error))))
+        let result = self.0.link.watch(load, request, on_slow).await;
+        match &result {
+            Ok(_) if slowness.is_some() => {}
+            Ok(_) => self.note(aspect, None),
+            Err(error) => {
+                self.0.is_probed.fetch_and(!matches!(aspect, Aspect::Writes), Relaxed);
+                self.note(aspect, Some(&self.explain(error)));
+            }
+        }
+        result
     }
 
     fn explain(&self, error: &io::Error) -> Error {
@@ -337,9 +359,6 @@ impl Archive {
     }
 
     fn note(&self, aspect: Aspect, problem: Option<&Error>) {
-        if let (Aspect::Writes, Some(_)) = (aspect, problem) {
-            self.0.is_probed.store(false, Relaxed);
-        }
         self.0.problems.lock()[aspect as usize] = problem.map(ToString::to_string);
     }
 

@@ -8,6 +8,7 @@ mod bucket;
 mod folder;
 mod handle;
 mod key;
+mod link;
 mod location;
 mod log;
 mod marker;

@@ -142,7 +142,7 @@ impl Log {
     ///
     /// A damaged entry is replaced unconditionally. So the caller must know that `content` is what it held.
     pub async fn mend(&self, previous: Position, content: Bytes) -> Result<Position> {
-        self.archive.check().await?;
+        self.archive.check_for_write().await?;
         let (position, name, sealed) = self.seal(previous, content).await;
         if self.archive.create_sealed(&name, sealed.clone()).await? {
             return Ok(position);

@@ -1,15 +1,17 @@
 //! An archive in memory, with faults, for tests.
 
-use crate::storage::{Download, Page, Storage};
+use crate::storage::{Download, PIECE_BYTES, Page, Storage};
 use crate::{Archive, Key, marker};
 use async_trait::async_trait;
 use bytes::Bytes;
+use net::Progress;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Error, ErrorKind, Result};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::{Instant, sleep, sleep_until};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Fault {
@@ -19,6 +21,10 @@ pub enum Fault {
     Gone,
     /// Every call waits this long before it acts.
     Slow(Duration),
+    /// All transfers share a link of so many bytes a second. A buffer ahead of it takes the last 4 MiB of each write at once.
+    Narrow(u32),
+    /// Writes fail, and reads do not.
+    Full,
     /// Writes are made, and reported as failed.
     LosesReplies,
     /// A create replaces the object that is there.
@@ -27,6 +33,8 @@ pub enum Fault {
 
 /// As in S3.
 const NAMES_PER_PAGE: usize = 1000;
+
+const BUFFER_BYTES: usize = 4 << 20;
 
 type Objects = BTreeMap<String, Bytes>;
 
@@ -44,6 +52,7 @@ pub struct Memory {
     withheld: Arc<Mutex<BTreeMap<String, ErrorKind>>>,
     bytes_read: Arc<Mutex<usize>>,
     requests: Arc<Mutex<usize>>,
+    link_free_at: Arc<Mutex<Option<Instant>>>,
     is_bucket: bool,
 }
 
@@ -68,6 +77,7 @@ impl Memory {
             withheld: Arc::default(),
             bytes_read: Arc::default(),
             requests: Arc::default(),
+            link_free_at: Arc::default(),
             is_bucket: true,
         }
     }
@@ -149,18 +159,38 @@ impl Memory {
         self.faults.iter().any(|it| *it.lock() == fault)
     }
 
+    /// Takes the time of the whole pieces of `bytes` on a narrow link. `progress` runs ahead by those that are `buffered`.
+    async fn carry(&self, bytes: usize, buffered: usize, progress: &Progress) {
+        progress.advance(bytes.min(buffered));
+        for start in (0..bytes - bytes % PIECE_BYTES).step_by(PIECE_BYTES) {
+            let rate =
+                |fault: &Arc<Mutex<Fault>>| if let Fault::Narrow(rate) = *fault.lock() { Some(rate) } else { None };
+            let Some(rate) = self.faults.iter().find_map(rate) else { return };
+            let arrival = {
+                let (mut free_at, now) = (self.link_free_at.lock(), Instant::now());
+                let departure = free_at.map_or(now, |free_at| free_at.max(now));
+                *free_at.insert(departure + Duration::from_secs(PIECE_BYTES as u64) / rate)
+            };
+            sleep_until(arrival).await;
+            progress.advance(PIECE_BYTES.min(bytes.saturating_sub(start + buffered)));
+        }
+    }
+
     async fn read<T>(&self, act: impl FnOnce(&mut Objects) -> T) -> Result<T> {
         *self.requests.lock() += 1;
         for fault in &self.faults {
             let fault = *fault.lock();
             if let Fault::Slow(delay) = fault {
-                tokio::time::sleep(delay).await;
+                sleep(delay).await;
             }
         }
         if self.has(Fault::Gone) { Err(Error::other("it is gone")) } else { Ok(act(&mut self.objects.lock())) }
     }
 
     async fn write<T>(&self, act: impl FnOnce(&mut Objects) -> T) -> Result<T> {
+        if self.has(Fault::Full) {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let result = self.read(act).await;
         if self.has(Fault::LosesReplies) { Err(Error::other("the reply was lost")) } else { result }
     }
@@ -168,7 +198,8 @@ impl Memory {
 
 #[async_trait]
 impl Storage for Memory {
-    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+    async fn create(&self, name: &str, bytes: Bytes, progress: &Progress) -> Result<bool> {
+        self.carry(bytes.len(), BUFFER_BYTES, progress).await;
         self.write(|objects| {
             let is_free = !objects.contains_key(name) || self.has(Fault::IgnoresConditions);
             is_free.then(|| objects.insert(name.into(), bytes)).is_some()
@@ -176,17 +207,25 @@ impl Storage for Memory {
         .await
     }
 
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+    async fn put(&self, name: &str, bytes: Bytes, progress: &Progress) -> Result<()> {
+        self.carry(bytes.len(), BUFFER_BYTES, progress).await;
         self.withheld.lock().remove(name);
         self.write(|objects| drop(objects.insert(name.into(), bytes))).await
     }
 
-    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+    async fn get(&self, name: &str, range: Option<Range<u64>>, progress: Progress) -> Result<Option<Download>> {
         let Range { start, end } = range.unwrap_or(0..u64::MAX);
         let part = |bytes: &Bytes| bytes.slice(bytes.len().min(start as usize)..bytes.len().min(end as usize));
         let found = self.read(|objects| objects.get(name).map(part)).await?;
         self.withheld.lock().get(name).map_or(Ok(()), |&error| Err(error))?;
-        Ok(found.inspect(|bytes| *self.bytes_read.lock() += bytes.len()).map(Download::from))
+        let (Some(bytes), this) = (found, self.clone()) else { return Ok(None) };
+        let size = bytes.len();
+        *self.bytes_read.lock() += size;
+        let carried = async move {
+            this.carry(size, 0, &progress).await;
+            Ok(bytes)
+        };
+        Ok(Some(Download { size: size as u64, bytes: Box::pin(carried) }))
     }
 
     async fn delete(&self, name: &str) -> Result<()> {

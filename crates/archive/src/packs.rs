@@ -9,6 +9,7 @@ use crate::{Archive, Error, Key, Result};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 use tokio::sync::OnceCell;
 
 const FOLDER: &str = "files";
@@ -65,6 +66,11 @@ impl Packs {
     /// Why the latest calls failed or are slow.
     pub fn problem(&self) -> Option<String> {
         self.archive.problem()
+    }
+
+    /// Whether a transfer has lately been getting further, but slowly. More requests would then only slow it down.
+    pub fn has_crawled_within(&self, time: Duration) -> bool {
+        self.archive.link().has_crawled_within(time) || self.lent.get().is_some_and(|it| it.has_crawled_within(time))
     }
 
     /// Writes a pack of `parts`, each with its [`Part::id`], under a name that is never tried again.

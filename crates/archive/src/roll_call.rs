@@ -5,7 +5,7 @@
 //!
 //! It is all that an idle cluster reads every second, so a take-over also uses it to get that cluster's attention.
 
-use crate::handle::{PATIENCE, SLOW};
+use crate::link::{PATIENCE, SLOW};
 use crate::{Archive, Error, Result};
 use bytes::Bytes;
 use std::time::Duration;

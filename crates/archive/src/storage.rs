@@ -3,31 +3,46 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use net::Progress;
 use std::io::{ErrorKind, Result};
 use std::ops::Range;
 
+/// Bytes are counted as progress in pieces of this size.
+pub const PIECE_BYTES: usize = 64 << 10;
+
 /// A name is a path of plain parts. A write that has returned survives a power loss, and one that failed or was
-/// dropped leaves the object whole or as it was. Any call may hang.
+/// dropped leaves the object whole or as it was. Any call may hang. One that carries bytes counts them in its `progress`.
 #[async_trait]
 pub trait Storage: Send + Sync {
     /// Writes the object, and returns true, only if there is none of that name.
-    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool>;
+    async fn create(&self, name: &str, bytes: Bytes, progress: &Progress) -> Result<bool>;
 
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()>;
+    async fn put(&self, name: &str, bytes: Bytes, progress: &Progress) -> Result<()>;
 
     /// Writes `size` bytes under a name that has never been used. If that fails, some of them may be left there.
-    async fn create_large(&self, name: &str, size: u64, mut blocks: Box<dyn Blocks>) -> Result<()> {
+    async fn create_large(
+        &self,
+        name: &str,
+        size: u64,
+        mut blocks: Box<dyn Blocks>,
+        progress: &Progress,
+    ) -> Result<()> {
         let gather = move || {
             let mut bytes = vec![0; size as usize];
             blocks.fill(&mut bytes);
-            bytes.into()
+            Bytes::from(bytes)
         };
-        let is_new = self.create(name, tokio::task::spawn_blocking(gather).await?).await?;
-        if is_new { Ok(()) } else { Err(ErrorKind::AlreadyExists.into()) }
+        let bytes = tokio::task::spawn_blocking(gather).await?;
+        if self.create(name, bytes.clone(), progress).await? {
+            return Ok(());
+        }
+        // A request that is repeated after a lost reply meets its own object.
+        let found = self.get(name, None, progress.clone()).await?.ok_or(ErrorKind::ResourceBusy)?;
+        if found.bytes.await? == bytes { Ok(()) } else { Err(ErrorKind::AlreadyExists.into()) }
     }
 
     /// The object, or what it has of `range`.
-    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Download>>;
+    async fn get(&self, name: &str, range: Option<Range<u64>>, progress: Progress) -> Result<Option<Download>>;
 
     /// Succeeds if the object is absent, too.
     async fn delete(&self, name: &str) -> Result<()>;

@@ -159,3 +159,28 @@ async fn an_object_that_fails_briefly_or_is_forbidden_throttled_or_slow_is_not_d
     assert!(matches!(read_until(&|| memory.set(Fault::Gone)).await, Err(Error::Unreachable(_))));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_pack_that_meets_itself_is_stored_and_one_that_meets_another_is_not() -> Result<()> {
+    let memory = Memory::new();
+    let packs = memory.archive().packs()?;
+    memory.set(Fault::LosesReplies);
+    packs.create("a", vec![([1; 32], "one".into())]).await.unwrap_err();
+    memory.set(Fault::None);
+    packs.create("a", vec![([1; 32], "one".into())]).await?;
+    assert_eq!(packs.problem(), None);
+    packs.create("a", vec![([2; 32], "two".into())]).await.unwrap_err();
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_was_only_slow_costs_the_next_no_probe() -> Result<()> {
+    let memory = Memory::new();
+    let archive = memory.archive();
+    memory.set(Fault::Slow(Duration::from_millis(3500)));
+    archive.put("a", "one".into()).await?;
+    let before = memory.requests();
+    archive.put("a", "two".into()).await?;
+    assert_eq!(memory.requests() - before, 2);
+    Ok(())
+}

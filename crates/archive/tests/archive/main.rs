@@ -3,5 +3,6 @@
 //! The tests of a bucket need `minio` on `PATH`: `cargo test -p archive -- --ignored`.
 
 mod faults;
+mod narrow;
 mod places;
 mod suite;

@@ -22,12 +22,12 @@ use crate::{Cache, Hedges, cache};
 use archive::{Archive, Error, Packs, Part};
 use bytes::Bytes;
 use corvid::B256;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, stream::FuturesUnordered};
 use ledger::{ArchiveCopy, ArchiveReport, Command, CopyName, File, FileId, Ledger, LedgerError, PackFolder};
 use net::supervisor::restarting;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
 
@@ -126,12 +126,21 @@ impl Archived {
 
     /// Whether the last write failed or was slow.
     pub fn is_troubled(&self) -> bool {
-        self.writer.get().and_then(Packs::problem).is_some()
+        self.writer.get().and_then(Packs::problem).is_some() || self.do_writes_crawl()
     }
 
-    /// Whether it has lately finished a transfer. If it is slow, it is then only busy.
+    fn do_writes_crawl(&self) -> bool {
+        self.writer.get().is_some_and(|writer| writer.has_crawled_within(read::LONG_SILENCE))
+    }
+
+    /// Whether a transfer has lately ended or got further. If it is slow, it is then only busy.
     pub fn is_replying(&self) -> bool {
-        self.last_reply.lock().elapsed() < read::LONG_SILENCE
+        self.has_replied_within(read::LONG_SILENCE)
+    }
+
+    fn has_replied_within(&self, time: Duration) -> bool {
+        let mut handles = [Some(&self.reader), self.bulk_reader.get(), self.writer.get()].into_iter().flatten();
+        self.last_reply.lock().elapsed() < time || handles.any(|packs| packs.has_crawled_within(time))
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -184,21 +193,23 @@ pub(crate) enum Setback {
     Store(#[from] crate::StoreError),
 }
 
-/// What the `steps` for `files` have achieved by the time that one fails.
+/// What the `steps` for `files` achieve. After one has failed, no more begin.
 async fn until_setback<T>(
     files: &[File],
     steps: Vec<impl Future<Output = Result<Option<T>, Setback>>>,
 ) -> (Vec<T>, Option<Setback>) {
     let are_small = files.iter().map(|file| file.bytes).sum::<u64>() <= SMALL_BYTES * files.len() as u64;
     let at_once = if are_small { SMALL_FILES_AT_ONCE } else { LARGE_FILES_AT_ONCE };
-    let (mut steps, mut done) = (stream::iter(steps).buffer_unordered(at_once), Vec::new());
-    while let Some(step) = steps.next().await {
+    let (mut waiting, mut done, mut first_setback) = (steps.into_iter(), Vec::new(), None);
+    let mut running = FuturesUnordered::from_iter(waiting.by_ref().take(at_once));
+    while let Some(step) = running.next().await {
         match step {
             Ok(step) => done.extend(step),
-            Err(setback) => return (done, Some(setback)),
+            Err(setback) => first_setback = first_setback.or(Some(setback)),
         }
+        running.extend(waiting.next().filter(|_| first_setback.is_none()));
     }
-    (done, None)
+    (done, first_setback)
 }
 
 fn path(folder: &PackFolder, pack: CopyName) -> String {

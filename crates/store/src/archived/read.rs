@@ -29,7 +29,7 @@ const SHORT_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 /// The requests that one node's questions may have under way. Thousands would only queue in the bucket, ahead of the record's.
 pub(super) const MOST_REQUESTS: usize = 128;
 
-/// The same for a scan's large ones. More would share the bucket's links until each ran out of time.
+/// The same for a scan's large ones. More would only share the bucket's links.
 pub(super) const MOST_LARGE_REQUESTS: usize = 8;
 const LARGE_BYTES: u64 = 512 << 10;
 
@@ -135,7 +135,7 @@ impl Archived {
     async fn turn<'a>(&self, turns: &'a Semaphore, silence: Duration) -> Result<SemaphorePermit<'a>> {
         let trouble = async {
             loop {
-                match self.reader.problem().filter(|_| self.last_reply.lock().elapsed() >= silence) {
+                match self.reader.problem().filter(|_| !self.has_replied_within(silence)) {
                     Some(problem) => return Error::Unreachable(problem),
                     None => sleep(HEDGE_AFTER).await,
                 }
@@ -170,7 +170,11 @@ impl Archived {
         };
         let transfer = Duration::from_micros(length / HEDGE_BYTES_PER_MICROSECOND);
         let attempts = std::iter::repeat_with(attempt).take(ATTEMPTS).collect();
-        let first = self.hedges.race(attempts, 1, |time| time.saturating_sub(transfer) / patience).await;
+        let silence = |time: Duration| match patience == BULK_PATIENCE && packs.has_crawled_within(LONG_SILENCE) {
+            true => Duration::ZERO,
+            false => time.saturating_sub(transfer) / patience,
+        };
+        let first = self.hedges.race(attempts, 1, silence).await;
         if first.is_ok() {
             *self.last_reply.lock() = Instant::now();
         }

@@ -67,7 +67,9 @@ pub(crate) async fn run(node: &Local, archived: &Archived) {
                 sleep(PATIENCE).await;
             }
             let view = node.ledger.view();
-            runner.offer(plan(&view, node.name(), &mut stalls, Instant::now()));
+            // The first holder's link is probably as narrow, and a second upload of its pack would only take from that.
+            let urgent_patience = if archived.do_writes_crawl() { PATIENCE } else { URGENT_PATIENCE };
+            runner.offer(plan(&view, node.name(), &mut stalls, urgent_patience));
             let seen = view.revision;
             drop(view);
             let problem = |_: &Pack, error: &Setback| matches!(error, Setback::Archive(_)).then(|| error.to_string());
@@ -82,7 +84,13 @@ pub(crate) async fn run(node: &Local, archived: &Archived) {
 }
 
 /// The packs that fall to `node`, most urgent first.
-fn plan(view: &State, node: &NodeName, stalls: &mut Stalls<(bool, NodeName), FileId>, now: Instant) -> Vec<Pack> {
+fn plan(
+    view: &State,
+    node: &NodeName,
+    stalls: &mut Stalls<(bool, NodeName), FileId>,
+    urgent_patience: Duration,
+) -> Vec<Pack> {
+    let now = Instant::now();
     let with_holders = |(is_urgent, file)| {
         let order = Vec::from_iter(holders(&view.nodes, file).into_iter().map(|holder| &holder.info.name));
         Some(((is_urgent, (*order.first()?).clone()), file, order))
@@ -91,7 +99,7 @@ fn plan(view: &State, node: &NodeName, stalls: &mut Stalls<(bool, NodeName), Fil
     stalls.observe(due.iter().map(|(queue, file, _)| (queue.clone(), file.id)), now);
     let (mut packs, mut open) = (Vec::<Pack>::new(), BTreeMap::new());
     for (queue @ (is_urgent, _), file, order) in &due {
-        if !falls_to(node, order, stalls.of(queue, now), if *is_urgent { URGENT_PATIENCE } else { PATIENCE }) {
+        if !falls_to(node, order, stalls.of(queue, now), if *is_urgent { urgent_patience } else { PATIENCE }) {
             continue;
         }
         // The files of one lease are replaced together, so a pack of them is seldom kept for a small part of it.

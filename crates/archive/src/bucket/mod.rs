@@ -1,18 +1,27 @@
 //! Objects in an S3-compatible bucket.
 
-use crate::storage::{Download, Page, Storage};
+mod clock;
+mod transport;
+
+use crate::storage::{Download, PIECE_BYTES, Page, Storage};
 use async_trait::async_trait;
 use bytes::Bytes;
+use clock::BucketClock;
+use futures::TryStreamExt;
+use net::Progress;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, Checksum, S3ConditionalPut};
-use object_store::client::{HttpError, HttpErrorKind, SpawnedReqwestConnector};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload,
+    RetryConfig,
 };
 use std::io::{self, Result};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
+use transport::Connector;
 
 /// Enough to ride out a throttled request. Callers try again for as long as it takes, and say why they wait.
 const RETRIES: RetryConfig = RetryConfig {
@@ -37,18 +46,30 @@ impl Bucket {
         check(&settings).map_err(io::Error::other)?;
         // Amazon S3 takes no write without one into a bucket that has a retention lock.
         let checksum = settings.get_config_value(&Setting::Checksum).unwrap_or(Checksum::CRC64NVME.to_string());
+        let clock = Arc::<BucketClock>::default();
         let store = settings
             .clone()
-            .with_http_connector(SpawnedReqwestConnector::new(tokio::runtime::Handle::current()))
+            .with_http_connector(Connector { runtime: tokio::runtime::Handle::current(), clock: clock.clone() })
             .with_bucket_name(name)
             .with_retry(RETRIES)
             .with_config(Setting::Checksum, checksum)
             .with_conditional_put(S3ConditionalPut::ETagMatch)
-            // The archive's own limits grow with an object's size.
-            .with_config(Setting::Client(ClientConfigKey::Timeout), "1h")
+            // The archive gives a request up itself, once it stands still.
+            .with_config(Setting::Client(ClientConfigKey::Timeout), "24h")
             .with_disable_bulk_delete(true)
-            .build();
-        Ok(Self { store: store.map_err(explain)?, prefix: prefix.into(), name: name.into(), settings })
+            .build()
+            .map_err(explain)?;
+        clock.credentials.get_or_init(|| Arc::downgrade(store.credentials()));
+        Ok(Self { store, prefix: prefix.into(), name: name.into(), settings })
+    }
+
+    async fn write(&self, name: &str, bytes: &Bytes, mode: PutMode, progress: &Progress) -> object_store::Result<()> {
+        let mut options = PutOptions::from(mode);
+        if bytes.len() > PIECE_BYTES {
+            options.extensions.insert(progress.clone());
+        }
+        let pieces = PutPayload::from_iter(bytes.chunks(PIECE_BYTES).map(|piece| bytes.slice_ref(piece)));
+        self.store.put_opts(&self.path(name), pieces, options).await.map(drop)
     }
 
     fn path(&self, name: &str) -> Path {
@@ -106,27 +127,29 @@ fn explain(error: Error) -> io::Error {
 #[async_trait]
 impl Storage for Bucket {
     /// The library repeats every other request whose connection is reset. MinIO may reset one after refusing a write.
-    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+    async fn create(&self, name: &str, bytes: Bytes, progress: &Progress) -> Result<bool> {
         let mut retries = 0..RETRIES.max_retries;
         loop {
-            match self.store.put_opts(&self.path(name), bytes.clone().into(), PutMode::Create.into()).await {
+            match self.write(name, &bytes, PutMode::Create, progress).await {
                 Err(Error::AlreadyExists { .. }) => return Ok(false),
                 Err(error) if is_interruption(&error) && retries.next().is_some() => {}
-                result => return result.map(|_| true).map_err(explain),
+                result => return result.map(|()| true).map_err(explain),
             }
         }
     }
 
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.store.put(&self.path(name), bytes.into()).await.map(drop).map_err(explain)
+    async fn put(&self, name: &str, bytes: Bytes, progress: &Progress) -> Result<()> {
+        self.write(name, &bytes, PutMode::Overwrite, progress).await.map_err(explain)
     }
 
-    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Download>> {
+    async fn get(&self, name: &str, range: Option<Range<u64>>, progress: Progress) -> Result<Option<Download>> {
         let path = self.path(name);
         match self.store.get_opts(&path, GetOptions::new().with_range(range)).await {
             Ok(reply) => {
                 let size = reply.range.end - reply.range.start;
-                Ok(Some(Download { size, bytes: Box::pin(async { reply.bytes().await.map_err(explain) }) }))
+                let pieces = reply.into_stream().inspect_ok(move |piece| progress.advance(piece.len()));
+                let bytes = async move { object_store::collect_bytes(pieces, Some(size)).await.map_err(explain) };
+                Ok(Some(Download { size, bytes: Box::pin(bytes) }))
             }
             Err(Error::NotFound { source, .. }) if !source.to_string().contains("NoSuchBucket") => Ok(None),
             // It ends before the range begins.
@@ -164,7 +187,7 @@ impl Storage for Bucket {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::io::{BufRead, Write};
+    use std::io::{BufRead, Read, Write};
     use std::net::TcpListener;
 
     /// No client is built here, so nothing is contacted.
@@ -197,7 +220,7 @@ mod tests {
             second.write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n")?;
             io::copy(&mut second, &mut io::sink())
         });
-        assert!(bucket.create("a", "bytes".into()).await.unwrap());
+        assert!(bucket.create("a", "bytes".into(), &Progress::default()).await.unwrap());
     }
 
     /// The first header of the next request whose name starts with `name`.
@@ -209,11 +232,41 @@ mod tests {
         tokio::task::spawn_blocking(read).await.unwrap()
     }
 
+    #[tokio::test]
+    async fn a_request_that_is_refused_for_its_time_is_signed_again_by_the_buckets_clock() {
+        let (bucket, listener) = bucket_at_listener();
+        let address = listener.local_addr().unwrap();
+        // If it gives up, the listener must not wait for ever.
+        tokio::spawn(async move { (bucket.delete("a").await, std::net::TcpStream::connect(address).is_ok()) });
+        let refuse = move || {
+            let mut first = listener.accept()?.0;
+            first.peek(&mut [0])?;
+            first.write_all(b"HTTP/1.1 403 Forbidden\r\nDate: Tue, 03 Feb 2004 05:06:00 GMT\r\n")?;
+            first.write_all(b"Connection: close\r\nContent-Length: 0\r\n\r\n")?;
+            io::copy(&mut first, &mut io::sink()).map(|_| listener)
+        };
+        let listener = tokio::task::spawn_blocking(refuse).await.unwrap().unwrap();
+        assert!(header(listener, "x-amz-date").await.unwrap().contains("20040203T05"));
+    }
+
+    #[tokio::test]
+    async fn a_long_write_shows_how_far_it_has_come() {
+        let ((bucket, listener), progress) = (bucket_at_listener(), Progress::default());
+        let counted = progress.clone();
+        tokio::spawn(async move { bucket.create("a", vec![0; 64 << 20].into(), &counted).await });
+        let take_some = move || {
+            let mut connection = listener.accept()?.0;
+            connection.read_exact(&mut vec![0; 2 << 20]).map(|()| connection)
+        };
+        let _open = tokio::task::spawn_blocking(take_some).await.unwrap().unwrap();
+        assert!((1 << 20..64 << 20).contains(&progress.bytes()), "{progress:?}");
+    }
+
     /// MinIO does not ask for it.
     #[tokio::test]
     async fn a_write_has_the_checksum_that_a_retention_lock_needs() {
         let (bucket, listener) = bucket_at_listener();
-        tokio::spawn(async move { bucket.create("a", "bytes".into()).await });
+        tokio::spawn(async move { bucket.create("a", "bytes".into(), &Progress::default()).await });
         assert!(header(listener, "x-amz-checksum-").await.is_some());
     }
 
@@ -221,7 +274,7 @@ mod tests {
     async fn the_signature_of_a_packs_upload_covers_its_bytes() {
         let (bucket, listener) = bucket_at_listener();
         let for_packs = bucket.reopen(0).unwrap();
-        tokio::spawn(async move { for_packs.create("a", "abc".into()).await });
+        tokio::spawn(async move { for_packs.create("a", "abc".into(), &Progress::default()).await });
         let signed = header(listener, "x-amz-content-sha256").await.unwrap();
         assert!(signed.ends_with("ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"), "{signed}");
     }
