@@ -42,6 +42,8 @@ pub enum Command {
     SetCapacity {
         node: NodeName,
         bytes: u64,
+        #[serde(deserialize_with = "crate::stored::added_since_0_5")]
+        cache_bytes: Option<u64>,
     },
     /// Forgets a node and its copies. Unless `force` is set, each of its files needs a copy on another node that is up.
     RemoveNode {

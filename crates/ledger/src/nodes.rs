@@ -99,9 +99,17 @@ pub struct Node {
     pub slot: Option<u32>,
     /// What a store's copies may grow to, to within a few percent, once it has said so.
     pub capacity_bytes: Option<u64>,
+    /// The size of its cache, if an operator has limited that.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
+    pub cache_bytes: Option<u64>,
 }
 
 impl Node {
+    /// The room for the copies that it keeps for long. Its disk may take more until they can be evicted.
+    pub fn lasting_bytes(&self) -> Option<u64> {
+        self.capacity_bytes.into_iter().chain(self.cache_bytes).min()
+    }
+
     /// Whether new copies may be placed on it.
     pub fn takes_writes(&self) -> bool {
         self.info.roles.store && self.health.up && self.health.writable && !self.draining
@@ -151,9 +159,10 @@ impl Nodes {
         let draining = self.get(&info.name).is_some_and(|node| node.draining);
         let held_down = self.get(&info.name).map(|node| node.health.clone()).filter(Health::is_held_down);
         let health = held_down.unwrap_or(Health { up: true, writable: true, ..Health::DOWN });
-        let capacity_bytes = self.get(&info.name).and_then(|node| node.capacity_bytes);
-        self.insert(Node { info, incarnation: self.last_incarnation, health, draining, slot: None, capacity_bytes });
-        self.last_incarnation
+        let room = self.get(&info.name).map(|node| (node.capacity_bytes, node.cache_bytes));
+        let (incarnation, (capacity_bytes, cache_bytes)) = (self.last_incarnation, room.unwrap_or_default());
+        self.insert(Node { info, incarnation, health, draining, slot: None, capacity_bytes, cache_bytes });
+        incarnation
     }
 
     /// Lists a node. A store gets the slot that it had, or else the lowest that is free in its zone.

@@ -214,7 +214,10 @@ impl State {
                 self.nodes.get_mut(&node)?.health = health;
             }
             Command::SetDraining { node, draining } => self.nodes.get_mut(&node)?.draining = draining,
-            Command::SetCapacity { node, bytes } => self.nodes.get_mut(&node)?.capacity_bytes = Some(bytes),
+            Command::SetCapacity { node, bytes, cache_bytes } => {
+                let store = self.nodes.get_mut(&node)?;
+                (store.capacity_bytes, store.cache_bytes) = (Some(bytes), cache_bytes);
+            }
             Command::RemoveNode { node, force } => self.remove_node(&node, force)?,
             Command::Lose { node, incarnation, copies } => {
                 self.nodes.check_current(&node, incarnation)?;

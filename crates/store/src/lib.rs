@@ -48,7 +48,7 @@ pub use interface::{Priority, Store, StoreError};
 pub use memory::MemoryStore;
 pub use net::durable;
 pub use node::{Config, start};
-pub use placement::holders;
+pub use placement::{holders, stores_by_draw};
 pub use publish::{NewFiles, Unpublished};
 pub use ranges::coalesce;
 pub use remote::{Behind, Patience, Remote, RemoteError};

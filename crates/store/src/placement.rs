@@ -24,9 +24,15 @@ pub fn holders<'a>(nodes: &'a Nodes, file: &File) -> Vec<&'a Node> {
 
 /// The stores that are up and look after the archive's files of one lease, best first.
 pub(crate) fn homes(nodes: &Nodes, lease: Epoch) -> Vec<&Node> {
-    let mut stores = Vec::from_iter(nodes.iter().filter(|node| node.info.roles.store && node.health.up));
-    stores.sort_by_cached_key(|store| (store.draining, rendezvous_hash(lease.0, &store.info.name)));
+    let mut stores = stores_by_draw(nodes, lease.0);
     stores.truncate(COPIES);
+    stores
+}
+
+/// The stores that are up, in an order that every node draws alike from `seed`. Those that drain come last.
+pub fn stores_by_draw(nodes: &Nodes, seed: u64) -> Vec<&Node> {
+    let mut stores = Vec::from_iter(nodes.iter().filter(|node| node.info.roles.store && node.health.up));
+    stores.sort_by_cached_key(|store| (store.draining, rendezvous_hash(seed, &store.info.name)));
     stores
 }
 

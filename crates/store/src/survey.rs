@@ -129,14 +129,15 @@ impl Local {
         loads
     }
 
-    /// Keeps this store's [`Node::capacity_bytes`] near the truth.
+    /// Keeps this store's [`Node::capacity_bytes`] and [`Node::cache_bytes`] near the truth.
     pub async fn report_capacity(&self, disk: &Disk) {
         loop {
-            let bytes = disk.health.capacity_bytes();
-            let listed = self.ledger.view().nodes.get(self.name()).and_then(|node| node.capacity_bytes);
+            let (bytes, cache_bytes) = (disk.health.capacity_bytes(), self.cache_limit());
+            let capacity = |node: &Node| node.capacity_bytes.filter(|_| node.cache_bytes == cache_bytes);
+            let listed = self.ledger.view().nodes.get(self.name()).and_then(capacity);
             if listed.is_none_or(|listed| listed.abs_diff(bytes) > CAPACITY_BYTES.max(listed / CAPACITY_SHARE)) {
                 // If it fails, the ledger's figure still differs next time.
-                self.ledger.submit(Command::SetCapacity { node: self.name().clone(), bytes }).await.ok();
+                self.ledger.submit(Command::SetCapacity { node: self.name().clone(), bytes, cache_bytes }).await.ok();
             }
             sleep(CAPACITY_INTERVAL).await;
         }

@@ -134,7 +134,7 @@ fn nodes(old::Nodes { by_name, removed, last_incarnation }: old::Nodes) -> Nodes
         let info = NodeInfo { name, address, zone, roles: Roles { ledger, worker, store, query } };
         let old::Health { up, writable, problems } = health;
         let health = Health { up, writable, problems, source: SourceState::Unknown };
-        Node { info, incarnation, health, draining, slot: None, capacity_bytes: None }
+        Node { info, incarnation, health, draining, slot: None, capacity_bytes: None, cache_bytes: None }
     };
     let mut nodes = Nodes { by_name: Default::default(), removed, last_incarnation };
     by_name.into_iter().for_each(|(_, old)| nodes.insert(node(old)));

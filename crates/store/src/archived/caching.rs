@@ -1,19 +1,19 @@
 //! Which of the archive's files a store keeps on its disk.
 //!
-//! While it has room, it fetches the files that no store has and whose home it is. With a bucket, it gives up its coldest
-//! when it is short of room, and takes in indexes, recent blocks and files that are read much more often.
+//! While it has room, it fetches the files that no store has, if no store ahead of it has room. With a bucket, it gives up its
+//! coldest when it is short of room, and takes in indexes, recent blocks and files that are read much more often.
 
-use super::room::{EASED, FILLED, FULL};
+use super::room::{EASED, FILLED, FULL, stays_under};
 use super::{Archived, Setback, until_setback};
 use crate::chunks::Sums;
 use crate::disk::{Batch, Disk, Stored};
 use crate::node::Local;
-use crate::placement::homes;
+use crate::placement::{homes, stores_by_draw};
 use crate::repair::GRACE;
 use crate::{Priority, StoreError, blocking};
 use corvid::Height;
 use imbl::OrdSet;
-use ledger::{ArchiveReport, COPIES, File, FileCopy, FileId, Grant, NodeName, State, Task, Work};
+use ledger::{ArchiveReport, File, FileCopy, FileId, Grant, Node, NodeName, State, Task, Work};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -22,6 +22,10 @@ use tokio::time::{Instant, sleep};
 
 /// With a folder nothing is evicted, so a store fetches as far as repair would fill it.
 const FILLED_BESIDE_FOLDER: f64 = 0.8;
+
+/// Another store counts as having room for a file only up to this share. It knows its room better than the ledger does, and
+/// no two may leave a file to each other.
+const SURELY_ROOMY: f64 = FILLED - 0.05;
 
 /// This share of the blocks counts as recent.
 const RECENT: u64 = 32;
@@ -84,7 +88,7 @@ struct Worth {
     block: Height,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Class {
     is_index_or_recent: bool,
     is_only_copy: bool,
@@ -180,9 +184,16 @@ impl Planner {
     /// The best of the files that it should have, as far as they fit in the `room` for their class.
     fn wanted(&self, uncached: &OrdSet<FileId>, room: impl Fn(Class) -> u64) -> Vec<File> {
         let ranked = self.ranked(uncached.iter().filter_map(|id| self.view.files.get(*id)));
-        let mut taken = 0;
+        let (mut taken, usage) = (0, self.view.inventory().usage);
+        let held = |store: &Node| usage.get(&store.info.name).map_or(0, |usage| usage.bytes);
         let fits = |(worth, file): &(Worth, &File)| {
-            let fits = taken + file.bytes.max(1) <= room(worth.class) && self.is_to_fetch(file, 1);
+            let needed = taken + file.bytes.max(1);
+            let is_its_turn = |ahead: Vec<&Node>| {
+                let has_room = |store: &&Node| stays_under(SURELY_ROOMY, store, held(store) + file.bytes);
+                // Only the first makes other files give way.
+                (ahead.is_empty() || needed <= room(Class::default())) && !ahead.iter().any(has_room)
+            };
+            let fits = needed <= room(worth.class) && self.stores_ahead(file).is_some_and(is_its_turn);
             taken += if fits { file.bytes } else { 0 };
             fits
         };
@@ -192,19 +203,24 @@ impl Planner {
     /// The `missed` files of at most `bytes` that are worth much more than the `least` that it has.
     fn promoted(&self, missed: &BTreeSet<FileId>, least: Worth, bytes: u64) -> Vec<File> {
         let hot = missed.iter().filter(|id| self.reads(**id) >= PROMOTION_READS);
-        let hot = hot
-            .filter_map(|id| self.view.files.get(*id))
-            .filter(|it| it.bytes <= bytes && self.is_to_fetch(it, COPIES));
+        let hot = hot.filter_map(|id| self.view.files.get(*id)).filter(|it| it.bytes <= bytes && self.is_home_of(it));
         let hot = self.ranked(hot);
         let bar = Worth { reads: 2 * least.reads + PROMOTION_READS, ..least };
         round(hot.into_iter().rev().take_while(|(worth, _)| *worth > bar).map(|(_, file)| file), bytes)
     }
 
-    /// Whether it is among so many of the file's first homes. Work on a file may go to any of them, and only that one sees its heat.
-    fn is_to_fetch(&self, file: &File, among: usize) -> bool {
-        let homes = homes(&self.view.nodes, file.id.epoch).into_iter().filter(|home| home.takes_writes());
-        homes.take(among).any(|home| home.info.name == self.node)
-            && file.copies.iter().all(|copy| !self.expected_back.contains(&copy.node))
+    /// Work on a file may go to any of its homes, and only that one sees its heat.
+    fn is_home_of(&self, file: &File) -> bool {
+        homes(&self.view.nodes, file.id.epoch).iter().any(|home| home.info.name == self.node)
+            && self.stores_ahead(file).is_some()
+    }
+
+    /// The stores that may fetch `file` before this one. `None` if this one may not at all.
+    fn stores_ahead(&self, file: &File) -> Option<Vec<&Node>> {
+        let mut stores = stores_by_draw(&self.view.nodes, file.id.epoch.0);
+        stores.retain(|store| store.takes_writes());
+        stores.truncate(stores.iter().position(|store| store.info.name == self.node)?);
+        file.copies.iter().all(|copy| !self.expected_back.contains(&copy.node)).then_some(stores)
     }
 
     fn evictable(&self) -> impl Iterator<Item = &File> {

@@ -7,13 +7,13 @@ use crate::StoreError;
 use crate::disk::Disk;
 use crate::node::Local;
 use crate::placement::write_order;
-use ledger::{COPIES, Node, NodeName, State};
+use ledger::{COPIES, COPIES_BESIDE_FOLDER, Node, NodeName, State};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// Shares of a store's capacity. It fetches files up to this.
-pub(super) const FILLED: f64 = 0.7;
+/// Shares of a store's capacity. Files are fetched or moved to it up to this.
+pub(crate) const FILLED: f64 = 0.7;
 /// It evicts down to the first of these once it is fuller than the second.
 pub(super) const EASED: f64 = 0.75;
 pub(crate) const FULL: f64 = 0.8;
@@ -35,23 +35,25 @@ impl Local {
     /// The room for this store's listed copies. It shrinks while others pile up, as when a long query outlasts a large merge.
     pub(super) fn cache_bytes(&self, disk: &Disk) -> u64 {
         let (capacity, unlisted) = (disk.health.capacity_bytes() as f64, self.unlisted_bytes.load(Relaxed) as f64);
-        self.cache_within((capacity - (unlisted - UNLISTED * capacity).max(0.0) / FULL) as u64)
+        let room = (capacity - (unlisted - UNLISTED * capacity).max(0.0) / FULL) as u64;
+        room.min(self.cache_limit().unwrap_or(u64::MAX))
     }
 
-    /// The part of a disk's `capacity` that is a cache. Other stores are taken to have this one's limit.
-    fn cache_within(&self, capacity: u64) -> u64 {
-        capacity.min(self.config.cache_bytes.unwrap_or(u64::MAX))
+    /// Beside a folder nothing is evicted, so the setting has no effect.
+    pub fn cache_limit(&self) -> Option<u64> {
+        self.config.cache_bytes.filter(|_| self.archived.as_ref().is_some_and(|archived| archived.is_bucket()))
     }
 
     /// Whether the stores will lack the room for two copies of history.
     pub(super) fn is_crowded(&self, view: &State) -> bool {
         let stores = view.nodes.iter().filter(|node| node.takes_writes());
-        let room: f64 = stores.map(|it| FULL * self.cache_within(it.capacity_bytes.unwrap_or(u64::MAX)) as f64).sum();
+        let room: f64 = stores.map(|it| FULL * it.lasting_bytes().unwrap_or(u64::MAX) as f64).sum();
         let bytes = view.files.bytes as f64;
         bytes >= LEAST_SAMPLE * room && 2.0 * bytes > room * stored_share(view)
     }
 
     /// Up to three stores that have room for `bytes`, those of `set` first.
+    /// Unless all `are_crowded`, one that would have to evict is left out if two others would not.
     ///
     /// Only backfill waits. Other jobs hold views, which may keep the room from being freed.
     pub(super) async fn stores_with_room(
@@ -59,17 +61,23 @@ impl Local {
         set: &[NodeName],
         bytes: u64,
         is_backfill: bool,
+        are_crowded: bool,
     ) -> Result<Vec<NodeName>, StoreError> {
         let started = Instant::now();
         let has_waited = |patience| !is_backfill || started.elapsed() >= patience + self.config.slack;
         let brim = if is_backfill { BACKFILL_BRIM } else { BRIM };
         loop {
             let view = State::clone(&self.ledger.view());
-            let (stores, usage) = (write_order(set, self.name(), &view.nodes), view.inventory().usage);
+            let (mut stores, usage) = (write_order(set, self.name(), &view.nodes), view.inventory().usage);
+            let listed = |store: &Node| usage.get(&store.info.name).map_or(0, |usage| usage.bytes);
+            let keeps = |store: &&Node| stays_under(FULL, store, listed(store) + bytes);
+            if !are_crowded && stores.iter().copied().filter(keeps).count() >= COPIES_BESIDE_FOLDER {
+                stores.retain(keeps);
+            }
             let has_room = |store: &&&Node| {
                 let (held, capacity) = match self.disk.get().filter(|_| store.info.name == *self.name()) {
                     Some(disk) => (disk.health.held_bytes(), Some(disk.health.capacity_bytes())),
-                    None => (usage.get(&store.info.name).map_or(0, |usage| usage.bytes), store.capacity_bytes),
+                    None => (listed(store), store.capacity_bytes),
                 };
                 capacity.is_none_or(|capacity| fits(bytes, held, capacity, brim))
             };
@@ -83,6 +91,11 @@ impl Local {
             sleep(POLL).await;
         }
     }
+}
+
+/// Whether `bytes` are at most that `share` of what `store` keeps, as far as the ledger knows.
+pub(crate) fn stays_under(share: f64, store: &Node, bytes: u64) -> bool {
+    store.lasting_bytes().is_none_or(|room| bytes as f64 <= share * room as f64)
 }
 
 /// A store that is not yet full evicts nothing, so a very large write need not stay under the `brim` there.

@@ -29,7 +29,7 @@ impl Local {
         let is_crowded = is_for_cache && self.is_crowded(&view);
         drop(view);
         let set = match is_for_cache {
-            true => &self.stores_with_room(set, parcel.size(), is_backfill).await?,
+            true => &self.stores_with_room(set, parcel.size(), is_backfill, is_crowded).await?,
             false => set,
         };
         let on_stores = |most, receipts| self.replicate(parcel, sums, set, most, receipts);

@@ -35,6 +35,7 @@ impl RepairPlanner {
         if steps.is_empty() && !debts.is_empty() {
             steps = self.pay(state, &sets, excess, debts);
         }
+        steps.retain(|step| self.space.plan_move(step, &self.nodes));
         self.balance_rested = steps.is_empty().then_some(now + BALANCE_REST);
         steps
     }
@@ -62,7 +63,7 @@ impl RepairPlanner {
     /// So all that the heavy stores send at once adds up to no more than a light one lacks.
     fn debts(&self) -> (Amounts<'_>, Amounts<'_>) {
         let writable = self.nodes.iter().filter(|node| node.takes_writes());
-        let capacities: Amounts = writable.filter_map(|it| Some((&it.info.name, it.capacity_bytes? as f64))).collect();
+        let capacities: Amounts = writable.filter_map(|it| Some((&it.info.name, it.lasting_bytes()? as f64))).collect();
         let load = |store: &NodeName| self.space.bytes_on(store) as f64;
         let share = capacities.keys().copied().map(load).sum::<f64>() / capacities.values().sum::<f64>();
         let excess: Amounts = capacities.iter().map(|(&store, all)| (store, load(store) - share * all)).collect();
@@ -148,7 +149,8 @@ impl RepairPlanner {
     /// Whether `set` has the room, and leaves the file in no fewer zones.
     fn may_move(&self, file: &File, set: &CopySet) -> bool {
         let crowding = |set: &[&Node]| set.iter().map(|node| zone_mates(node, set.iter().copied())).sum::<usize>();
-        let has_room = |store: &&Node| file.copy_on(&store.info.name).is_some() || self.has_room(store, file);
+        let takes = |store: &Node| self.has_room(store, file) && !self.space.would_evict(store, file);
+        let has_room = |store: &&Node| file.copy_on(&store.info.name).is_some() || takes(store);
         set.iter().all(has_room) && crowding(set) <= crowding(&stores_with(&self.nodes, file))
     }
 }

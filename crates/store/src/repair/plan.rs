@@ -282,7 +282,7 @@ impl RepairPlanner {
             let name = &store.info.name;
             let completes = completing.contains(name);
             // One that has not told its capacity yet is taken to be like this one.
-            let capacity = store.capacity_bytes.or_else(|| self.nodes.get(&self.node)?.capacity_bytes);
+            let capacity = store.lasting_bytes().or_else(|| self.nodes.get(&self.node)?.lasting_bytes());
             let weight = capacity.map_or(0.0, |all| (self.space.free(name, all) as f64).min(all as f64 * ROOMY));
             let seed = if completes { file.id.epoch.0 } else { company };
             let draw = -share_of(rendezvous_hash(seed, name)).ln() / (weight + 1.0);

@@ -51,7 +51,7 @@ impl Model {
     }
 
     fn set_capacity(&mut self, nth: usize, bytes: u64) {
-        self.apply(Command::SetCapacity { node: name(nth), bytes });
+        self.apply(Command::SetCapacity { node: name(nth), bytes, cache_bytes: None });
     }
 
     fn apply(&mut self, command: Command) -> Outcome {
@@ -200,6 +200,19 @@ fn balance_goes_by_the_share_of_each_disk() {
 }
 
 #[test]
+fn balance_moves_nothing_into_a_cache_that_would_evict_it() {
+    for (others, most) in [(None, 1), (Some(50 * FILE_BYTES), 14)] {
+        let mut model = Model::new(3, 20);
+        model.add_node(3);
+        for (nth, cache_bytes) in [others, others, others, Some(20 * FILE_BYTES)].into_iter().enumerate() {
+            model.apply(Command::SetCapacity { node: name(nth), bytes: 10 * DISK_BYTES, cache_bytes });
+        }
+        model.run(300);
+        assert!(model.files_on(3) <= most, "it has {}", model.files_on(3));
+    }
+}
+
+#[test]
 fn a_last_copy_is_doubled_at_once_and_the_surplus_goes_when_the_others_return() {
     let mut model = Model::new(12, 10);
     let fewest_up = |state: &State| state.files.all().values().map(|it| crate::holders(&state.nodes, it).len()).min();
@@ -339,6 +352,18 @@ fn a_last_copy_is_doubled_where_a_third_finds_no_room() {
     model.kill(2);
     assert_eq!(model.run(60), 5);
     assert!(model.state.files.all().values().all(|file| file.copies_up(&model.state.nodes) >= 2));
+}
+
+#[test]
+fn an_empty_disk_is_filled_as_far_as_the_others_are() {
+    let mut model = Model::new(2, 0);
+    (0..90).for_each(|_| model.write_to(&[0, 1].map(name)));
+    model.add_node(2);
+    (0..3).for_each(|nth| model.set_capacity(nth, 100 * FILE_BYTES));
+    // One at a time, so that the two holders cannot overshoot together.
+    model.cut.push([name(0), name(2)]);
+    model.run(120);
+    assert_eq!(model.files_on(2), 90);
 }
 
 #[test]

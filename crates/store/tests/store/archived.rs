@@ -199,6 +199,45 @@ async fn a_backfill_that_will_not_fit_twice_is_written_to_one_store_beside_the_b
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_store_with_room_fetches_the_files_for_which_their_homes_have_none() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::beside(bucket.archive(), Some(0)).await;
+    for nth in 0..8 {
+        cluster.store_segment(None, &noise(BYTES + nth)).await;
+    }
+    until("all are evicted", || cluster.view().inventory().uncached.len() == 16).await;
+    cluster.set_cache(None);
+    cluster.start("n4").await;
+    until("all are fetched", || cluster.view().inventory().uncached.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_whose_cache_is_small_leaves_both_copies_to_stores_that_can_keep_them() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::beside(bucket.archive(), None).await;
+    cluster.kill("n1").await;
+    cluster.set_cache(Some(1000));
+    cluster.start("n1").await;
+    until("it has told its cache", || cluster.view().nodes.iter().any(|node| node.cache_bytes.is_some())).await;
+    let file = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
+    assert!(["n2", "n3"].iter().all(|store| nodes_of(&file).contains(store)), "{file:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_last_copy_is_read_back_once_over_a_narrow_link_and_then_evicted() {
+    let (bucket, bytes) = (Memory::new(), noise(4 * BYTES));
+    let mut cluster = Cluster::beside(bucket.archive(), None).await;
+    let id = cluster.store_segment(None, &bytes).await;
+    for other in ["n2", "n3"] {
+        cluster.kill(other).await;
+    }
+    bucket.set(Fault::Narrow(100_000));
+    cluster.restart_with_cache(Some(0)).await;
+    until("it is evicted", || !nodes_of(&cluster.file(id)).contains(&"n1")).await;
+    assert!(bucket.bytes_read() < 3 * bytes.len(), "only the scrubber may read it too");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn backfill_waits_for_room_and_leaves_the_last_of_it_to_the_tip() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), None).await;

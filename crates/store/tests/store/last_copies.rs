@@ -123,6 +123,8 @@ async fn a_replaced_pack_stays_while_blocks_that_it_may_hold_are_lost() {
     let older = cluster.pack_of(cluster.store_segment(None, &noise(BYTES)).await);
     let id = cluster.store_segment(Some(Task::Rewrite(corvid::Span::new(0, 64))), &noise(BYTES)).await;
     until("it is evicted", || cluster.file(id).copies.is_empty()).await;
+    // An evicted copy that is still on its disk would be listed again, and end the loss.
+    STORES.into_iter().for_each(|store| _ = std::fs::remove_file(cluster.path(&store.into(), id)));
     let whole = bucket.raw(&cluster.pack_of(id));
     bucket.remove(&cluster.pack_of(id));
     until("its blocks are lost", || cluster.view().file_loss(id) == Some(Loss::Destroyed)).await;
