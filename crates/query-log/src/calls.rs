@@ -41,13 +41,13 @@ impl Call for Witnessed {
     type Reply = Result<Vec<(StreamId, Mark)>, String>;
 }
 
-/// Asks whether a node collects, or waits to.
+/// Asks whether a node collects, or waits to, and whether it has trouble with the archive.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskPlace;
 
 impl Call for AskPlace {
     const NAME: &'static str = "query-log/place";
-    type Reply = Option<Place>;
+    type Reply = Option<(Place, bool)>;
 }
 
 /// Asks a node to end the streams that it writes, and to say how far they came.
@@ -133,7 +133,7 @@ impl QueryLog {
         let (gatherer, links) = (Gatherer::default(), self.links.clone());
         routes.handle(move |marks| gatherer.clone().gather(links.clone(), marks));
         let log = self.clone();
-        routes.handle(move |AskPlace| ready(log.turns.place()));
+        routes.handle(move |AskPlace| ready(log.turns.place().zip(Some(log.has_archive_trouble()))));
         let log = self.clone();
         routes.handle(move |Witness(stream, mark)| log.on_disk(move |spool| spool.keep_mark(stream, &mark)));
         let log = self.clone();

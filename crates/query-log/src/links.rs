@@ -6,7 +6,7 @@ use crate::clock::Clock;
 use crate::spool::Spool;
 use archive::Archive;
 use ledger::{Ledger, Node, NodeName, State};
-use net::{Call, Peers, Threads};
+use net::{Call, Peers, Threads, Transfer};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -31,9 +31,18 @@ impl Links {
     }
 
     pub async fn call<C: Call>(&self, node: &NodeName, call: &C, timeout: Duration) -> Result<C::Reply, String> {
+        self.peers.call(&self.address_of(node)?, call, timeout).await.map_err(|error| error.to_string())
+    }
+
+    /// For a call or a reply that may be long. It is given up once nothing has moved for `patience`.
+    pub async fn transfer<C: Call>(&self, node: &NodeName, call: &C, patience: Duration) -> Result<C::Reply, String> {
+        let (address, transfer) = (self.address_of(node)?, Transfer::default());
+        self.peers.transfer(&address, call, &[], &transfer, patience).await.map_err(|error| error.to_string())
+    }
+
+    fn address_of(&self, node: &NodeName) -> Result<String, String> {
         let address = self.ledger.view().nodes.get(node).map(|node| node.info.callee());
-        let address = address.ok_or_else(|| format!("there is no node named {node}"))?;
-        self.peers.call(&address, call, timeout).await.map_err(|error| error.to_string())
+        address.ok_or_else(|| format!("there is no node named {node}"))
     }
 
     /// The names of the other [`running`] nodes.

@@ -112,7 +112,7 @@ impl QueryLog {
             round::add_from(links, packer.finish().await?, |_| {}).await.context(refusal)?;
         }
         let (collected, mut losses) = self.collect_with_losses(&Filter::default()).await?;
-        let scan = Scan::open_objects(&Objects::of(links), &collected.round, BACKUP_READS).await;
+        let scan = Scan::open_objects(&Objects::mending(links), &collected.round, BACKUP_READS).await;
         let mended = async {
             ensure!(collected.is_archived, "it has not taken the newest ones");
             self.mend(&collected.round, false).await

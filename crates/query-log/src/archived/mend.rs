@@ -62,7 +62,7 @@ impl QueryLog {
     async fn audit(&self, reads: bool) -> Result<Audit> {
         let mended = || self.links.copies.mended.load(Relaxed);
         let (before, round) = (mended(), self.archive_spools().await?.round);
-        let scan = Scan::open_objects(&Objects::of(&self.links), &round, if reads { usize::MAX } else { 0 }).await;
+        let scan = Scan::open_objects(&Objects::mending(&self.links), &round, if reads { usize::MAX } else { 0 }).await;
         // What the comparison puts back besides is in no round.
         let mended = mended() - before;
         Ok(Audit { mended, only_in_archive: self.mend(&round, reads).await?, unreadable: scan.losses, error: None })
@@ -70,7 +70,7 @@ impl QueryLog {
 
     /// `round` is the newest. Unless it `reads`, it only compares names. Returns how many objects no store takes.
     pub(crate) async fn mend(&self, round: &Round, reads: bool) -> Result<u64> {
-        let (links, objects, mut only_in_archive) = (&*self.links, Objects::of(&self.links), 0);
+        let (links, objects, mut only_in_archive) = (&*self.links, Objects::mending(&self.links), 0);
         copy_released_rounds(&objects, round.released).await?;
         for top in [HISTORY, PIECES] {
             for folder in list(links, top, false).await?.0.into_keys() {

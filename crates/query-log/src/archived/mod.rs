@@ -28,7 +28,7 @@ const COPIES: usize = 2;
 
 const CONCURRENT_CALLS: usize = 8;
 
-/// Sending a copy may take a second longer for each of these.
+/// A store may be silent for a second longer for each of these, since it syncs its copy.
 const SLOWEST_BYTES_A_SECOND: u64 = 256 << 10;
 
 #[derive(Clone)]
@@ -36,6 +36,7 @@ pub(crate) struct Objects {
     pub archive: Archive,
     /// `None` for a command that runs without a cluster.
     links: Option<Arc<Links>>,
+    must_mend: bool,
 }
 
 impl Objects {
@@ -43,11 +44,16 @@ impl Objects {
         Self { links: Some(links.clone()), ..Self::only_in(&links.archive) }
     }
 
-    pub fn only_in(archive: &Archive) -> Self {
-        Self { archive: archive.clone(), links: None }
+    /// For a caller who relies on the archive to have whatever it has read.
+    pub fn mending(links: &Arc<Links>) -> Self {
+        Self { must_mend: true, ..Self::of(links) }
     }
 
-    /// `None` if no copy is whole. One that only a store has is put back in the archive.
+    pub fn only_in(archive: &Archive) -> Self {
+        Self { archive: archive.clone(), links: None, must_mend: false }
+    }
+
+    /// `None` if no copy is whole. One that only a store has is put back in the archive, if that takes it.
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         let links = match (self.archive.get(name).await, &self.links) {
             (Ok(None) | Err(Error::Damaged { .. }), Some(links)) => links,
@@ -55,15 +61,20 @@ impl Objects {
             (found, _) => return Ok(found?),
         };
         let fetch = |store: NodeInfo| async move {
-            links.call(&store.name, &Fetch(name.into()), links.timeouts.read).await.flatten().ok()?
+            links.transfer(&store.name, &Fetch(name.into()), links.timeouts.read).await.flatten().ok()?
         };
         let replies = stream::iter(stores(links, name)).map(fetch).buffer_unordered(CONCURRENT_CALLS);
         let Some(bytes) = replies.filter_map(ready).next().await else { return Ok(None) };
-        self.archive.put(name, bytes.clone()).await?;
-        tracing::warn!(name, "put an object of the query log back in the archive");
-        links.copies.mended.fetch_add(1, Relaxed);
         // An archive seldom loses just one.
         links.copies.are_in_doubt.store(true, Relaxed);
+        match self.archive.put(name, bytes.clone()).await {
+            Ok(()) => {
+                tracing::warn!(name, "put an object of the query log back in the archive");
+                links.copies.mended.fetch_add(1, Relaxed);
+            }
+            Err(error) if self.must_mend => return Err(error.into()),
+            Err(_) => {}
+        }
         Ok(Some(bytes))
     }
 
@@ -89,7 +100,7 @@ impl Objects {
         while have.len() < COPIES && !lack.is_empty() {
             let is_apart = |store: &NodeInfo| !have.iter().any(|holder| holder.shares_zone_with(store));
             let store = lack.remove(lack.iter().position(is_apart).unwrap_or(0));
-            if links.call(&store.name, &keep, timeout).await.flatten().is_ok() {
+            if links.transfer(&store.name, &keep, timeout).await.flatten().is_ok() {
                 have.push(store);
             }
         }
@@ -97,10 +108,8 @@ impl Objects {
     }
 }
 
-/// The stores that are up, in the order in which they are given an object. Those that drain come last.
+/// The stores that are up, in the order in which they are given an object.
 fn stores(links: &Links, name: &str) -> Vec<NodeInfo> {
-    let (view, seed) = (links.ledger.view(), jobs::scatter(name));
-    let mut stores = Vec::from_iter(view.nodes.iter().filter(|node| node.info.roles.store && node.health.up));
-    stores.sort_by_key(|store| (store.draining, jobs::rendezvous_hash(seed, &store.info.name)));
-    stores.into_iter().map(|store| store.info.clone()).collect()
+    let view = links.ledger.view();
+    store::stores_by_draw(&view.nodes, jobs::scatter(name)).into_iter().map(|store| store.info.clone()).collect()
 }

@@ -78,7 +78,7 @@ impl QueryLog {
     }
 
     async fn write_rounds(&self, _turn: turn::Turn<'_>) -> Result<Collected> {
-        let (archive, objects, mut attempts) = (&self.links.archive, &Objects::of(&self.links), 0);
+        let (archive, objects, mut attempts) = (&self.links.archive, &Objects::mending(&self.links), 0);
         while attempts < ATTEMPTS {
             let mut head = Head::load(objects, self.links.clock.now()).await?;
             let survey = self.survey(&mut head).await?;
@@ -228,7 +228,7 @@ impl<'a> Pass<'a> {
             let read = Read(stream, offset..length.min(offset + READ_BYTES));
             let reply = match self.failed.contains(node) {
                 true => Err(String::new()),
-                false => self.log.links.call(node, &read, self.log.links.timeouts.collect).await,
+                false => self.log.links.transfer(node, &read, self.log.links.timeouts.collect).await,
             };
             self.failed.extend(reply.is_err().then(|| node.clone()));
             let Ok(Ok(bytes)) = reply else { return Ok(End::Unread) };

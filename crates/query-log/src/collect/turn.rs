@@ -1,7 +1,7 @@
 //! Nodes take turns to collect, so that no two read the same spools only for one result to be thrown away.
 //!
 //! This only saves work: the archive still picks between two that collect at once. So a node that does not answer, or
-//! whose turn has run out, is passed over.
+//! whose turn has run out, is passed over. So is one that has trouble with the archive, by those that have none.
 
 use crate::QueryLog;
 use crate::calls::AskPlace;
@@ -84,6 +84,12 @@ impl QueryLog {
 
     async fn is_ahead(&self, node: &NodeName, own: Place) -> bool {
         let place = self.links.call(node, &AskPlace, self.turns.length / PATIENCE_DIVISOR).await.ok().flatten();
-        place.is_some_and(|place| (place, node) < (own, self.links.name()))
+        place.is_some_and(|(place, has_trouble)| {
+            (place, node) < (own, self.links.name()) && (!has_trouble || self.has_archive_trouble())
+        })
+    }
+
+    pub(crate) fn has_archive_trouble(&self) -> bool {
+        self.links.archive.problem().is_some()
     }
 }

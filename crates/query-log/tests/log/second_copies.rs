@@ -50,6 +50,19 @@ async fn a_lost_archive_is_filled_again_unasked() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_the_archive_will_not_take_back_is_read_all_the_same_and_fails_a_check_and_a_backup() -> Result<()>
+{
+    let (cluster, asked) = with_three_rounds().await?;
+    let pieces = cluster.objects().await?.into_iter().filter(|name| name.contains("/pieces/"));
+    assert!(pieces.inspect(|name| cluster.archive.remove(name)).count() > 0);
+    cluster.archive.set(archive::Fault::Full);
+    assert!(cluster.summary().await? == (asked, Vec::new()));
+    assert!(!cluster.reader().check().await.is_clean());
+    assert_ne!(cluster.reader().back_up("admin").await?, []);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_stores_copies_are_mended_from_the_archive() -> Result<()> {
     let (cluster, asked) = with_three_rounds().await?;
     for (nth, copy) in cluster.second_copies().into_iter().enumerate() {

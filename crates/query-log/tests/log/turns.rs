@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
+use tokio::task::JoinHandle;
 
 const FOR_EVER: Duration = Duration::from_secs(3600);
 
@@ -67,20 +68,25 @@ async fn a_slow_round_is_made_once_however_many_nodes_are_due_or_asked() -> Resu
 
 /// The archive of `n0` hangs in the middle of its round.
 async fn with_a_stuck_collector(turn: Duration) -> Result<Cluster> {
+    Ok(with_a_slow_collector(turn, FOR_EVER).await?.0)
+}
+
+/// From the middle of its round, each request of `n0` to the archive takes `delay`. Also gives that round.
+async fn with_a_slow_collector(turn: Duration, delay: Duration) -> Result<(Cluster, JoinHandle<Result<()>>)> {
     let cluster = with_turns_of(turn).await?;
     let (archive, passes) = (cluster.nodes[&0].archive.clone(), Arc::new(AtomicUsize::new(0)));
     let counted = passes.clone();
     let hang = move || {
-        archive.set(Fault::Slow(FOR_EVER));
+        archive.set(Fault::Slow(delay));
         counted.fetch_add(1, SeqCst);
         async {}
     };
     let (watcher, log) = (watch_passes(&cluster, hang).await?, cluster.log(0).clone());
-    tokio::spawn(async move { log.collect().await });
+    let round = tokio::spawn(async move { log.collect().await });
     eventually("a pass", async || passes.load(SeqCst) == 1).await;
     drop(watcher);
     cluster.ledger.apply(ledger::Command::RemoveNode { node: "watcher".into(), force: true })?;
-    Ok(cluster)
+    Ok((cluster, round))
 }
 
 async fn another_collects(cluster: &Cluster) -> Result<()> {
@@ -107,11 +113,11 @@ async fn a_collector_that_dies_or_freezes_is_passed_over_before_that() -> Result
     another_collects(&cluster).await
 }
 
-/// Nothing tells it from a collector that has much to do.
+/// Each of its requests would succeed, so it never gives its turn up.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it waits for the whole turn")]
-async fn known_issue_a_collector_whose_archive_hangs_keeps_its_turn() {
-    let cluster = with_a_stuck_collector(FOR_EVER).await.unwrap();
-    let round = tokio::time::timeout(Timeouts::USUAL.collect, cluster.log(1).collect());
-    round.await.expect("it waits for the whole turn").unwrap();
+async fn a_collector_whose_archive_is_slow_is_passed_over_by_one_whose_archive_is_not() -> Result<()> {
+    let (cluster, first) = with_a_slow_collector(FOR_EVER, Duration::from_secs(9)).await?;
+    another_collects(&cluster).await?;
+    assert!(!first.is_finished(), "it waited for the whole turn");
+    Ok(())
 }
