@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use tokio::sync::oneshot;
 
+const ENDED: &str = "it was nearly out of memory, and ended this request";
+
 /// Its clones are the same budget.
 #[derive(Clone)]
 pub struct Budget {
@@ -47,6 +49,7 @@ struct Request {
     overdraft: AtomicUsize,
     /// What all users had when it began.
     used_before: usize,
+    is_ended: AtomicBool,
 }
 
 impl Drop for Request {
@@ -114,6 +117,7 @@ impl Budget {
         let mut ranked = Vec::from_iter(running.iter().map(|(&number, it)| (Reverse(size(&it.account)), number)));
         ranked.sort_unstable();
         let end = |Running { account, end }| {
+            account.request.iter().for_each(|request| request.is_ended.store(true, Relaxed));
             end.send(()).ok();
             account.user
         };
@@ -132,6 +136,7 @@ impl Account {
                 used: 0.into(),
                 overdraft: 0.into(),
                 used_before: self.used_by_all(),
+                is_ended: false.into(),
             })),
             ..user
         }
@@ -154,7 +159,13 @@ impl Account {
             (Listed(&self.shared, self.shared.begun.fetch_add(1, Relaxed)), oneshot::channel());
         self.shared.running.lock().insert(listed.1, Running { account: self.clone(), end });
         ended.await.ok();
-        Busy("it was nearly out of memory, and ended this request".into())
+        Busy(ENDED.into())
+    }
+
+    /// Tells the same to work that blocks.
+    pub(crate) fn check_not_ended(&self) -> Result<(), Busy> {
+        let is_ended = self.request.as_ref().is_some_and(|request| request.is_ended.load(Relaxed));
+        if is_ended { Err(Busy(ENDED.into())) } else { Ok(()) }
     }
 
     /// An estimate that may be too high, cut to what a user who holds little else can get.

@@ -1,14 +1,18 @@
 //! Shares a node among its users. `docs/limits.md` describes it as they see it.
 //!
 //! [`Turns`] decide whose work runs next, and a [`Budget`] how much memory or how many connections each may hold.
-//! A [`Backstop`] acts on the memory that the process really has.
+//! A [`Meter`] measures what blocking work takes, and stops it. A [`Backstop`] acts on the memory that the process really has.
 
+mod allocator;
 mod backstop;
 mod budget;
+mod meter;
 mod turns;
 
+pub use allocator::CountingAllocator;
 pub use backstop::{Backstop, Gauge, Usage};
 pub use budget::{Account, Budget, Held};
+pub use meter::{Halt, Meter, Metered, checkpoint};
 pub use turns::{Arrival, Limits, Turn, Turns};
 
 /// Nothing was done, and the same request may succeed a moment later.

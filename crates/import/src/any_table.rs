@@ -12,6 +12,7 @@ use crate::table::{NOT_CALCULATED, Row, Rows, is_workbook};
 use crate::text::Text;
 use crate::workbook::Workbook;
 use crate::{ImportError, Options};
+use admission::{Metered, checkpoint};
 use csv::StringRecord;
 use jiff::{Timestamp, civil};
 use std::cell::LazyCell;
@@ -19,6 +20,9 @@ use std::cell::LazyCell;
 /// It is held in memory, and a small workbook can unpack to much.
 const MAX_CELLS: usize = 10_000_000;
 const MAX_BYTES: usize = 128 << 20;
+
+/// As for text that a SQL function builds.
+const MAX_CELL_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ColumnType {
@@ -131,6 +135,9 @@ fn read(mut rows: impl Rows, header: &Row, full_rows: bool) -> Result<AnyTable, 
             if row.text(place) == NO_RESULT {
                 return Err(refuse(format!("{} {NOT_CALCULATED}", column.name)));
             }
+            if row.text(place).len() > MAX_CELL_BYTES {
+                return Err(refuse(format!("in {}, a cell may have {} MiB", column.name, MAX_CELL_BYTES >> 20)));
+            }
             column.texts.push_field(row.text(place));
             column.is_numeric.push(row.numeric.binary_search(&place).is_ok());
         }
@@ -184,6 +191,8 @@ fn is_value(heading: &str) -> bool {
 fn headings(header: &Row) -> Result<Vec<Written>, String> {
     /// As in PostgreSQL.
     const MAX_COLUMNS: usize = 1600;
+    /// A plan has many copies of each name.
+    const MAX_NAME_BYTES: usize = 1000;
     let width = (0..header.cells.len()).rfind(|&place| !header.text(place).is_empty()).map_or(0, |last| last + 1);
     if width > MAX_COLUMNS {
         return Err(format!("a table may have {MAX_COLUMNS} columns"));
@@ -200,6 +209,8 @@ fn headings(header: &Row) -> Result<Vec<Written>, String> {
         });
         if name.is_empty() {
             return Err(format!("column {} has no heading", place + 1));
+        } else if name.len() > MAX_NAME_BYTES {
+            return Err(format!("the heading of column {} is longer than {MAX_NAME_BYTES} bytes", place + 1));
         } else if columns.iter().any(|other| other.name == name) {
             return Err(format!("two columns are named {}", quoted(&name)));
         }
@@ -209,16 +220,20 @@ fn headings(header: &Row) -> Result<Vec<Written>, String> {
 }
 
 impl Written {
+    fn texts(&self) -> impl Iterator<Item = &str> {
+        Metered(self.texts.iter())
+    }
+
     fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
         let cell = |(text, &is_numeric)| Cell { column: "value", text, is_present: true, is_numeric, may_go_on: None };
-        self.texts.iter().zip(&self.is_numeric).map(cell)
+        self.texts().zip(&self.is_numeric).map(cell)
     }
 
     /// That of at least half of its values. The others are then refused, where as text they would sort and join wrongly.
     fn apparent_type(&self) -> ColumnType {
         let mut counts = [0usize; TYPES.len()];
-        let units = LazyCell::new(|| Units::of(self.texts.iter()));
-        for text in self.texts.iter().filter(|text| !is_lacking(text)) {
+        let units = LazyCell::new(|| Units::of(self.texts()));
+        for text in self.texts().filter(|text| !is_lacking(text)) {
             // One code such as 007 shows that the others are no numbers either.
             if text.starts_with('0') && is_digits(text.trim_start_matches('0')) {
                 return ColumnType::Text;
@@ -245,7 +260,7 @@ impl Written {
 
     /// That of day and month, if some date shows it and none shows the other.
     fn order(&self) -> Option<DateOrder> {
-        let mut shown = self.texts.iter().filter_map(|text| dates::Written::parse(text).ok()?.shows());
+        let mut shown = self.texts().filter_map(|text| dates::Written::parse(text).ok()?.shows());
         shown.next().filter(|&first| shown.all(|order| order == first))
     }
 
@@ -253,7 +268,7 @@ impl Written {
     fn check_order_as_text(&self, lines: &[u64]) -> Result<(), ImportError> {
         let mark = LazyCell::new(|| self.mark().or(Some(Mark::Point)));
         let value = |text| Number::parse(text).ok()?.settled(|| *mark).ok()?.to_string().parse::<f64>().ok();
-        let numbers = self.texts.iter().zip(lines).filter_map(|(text, &line)| Some((text, value(text)?, line)));
+        let numbers = self.texts().zip(lines).filter_map(|(text, &line)| Some((text, value(text)?, line)));
         let mut numbers = Vec::from_iter(numbers);
         numbers.sort_unstable_by_key(|&(text, _, line)| (text, line));
         let Some([large, small]) = numbers.array_windows().find(|[a, b]| a.1 > b.1) else { return Ok(()) };
@@ -275,7 +290,7 @@ impl Written {
         }
         let mut values = StringRecord::new();
         let (mark, order) = (LazyCell::new(|| self.mark()), LazyCell::new(|| self.order()));
-        let units = LazyCell::new(|| Units::of(self.texts.iter()));
+        let units = LazyCell::new(|| Units::of(self.texts()));
         let exact = |cell: Cell| {
             match kind {
             ColumnType::Text if self.stated.is_none() && totals::is_label(cell.text) => {
@@ -302,6 +317,7 @@ impl Written {
             let refuse = |cause| ImportError::at(line, format!("in {name}, the {cause}. {advice} {name}::text"));
             values.push_field(&exact(cell).map_err(refuse)?);
         }
+        checkpoint()?;
         Ok(TypedColumn { name: self.name.clone(), kind, values })
     }
 }

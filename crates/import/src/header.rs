@@ -4,6 +4,7 @@ use crate::cell::{argument, quoted};
 use crate::table::{Row, Rows};
 use crate::workbook::NumberFormat;
 use crate::{ImportError, Options, TitleLines};
+use admission::Metered;
 use foldhash::HashSet;
 
 /// Rows that may stand above the header: titles, notes and blanks.
@@ -107,7 +108,7 @@ impl<const N: usize> Header<N> {
         let mut row = Row::default();
         while titles.len() <= MAX_TITLE_ROWS && rows.next(&mut row)? {
             let ignored: HashSet<usize> =
-                options.ignore_columns.iter().flat_map(|name| named(name, &row, columns)).collect();
+                Metered(options.ignore_columns.iter()).flat_map(|name| named(name, &row, columns)).collect();
             let width = (0..row.cells.len()).rfind(|&place| !row.text(place).is_empty()).map_or(0, |last| last + 1);
             let mut unknown: Vec<usize> = (0..width).filter(|place| !ignored.contains(place)).collect();
             let places = columns.map(|column| Some(unknown.remove(position(&column, &row, &unknown)?)));

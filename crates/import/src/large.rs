@@ -3,13 +3,14 @@
 use crate::cell::Cell;
 use crate::header::{Column, Header};
 use crate::table::{self, read_rows};
-use crate::text::{Dialect, Text, lines_in};
+use crate::text::{Dialect, ENDLESS_ROW, MAX_ROW_BYTES, Text, lines_in};
 use crate::{ImportError, Options};
+use admission::Meter;
 use parking_lot::Mutex;
 use std::os::unix::fs::FileExt;
 
-/// What a thread reads at once. No row may be longer.
-const STRETCH_BYTES: u64 = 2 << 20;
+/// What a thread reads at once.
+const STRETCH_BYTES: u64 = MAX_ROW_BYTES as u64;
 
 /// Workbooks and UTF-16 text are read whole, so they may have no more than this.
 const MAX_WHOLE_BYTES: u64 = 128 << 20;
@@ -83,8 +84,14 @@ fn in_parallel<T: Send>(jobs: impl ExactSizeIterator<Item = impl FnOnce() -> T +
     if jobs.len() == 1 {
         return jobs.map(|job| job()).collect();
     }
+    let meter = &Meter::current();
     std::thread::scope(|scope| {
-        let threads: Vec<_> = jobs.map(|job| scope.spawn(job)).collect();
+        let threads = Vec::from_iter(jobs.map(|job| {
+            scope.spawn(move || match meter {
+                Some(meter) => meter.assist(job),
+                None => job(),
+            })
+        }));
         threads
             .into_iter()
             .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
@@ -125,7 +132,7 @@ impl Stretches<'_> {
             bytes.truncate(self.dialect.whole_rows(&bytes));
         }
         if bytes.is_empty() {
-            return Err(ImportError::at(line, "this row does not end: a quotation mark may not be closed"));
+            return Err(ImportError::at(line, ENDLESS_ROW));
         }
         self.offset += bytes.len() as u64;
         self.line += lines_in(&bytes);

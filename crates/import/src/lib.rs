@@ -3,6 +3,8 @@
 //! A file is taken whole or not at all. `text` and `workbook` give rows, `header` finds the columns, and `table` hands
 //! each row's cells to `funds`, `tokens` or `books`. Whatever could be read in two ways is refused, and so is whatever
 //! is not read, unless the user names it.
+//!
+//! Every row passes an [`admission::checkpoint`], so a node can charge for what is made of a file, and stop reading it.
 
 mod any_table;
 mod beside;
@@ -81,6 +83,12 @@ pub struct ImportError {
     pub cause: String,
     /// The disk that it was kept on has failed, and it may be sent again as it is.
     pub is_unreadable: bool,
+}
+
+impl From<admission::Halt> for ImportError {
+    fn from(halt: admission::Halt) -> Self {
+        Self::of_file(halt.to_string())
+    }
 }
 
 impl ImportError {

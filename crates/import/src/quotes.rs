@@ -3,6 +3,7 @@
 use crate::cell::{self, Parsed};
 use crate::header::Shape;
 use crate::number::Number;
+use admission::Metered;
 use csv::StringRecord;
 
 const STRAY: &str = "a quotation mark is not closed, so later rows or cells would be lost: close it or remove it";
@@ -45,8 +46,7 @@ pub fn check_meant(written: &str, cells: &StringRecord, delimiter: char, shape: 
 /// As in `"old,"new"`, where the mark that opens one cell has closed the one before.
 fn closes_where_a_cell_starts(written: &str, cells: &StringRecord, delimiter: char) -> bool {
     let is_joined = |value: &str| {
-        value
-            .match_indices(delimiter)
+        Metered(value.match_indices(delimiter))
             .any(|(at, _)| written.contains(&format!("\"{}\"", &value[..=at])) && at + 1 < value.len())
     };
     !is_well_quoted(written, delimiter) && cells.iter().any(is_joined)

@@ -15,6 +15,16 @@ const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
 pub const NOT_CALCULATED: &str = "is a formula with no saved result, or in a workbook that is yet to be calculated: open it in a \
     spreadsheet, recalculate it and save it, or write values in place of formulas";
 
+/// Four times what a spreadsheet has.
+const MAX_ROW_CELLS: usize = 1 << 16;
+
+pub fn check_width(line: u64, cells: usize) -> Result<(), ImportError> {
+    match cells {
+        ..=MAX_ROW_CELLS => Ok(()),
+        _ => Err(ImportError::at(line, format!("a row may have {MAX_ROW_CELLS} cells"))),
+    }
+}
+
 #[derive(Default)]
 pub struct Row {
     pub line: u64,

@@ -1,12 +1,17 @@
 //! The rows of a CSV file.
 
 use crate::header::{Column, Header, Shape};
-use crate::table::{Row, Rows};
+use crate::table::{Row, Rows, check_width};
 use crate::{ImportError, Options, quotes};
+use admission::checkpoint;
 use csv::ReaderBuilder;
 use std::borrow::Cow;
+use std::io::{Read, Take};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+
+pub const MAX_ROW_BYTES: usize = 2 << 20;
+pub const ENDLESS_ROW: &str = "this row does not end within 2 MiB: a quotation mark may not be closed";
 
 const NOT_UTF8: &str = "this is not UTF-8 text: save the file as \"CSV UTF-8\" or as .xlsx";
 
@@ -87,12 +92,12 @@ pub fn lines_in(bytes: &[u8]) -> u64 {
     memchr::memchr2_iter(b'\n', b'\r', bytes).filter(is_last).count() as u64
 }
 
-fn reader(bytes: &[u8], delimiter: u8) -> csv::Reader<&[u8]> {
+fn reader<R: Read>(bytes: R, delimiter: u8) -> csv::Reader<R> {
     ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(bytes)
 }
 
 pub struct Records<'a> {
-    reader: csv::Reader<&'a [u8]>,
+    reader: csv::Reader<Take<&'a [u8]>>,
     delimiter: u8,
     text: &'a str,
     lines: Lines<'a>,
@@ -102,7 +107,7 @@ pub struct Records<'a> {
 
 impl<'a> Records<'a> {
     fn new(text: &'a str, delimiter: u8, lines: Lines<'a>) -> Self {
-        Self { reader: reader(text.as_bytes(), delimiter), delimiter, text, lines, written: "" }
+        Self { reader: reader(text.as_bytes().take(0), delimiter), delimiter, text, lines, written: "" }
     }
 
     /// How the text is written, how many of its bytes are unread, and the line that they start on.
@@ -114,14 +119,21 @@ impl<'a> Records<'a> {
 
 impl Rows for Records<'_> {
     fn next(&mut self, row: &mut Row) -> Result<bool, ImportError> {
-        let start = self.reader.position().byte() as usize;
-        if !self.reader.read_record(&mut row.cells).expect("text in memory is read without error") {
+        checkpoint()?;
+        // The reader also passes the empty lines before the row.
+        let position = self.reader.position().byte() as usize;
+        let start = self.text.len() - self.text[position..].trim_start_matches(['\r', '\n']).len();
+        self.reader.get_mut().set_limit((start - position + MAX_ROW_BYTES + 1) as u64);
+        let has_row = self.reader.read_record(&mut row.cells);
+        let end = self.reader.position().byte() as usize;
+        if end > start + MAX_ROW_BYTES {
+            return Err(ImportError::at(self.lines.at(start), ENDLESS_ROW));
+        } else if !has_row.expect("text in memory is read without error") {
             return Ok(false);
         }
-        // The reader has also passed the empty lines before the row.
-        let end = self.reader.position().byte() as usize;
-        self.written = self.text[start..end].trim_start_matches(['\r', '\n']);
-        row.line = self.lines.at(end - self.written.len());
+        self.written = &self.text[start..end];
+        row.line = self.lines.at(start);
+        check_width(row.line, row.cells.len())?;
         if self.written.contains('"') {
             quotes::check_closed(&row.cells, self.delimiter.into())
                 .map_err(|cause| ImportError::at(row.line, cause))?;

@@ -4,6 +4,7 @@ mod chain;
 mod demo;
 mod signer;
 
+use admission::CountingAllocator;
 use clap::{Parser, Subcommand};
 use ethereum_rpc::{Url, origin};
 use runtime::{block_on, cores, exit, logs};
@@ -11,7 +12,7 @@ use std::io::Write;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator<mimalloc::MiMalloc> = CountingAllocator(mimalloc::MiMalloc);
 
 /// Turns a blockchain's events into queryable tables, and proves for every block that nothing was missed or counted
 /// twice.

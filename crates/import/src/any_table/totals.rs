@@ -4,6 +4,7 @@
 
 use super::{ColumnType, TypedColumn};
 use crate::header::same_words;
+use admission::Metered;
 use std::ops::Range;
 
 /// The labels that mark a total whatever its figures.
@@ -59,8 +60,8 @@ pub fn find(columns: &[TypedColumn]) -> Option<(usize, &str)> {
         &|row| (row == 0 || row + 1 == count) && is_marked(row),
     ];
     let of_marked = markings.into_iter().find_map(|is_marked| {
-        let marked = Vec::from_iter((0..count).filter(|&row| is_marked(row)));
-        marked.iter().enumerate().find_map(|(nth, &row)| {
+        let marked = Vec::from_iter(Metered(0..count).filter(|&row| is_marked(row)));
+        Metered(marked.iter()).enumerate().find_map(|(nth, &row)| {
             let above = nth.checked_sub(1).map_or(0, |before| marked[before] + 1)..row;
             adds_up(row, above, row + 1..marked.get(nth + 1).copied().unwrap_or(count))
         })
@@ -93,7 +94,7 @@ impl Figure<'_> {
     /// If it is the sum of `rows`, as closely as a spreadsheet adds: how many of them make a difference to it.
     fn adds_up(&self, rows: Range<usize>, may_be_rounded: bool) -> Option<usize> {
         let total = self.text().parse().ok().filter(|&total: &f64| total != 0.0)?;
-        let terms = rows.filter_map(|row| self.column.values[row].parse::<f64>().ok());
+        let terms = Metered(rows).filter_map(|row| self.column.values[row].parse::<f64>().ok());
         let places = self.text().split_once('.').map_or(0, |(_, fraction)| fraction.len());
         let rounded_off = ((terms.clone().count() + 1) as f64 / 2.0 / 10f64.powi(places as i32)).min(total.abs() / 1e4);
         let tolerance = total.abs() / 1e12 + if may_be_rounded && self.is_telling() { rounded_off } else { 0.0 };

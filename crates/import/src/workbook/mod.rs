@@ -8,8 +8,10 @@ pub use formats::NumberFormat;
 
 use crate::cell::{NO_RESULT, argument, quoted};
 use crate::header::{Column, Header, Holds, Shape};
-use crate::table::{Row, Rows};
+use crate::table::{Row, Rows, check_width};
+use crate::text::MAX_ROW_BYTES;
 use crate::{ImportError, Options};
+use admission::{Metered, checkpoint};
 use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
 use reconciliation::transactions::DAY_MS;
 use std::borrow::Cow;
@@ -23,8 +25,10 @@ const MAX_UNPACKED_BYTES: u64 = 512 << 20;
 /// Each sheet is searched for the header.
 const MAX_SHEETS: usize = 256;
 
+type File<'a> = Metered<Cursor<&'a [u8]>>;
+
 pub struct Workbook<'a> {
-    xlsx: Xlsx<Cursor<&'a [u8]>>,
+    xlsx: Xlsx<File<'a>>,
     survey: Survey,
 }
 
@@ -39,7 +43,7 @@ fn too_large() -> ImportError {
 impl<'a> Workbook<'a> {
     pub fn open(bytes: &'a [u8]) -> Result<Self, ImportError> {
         let survey = Survey::of(bytes)?;
-        Ok(Self { xlsx: Xlsx::new(Cursor::new(bytes)).map_err(damaged)?, survey })
+        Ok(Self { xlsx: Xlsx::new(Metered(Cursor::new(bytes))).map_err(damaged)?, survey })
     }
 
     /// The rows below the header, in the sheet that is named or else the only one that holds anything, unless that is hidden.
@@ -138,7 +142,7 @@ impl<'a> Workbook<'a> {
 }
 
 pub struct Sheet<'a, 'file> {
-    cells: XlsxCellReader<'a, Cursor<&'file [u8]>>,
+    cells: XlsxCellReader<'a, File<'file>>,
     next: Option<XlsxCellFormulaMetadataRecord<'a>>,
     /// What the rows so far would take as CSV. A small file can repeat a long text, or leave wide gaps.
     bytes: u64,
@@ -154,12 +158,17 @@ impl Rows for Sheet<'_, '_> {
         row.cells.clear();
         row.numeric.clear();
         while let Some(cell) = self.next.take_if(|cell| cell.pos.0 == line) {
+            checkpoint()?;
             let (place, text) = (cell.pos.1 as usize, text_of(&cell, self.is_uncalculated));
             if !text.is_empty() {
                 let gap = place.checked_sub(row.cells.len()).ok_or_else(|| damaged("its cells are out of order"))?;
                 self.bytes += (gap + text.len()) as u64;
                 if self.bytes > MAX_UNPACKED_BYTES {
                     return Err(too_large());
+                }
+                check_width(row.line, place + 1)?;
+                if row.cells.as_slice().len() + text.len() > MAX_ROW_BYTES {
+                    return Err(ImportError::at(row.line, format!("a row may have {} MiB", MAX_ROW_BYTES >> 20)));
                 }
                 row.cells.extend(std::iter::repeat_n("", gap).chain([&*text]));
                 row.numeric.extend(matches!(cell.value, DataRef::Float(_) | DataRef::Int(_)).then_some(place));

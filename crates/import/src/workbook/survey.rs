@@ -4,6 +4,7 @@ use super::remarks::Remarks;
 use super::{MAX_UNPACKED_BYTES, damaged, too_large};
 use crate::ImportError;
 use crate::number::is_digits;
+use admission::Metered;
 use foldhash::{HashMap, HashSet};
 use quick_xml::events::{BytesStart, Event};
 use std::borrow::Cow;
@@ -37,11 +38,11 @@ pub struct Survey {
 impl Survey {
     /// Unpacking each part also checks its CRC, and does not rely on the size that it declares.
     pub fn of(bytes: &[u8]) -> Result<Self, ImportError> {
-        let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(damaged)?;
+        let mut archive = zip::ZipArchive::new(Metered(Cursor::new(bytes))).map_err(damaged)?;
         let (mut left, mut survey) = (MAX_UNPACKED_BYTES, Self::default());
         for nth in 0..archive.len() {
             let part = archive.by_index(nth).map_err(damaged)?;
-            let (file, mut part) = (file_name(&String::from_utf8_lossy(part.name_raw())), part.take(left + 1));
+            let (file, mut part) = (file_name(&String::from_utf8_lossy(part.name_raw())), Metered(part).take(left + 1));
             let (mut rows, mut remarks) = Default::default();
             survey.add(&mut part, &file, &mut rows, &mut remarks)?;
             io::copy(&mut part, &mut io::sink()).map_err(damaged)?;

@@ -3,6 +3,7 @@
 mod any_table;
 mod books;
 mod large;
+mod limits;
 mod readings;
 mod tables;
 mod transactions;

@@ -17,7 +17,7 @@ pub const TINY_CHAIN: &str = "
 ";
 
 /// Has a shell run `script` and then become the first node. Its `$0` is the path that is returned.
-fn before_first_node(world: &mut World, script: &str) -> String {
+pub fn before_first_node(world: &mut World, script: &str) -> String {
     let path = world.turn.site.dir.join("note").display().to_string();
     let script = format!(r#"{script} && exec "$@""#);
     world.cluster.nodes[0].process.wrap(vec!["sh".into(), "-c".into(), script, path.clone()]);

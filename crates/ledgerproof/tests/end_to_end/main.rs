@@ -3,6 +3,7 @@
 mod archives;
 mod backups;
 mod benchmarks;
+mod bodies;
 mod books;
 mod decoding;
 mod demo;

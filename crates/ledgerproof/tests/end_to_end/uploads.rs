@@ -10,10 +10,10 @@ use tokio::net::TcpStream;
 const MIB: usize = 1 << 20;
 
 /// A request to the first node, of which only the head has been sent.
-struct Begun(BufReader<TcpStream>);
+pub struct Begun(pub BufReader<TcpStream>);
 
 impl Begun {
-    async fn new(world: &World, call: &str, token: &str, headers: &str) -> Result<Self> {
+    pub async fn new(world: &World, call: &str, token: &str, headers: &str) -> Result<Self> {
         let host = world.client().url().trim_start_matches("http://");
         let mut stream = BufReader::new(TcpStream::connect(host).await?);
         let head = format!("{call} HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\n{headers}\r\n\r\n");
@@ -22,7 +22,7 @@ impl Begun {
     }
 
     /// Reads the next reply.
-    async fn status(&mut self) -> Result<u16> {
+    pub async fn status(&mut self) -> Result<u16> {
         let mut head = String::new();
         while !head.ends_with("\r\n\r\n") && self.0.read_line(&mut head).await? > 0 {}
         Ok(head.split(' ').nth(1).context("no reply came")?.parse()?)

@@ -1,8 +1,9 @@
 //! Users, keys, nodes and checks.
 
+use super::body::Upload;
 use super::change::{Change, note};
 use super::error::{ApiError, Result};
-use super::request::{Admin, Caller, NoParams, Params, Upload, bearer, parse_json};
+use super::request::{Admin, Caller, NoParams, Params, bearer};
 use super::{App, LEDGER_REVISION};
 use crate::node::Node;
 use axum::Json;
@@ -125,7 +126,7 @@ async fn put_user(
     headers: HeaderMap,
     Upload(change, body): Upload<Change>,
 ) -> Result<Json<UserEntry>> {
-    let NewUser { role, funds, token, replace } = parse_json(&body)?;
+    let NewUser { role, funds, token, replace } = body.json().await?;
     let mut rights = Rights { role, funds };
     if name.len() > MAX_NAME_BYTES || !name.chars().all(|c| c.is_alphanumeric() || "._-@".contains(c)) {
         return Err(ApiError::invalid(format!("a name has up to {MAX_NAME_BYTES} bytes of letters, digits and ._-@")));
@@ -133,10 +134,10 @@ async fn put_user(
     if rights.role == Role::Admin && rights.funds.is_some() {
         return Err(ApiError::invalid("an admin cannot be limited to funds"));
     }
-    if rights.role == Role::Analyst && parse_json::<serde_json::Value>(&body)?.get("funds").is_none() {
+    if rights.role == Role::Analyst && body.json::<serde_json::Value>().await?.get("funds").is_none() {
         rights.funds = change.view.access.users.get(&name).and_then(|earlier| earlier.funds.clone());
     }
-    let asked = (bearer(&headers)?, name.as_str(), &body[..]);
+    let asked = (bearer(&headers)?, name.as_str(), body.sha256());
     let make = || repeatable_token(&node, &change, asked).unwrap_or_else(new_token);
     let token = token_for(&name, token, &change.view.access, make)?;
     let request = format!("set the user {name}: {}", serde_json::json!(rights));
@@ -164,7 +165,7 @@ async fn set_funds(
     _: Params<NoParams>,
     Upload(change, body): Upload<Change>,
 ) -> Result<Json<UserEntry>> {
-    let NewFunds { funds } = parse_json(&body)?;
+    let NewFunds { funds } = body.json().await?;
     let analyst = change.view.access.users.get(&name).filter(|user| user.role == Role::Analyst).cloned();
     let user =
         User { funds, ..analyst.ok_or_else(|| ApiError::not_found(format!("there is no analyst named {name:?}")))? };
@@ -189,7 +190,7 @@ fn check_name_is_free(user: &User, may_replace: bool, access: &Access) -> Result
 }
 
 /// A token that a repeat of the request gets again. To work it out takes both the wrapping key and the admin's own token.
-fn repeatable_token(node: &Node, change: &Change, request: (&str, &str, &[u8])) -> Option<String> {
+fn repeatable_token(node: &Node, change: &Change, request: (&str, &str, B256)) -> Option<String> {
     let purpose = ledger::digest(&("a user's token", change.named?, request));
     Some(format!("lp_{:x}", WrappingKey::load(&node.keys).ok()?.derive(purpose.as_slice())))
 }

@@ -3,12 +3,13 @@
 //! A refusal for load is made from this node's own view of the ledger, before the body is read or any other node is
 //! asked. The turn is taken later, by [`Caller`], so that none is held while an upload or an election is waited for.
 
+use super::body;
 use super::connections::{Connection, InUse};
 use super::error::{ApiError, Result};
 use super::logging::{Entry, Sending, TurnedAway};
 use super::request::{self, Caller};
 use crate::node::Node;
-use admission::{Account, Arrival, Budget, Busy, Held, Limits, Turn, Turns};
+use admission::{Account, Arrival, Budget, Busy, Held, Limits, Meter, Turn, Turns};
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
@@ -17,7 +18,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
 use http_body::{Frame, SizeHint};
-use ledger::{Ledger, User};
+use ledger::{Ledger, Role, User};
 use parking_lot::Mutex;
 use std::borrow::Cow;
 use std::pin::Pin;
@@ -33,6 +34,9 @@ const LEAST_CORES: usize = 4;
 /// Questions of one kind that may wait, however slowly the others end. More would only wait out their patience.
 const QUEUE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(8);
+/// Reading a body takes a core all the while, and may take many seconds.
+const READING_TURNS: (usize, usize) = (1, 4);
+const READING_PATIENCE: Duration = Duration::from_secs(60);
 /// A reply is handed to its connection in parts of this size, so that a slow reader is seen to be reading.
 const PART_BYTES: usize = 256 << 10;
 /// What a streamed reply is charged, for the parts that are made ahead of its reader.
@@ -51,6 +55,8 @@ pub struct Admission {
     wallets: Turns,
     reports: Turns,
     state: Turns,
+    bodies: Turns,
+    admins_bodies: Turns,
     requests: Budget,
     turned_away: TurnedAway,
 }
@@ -66,14 +72,19 @@ enum Kind<'a> {
 impl Admission {
     /// One user may have requests open on two thirds of the `connections`.
     pub fn new(cores: usize, connections: usize) -> Self {
-        let (least, most) = (TURNS.0 * cores.max(LEAST_CORES), TURNS.1 * cores.max(LEAST_CORES));
-        let turns = |what| Turns::new(what, Limits { least, most, queue: QUEUE, patience: PATIENCE });
+        let cores = cores.max(LEAST_CORES);
+        let limits =
+            |(least, most), patience| Limits { least: least * cores, most: most * cores, queue: QUEUE, patience };
+        let turns = |what| Turns::new(what, limits(TURNS, PATIENCE));
+        let reading = |what| Turns::new(what, limits(READING_TURNS, READING_PATIENCE));
         Self {
             funds: turns("questions about funds"),
             new_funds: turns("questions about funds that are being imported"),
             wallets: turns("questions about wallets"),
             reports: turns("requests for reports and proofs"),
             state: turns("questions about the chain's state"),
+            bodies: reading("files and long statements"),
+            admins_bodies: reading("imports"),
             requests: Budget::new("open requests", connections * 2 / 3),
             turned_away: TurnedAway::default(),
         }
@@ -107,7 +118,11 @@ impl Admission {
 
 /// What a request holds from when its user is known. It is among the request's extensions.
 #[derive(Clone, Default)]
-pub struct Pass(Arc<Mutex<Option<Admitted>>>);
+pub struct Pass {
+    admitted: Arc<Mutex<Option<Admitted>>>,
+    /// Of what was read from its body.
+    meters: Arc<Mutex<Vec<Meter>>>,
+}
 
 /// A question's place in its queue, until it asks for its turn. It is among the request's extensions too.
 #[derive(Clone)]
@@ -128,13 +143,18 @@ impl Pass {
         self.question_memory().expect("a question has been admitted")
     }
 
-    fn question_memory(&self) -> Option<Account> {
-        self.0.lock().as_ref()?.memory.clone()
+    pub fn question_memory(&self) -> Option<Account> {
+        self.admitted.lock().as_ref()?.memory.clone()
+    }
+
+    /// Keeps the meter's charge until the reply has been made, or streamed.
+    pub fn keep(&self, meter: Meter) {
+        self.meters.lock().push(meter);
     }
 
     /// Does nothing the second time.
     fn admit(&self, node: &Node, parts: &Parts, user: &User) -> std::result::Result<(), Busy> {
-        let mut admitted = self.0.lock();
+        let mut admitted = self.admitted.lock();
         let Some(connection) = parts.extensions.get::<Arc<Connection>>().filter(|_| admitted.is_none()) else {
             return Ok(());
         };
@@ -178,14 +198,31 @@ pub async fn take_turn(node: &Node, parts: &Parts, user: &User) -> Result<()> {
     pass.admit(node, parts, user)?;
     parts.extensions.get::<Entry>().expect("it comes with the pass").confirm();
     let Kind::Question(turns) = node.admission.kind(&node.ledger.view(), &parts.uri) else { return Ok(()) };
-    if pass.0.lock().as_ref().is_some_and(|admitted| admitted.turn.is_none()) {
+    if pass.admitted.lock().as_ref().is_some_and(|admitted| admitted.turn.is_none()) {
         drop(parts.extensions.get::<Place>().map(|place| place.0.lock().take()));
         let turn = turns.admit(&user.name).await?;
         // An answer is charged once it is made, so none is begun while those before it fill the budget.
         node.engine.memory(&user.name).try_hold(0)?;
-        pass.0.lock().as_mut().into_iter().zip([turn]).for_each(|(admitted, turn)| admitted.turn = Some(turn));
+        pass.admitted.lock().as_mut().into_iter().zip([turn]).for_each(|(admitted, turn)| admitted.turn = Some(turn));
     }
     Ok(())
+}
+
+/// The turns in which a request's body is read, unless it is a question's.
+pub fn turns_to_read(node: &Node, request: &Parts, sender: &User) -> Option<Turns> {
+    match node.admission.kind(&node.ledger.view(), &request.uri) {
+        Kind::Question(_) => None,
+        Kind::Other if sender.role == Role::Admin => Some(node.admission.admins_bodies.clone()),
+        Kind::Sql | Kind::Other => Some(node.admission.bodies.clone()),
+    }
+}
+
+/// How a request ends whose user has lost a right, or the token. The console takes a 401 for the end of its session.
+pub fn revocation(node: &Node, user: &User) -> ApiError {
+    match node.ledger.view().access.holder(user.token_hash) {
+        Some(_) => ApiError::unavailable("the user's rights changed during the question: ask again"),
+        None => ApiError::unauthorized(REVOKED),
+    }
 }
 
 pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
@@ -197,7 +234,7 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     // A token that is newer than this node's view is admitted once it has been confirmed.
     let user = Caller::identify(node.ledger.view(), &parts.headers).map(|caller| caller.user).ok();
     if let Some(Err(busy)) = user.as_ref().map(|user| pass.admit(&node, &parts, user)) {
-        request::discard(body);
+        body::discard(body);
         return ApiError::from(busy).into_response();
     }
     let memory = pass.question_memory();
@@ -209,27 +246,22 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     };
     let revoked = async {
         match user.filter(|_| is_question) {
-            Some(user) => user.revocation(&*node.ledger).await,
+            Some(user) => user.revocation(&*node.ledger).map(|()| revocation(&node, &user)).await,
             None => std::future::pending().await,
         }
     };
     parts.extensions.insert(pass.clone());
-    let headers = parts.headers.clone();
     let mut response = tokio::select! {
         biased;
         response = next.run(Request::from_parts(parts, body)) => response,
-        () = revoked => match Caller::identify(node.ledger.view(), &headers) {
-            // The console takes a 401 for the end of its session.
-            Ok(_) => ApiError::unavailable("the user's rights changed during the question: ask again").into_response(),
-            Err(_) => ApiError::unauthorized(REVOKED).into_response(),
-        },
+        error = revoked => error.into_response(),
         busy = ended => ApiError::from(busy).into_response(),
     };
     let sending = match entry.record(&mut response, PART_BYTES).await {
         Ok(sending) => sending,
         Err(error) => return error.into_response(),
     };
-    let Some(Admitted { user, in_use, open, turn, .. }) = pass.0.lock().take() else { return response };
+    let Some(Admitted { user, in_use, open, turn, .. }) = pass.admitted.lock().take() else { return response };
     let bytes = response.body().size_hint().exact();
     let unread = node.engine.memory(&user.name).hold(bytes.map_or(STREAM_BYTES, |bytes| bytes as usize));
     // The engine ends its own streams. An admin's whole replies stand, since one may bring that admin's new token.
@@ -240,9 +272,19 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
         keeper.spawn(tokio::time::sleep(SENDING_TIME).map(|()| drop(turn)));
         keeper
     });
+    let meters = if bytes.is_none() { std::mem::take(&mut *pass.meters.lock()) } else { Vec::new() };
     let revocable = (is_revocable && response.status().is_success()).then_some((node, user));
     response.map(|body| {
-        Body::new(Reply { body, rest: Bytes::new(), revocable, sending, in_use, _held: [open, unread], _turn: turn })
+        Body::new(Reply {
+            body,
+            rest: Bytes::new(),
+            revocable,
+            sending,
+            in_use,
+            _held: [open, unread],
+            _meters: meters,
+            _turn: turn,
+        })
     })
 }
 
@@ -255,6 +297,7 @@ struct Reply {
     sending: Sending,
     in_use: InUse,
     _held: [Held; 2],
+    _meters: Vec<Meter>,
     _turn: Option<JoinSet<()>>,
 }
 

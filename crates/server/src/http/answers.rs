@@ -3,6 +3,7 @@
 use super::App;
 use super::admitting::Pass;
 use super::ahead::{self, Ahead};
+use super::body::{Content, Received, parse_json, sha256};
 use super::error::{ApiError, Result};
 use super::export::Export;
 use super::files::{FileParams, Unread, dated_in_unit};
@@ -10,7 +11,7 @@ use super::logging::{Entry, bounded};
 use super::own_tables::{OwnTable, OwnTables};
 use super::parts::{self, JSON};
 use super::question::{Question, Start};
-use super::request::{Caller, NoParams, Params, Received, parse_json};
+use super::request::{Caller, NoParams, Params};
 use super::series;
 use crate::node::Node;
 use crate::sql_holdings::as_of;
@@ -22,12 +23,11 @@ use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use holdings::{Books, Cursor, MAX_PAGE_ROWS, MOVEMENT_BYTES};
+use import::BooksFile;
 use ledger::Pin;
 use query::{Ask, Bound, Extent, Extra, Stamp};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use std::sync::Arc;
-use tokio::task::block_in_place;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -69,7 +69,7 @@ pub fn with_stamp(stamp: Stamp, body: impl Serialize) -> Response {
 
 /// How the query log names a request that came with a file.
 pub fn with_file(request: impl std::fmt::Display, file: &[u8]) -> String {
-    with_sha256(request, corvid::B256::new(block_in_place(|| Sha256::digest(file)).into()))
+    with_sha256(request, sha256(file))
 }
 
 pub fn with_sha256(request: impl std::fmt::Display, sha256: corvid::B256) -> String {
@@ -113,8 +113,49 @@ struct SqlRequest {
 impl SqlRequest {
     /// Whether it neither brings a file nor asks for one.
     fn is_plain(&self) -> bool {
-        matches!(self, Self { books: None, books_base64: None, format: Format::Json, .. }) && self.tables.is_empty()
+        !self.has_files() && matches!(self.format, Format::Json)
     }
+
+    fn has_files(&self) -> bool {
+        self.books.is_some() || self.books_base64.is_some() || !self.tables.is_empty()
+    }
+
+    /// It blocks if it has files.
+    fn read(self, caller: &Caller, entry: &Entry) -> Result<SqlQuery> {
+        let Self { sql, at, period, books_options, format, .. } = self;
+        entry.rename(sql.clone());
+        let books = match (self.books, self.books_base64) {
+            (Some(text), None) => Some(text.into_bytes()),
+            (None, Some(bytes)) => Some(BASE64_STANDARD.decode(bytes).map_err(ApiError::invalid)?),
+            (None, None) if books_options == FileParams::default() => None,
+            _ => return Err(ApiError::invalid("give one books file, as `books` or as `books_base64`")),
+        };
+        let tables = OwnTables::decode(self.tables)?;
+        let named = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
+        entry.rename(tables.noted_on(named));
+        let mut tables = tables.read()?;
+        let ask = Ask { provisional: self.provisional.unwrap_or(false), period, ..caller.ask() };
+        let [_, end] = ask.edges(&caller.view, [None, at.as_ref().map(api::rows::text).as_deref()])?;
+        let (at, written_at) = end.map(|end| (end.at, end.text)).unzip();
+        let ask = Ask { at, ..ask }.pinned([self.funds_version, self.tokens_version, self.decoder_version]);
+        let books =
+            books.map(|file| books_options.books(caller, ask, None, import::Input::Memory(&file))).transpose()?;
+        if let Some(file) = &books {
+            tables.insert(0, books_table(&file.books)?);
+        }
+        Ok(SqlQuery { sql, ask, written_at, books, tables, format, is_streamed: self.stream.unwrap_or(true) })
+    }
+}
+
+/// A request whose files have been read.
+struct SqlQuery {
+    sql: String,
+    ask: Ask,
+    written_at: Option<String>,
+    books: Option<BooksFile>,
+    tables: Vec<Extra>,
+    format: Format,
+    is_streamed: bool,
 }
 
 #[derive(Default, Deserialize, ToSchema)]
@@ -145,57 +186,23 @@ async fn sql(
         Ok(received) => received,
         Err(_) => (entry.stop_awaiting_body(), receiving.await).1,
     }?;
-    let short = (body.len() <= SHORT_BODY_BYTES && entry.is_open()).then(|| parse_json(&body).ok()).flatten();
+    let short = (body.length() <= SHORT_BODY_BYTES && entry.is_open()).then(|| body.short_json()?.ok()).flatten();
     let may_begin = short.as_ref().is_some_and(SqlRequest::is_plain);
     short.map_or_else(|| entry.stop_awaiting_body(), |short| entry.rename(short.sql));
     ahead::confirmed(&node, &mut request, may_begin, |caller| answer_sql(&node, version, &entry, caller, &body)).await
 }
 
-async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller, body: &[u8]) -> Result<Response> {
-    let SqlRequest {
-        sql,
-        at,
-        provisional,
-        period,
-        funds_version,
-        tokens_version,
-        decoder_version,
-        books,
-        books_base64,
-        books_options,
-        tables,
-        format,
-        stream,
-    } = parse_json(body)?;
-    entry.rename(sql.clone());
-    let books = match (books, books_base64) {
-        (Some(text), None) => Some(text.into_bytes()),
-        (None, Some(bytes)) => Some(block_in_place(|| BASE64_STANDARD.decode(bytes)).map_err(ApiError::invalid)?),
-        (None, None) if books_options == FileParams::default() => None,
-        _ => return Err(ApiError::invalid("give one books file, as `books` or as `books_base64`")),
-    };
-    let tables = OwnTables::decode(tables)?;
-    let named = books.as_ref().map_or_else(|| sql.clone(), |books| with_file(books_options.noted_on(&sql), books));
-    entry.rename(tables.noted_on(named));
-    let memory = node.engine.memory(&caller.user.name).for_request();
-    let tables = tables.read(&memory)?;
-    let mut unread = Unread::default();
-    let ask = Ask { provisional: provisional.unwrap_or(false), period, ..caller.ask() };
-    let [_, end] = ask.edges(&caller.view, [None, at.as_ref().map(api::rows::text).as_deref()])?;
-    let (at, written) = end.as_ref().map(|end| (end.at, end.text.as_str())).unzip();
-    let ask = Ask { at, ..ask }.pinned([funds_version, tokens_version, decoder_version]);
-    let (ask, books) =
-        match books.map(|file| books_options.books(&caller, ask, None, import::Input::Memory(&file))).transpose()? {
-            Some(file) => {
-                unread = Unread::of(&file);
-                (
-                    dated_in_unit(node, &caller, ask, written, &file).await?,
-                    Some(block_in_place(|| books_table(file.books))?),
-                )
-            }
-            None => (ask, None),
+async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller, body: &Content) -> Result<Response> {
+    let SqlQuery { sql, ask, written_at, books, tables, format, is_streamed } =
+        match body.short_json::<SqlRequest>().transpose()?.filter(|request| !request.has_files()) {
+            Some(request) => request.read(&caller, entry)?,
+            None => body.read(|json| parse_json::<SqlRequest>(json)?.read(&caller, entry)).await?,
         };
-    let (view, tables) = (caller.view.clone(), books.into_iter().chain(tables).collect());
+    let (ask, unread) = match books {
+        Some(file) => (dated_in_unit(node, &caller, ask, written_at.as_deref(), &file).await?, Unread::of(&file)),
+        None => (ask, Unread::default()),
+    };
+    let view = caller.view.clone();
     let (content_type, write): (_, fn(query::Answer) -> _) = match format {
         Format::Json => {
             let (stamp, body) = node.engine.json(view, sql, ask, &caller.user, tables).await?;
@@ -206,7 +213,7 @@ async fn answer_sql(node: &Node, version: Version, entry: &Entry, caller: Caller
     };
     let answer = node.engine.sql(view, &sql, ask, &caller.user, tables).await?;
     let (stamp, parts) = (answer.bound, write(answer));
-    let export = Export::prepare(parts.err_into(), version, stream.unwrap_or(true), &node.export_spool).await?;
+    let export = Export::prepare(parts.err_into(), version, is_streamed, &node.export_spool).await?;
     Ok(unread.noted_on(bounded(stamp, export.send(content_type))))
 }
 
@@ -222,11 +229,11 @@ fn stamped_page(bound: &Bound, cursor: &Cursor, page: impl Serialize) -> Result<
     stamped(bound, Page { narrowed: Narrowed::to(cursor.only, cursor.period_start), page })
 }
 
-fn books_table(books: Books) -> Result<Extra> {
+fn books_table(books: &Books) -> Result<Extra> {
     let lines = books.funds.iter().flat_map(|(fund, balances)| {
         balances.totals().map(move |(token, amount)| (fund.clone(), token, amount.to_string()))
     });
-    Ok(Extra::books(lines)?)
+    Ok(Extra::books(admission::Metered(lines))?)
 }
 
 /// The balances of a fund or a wallet: all of them, one `token`'s, or a page if there is a `limit` or a `cursor`.

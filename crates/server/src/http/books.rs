@@ -3,6 +3,8 @@
 mod early;
 mod form;
 
+pub use form::SideFile;
+
 use super::answers::with_sha256;
 use super::error::{ApiError, Result};
 use super::files::{FileParams, HasBooks};
@@ -13,7 +15,6 @@ use crate::node::Node;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use corvid::B256;
 use early::Early;
-use form::SideFile;
 use import::{BooksFile, ImportError, Input, Lists};
 use ledger::Ledger;
 use parking_lot::Mutex;
@@ -29,8 +30,9 @@ pub struct BooksUpload {
 }
 
 impl BooksUpload {
-    pub fn input(&self) -> Input<'_> {
-        self.file.input()
+    /// Runs `parse`, which may block.
+    pub async fn read<T>(&self, parse: impl FnOnce(Books) -> Result<T>) -> Result<T> {
+        self.file.read(|input| parse(Books { input, early: self.early.lock().take() })).await
     }
 
     /// Lets the files go.
@@ -39,10 +41,15 @@ impl BooksUpload {
     }
 }
 
-impl HasBooks for &BooksUpload {
+pub struct Books<'a> {
+    pub input: Input<'a>,
+    early: Option<Early>,
+}
+
+impl HasBooks for Books<'_> {
     fn read(self, params: &FileParams, lists: Lists) -> std::result::Result<BooksFile, ImportError> {
-        let early = self.early.lock().take().and_then(|early| early.result_under(lists));
-        early.unwrap_or_else(|| self.file.input().read(params, lists))
+        let early = self.early.and_then(|early| early.result_under(lists));
+        early.unwrap_or_else(|| self.input.read(params, lists))
     }
 }
 
@@ -59,9 +66,10 @@ impl FromRequest<Arc<Node>> for BooksUpload {
         } else {
             let has_balances = !has_transactions(&parts);
             let (caller, file) =
-                TableFile::receive(Request::from_parts(parts, body), node, |file, length, sender, params| {
-                    let (reader, progress) =
-                        has_balances.then(|| Early::start(file, length, &node.ledger.view(), sender, params))??;
+                TableFile::receive(Request::from_parts(parts, body), node, |file, length, terms, params| {
+                    let (reader, progress) = has_balances.then(|| {
+                        Early::start(file, length, &node.ledger.view(), (&terms.sender, terms.meter.clone()), params)
+                    })??;
                     early = Some(reader);
                     Some(progress)
                 })

@@ -1,5 +1,6 @@
 //! How a request fails.
 
+use admission::Halt;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::http::{StatusCode, header::RETRY_AFTER};
@@ -150,6 +151,16 @@ impl From<query::QueryError> for ApiError {
 impl From<admission::Busy> for ApiError {
     fn from(busy: admission::Busy) -> Self {
         query::QueryError::from(busy).into()
+    }
+}
+
+impl From<Halt> for ApiError {
+    fn from(halt: Halt) -> Self {
+        match halt {
+            Halt::Busy(busy) => busy.into(),
+            Halt::TooLarge(_) => Self::limit(format!("{halt}: send less at once")),
+            Halt::Abandoned | Halt::Revoked => Self::unavailable(halt),
+        }
     }
 }
 

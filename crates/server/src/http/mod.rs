@@ -5,6 +5,7 @@ mod admitting;
 mod ahead;
 mod answers;
 mod balances;
+mod body;
 mod books;
 mod change;
 mod connections;
@@ -86,14 +87,19 @@ impl Service {
         if let Err(busy) = admitting::check_queue(&self.node, &mut request, connection) {
             let refusal = ApiError::from(busy).into_response();
             self.requests.count(request.uri().path(), refusal.status(), Duration::ZERO);
-            request::discard(Body::new(request.into_body()));
+            body::discard(Body::new(request.into_body()));
             return Either::Left(std::future::ready(Ok(refusal)));
         }
         request.extensions_mut().insert(connection.clone());
+        let (client, hang_up) = tokio::sync::watch::channel(());
+        request.extensions_mut().insert(body::HangUp(hang_up));
         let (mut router, mut task) = (self.router.clone(), JoinSet::new());
         // Dropping the set stops the handler, as when its client hangs up.
         task.spawn_on(async move { tower_service::Service::call(&mut router, request).await }, &self.runtime);
-        Either::Right(async move { task.join_next().await.expect("it was spawned").map(|Ok(response)| response) })
+        Either::Right(async move {
+            let _client = client;
+            task.join_next().await.expect("it was spawned").map(|Ok(response)| response)
+        })
     }
 }
 

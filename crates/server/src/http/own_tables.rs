@@ -2,12 +2,10 @@
 
 use super::answers::with_file;
 use super::error::{ApiError, Result};
-use admission::Account;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use query::Extra;
 use serde::Deserialize;
 use std::collections::BTreeMap;
-use tokio::task::block_in_place;
 use utoipa::ToSchema;
 
 const MOST_TABLES: usize = 32;
@@ -24,7 +22,7 @@ pub struct OwnTable {
     sheet: Option<String>,
 }
 
-/// Each table's name, file and sheet.
+/// Each table's name, file and sheet. Decoding and reading them blocks.
 pub struct OwnTables(Vec<(String, Vec<u8>, Option<String>)>);
 
 impl OwnTables {
@@ -40,7 +38,7 @@ impl OwnTables {
             }
             let file = match (text, base64) {
                 (Some(text), None) => text.into_bytes(),
-                (None, Some(bytes)) => block_in_place(|| BASE64_STANDARD.decode(bytes)).map_err(ApiError::invalid)?,
+                (None, Some(bytes)) => BASE64_STANDARD.decode(bytes).map_err(ApiError::invalid)?,
                 _ => return Err(ApiError::invalid(format!("give the table {name} either `text` or `base64`"))),
             };
             Ok((name, file, sheet))
@@ -56,15 +54,14 @@ impl OwnTables {
         })
     }
 
-    pub fn read(self, memory: &Account) -> Result<Vec<Extra>> {
+    pub fn read(self) -> Result<Vec<Extra>> {
         let read = |(name, file, sheet): (String, Vec<u8>, _)| {
             let refusal = |error| format!("the table {name}: {error}");
             let import::AnyTable { columns, doubt } =
                 import::any_table(&file, sheet).map_err(refusal).map_err(ApiError::invalid)?;
             let table = Extra::of_texts(&name, columns.iter().map(|it| (&*it.name, it.type_name(), it.values())))?;
-            memory.try_take(table.rows.get_array_memory_size())?;
             Ok(Extra { unless_named: doubt.map(refusal), ..table })
         };
-        self.0.into_iter().map(|table| block_in_place(|| read(table))).collect()
+        self.0.into_iter().map(read).collect()
     }
 }

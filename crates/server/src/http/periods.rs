@@ -3,10 +3,11 @@
 use super::App;
 use super::admitting::Pass;
 use super::answers::with_stamp;
+use super::body::Upload;
 use super::change::Change;
 use super::error::{ApiError, Result};
 use super::question::Question;
-use super::request::{Caller, NoParams, Params, Upload, parse_json};
+use super::request::{Caller, NoParams, Params};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use axum::extract::State;
@@ -162,7 +163,7 @@ async fn preview(
     _: Params<NoParams>,
     Upload(caller, body): Upload<Caller>,
 ) -> Result<Json<PeriodEntry>> {
-    let (period, _) = parse_json::<Closing>(&body)?.resolve(&node, &caller).await?;
+    let (period, _) = body.json::<Closing>().await?.resolve(&node, &caller).await?;
     Ok(Json(PeriodEntry::of(&period)))
 }
 
@@ -176,7 +177,7 @@ async fn close_period(
     _: Params<NoParams>,
     Upload(mut change, body): Upload<Change>,
 ) -> Result<Json<PeriodEntry>> {
-    let mut closing: Closing = parse_json(&body)?;
+    let mut closing: Closing = body.json().await?;
     let name = closing.name()?;
     change
         .settle_versions(name, [&mut closing.funds_version, &mut closing.tokens_version, &mut closing.decoder_version]);

@@ -47,8 +47,8 @@ impl Compared {
         let (Asked { question, file: params, policy, .. }, caller) = (asked, &upload.caller);
         let (end, fund) = (question.end(caller)?, question.fund.as_deref());
         let (ask, at) = (question.ask(caller, end.as_ref().map(|end| end.at)), end.as_ref().map(|end| &*end.text));
-        let file = params.books(caller, ask, fund, upload)?;
-        let valuation = policy.valuation(upload, ask, params, &file.left_out)?;
+        let file = upload.read(|books| params.books(caller, ask, fund, books)).await?;
+        let valuation = policy.valuation(upload, ask, params, &file.left_out).await?;
         let ask = dated(node, caller, ask, at, &file).await?;
         let (bound, mut result) = compare(node, caller, ask, (&file, &valuation), memory).await?;
         with_lists(caller, ask, |lists| file.judge_set_aside(&result.breaks, lists))?;

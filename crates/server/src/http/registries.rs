@@ -1,12 +1,13 @@
 //! Funds, tokens and ABIs.
 
 use super::App;
-use super::answers::{with_file, with_sha256};
+use super::answers::with_sha256;
+use super::body::Upload;
 use super::change::Change;
 use super::error::{ApiError, Result};
 use super::files::{FileParams, WithFileParams, with_titles};
 use super::fund_changes::FundChanges;
-use super::request::{Caller, NoParams, Params, Upload};
+use super::request::{Caller, NoParams, Params};
 use super::upload::TableFile;
 use crate::node::Node;
 use axum::Json;
@@ -89,17 +90,19 @@ async fn import_funds(
 ) -> Result<Response> {
     let (change, file) = TableFile::receive::<Change>(request, &node, |_, _, _, _| None).await?;
     let options = params.options_for(&change.view.log);
-    let (mut import, titles) = block_in_place(|| import::funds_from(file.input(), &options, &change.view.funds))?;
-    let (funds, wallets) = (import.len(), import.values().map(Vec::len).sum());
-    let subjects = Vec::from_iter(import.keys().map(|fund| subject_of(fund)));
     let mut registry = change.view.funds.clone();
-    let changes = block_in_place(|| {
+    let reading = file.read(|file| {
+        let (mut import, titles) = import::funds_from(file, &options, &registry)?;
+        let wallets = import.values().map(Vec::len).sum();
+        let subjects = Vec::from_iter(import.keys().map(|fund| subject_of(fund)));
         // A repeat changes nothing, and its sender has not seen what the first attempt changed.
         let earlier = subjects.first().and_then(|subject| change.earlier_receipt(subject));
         let made = earlier.and_then(|it| FundChanges::of(&mut import.clone(), (&registry, it.funds), add).ok());
-        FundChanges::of(&mut import, (&registry, registry.version), add).map(|changes| made.unwrap_or(changes))
+        let changes = FundChanges::of(&mut import, (&registry, registry.version), add).map_err(ApiError::invalid)?;
+        Ok((import, titles, wallets, subjects, made.unwrap_or(changes)))
     });
-    let changes = changes.map_err(ApiError::invalid)?;
+    let (import, titles, wallets, subjects, changes) = reading.await?;
+    let funds = import.len();
     let request = with_sha256(params.noted_on(if add { "add to funds" } else { "import funds" }), file.sha256);
     let names: BTreeSet<String> = import.keys().cloned().collect();
     let (current, version) = if dry_run {
@@ -174,8 +177,8 @@ async fn import_tokens(
     Upload(change, file): Upload<Change>,
 ) -> Result<Response> {
     let options = params.options();
-    let (import, titles) = block_in_place(|| import::tokens(&file, &options, &change.view.tokens))?;
-    let (tokens, request) = (import.len(), with_file(params.noted_on("import tokens"), &file));
+    let (import, titles) = file.read(|file| Ok(import::tokens(file, &options, &change.view.tokens)?)).await?;
+    let (tokens, request) = (import.len(), with_sha256(params.noted_on("import tokens"), file.sha256()));
     let outcome = change.make(&node, request, vec![Subject::Tokens], Command::ImportTokens(import)).await?;
     let Outcome::Tokens(version) = outcome else { unreachable!("{outcome:?} is no answer to an import") };
     Ok(with_titles(&titles, Json(TokensImported { tokens_version: version.0, tokens })))
@@ -226,6 +229,12 @@ struct AbiAdded {
     tables: Vec<String>,
 }
 
+/// About the most that JSON takes as a tree of values. An explorer quotes an ABI, so any escape may be a brace.
+fn bytes_as_values(json: &[u8]) -> usize {
+    let weights = [("{", 640), ("\\u", 640), ("[", 128), (",", 96)];
+    weights.into_iter().map(|(mark, bytes)| memchr::memmem::find_iter(json, mark).count() * bytes).sum()
+}
+
 /// Starts a new decoder version, unless it would change nothing. The old one serves until the new one has caught up.
 #[utoipa::path(post, path = "/v1/abis", params(AbiOptions),
     request_body(content = Value, description = "A JSON ABI, a compiler's output or an explorer's reply."),
@@ -241,20 +250,26 @@ async fn add_abi(
         import::address(text.trim()).map_err(|why| ApiError::invalid(format!("the contract {text:?} {why}")))
     };
     let contracts = listed.map(address).collect::<Result<_>>()?;
-    let (decoders, text) = (&change.view.decoders, std::str::from_utf8(&file).map_err(ApiError::invalid)?);
-    let admitted =
-        block_in_place(|| Decoder::admit(decoders, &abi.name, text, &contracts)).map_err(ApiError::invalid)?;
+    let admit = async |decoders: ledger::Decoders| {
+        let parse = |file: &[u8]| {
+            let text = std::str::from_utf8(file).map_err(ApiError::invalid)?;
+            Decoder::admit(&decoders, &abi.name, text, &contracts).map_err(ApiError::invalid)
+        };
+        file.read_estimated(bytes_as_values, parse).await
+    };
+    let (decoders, admitted) = (&change.view.decoders, admit(change.view.decoders.clone()).await?);
     let binding = abi.contracts.map_or(String::new(), |list| format!(" for {list}"));
-    let request = with_file(format!("add the ABI {}{binding}", abi.name), &file);
+    let request = with_sha256(format!("add the ABI {}{binding}", abi.name), file.sha256());
     let Some((abi, tables)) = admitted else {
         let decoder_version = decoders.newest().0;
         // The sender of a repeat has not seen which tables the first attempt added.
-        let made = change.earlier_receipt(&Subject::Abis).and_then(|receipt| {
+        let mut made = None;
+        if let Some(receipt) = change.earlier_receipt(&Subject::Abis) {
             let mut before = ledger::Decoders::default();
             let known = decoders.history().take_while(|(version, _)| *version <= receipt.decoder);
             known.for_each(|(_, abi)| _ = before.add(abi.clone()));
-            block_in_place(|| Decoder::admit(&before, &abi.name, text, &contracts)).ok()?
-        });
+            made = admit(before).await.ok().flatten();
+        }
         change.make(&node, request, vec![Subject::Abis], Command::Noop).await?;
         return Ok(Json(AbiAdded { decoder_version, tables: made.map(|(_, tables)| tables).unwrap_or_default() }));
     };

@@ -2,9 +2,10 @@
 
 use super::App;
 use super::admin::UserEntry;
+use super::body::parse_json;
 use super::change::{Change, note};
 use super::error::{ApiError, Result};
-use super::request::{Admin, Caller, NoParams, Params, bearer, parse_json};
+use super::request::{Admin, Caller, NoParams, Params, bearer};
 use crate::node::Node;
 use crate::sign_in::{Failure, RelyingParty, Returned, Started};
 use axum::extract::{Path, State};

@@ -2,9 +2,10 @@
 
 use super::App;
 use super::admin::Rights;
+use super::body::Upload;
 use super::change::Change;
 use super::error::{ApiError, Result};
-use super::request::{Admin, NoParams, Params, Upload, parse_json};
+use super::request::{Admin, NoParams, Params};
 use crate::node::Node;
 use crate::sign_in::{OWN_PARAMETERS, check_issuer};
 use axum::{Json, extract::State, http::StatusCode};
@@ -138,7 +139,7 @@ async fn put_sign_in(
     _: Params<NoParams>,
     Upload(change, body): Upload<Change>,
 ) -> Result<Json<SignInSettings>> {
-    let (mut settings, written): (SignInSettings, Value) = (parse_json(&body)?, parse_json(&body)?);
+    let (mut settings, written): (SignInSettings, Value) = (body.json().await?, body.json().await?);
     settings.fit_defaults(&written);
     settings.fault(&written).map_or(Ok(()), |fault| Err(ApiError::invalid(fault)))?;
     let earlier = change.view.access.sign_in.clone().filter(|earlier| earlier.issuer == settings.issuer);

@@ -3,19 +3,16 @@
 //! A large one goes to disk as it arrives. Only what is read from it is held in memory, and its sender is charged for that.
 
 use super::MAX_TABLE_BYTES;
+use super::body::{self, Buffered, Reader};
 use super::error::{ApiError, Result};
 use super::export::Spooled;
 use super::files::{FileParams, WithFileParams};
-use super::request::{self, Upload};
 use crate::node::Node;
-use admission::Held;
 use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::extract::{FromRequestParts, Request};
 use axum::http::request::Parts;
-use bytes::Bytes;
 use corvid::B256;
 use import::Input;
-use ledger::User;
 use sha2::{Digest, Sha256};
 use std::collections::HashMap;
 use std::sync::{Arc, mpsc};
@@ -32,51 +29,54 @@ const LINE_BYTES: usize = 104;
 /// Is told the length of a file as that grows.
 type Progress = mpsc::Sender<u64>;
 
+/// What is read from it stays charged until it is dropped.
 pub struct TableFile {
     pub sha256: B256,
     received: Received,
+    reader: Reader,
 }
 
 enum Received {
-    Memory(Bytes),
-    Disk { file: Arc<Spooled>, _rows: Held },
+    Memory(Buffered),
+    Disk(Arc<Spooled>),
 }
 
 impl TableFile {
-    /// As with an [`Upload`], the sender is confirmed once the body is here.
+    /// As with a [`body::Upload`], the sender is confirmed once the body is here.
     ///
     /// `follow` is called when a file of a declared length starts to go to disk.
     pub async fn receive<Sender: FromRequestParts<Arc<Node>, Rejection = ApiError>>(
         request: Request,
         node: &Arc<Node>,
-        follow: impl FnOnce(Arc<Spooled>, u64, &User, FileParams) -> Option<Progress>,
+        follow: impl FnOnce(Arc<Spooled>, u64, &Reader, FileParams) -> Option<Progress>,
     ) -> Result<(Sender, Self)> {
         let declared = request.body().size_hint();
-        if declared.upper().is_some_and(|bytes| bytes <= SMALL_BYTES) {
-            let Upload(sender, bytes) = Upload::from_request(request, node).await?;
-            let sha256 = B256::new(Sha256::digest(&bytes).into());
-            return Ok((sender, Self { sha256, received: Received::Memory(bytes) }));
-        }
         let (mut parts, body) = request.into_parts();
         let mut chunks = body.into_data_stream();
         let received = async {
-            let sender = request::sender(&parts, node).await?;
+            let reader = Reader::of(&parts, node).await?;
+            if declared.upper().is_some_and(|bytes| bytes <= SMALL_BYTES) {
+                let file = reader.buffer(&mut chunks).await?;
+                return Ok(Self { sha256: body::sha256(&file.bytes), received: Received::Memory(file), reader });
+            }
             let WithFileParams::<HashMap<String, String>>(_, params) =
                 WithFileParams::from_request_parts(&mut parts, node).await?;
             check_size(declared.lower())?;
             let file = node.export_spool.create()?;
-            let progress = declared.exact().and_then(|length| follow(file.clone(), length, &sender, params));
-            spool(&mut chunks, file, progress, (&parts, &sender), node).await
+            let progress = declared.exact().and_then(|length| follow(file.clone(), length, &reader, params));
+            spool(&mut chunks, file, progress, (&parts, reader), node).await
         };
-        let file = received.await.inspect_err(|_| request::discard(Body::from_stream(chunks)))?;
+        let file = received.await.inspect_err(|_| body::discard(Body::from_stream(chunks)))?;
         Ok((Sender::from_request_parts(&mut parts, node).await?, file))
     }
 
-    pub fn input(&self) -> Input<'_> {
-        match &self.received {
-            Received::Memory(bytes) => Input::Memory(bytes),
-            Received::Disk { file, .. } => Input::Disk(&**file, file.length()),
-        }
+    /// Runs `parse`, which may block.
+    pub async fn read<T>(&self, parse: impl FnOnce(Input) -> Result<T>) -> Result<T> {
+        let input = match &self.received {
+            Received::Memory(file) => Input::Memory(&file.bytes),
+            Received::Disk(file) => Input::Disk(&**file, file.length()),
+        };
+        self.reader.run(|| parse(input)).await
     }
 }
 
@@ -96,12 +96,12 @@ pub async fn spool(
     chunks: &mut BodyDataStream,
     file: Arc<Spooled>,
     progress: Option<Progress>,
-    (request, sender): (&Parts, &User),
+    (request, reader): (&Parts, Reader),
     node: &Node,
 ) -> Result<TableFile> {
     let line_bytes = if has_transactions(request) { holdings::ENTRY_BYTES } else { LINE_BYTES };
-    let memory = node.engine.memory(&sender.name);
-    let (mut held, mut hash, mut endings) = (memory.hold(0), Sha256::new(), [0; 2]);
+    let most_lines = node.engine.memory(&reader.sender.name).limit() / line_bytes;
+    let (mut hash, mut endings) = (Sha256::new(), [0; 2]);
     let write = |unwritten: &mut Vec<u8>| {
         node.export_spool.append(&file, unwritten)?;
         unwritten.clear();
@@ -109,13 +109,12 @@ pub async fn spool(
         Ok::<_, ApiError>(())
     };
     let (mut bytes, mut unwritten) = (0, Vec::new());
-    while let Some(chunk) = request::next_chunk(chunks).await? {
+    while let Some(chunk) = body::next_chunk(chunks).await? {
         bytes += chunk.len() as u64;
         check_size(bytes)?;
         endings = [0, 1].map(|nth| endings[nth] + memchr::memchr_iter(b"\n\r"[nth], &chunk).count());
-        let most_lines = memory.limit() / line_bytes;
         match endings[0].max(endings[1]) {
-            lines if lines <= most_lines => held.try_grow_to(lines * line_bytes)?,
+            lines if lines <= most_lines => reader.meter.reserve(lines * line_bytes)?,
             _ => {
                 return Err(ApiError::limit(format!("this node takes a file of {most_lines} lines: send fewer funds")));
             }
@@ -127,5 +126,5 @@ pub async fn spool(
         }
     }
     write(&mut unwritten)?;
-    Ok(TableFile { sha256: B256::new(hash.finalize().into()), received: Received::Disk { file, _rows: held } })
+    Ok(TableFile { sha256: B256::new(hash.finalize().into()), received: Received::Disk(file), reader })
 }

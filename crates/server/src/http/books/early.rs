@@ -4,6 +4,7 @@
 
 use crate::http::export::Spooled;
 use crate::http::files::{FileParams, HasBooks};
+use admission::Meter;
 use import::{BooksFile, ImportError, Input, Lists};
 use ledger::{State, TokensVersion, User};
 use parking_lot::Mutex;
@@ -27,7 +28,7 @@ impl Early {
         file: Arc<Spooled>,
         length: u64,
         view: &State,
-        user: &User,
+        (user, meter): (&User, Meter),
         params: FileParams,
     ) -> Option<(Self, Sender<u64>)> {
         let (permit, (progress, lengths)) = (READERS.try_acquire().ok()?, channel());
@@ -38,8 +39,8 @@ impl Early {
         let read = move || {
             let (_permit, funds) = (permit, Vec::from_iter(names.iter().map(String::as_str)));
             store::lower_priority(holdings::LARGE_NICENESS);
-            Input::Disk(&file, length)
-                .read(&params, Lists { funds: &funds, tokens: &tokens, tokens_version: tokens.version })
+            let lists = Lists { funds: &funds, tokens: &tokens, tokens_version: tokens.version };
+            meter.assist(|| Input::Disk(&file, length).read(&params, lists))
         };
         let reader = std::thread::Builder::new().name("books".into()).spawn(read).ok()?;
         Some((Self { funds, tokens_version: view.tokens.version, reader }, progress))
@@ -88,9 +89,10 @@ mod tests {
         let lists = Lists { funds: &[], tokens: &view.tokens, tokens_version: view.tokens.version };
         let spool = crate::http::export::Spool::new(std::env::temp_dir());
         let read = |sent: usize, lists| {
-            let file = spool.create().unwrap();
+            let (file, meter) =
+                (spool.create().unwrap(), Meter::new(admission::Budget::new("memory", 1 << 30).account("ann")));
             let (early, progress) =
-                Early::start(file.clone(), text.len() as u64, &view, &user, FileParams::default()).unwrap();
+                Early::start(file.clone(), text.len() as u64, &view, (&user, meter), FileParams::default()).unwrap();
             for part in text.as_bytes()[..sent].chunks(100_000) {
                 spool.append(&file, part).unwrap();
                 progress.send(file.length()).unwrap();

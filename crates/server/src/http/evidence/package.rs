@@ -5,11 +5,12 @@ use super::packing::{Packed, Packer};
 use super::{Kind, ROW_BYTES, report};
 use crate::http::App;
 use crate::http::admitting::Pass;
+use crate::http::body::Upload;
 use crate::http::error::{ApiError, Result};
 use crate::http::export::Export;
 use crate::http::logging::{Entry as LogEntry, bounded};
 use crate::http::question::Question;
-use crate::http::request::{Caller, NoParams, Params, Upload, parse_json};
+use crate::http::request::{Caller, NoParams, Params};
 use crate::node::Node;
 use crate::sql_holdings::as_of;
 use admission::Account;
@@ -69,7 +70,7 @@ pub async fn package(
     _: Params<NoParams>,
     Upload(caller, body): Upload<Caller>,
 ) -> Result<Response> {
-    let order: PackageOrder = block_in_place(|| parse_json(&body))?;
+    let order: PackageOrder = body.json().await?;
     entry.rename(order.in_words());
     let question = Question { period: Some(order.period), ..Question::default() };
     let extent = question.extent(&node, &caller).await?;

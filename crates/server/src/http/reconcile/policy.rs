@@ -1,7 +1,7 @@
 //! The parameters of a reconciliation, and the policy that some of them make.
 
 use super::transactions::MatchParams;
-use crate::http::books::BooksUpload;
+use crate::http::books::{BooksUpload, SideFile};
 use crate::http::error::{ApiError, Result};
 use crate::http::files::{FileParams, Pairs, with_lists};
 use axum::extract::FromRequestParts;
@@ -52,7 +52,13 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Asked<T> {
 
 impl PolicyParams {
     /// Reads the files that came with the books.
-    pub fn valuation(&self, upload: &BooksUpload, ask: Ask, params: &FileParams, books: &LeftOut) -> Result<Valuation> {
+    pub async fn valuation(
+        &self,
+        upload: &BooksUpload,
+        ask: Ask,
+        params: &FileParams,
+        books: &LeftOut,
+    ) -> Result<Valuation> {
         let (Self { places, truncated, threshold }, [prices, exclude]) = (self, &upload.beside);
         if *truncated && places.is_none() {
             return Err(ApiError::invalid("books that are truncated need their number of places (--places)"));
@@ -69,16 +75,20 @@ impl PolicyParams {
             exclude_sha256,
         };
         let options = (&params.options(), &books.unused);
-        let refuse = |file| move |error: ImportError| ApiError::invalid(format!("in the {file}, {error}"));
-        with_lists(&upload.caller, ask, |lists| {
-            let prices = prices.as_ref().map(|it| import::prices(&it.bytes, options, lists));
-            let excluded = exclude.as_ref().map(|it| import::excluded(&it.bytes, options, lists));
-            Ok(Valuation {
-                policy,
-                version: Version::default(),
-                prices: prices.transpose().map_err(refuse("prices"))?.unwrap_or_default(),
-                excluded: excluded.transpose().map_err(refuse("excluded tokens"))?.unwrap_or_default(),
-            })
-        })
+        let prices =
+            read(prices, "prices", |file| with_lists(&upload.caller, ask, |it| import::prices(file, options, it)));
+        let excluded = read(exclude, "excluded tokens", |file| {
+            with_lists(&upload.caller, ask, |it| import::excluded(file, options, it))
+        });
+        Ok(Valuation { policy, version: Version::default(), prices: prices.await?, excluded: excluded.await? })
     }
+}
+
+async fn read<T: Default>(
+    file: &Option<SideFile>,
+    name: &str,
+    parse: impl FnOnce(&[u8]) -> std::result::Result<T, ImportError>,
+) -> Result<T> {
+    let Some(SideFile { content, .. }) = file else { return Ok(T::default()) };
+    content.read(|file| parse(file).map_err(|error| ApiError::invalid(format!("in the {name}, {error}")))).await
 }

@@ -68,10 +68,13 @@ impl Matched {
         let (unit, date_order, netting) = (params.unit, matching.date_order, matching.netting);
         let conventions = Conventions { unit, zone: api::parse_zone(&zone).map_err(unknown)?, date_order, netting };
 
-        let TransactionsFile { funds: mut entries, mut left_out, doubts } = with_lists(caller, ask, |lists| {
-            import::transactions(upload.input(), &params.options(), &conventions, lists)
-        })?;
-        let valuation = policy.valuation(&upload, ask, params, &left_out)?;
+        let reading = upload.read(|books| {
+            Ok(with_lists(caller, ask, |lists| {
+                import::transactions(books.input, &params.options(), &conventions, lists)
+            })?)
+        });
+        let TransactionsFile { funds: mut entries, mut left_out, doubts } = reading.await?;
+        let valuation = policy.valuation(&upload, ask, params, &left_out).await?;
         params.narrow(caller, ask, fund, &mut entries, &mut left_out)?;
         let (sha256, caller) = (upload.sha256, upload.into_caller());
         let registered = bound.view.funds.names(bound.funds_version).map(|(name, _)| name);
