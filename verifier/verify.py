@@ -54,7 +54,9 @@ def main() -> int:
         try:
             for chain_id in {document["chain_id"] for document in documents}:
                 check_no_conflict([document for document in documents if document["chain_id"] == chain_id])
-            advice = "add what `ledgerproof prove link` makes and certificates of any until_block, or verify each alone"
+            advice = (
+                "add what `ledgerproof prove link` makes from the certificates or whole packages, or verify each alone"
+            )
             require(is_one_log(documents), f"nothing links the files into one log: {advice}")
         except Rejected as reason:
             lines, status = [f"REJECTED: {reason}"], 1

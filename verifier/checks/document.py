@@ -7,7 +7,7 @@ from .basics import Json, check_signature, digest, raw, require
 from .bound import check_bound, check_dispute, check_finality_rule
 from .event import check_event, check_log
 from .form import MAX_FILE_BYTES, parse
-from .log import check_since
+from .log import check_since, head
 from .reconciled import check_period
 from .report import check_report, rises
 
@@ -23,6 +23,15 @@ def read(name: Path) -> bytes:
     """Reads just enough of an oversized file to have it rejected."""
     with name.open("rb") as file:
         return file.read(min(MAX_FILE_BYTES, name.stat().st_size or MAX_FILE_BYTES) + 1)
+
+
+def check_extension(extension: Json, document: Json) -> None:
+    require(not document.keys() & {"event", "package", "dispute"}, "only a certificate or a link has an extension")
+    require(head(document["log"]) in map(head, extension["beginnings"]), "the extension is of another log")
+    for since in extension["beginnings"]:
+        check_since(since, extension["log"])
+    for bound in extension["blocks"]:
+        check_bound(bound, document | {"log": extension["log"]})
 
 
 def verify(file: bytes, keys: Keys) -> Json:
@@ -52,6 +61,8 @@ def verify(file: bytes, keys: Keys) -> Json:
         require("cut_off_ms" in document["opening"], "the opening has no cut-off")
     if "since" in document:
         check_since(document["since"], document["log"])
+    if "extension" in document:
+        check_extension(document["extension"], document)
     if "dispute" in document:
         check_dispute(**document["dispute"], document=document)
     signed = {name: member for name, member in document.items() if name != "signature"}

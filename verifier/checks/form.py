@@ -153,8 +153,10 @@ BOUND = record(
     headers=array(HEX),
     inclusion=array(HASH),
 )
+HEAD, SINCE = record(size=NUMBER, root=HASH), record(size=NUMBER, root=HASH, proof=array(HASH))
 PARTS = {
-    "since": record(size=NUMBER, root=HASH, proof=array(HASH)),
+    "since": SINCE,
+    "extension": record(log=HEAD, beginnings=array(SINCE), blocks=array(BOUND)),
     "bound": BOUND,
     "opening": BOUND,
     "dispute": record(lower=CHECKPOINT, other=CHECKPOINT),
@@ -201,7 +203,7 @@ FILE = record(
     chain_id=unsigned(64),
     chain_key=HASH,
     cluster_key=HASH,
-    log=record(size=NUMBER, root=HASH),
+    log=HEAD,
     signature=SIGNATURE,
 )
 
@@ -218,7 +220,7 @@ def needs_v2(document: Json) -> bool:
 def needed_format(document: Json) -> str:
     """The first that has all of its members."""
     of_v3 = {"report": {"comparison_version", "omits_ether_logs"}, "package": {"from_block", "after_ms"}}
-    if any(members.intersection(document.get(part, ())) for part, members in of_v3.items()):
+    if "extension" in document or any(names.intersection(document.get(part, ())) for part, names in of_v3.items()):
         return "v3"
     return "v2" if needs_v2(document) else "v1"
 
@@ -238,7 +240,7 @@ def parse(file: bytes) -> Json:
     except (ValueError, RecursionError) as error:
         raise Rejected(f"the file is not JSON: {error}") from error
     require(FILE(document), "a member is missing, unknown or not in its one valid form")
-    parts = (PARTS.keys() & document.keys()) - {"opening"}
+    parts = (PARTS.keys() & document.keys()) - {"opening", "extension"}
     is_bounded = parts - {"since"} in ({"bound", "report"}, {"bound", "event"}, {"bound", "package"})
     require(is_bounded or parts in ({"since"}, {"dispute"}), "it claims nothing")
     require(document["format"].endswith(needed_format(document)), "its members are not those of its format")

@@ -1,15 +1,24 @@
 """The checks across files: that none contradicts another, and that all are in one log."""
 
 from collections.abc import Iterator
-from operator import itemgetter
 
 from .basics import Json, raw, require, sha256
 from .bound import read_header
-from .log import Span, halves, path, steps
+from .log import Span, halves, head, path, steps
+
+
+def proofs(document: Json) -> list[Json]:
+    """For a file's own log and for its extension, the earlier logs and the blocks that are proved to be in it."""
+    own = {
+        "log": document["log"],
+        "beginnings": [document["since"]] if "since" in document else [],
+        "blocks": [document[name] for name in ("bound", "opening") if name in document],
+    }
+    return [own, document["extension"]] if "extension" in document else [own]
 
 
 def bounds(document: Json) -> list[Json]:
-    return [document[name] for name in ("bound", "opening") if name in document]
+    return [bound for proof in proofs(document) for bound in proof["blocks"]]
 
 
 def horizons(document: Json) -> list[tuple[int, bytes]]:
@@ -20,18 +29,19 @@ def horizons(document: Json) -> list[tuple[int, bytes]]:
 
 def hashes(document: Json) -> Iterator[tuple[Span | int, bytes]]:
     """Those that a file gives to subtrees of the log, and to blocks."""
-    whole = 0, document["log"]["size"]
-    yield whole, raw(document["log"]["root"])
-    for bound in bounds(document):
-        yield from steps(path(bound["block"], whole), bound["inclusion"])
-        for height, leaf in enumerate(map(raw, bound["headers"]), bound["block"]):
-            yield (height, height + 1), sha256(b"\0", leaf)
-            header = read_header(leaf, document)
-            yield from [(height, header.hash), (height - 1, header.parent)][: height + 1]
     yield from horizons(document)
-    if since := document.get("since"):
-        yield (0, since["size"]), raw(since["root"])
-        yield from steps(path(since["size"] - 1, whole, to_edge=True), since["proof"])
+    for proof in proofs(document):
+        whole = 0, proof["log"]["size"]
+        yield whole, raw(proof["log"]["root"])
+        for bound in proof["blocks"]:
+            yield from steps(path(bound["block"], whole), bound["inclusion"])
+            for height, leaf in enumerate(map(raw, bound["headers"]), bound["block"]):
+                yield (height, height + 1), sha256(b"\0", leaf)
+                header = read_header(leaf, document)
+                yield from [(height, header.hash), (height - 1, header.parent)][: height + 1]
+        for since in proof["beginnings"]:
+            yield (0, since["size"]), raw(since["root"])
+            yield from steps(path(since["size"] - 1, whole, to_edge=True), since["proof"])
 
 
 def check_no_conflict(documents: list[Json]) -> None:
@@ -58,15 +68,19 @@ def check_no_conflict(documents: list[Json]) -> None:
 
 
 def is_one_log(documents: list[Json]) -> bool:
-    head = itemgetter("size", "root")
-    documents = sorted(documents, key=lambda document: head(document["log"]), reverse=True)
-    reached = {head(documents[0]["log"]), (0, f"0x{sha256().hex()}")}
-    in_log = {(bound["block"], raw(bound["block_hash"])) for document in documents for bound in bounds(document)}
+    longest = max(head(document["log"]) for document in documents)
+    reached = {longest, (0, f"0x{sha256().hex()}")}
+    linked: set[tuple[int, bytes]] = set()
+    every = (proof for document in documents for proof in proofs(document))
+    for proof in sorted(every, key=lambda proof: head(proof["log"]), reverse=True):
+        beginnings = [*map(head, proof["beginnings"])]
+        if head(proof["log"]) in reached or longest in beginnings:
+            reached.update(log for log in beginnings if log[0] < longest[0])
+            linked.update((bound["block"], raw(bound["block_hash"])) for bound in proof["blocks"])
     for document in documents:
         size = document["log"]["size"]
-        if size < documents[0]["log"]["size"] and any(it[0] >= size and it not in in_log for it in horizons(document)):
+        if size < longest[0] and any(it[0] >= size and it not in linked for it in horizons(document)):
             return False
         if head(document["log"]) not in reached or document["chain_id"] != documents[0]["chain_id"]:
             return False
-        reached.add(head(document.get("since") or document["log"]))
     return True

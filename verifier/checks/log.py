@@ -41,3 +41,7 @@ def check_since(since: Json, log: Json) -> None:
     seed = proof.pop(0)[1] if proof and proof[0][0][1] == old else raw(since["root"])
     roots = raw(since["root"]), raw(log["root"])
     require(climb(old - 1, seed, proof) == roots, "the log does not extend the earlier one")
+
+
+def head(log: Json) -> tuple[int, str]:
+    return log["size"], log["root"]

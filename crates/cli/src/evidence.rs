@@ -8,9 +8,11 @@ use super::reconcile::Comparison;
 use super::verify::{Verify, read_limited};
 use anyhow::{Context, Result, bail, ensure};
 use corvid::Height;
+use evidence::package::{INCLUDED, MANIFEST, is_file_name};
 use evidence::{Document, Head, Keys, Preparation, Signed, Verdict};
 use reqwest::Method;
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -131,7 +133,7 @@ impl Certify {
             let (verdict, manifest, keys) = package::fetch(options, &call, out).await?;
             return announce(options.format, out, &verdict, &manifest, keys);
         }
-        let since = self.since.as_deref().map(head_of).transpose()?;
+        let since = self.since.as_deref().map(Linked::read).transpose()?;
         let call = match self.comparison.upload("certificate", self.balances.as_deref())? {
             Some(call) => call,
             None => Call::get("certificate").with("kind", self.statement.then_some("statement")),
@@ -149,13 +151,14 @@ impl Prove {
         match self {
             Self::Event { block, tx_index, event_index, within, output } => {
                 let call = call("event").with("block", Some(block)).with("tx_index", Some(tx_index));
-                let log = within.as_deref().map(head_of).transpose()?;
+                let log = within.as_deref().map(document_at).transpose()?.map(|it| it.log);
                 output.fetch(options, call.with("event_index", Some(event_index)), None, log).await
             }
             Self::Link { first, second, output } => {
-                let mut heads = [head_of(&first)?, head_of(&second)?];
-                heads.sort_by_key(|head| head.size);
-                output.fetch(options, call("link"), Some(heads[0]), Some(heads[1])).await
+                let mut both = [Linked::read(&first)?, Linked::read(&second)?];
+                both.sort_by_key(|it| it.log.size);
+                let [earlier, later] = both;
+                output.fetch(options, call("link"), Some(earlier), Some(later.log)).await
             }
             Self::Dispute { output } => output.fetch(options, call("dispute"), None, None).await,
         }
@@ -164,17 +167,17 @@ impl Prove {
 
 impl Output {
     /// Asks for a file under the root `log` and extending `since`, where those are given, and saves it.
-    async fn fetch(self, options: &Options, call: Call, since: Option<Head>, log: Option<Head>) -> Result<()> {
+    async fn fetch(self, options: &Options, call: Call, earlier: Option<Linked>, log: Option<Head>) -> Result<()> {
+        let (since, blocks) =
+            earlier.map(|it| (it.log, Vec::from_iter(it.horizons.iter().map(u64::to_string)))).unzip();
+        let call = call.with("until_blocks", blocks.filter(|it| !it.is_empty()).map(|it| it.join(",")));
         let call = call.with("since", since.map(|head| head.size)).with("log_size", log.map(|head| head.size));
         let file = options.connect()?.bytes(&call).await?;
         let document = Document::parse(&file).context("the node sent a wrong file")?;
         let signed = evidence::verify(&file, &document.own_keys()).context("the node sent a wrong file")?;
-        for (wanted, given) in [(since, document.since.as_ref().map(|since| since.head())), (log, Some(document.log))] {
-            if let Some(Head { size, root }) = wanted.filter(|&wanted| Some(wanted) != given) {
-                bail!(
-                    "the certificate is not of this cluster's log: its first {size} blocks do not have the root {root}"
-                );
-            }
+        let unlinked = since.filter(|&since| !document.links(since)).or(log.filter(|&log| log != document.log));
+        if let Some(Head { size, root }) = unlinked {
+            bail!("the certificate is not of this cluster's log: its first {size} blocks do not have the root {root}");
         }
         let verdict = signed.verdict(None);
         write(&self.out, &file)?;
@@ -211,8 +214,31 @@ pub fn warning_lines(verdict: &Verdict) -> String {
     verdict.warnings.iter().map(|line| format!("WARNING: {line}\n")).collect()
 }
 
-fn head_of(path: &Path) -> Result<Head> {
-    Ok(Document::parse(&read_limited(path)?).with_context(|| format!("{} is no certificate", path.display()))?.log)
+/// What must be linked of a file, or of a whole package.
+struct Linked {
+    log: Head,
+    /// The blocks past that log on which its certificates rest.
+    horizons: BTreeSet<Height>,
+}
+
+impl Linked {
+    /// A manifest stands for those of its certificates that lie beside it.
+    fn read(path: &Path) -> Result<Self> {
+        let path = if path.is_dir() { path.join(MANIFEST) } else { path.into() };
+        let document = document_at(&path)?;
+        let mut horizons = BTreeSet::from_iter(document.horizon());
+        let listed = document.package.iter().flat_map(|manifest| &manifest.files);
+        let included = listed.filter(|it| it.name.starts_with(INCLUDED) && is_file_name(&it.name));
+        for path in included.map(|it| path.with_file_name(&it.name)).filter(|path| path.exists()) {
+            horizons.extend(document_at(&path)?.horizon());
+        }
+        let horizons = horizons.into_iter().map(|(block, _)| block).filter(|&block| block >= document.log.size);
+        Ok(Self { log: document.log, horizons: horizons.collect() })
+    }
+}
+
+fn document_at(path: &Path) -> Result<Document> {
+    Document::parse(&read_limited(path)?).with_context(|| format!("{} is no certificate", path.display()))
 }
 
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {

@@ -4,7 +4,7 @@
 use crate::canonical::Members;
 use crate::package::Manifest;
 use crate::rejection::Rejection;
-use crate::{Report, canonical};
+use crate::{Answer, Report, canonical};
 use alloy_primitives::Bytes;
 use chain::{Block, Header};
 use corvid::{Address, B256, B512, CHECKPOINT_INTERVAL, ChainKind, Checkpoint, Height, Millis, body};
@@ -37,6 +37,8 @@ pub struct Document {
     pub log: Head,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since: Option<Since>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub extension: Option<Extension>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub report: Option<Report>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -81,6 +83,22 @@ pub struct Since {
 impl Since {
     pub fn head(&self) -> Head {
         Head { size: self.size, root: self.root }
+    }
+}
+
+/// A log that begins with the file's own. It links what `since` cannot: a longer log, or a block that is past another file's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Extension {
+    pub log: Head,
+    /// The logs that it extends.
+    pub beginnings: Vec<Since>,
+    pub blocks: Vec<Bound>,
+}
+
+impl Extension {
+    pub fn begins_with(&self, log: Head) -> bool {
+        self.beginnings.iter().any(|it| it.head() == log)
     }
 }
 
@@ -215,9 +233,21 @@ impl Document {
         }
     }
 
+    /// The last block that bears on a certificate of transactions, and its hash. It may lie past the file's log.
+    pub fn horizon(&self) -> Option<(Height, B256)> {
+        let Answer::Transactions(it) = &self.report.as_ref()?.answer else { return None };
+        Some((it.until_block, it.until_hash))
+    }
+
+    /// Whether it shows that its own log and `other` are of one history.
+    pub fn links(&self, other: Head) -> bool {
+        self.since.iter().any(|it| it.head() == other) || self.extension.iter().any(|it| it.begins_with(other))
+    }
+
     /// The first format that has all of its members.
     pub(crate) fn needed_format(&self) -> Format {
         if self.report.as_ref().is_some_and(Report::needs_v3)
+            || self.extension.is_some()
             || self.package.as_ref().is_some_and(|it| it.from_block.is_some() || it.after_ms.is_some())
         {
             Format::V3

@@ -2,8 +2,9 @@
 
 use crate::proof::{consistency_nodes, halves, inclusion_nodes};
 use crate::rejection::{Rejection, require};
-use crate::{Answer, Bound, Claim, Document, Head, Signed};
-use corvid::{B256, Height, Span};
+use crate::{Bound, Claim, Document, Head, Signed, Since};
+use corvid::{B256, ChainKind, Height, Span};
+use foldhash::HashSet;
 use ledger::merkle::{hash_children, hash_leaf};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -40,8 +41,10 @@ pub fn check_no_conflict(files: &[Signed]) -> Result<(), Conflict> {
         let Claim::Dispute(dispute) = file.claim() else { continue };
         let is_disputed = |other: &Signed| {
             other.document.chain_id == file.document.chain_id
-                && (bounds(&other.document).any(|bound| bound.checkpoint.height >= dispute.lower.height)
-                    || horizon(&other.document).is_some_and(|(block, _)| block >= dispute.first_block()))
+                && (proofs(&other.document)
+                    .flat_map(|it| it.bounds)
+                    .any(|bound| bound.checkpoint.height >= dispute.lower.height)
+                    || other.document.horizon().is_some_and(|(block, _)| block >= dispute.first_block()))
         };
         if let Some(disputed) = files.iter().position(is_disputed) {
             let reason = format!("the first rests on blocks from {} on, which are disputed", dispute.first_block());
@@ -51,26 +54,37 @@ pub fn check_no_conflict(files: &[Signed]) -> Result<(), Conflict> {
     Ok(())
 }
 
-fn bounds(document: &Document) -> impl Iterator<Item = &Bound> {
-    document.bound.iter().chain(&document.opening)
+/// One log, with the earlier logs and the blocks that a file proves to be in it.
+struct Proofs<'a> {
+    log: Head,
+    beginnings: &'a [Since],
+    bounds: Vec<&'a Bound>,
 }
 
-/// The last block that bears on a certificate of transactions, and its hash. It may lie past the file's log.
-fn horizon(document: &Document) -> Option<(Height, B256)> {
-    let Answer::Transactions(it) = &document.report.as_ref()?.answer else { return None };
-    Some((it.until_block, it.until_hash))
-}
-
-/// Whether the file proves that its log has this block.
-fn has_in_log(document: &Document, (block, hash): (Height, B256)) -> bool {
-    bounds(document).any(|bound| (bound.block, bound.block_hash) == (block, hash))
+/// Those of a file's own log, and those of its extension.
+fn proofs(document: &Document) -> impl Iterator<Item = Proofs<'_>> {
+    let Document { log, since, bound, opening, extension, .. } = document;
+    let own = Proofs { log: *log, beginnings: since.as_slice(), bounds: bound.iter().chain(opening).collect() };
+    let extended = extension.iter().map(|it| Proofs {
+        log: it.log,
+        beginnings: &it.beginnings,
+        bounds: it.blocks.iter().collect(),
+    });
+    std::iter::once(own).chain(extended)
 }
 
 impl History {
     fn add(&mut self, document: &Document, file: usize) -> Result<(), Conflict> {
-        let (size, mut nodes) = (document.log.size, vec![(Span::new(0, document.log.size), document.log.root)]);
-        for bound in bounds(document) {
-            for header in bound.decode_headers(document.finality).expect("verification has decoded them") {
+        proofs(document).try_for_each(|it| self.add_proofs(it, document.finality, file))?;
+        let Some((height, hash)) = document.horizon() else { return Ok(()) };
+        agree(Span::single(height), *self.blocks.entry(height).or_insert((hash, file)), (hash, file))
+    }
+
+    fn add_proofs(&mut self, proofs: Proofs, kind: ChainKind, file: usize) -> Result<(), Conflict> {
+        let Proofs { log: Head { size, root }, beginnings, bounds } = proofs;
+        let mut nodes = vec![(Span::new(0, size), root)];
+        for bound in bounds {
+            for header in bound.decode_headers(kind).expect("verification has decoded them") {
                 let parent = header.height.checked_sub(1).map(|height| (height, header.parent));
                 for (height, hash) in parent.into_iter().chain([(header.height, header.hash())]) {
                     agree(Span::single(height), *self.blocks.entry(height).or_insert((hash, file)), (hash, file))?;
@@ -79,10 +93,7 @@ impl History {
             }
             nodes.extend(inclusion_nodes(bound.block, size).into_iter().flatten().zip(bound.inclusion.clone()));
         }
-        if let Some((height, hash)) = horizon(document) {
-            agree(Span::single(height), *self.blocks.entry(height).or_insert((hash, file)), (hash, file))?;
-        }
-        if let Some(since) = &document.since {
+        for since in beginnings {
             nodes.push((Span::new(0, since.size), since.root));
             nodes.extend(consistency_nodes(since.size, size).into_iter().flatten().zip(since.proof.clone()));
         }
@@ -123,7 +134,7 @@ pub fn check_one_log(files: &[Signed]) -> Result<Head, Rejection> {
     let mut documents: Vec<&Document> = files.iter().map(Signed::document).collect();
     documents.sort_by_key(|document| Reverse(document.log.size));
     let longest = documents.first().ok_or_else(|| Rejection("there are no files".into()))?;
-    let mut beginnings = vec![longest.log, Head::empty()];
+    let (beginnings, blocks) = linked_to(longest.log, &documents);
     for document in &documents {
         let Head { size, root } = document.log;
         require!(document.chain_id == longest.chain_id, "the files are of different chains");
@@ -135,14 +146,28 @@ pub fn check_one_log(files: &[Signed]) -> Result<Head, Rejection> {
              `prove link` makes, certify all with one --period or --log-size, or verify each by itself",
             longest.log.size
         );
-        if let Some(last @ (block, _)) = horizon(document).filter(|it| it.0 >= size && size < longest.log.size) {
+        if let Some(last @ (block, _)) = document.horizon().filter(|it| it.0 >= size && size < longest.log.size) {
             require!(
-                documents.iter().any(|other| has_in_log(other, last)),
+                blocks.contains(&last),
                 "a certificate of transactions rests on block {block}, which is past its log, and nothing here links that \
-                 block to the longer log: add any certificate of that block, or verify each by itself"
+                 block to the longer log: add the file that `prove link` makes from it or from its package, or verify each by itself"
             );
         }
-        beginnings.extend(document.since.as_ref().map(|since| since.head()));
     }
     Ok(longest.log)
+}
+
+/// The logs that are shown to begin `longest`, and the blocks that are shown to be in it or in an extension of it.
+fn linked_to(longest: Head, documents: &[&Document]) -> (Vec<Head>, HashSet<(Height, B256)>) {
+    let mut all = Vec::from_iter(documents.iter().flat_map(|it| proofs(it)));
+    all.sort_by_key(|it| Reverse(it.log.size));
+    let (mut logs, mut blocks) = (vec![longest, Head::empty()], HashSet::default());
+    for Proofs { log, beginnings, bounds } in all {
+        let heads = beginnings.iter().map(Since::head);
+        if logs.contains(&log) || heads.clone().any(|it| it == longest) {
+            logs.extend(heads.filter(|it| it.size < longest.size));
+            blocks.extend(bounds.iter().map(|it| (it.block, it.block_hash)));
+        }
+    }
+    (logs, blocks)
 }

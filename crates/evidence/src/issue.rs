@@ -2,7 +2,9 @@
 
 use crate::document::{Format, digest, message};
 use crate::package::Manifest;
-use crate::{Bound, Dispute, Document, Event, Head, MAX_FILE_BYTES, Rejection, Report, Signed, Since, canonical};
+use crate::{
+    Bound, Dispute, Document, Event, Extension, Head, MAX_FILE_BYTES, Rejection, Report, Signed, Since, canonical,
+};
 use corvid::{B256, B512, Chain, ChainKind};
 use ed25519_dalek::{Signer, SigningKey};
 
@@ -13,6 +15,7 @@ pub struct Draft {
     pub kind: ChainKind,
     pub log: Head,
     pub since: Option<Since>,
+    pub extension: Option<Extension>,
     pub bound: Option<Bound>,
     pub opening: Option<Bound>,
     pub report: Option<Report>,
@@ -38,6 +41,7 @@ impl Draft {
             kind: ChainKind::Corvid,
             log,
             since: None,
+            extension: None,
             bound: None,
             opening: None,
             report: None,
@@ -53,6 +57,7 @@ impl Draft {
             kind,
             log,
             since,
+            extension,
             bound,
             opening,
             report,
@@ -69,6 +74,7 @@ impl Draft {
             cluster_key,
             log,
             since,
+            extension,
             report,
             event,
             bound,

@@ -22,7 +22,7 @@ mod verify;
 
 pub use books::{BookEntry, BooksHasher, MAX_LISTED_ENTRIES};
 pub use canonical::{MAX_FILE_BYTES, MAX_NUMBER};
-pub use document::{Bound, Claim, Dispute, Document, Event, Head, Since};
+pub use document::{Bound, Claim, Dispute, Document, Event, Extension, Head, Since};
 pub use history::{Conflict, check_no_conflict, check_one_log};
 pub use issue::{Draft, IssueError};
 pub use page::{IndexPart, PAGE_STYLE, Preparation};

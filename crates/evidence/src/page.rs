@@ -226,6 +226,7 @@ fn rest(document: &Document) -> Value {
         cluster_key,
         log,
         since,
+        extension,
         report,
         event,
         bound,
@@ -238,7 +239,7 @@ fn rest(document: &Document) -> Value {
         "format": format, "chain_id": chain_id, "chain_key": chain_key, "cluster_key": cluster_key, "log": log,
         "since": since, "report": report.as_ref().map(rest_of_report), "event": event, "bound": bound,
         "opening": opening, "dispute": dispute, "package": package, "signature": signature,
-        "finality": (!finality.is_corvid()).then_some(finality),
+        "finality": (!finality.is_corvid()).then_some(finality), "extension": extension,
     })
 }
 

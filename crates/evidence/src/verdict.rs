@@ -2,7 +2,7 @@
 
 use crate::package::Manifest;
 use crate::transactions::words;
-use crate::{Answer, Bound, Claim, Dispute, Replayed, Report, RuledToken, Signed, Unexplained, superseded};
+use crate::{Answer, Bound, Claim, Dispute, Extension, Replayed, Report, RuledToken, Signed, Unexplained, superseded};
 use corvid::{B256, ChainKind, Millis};
 use ledger::TokenRule;
 use serde::Serialize;
@@ -74,6 +74,11 @@ impl Signed {
         if let Some(since) = &self.document.since {
             proved
                 .push(format!("The log whose root is {} only appends to that whose root is {}.", log.root, since.root));
+        }
+        if let Some(Extension { log, beginnings, blocks }) = &self.document.extension {
+            let begins = beginnings.iter().map(|it| format!("begins with that whose root is {}", it.root));
+            let facts = Vec::from_iter(begins.chain(blocks.iter().map(|it| format!("has block {}", it.block))));
+            proved.push(format!("The log whose root is {} {}.", log.root, facts.join(", and ")));
         }
         let title = match self.claim() {
             Claim::Certificate(bound, report) => {

@@ -3,7 +3,7 @@
 use crate::document::{digest, message};
 use crate::proof::{root_from_consistency, root_from_inclusion};
 use crate::rejection::{Rejection, require};
-use crate::{Answer, Bound, Claim, Dispute, Document, Event, Head, canonical};
+use crate::{Answer, Bound, Claim, Dispute, Document, Event, Head, Since, canonical};
 use chain::Header;
 use corvid::{B256, Chain, ChainKind};
 use ed25519_dalek::{Signature, VerifyingKey};
@@ -82,15 +82,24 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
             "`opening` is not a cut-off just before a statement's first block"
         );
     }
-    if let Some(since) = &document.since {
-        let root = root_from_consistency(since.size, log.size, since.root, &since.proof);
-        require!(root == Some(log.root), "the log does not extend the earlier one of {} blocks", since.size);
+    document.since.iter().try_for_each(|since| check_since(since, log))?;
+    if let Some(extension) = &document.extension {
+        let may_have_one = matches!(document.claim()?, Claim::Certificate(..) | Claim::Link(_));
+        require!(may_have_one && extension.begins_with(log), "`extension` is not of a certificate's or link's own log");
+        extension.beginnings.iter().try_for_each(|since| check_since(since, extension.log))?;
+        extension.blocks.iter().try_for_each(|it| self::check_bound(it, &chain, kind, extension.log).map(drop))?;
     }
     let (digest, signature) = (digest(json), Signature::from_bytes(&document.signature.0));
     let outcome =
         VerifyingKey::from_bytes(&cluster_key.0).and_then(|key| key.verify_strict(&message(digest), &signature));
     require!(outcome.is_ok(), "the cluster's signature does not match: the file was changed after it was signed");
     Ok(Signed { document, digest })
+}
+
+fn check_since(since: &Since, log: Head) -> Result<(), Rejection> {
+    let root = root_from_consistency(since.size, log.size, since.root, &since.proof);
+    require!(root == Some(log.root), "the log does not extend the earlier one of {} blocks", since.size);
+    Ok(())
 }
 
 /// Gives the bound's header once it is known to be in the chain and in the log.

@@ -4,7 +4,7 @@ use crate::log::Log;
 use crate::world::{SECRET, WORLD, file, holdings};
 use corvid::{B256, Chain, Checkpoint, Header, Height};
 use ed25519_dalek::SigningKey;
-use evidence::{Answer, Bound, Dispute, Document, Draft, Head, Signed, check_no_conflict, verify};
+use evidence::{Answer, Bound, Dispute, Document, Draft, Extension, Head, Signed, check_no_conflict, verify};
 
 const BLOCKS: usize = 1024;
 
@@ -37,9 +37,13 @@ impl History {
         self.of_answer(block, size, holdings())
     }
 
-    fn of_answer(&self, block: Height, size: u64, answer: Answer) -> Vec<u8> {
+    fn bound(&self, block: Height, size: u64) -> Bound {
         let headers = &self.log.headers[block as usize..=(block | 63) as usize];
-        let bound = Some(Bound::new(headers, self.checkpoint(block | 63), self.log.prove(block, size).1));
+        Bound::new(headers, self.checkpoint(block | 63), self.log.prove(block, size).1)
+    }
+
+    fn of_answer(&self, block: Height, size: u64, answer: Answer) -> Vec<u8> {
+        let bound = Some(self.bound(block, size));
         file(Draft { bound, report: WORLD.certificate(answer).report, ..self.draft(size) })
     }
 
@@ -56,6 +60,16 @@ impl History {
 
     fn link(&self, since: u64, size: u64) -> Vec<u8> {
         file(Draft { since: Some(self.log.prove(since - 1, size).2), ..self.draft(size) })
+    }
+
+    /// The log of `size` blocks, with two of its beginnings and one of its blocks.
+    fn extension(&self, size: u64, beginnings: [u64; 2], block: Height) -> Extension {
+        let beginnings = beginnings.map(|since| self.log.prove(since - 1, size).2).into();
+        Extension { log: self.draft(size).log, beginnings, blocks: vec![self.bound(block, size)] }
+    }
+
+    fn extended_link(&self, size: u64, extension: Extension) -> Vec<u8> {
+        file(Draft { since: Some(self.log.prove(127, size).2), extension: Some(extension), ..self.draft(size) })
     }
 
     fn dispute(&self, lower: Checkpoint, other: Checkpoint) -> Vec<u8> {
@@ -133,6 +147,38 @@ fn transactions_that_rest_on_a_block_past_their_log_need_that_block_linked_too()
     assert!(is_one_log(&[one.transactions(400), one.link(128, 1024), one.certificate(400, 1024)]));
     assert!(is_one_log(&[one.transactions(127), two.link(128, 1024)]));
     assert!(is_one_log(&[one.transactions(400), one.certificate(100, 128)]));
+}
+
+/// A link to a log of 320 blocks, with a block of a longer one.
+pub fn extended_link() -> Vec<u8> {
+    let one = History::new(0, None);
+    one.extended_link(320, one.extension(448, [128, 320], 447))
+}
+
+/// Transactions that rest on block 400, each time with a link, and whether that puts them in one log.
+pub fn extended_cases() -> [([Vec<u8>; 2], bool); 4] {
+    let [one, two] = [None, Some(300)].map(|fork| History::new(0, fork));
+    let links = [
+        (one.extended_link(1024, one.extension(1024, [128, 1024], 400)), true),
+        (one.extended_link(320, one.extension(401, [128, 320], 400)), true),
+        (one.extended_link(1024, one.extension(1024, [128, 1024], 399)), false),
+        (two.extended_link(1024, two.extension(1024, [128, 1024], 900)), false),
+    ];
+    links.map(|(link, is_one_log)| ([one.transactions(400), link], is_one_log))
+}
+
+#[test]
+fn an_extension_links_a_block_only_to_its_own_history() {
+    let is_one_log =
+        |files: &[Vec<u8>]| evidence::check_one_log(&Vec::from_iter(files.iter().map(|it| accepted(it)))).is_ok();
+    extended_cases().into_iter().for_each(|(files, expected)| assert_eq!(is_one_log(&files), expected));
+    let [one, two] = [None, Some(300)].map(|fork| History::new(0, fork));
+    let aside = one.extended_link(256, one.extension(401, [128, 256], 400));
+    assert!(!is_one_log(&[one.transactions(400), aside, two.link(256, 1024)]));
+    let grafted = Extension { blocks: vec![one.bound(400, 1024)], ..two.extension(1024, [128, 1024], 400) };
+    for forged in [grafted, one.extension(1024, [128, 1024], 400)].map(|it| two.extended_link(1024, it)) {
+        assert!(verify(&forged, &Document::parse(&forged).unwrap().own_keys()).is_err());
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The Python verifier accepts and rejects the same files.
 
 use crate::forgeries::{changed, reformatted, signed_again};
-use crate::histories::cases;
+use crate::histories::{cases, extended_cases, extended_link};
 use crate::log::{Log, headers};
 use crate::matched::{of_first_version, overstated, paired, rounded};
 use crate::world::{BLOCKS, LEAD, SECRET, WORLD, file, holdings};
@@ -103,6 +103,20 @@ fn both_verifiers_give_as_many_warnings() {
         let ours = verify(&file, &WORLD.keys()).unwrap().verdict(None).warnings;
         assert_eq!(printed.matches("WARNING").count(), ours.len(), "{printed}");
     }
+}
+
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn both_verifiers_judge_an_extension_alike() {
+    let (link, keys) = (extended_link(), Document::parse(&extended_link()).unwrap().own_keys());
+    for ([certificate, link], is_one_log) in extended_cases() {
+        assert_eq!(python(&[&certificate, &link], &keys, &[]).status.success(), is_one_log);
+    }
+    let forged = Vec::from_iter(changed(&link).iter().filter_map(signed_again));
+    let printed =
+        String::from_utf8(python(&Vec::from_iter(forged.iter().map(|it| &it.1[..])), &keys, &[]).stdout).unwrap();
+    let theirs = printed.lines().filter(|it| !it.starts_with(' ')).map(|it| it.starts_with("ACCEPTED"));
+    assert_eq!(Vec::from_iter(theirs), Vec::from_iter(forged.iter().map(|it| verify(&it.1, &keys).is_ok())));
 }
 
 /// The released 0.5.0 issued the file.

@@ -149,3 +149,38 @@ async fn a_period_s_certificates_rest_on_no_block_of_a_later_dispute() -> Result
     world.says(2, reconcile, "disputed since the close")?;
     world.says(1, &format!("{reconcile} --until 63"), "not_on_chain")
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs anvil"]
+async fn a_package_with_transactions_verifies_with_any_file_that_it_is_linked_to() -> Result<()> {
+    let (world, _, [_, at]) = with_closed_year().await?;
+    book_a_late_payment(&world, at).await?;
+    for line in [
+        "period close Next --after 60 --at 70",
+        "certify --transactions ledger.csv --unit base --period FY --out ledger.json",
+        "certify oak --period FY --include ledger.json --out fy/",
+        "certify oak --period Next --out next/",
+        "prove link next/manifest.json fy/manifest.json --out link.json",
+    ] {
+        world.says(0, line, "")?;
+    }
+    world.both_verifiers_say(0, "fy next link.json", "ACCEPTED")?;
+    world.says(0, "certify oak --since ledger.json --out now.json", "Wrote")?;
+    world.both_verifiers_say(0, "fy now.json", "ACCEPTED")?;
+    world.both_verifiers_say(1, "fy next", "prove link")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs anvil"]
+async fn a_certificate_stays_in_its_period_s_log_though_the_earlier_file_s_is_longer() -> Result<()> {
+    let (world, _, [_, at]) = with_closed_year().await?;
+    book_a_late_payment(&world, at).await?;
+    world.says(0, "certify oak --at 30 --log-size 100 --out interim.json", "Wrote")?;
+    for (what, folder) in [("oak --statement", "one"), ("--transactions ledger.csv --unit base", "two")] {
+        world.says(0, &format!("certify {what} --period FY --since interim.json --out year.json"), "Wrote")?;
+        world.says(0, &format!("certify oak --period FY --include year.json --out {folder}/"), "Wrote")?;
+        world.both_verifiers_say(0, folder, "ACCEPTED")?;
+        world.both_verifiers_say(0, &format!("{folder} interim.json"), "ACCEPTED")?;
+    }
+    Ok(())
+}

@@ -23,10 +23,11 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use corvid::{Address, Height};
 use evidence::{Dispute, Draft, Event, Head};
-use issuer::{Content, CutOffs, Form, Format, Issuer};
+use issuer::{Content, CutOffs, Earlier, Form, Format, Issuer};
 use ledger::{Conflict, Pin};
 use query::{Ask, At, Bound, Edge};
 use serde::Deserialize;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
@@ -34,6 +35,9 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 /// What a certificate's row takes as an answer, as a report, and in the file that is written and checked.
 const ROW_BYTES: usize = 1 << 10;
+
+/// Each comes with up to 64 headers.
+const MAX_LINKED_BLOCKS: usize = 256;
 
 pub fn routes() -> OpenApiRouter<Arc<Node>> {
     OpenApiRouter::new()
@@ -76,6 +80,8 @@ struct Order {
     log_size: Option<u64>,
     /// An earlier file's `log.size`, to add the proof that this log extends that one.
     since: Option<u64>,
+    /// With `since`: the `until_block` of the earlier file, or of each certificate in its package, with commas between.
+    until_blocks: Option<String>,
     #[serde(default)]
     #[param(inline)]
     format: Format,
@@ -108,6 +114,7 @@ impl Order {
             decoder_version,
             log_size,
             since,
+            until_blocks,
             format,
             preparer,
         } = self;
@@ -122,8 +129,24 @@ impl Order {
             decoder_version,
             ..Question::default()
         };
-        let log_size = log_size.or(question.period(caller).map(|period| period.log_size.max(since.unwrap_or(0))));
-        Ok((question, kind, Form { log_size, since, format, preparer }))
+        let earlier = earlier(since, until_blocks, log_size)?;
+        let log_size = log_size.or(question.period(caller).map(|period| period.log_size));
+        Ok((question, kind, Form { log_size, earlier, format, preparer }))
+    }
+}
+
+/// Only a period's own log may be shorter than the earlier file's, and not a `log_size` that was asked for.
+fn earlier(since: Option<u64>, until_blocks: Option<String>, log_size: Option<u64>) -> Result<Option<Earlier>> {
+    if let Some(size) = log_size.filter(|&size| since > Some(size)) {
+        return Err(ApiError::invalid(format!("the earlier log's size is from 1 to {size}")));
+    }
+    let blocks = until_blocks.iter().flat_map(|list| list.split_terminator(','));
+    let horizons: Option<BTreeSet<Height>> = blocks.map(|block| block.trim().parse().ok()).collect();
+    match horizons.filter(|it| it.len() <= MAX_LINKED_BLOCKS && (since.is_some() || it.is_empty())) {
+        Some(horizons) => Ok(since.map(|log_size| Earlier { log_size, horizons })),
+        None => Err(ApiError::invalid(format!(
+            "`until_blocks` needs `since`, and has up to {MAX_LINKED_BLOCKS} block numbers with commas between"
+        ))),
     }
 }
 
@@ -260,6 +283,8 @@ async fn prove_event(
 struct LinkOrder {
     /// The earlier file's `log.size`.
     since: u64,
+    /// The `until_block` of the earlier file, or of each certificate in its package, with commas between.
+    until_blocks: Option<String>,
     /// The later file's. By default, W + 1.
     log_size: Option<u64>,
 }
@@ -273,10 +298,10 @@ async fn prove_link(
     State(node): App,
     Extension(issuer): Extension<Arc<Issuer>>,
     caller: Caller,
-    Params(LinkOrder { since, log_size }): Params<LinkOrder>,
+    Params(LinkOrder { since, until_blocks, log_size }): Params<LinkOrder>,
 ) -> Result<Response> {
     let bound = certified(&node, &caller, log_size.and_then(|size| size.checked_sub(1))).await?;
-    let form = Form { log_size, since: Some(since), ..Form::default() };
+    let form = Form { log_size, earlier: earlier(Some(since), until_blocks, log_size)?, ..Form::default() };
     issuer.issue(&node, &bound, Content::Link, form).await
 }
 

@@ -7,12 +7,13 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use chain::{Header, VerifiedBlock};
 use corvid::{B256, Height, Millis, Span};
-use evidence::{Draft, Event, IssueError, Preparation, ProofError, Prover, Report};
+use evidence::{Answer, Draft, Event, Extension, IssueError, Preparation, ProofError, Prover, Report};
 use futures::future::{OptionFuture, try_join_all};
 use ledger::State;
 use query::{Bound, Extent, QueryError};
 use segment::Reader;
 use serde::Deserialize;
+use std::collections::BTreeSet;
 use store::Store;
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
@@ -33,9 +34,16 @@ pub enum Format {
 #[derive(Default)]
 pub struct Form {
     pub log_size: Option<u64>,
-    pub since: Option<u64>,
+    pub earlier: Option<Earlier>,
     pub format: Format,
     pub preparer: Option<String>,
+}
+
+/// A file, or a package, with which the new one is to verify.
+pub struct Earlier {
+    pub log_size: u64,
+    /// The `until_block` of each of its certificates of transactions.
+    pub horizons: BTreeSet<Height>,
 }
 
 /// The moments by which a report's blocks were asked for, if they were.
@@ -60,6 +68,13 @@ pub enum Content {
     Link,
 }
 
+impl Content {
+    fn horizon(&self) -> Option<Height> {
+        let Self::Report(report, _) = self else { return None };
+        if let Answer::Transactions(matched) = &report.answer { Some(matched.until_block) } else { None }
+    }
+}
+
 pub struct Issuer {
     prover: Prover,
     turns: Semaphore,
@@ -75,8 +90,12 @@ impl Issuer {
     pub async fn issue(&self, node: &Node, bound: &Bound, content: Content, form: Form) -> Result<Response> {
         let _turn = self.turns.acquire().await;
         let cut_offs = if let Content::Report(_, cut_offs) = content { cut_offs } else { CutOffs::default() };
-        let (blank, secret) =
-            (self.draft(node, bound, cut_offs, form.log_size, form.since).await?, secret(node, &bound.view)?);
+        let size = form.log_size.unwrap_or(bound.view.log.certified_end());
+        let since = form.earlier.as_ref().map(|it| it.log_size).filter(|&since| since <= size);
+        let (mut blank, secret) = (self.draft(node, bound, cut_offs, size, since).await?, secret(node, &bound.view)?);
+        if let Some(earlier) = form.earlier {
+            blank.extension = self.extension(node, &bound.view, (size, content.horizon()), earlier).await?;
+        }
         let draft = match content {
             Content::Report(report, _) => Draft { report: Some(*report), ..blank },
             Content::Event(event) => Draft { event: Some(event), ..blank },
@@ -100,16 +119,12 @@ impl Issuer {
         node: &Node,
         bound: &Bound,
         cut_offs: CutOffs,
-        log_size: Option<u64>,
+        size: u64,
         since: Option<u64>,
     ) -> Result<Draft> {
         assert!(bound.certified, "nothing provisional is ever signed");
-        let (view, block, end) = (&*bound.view, bound.block, bound.view.log.certified_end());
-        let size = log_size.unwrap_or(end);
-        if size.max(since.unwrap_or(0)) > end {
-            return Err(QueryError::PastWatermark(format!("the certified log has only {end} blocks")).into());
-        }
-        let store = &*node.store;
+        let (view, block, store) = (&*bound.view, bound.block, &*node.store);
+        check_certified(view, size)?;
         let edges = [block + 1, size].into_iter().chain(since).filter_map(|end| end.checked_sub(1));
         let edges = edges.chain(cut_offs.opening.map(|(block, _)| block));
         let opening = OptionFuture::from(cut_offs.opening.map(|(block, time)| path(store, view, block, time)));
@@ -126,12 +141,53 @@ impl Issuer {
         })
     }
 
+    /// What `since` leaves unlinked between the two files: an earlier log that is the longer, and blocks past the shorter.
+    async fn extension(
+        &self,
+        node: &Node,
+        view: &State,
+        (size, horizon): (u64, Option<Height>),
+        earlier: Earlier,
+    ) -> Result<Option<Extension>> {
+        let (sizes @ [shorter, longer], mut horizons) = match earlier.log_size {
+            other if other > size => ([size, other], BTreeSet::from_iter(horizon)),
+            other => ([other, size], earlier.horizons),
+        };
+        horizons.retain(|&block| block >= shorter && shorter < longer);
+        if horizons.is_empty() && size == longer {
+            return Ok(None);
+        }
+        let (store, whole) = (&*node.store, horizons.last().map_or(longer, |last| longer.max(last.saturating_add(1))));
+        check_certified(view, whole)?;
+        let mut blocks = Vec::new();
+        for block in horizons {
+            let (pages, bound) =
+                futures::try_join!(pages(store, view, [block, whole - 1].into_iter()), path(store, view, block, None))?;
+            let inclusion = block_in_place(|| self.prover.tree(&view.log, whole, &pages)?.inclusion(block))?;
+            blocks.push(evidence::Bound { inclusion, ..bound });
+        }
+        let pages =
+            pages(store, view, [shorter, longer, whole].into_iter().filter_map(|end| end.checked_sub(1))).await?;
+        block_in_place(|| {
+            let tree = self.prover.tree(&view.log, whole, &pages)?;
+            let beginnings = sizes.into_iter().map(|size| tree.since(size)).collect::<std::result::Result<_, _>>()?;
+            Ok(Some(Extension { log: tree.head()?, beginnings, blocks }))
+        })
+    }
+
     /// The bound's block, rebuilt from the stored events.
     pub async fn block(&self, store: &dyn Store, bound: &Bound) -> Result<VerifiedBlock> {
         let _turn = self.turns.acquire().await;
         let segment = bound.view.log.segment_at(bound.block).expect("a bound is stored");
         let (mut blocks, _) = Reader::new(store, &bound.view, segment).blocks().await.map_err(ApiError::unavailable)?;
         Ok(blocks.swap_remove((bound.block - segment.span().start) as usize))
+    }
+}
+
+fn check_certified(view: &State, size: u64) -> Result<()> {
+    match view.log.certified_end() {
+        end if size > end => Err(QueryError::PastWatermark(format!("the certified log has only {end} blocks")).into()),
+        _ => Ok(()),
     }
 }
 
@@ -151,7 +207,7 @@ async fn records(store: &dyn Store, view: &State, span: Span) -> Result<Vec<segm
 
 /// The headers of the segments that hold `blocks`, in order.
 async fn pages(store: &dyn Store, view: &State, blocks: impl Iterator<Item = Height>) -> Result<Vec<Header>> {
-    let spans: std::collections::BTreeSet<Span> =
+    let spans: BTreeSet<Span> =
         blocks.filter_map(|block| view.log.segment_at(block)).map(|segment| segment.span()).collect();
     let pages = try_join_all(spans.into_iter().map(|span| records(store, view, span))).await?;
     Ok(pages.into_iter().flatten().map(|record| record.header).collect())

@@ -79,7 +79,7 @@ pub async fn package(
         (caller.view.periods.get(order.period).map_err(ApiError::invalid)?, order.subjects(&caller, &bound)?);
     let from_block = (order.kind == Some(Kind::Statement)).then_some(extent.from_block);
     let cut_offs = CutOffs::of(&extent, from_block);
-    let blank = issuer.draft(&node, &bound, cut_offs, Some(period.log_size), None).await?;
+    let blank = issuer.draft(&node, &bound, cut_offs, period.log_size, None).await?;
     let (secret, memory, manifest) =
         (secret(&node, &bound.view)?, pass.memory(), manifest(period, extent, order.preparer.clone()));
 
