@@ -25,7 +25,7 @@ The fuzzer cannot sign as the chain, and does not see memory that is reserved an
 
 ## Large files
 
-CPU time and peak memory of a rejection:
+CPU time and peak memory of a rejection, before [the signature came first](bugs/forged-certificate-took-gigabytes.md):
 
 | File | `ledgerproof verify` | `verify.py` |
 |---|---|---|

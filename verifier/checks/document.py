@@ -7,6 +7,7 @@ from .basics import Json, check_signature, digest, raw, require
 from .bound import check_bound, check_dispute, check_finality_rule
 from .event import check_event, check_log
 from .form import MAX_FILE_BYTES, parse
+from .large import LARGE_FILE_BYTES, signed_parts
 from .log import check_since, head
 from .reconciled import check_period
 from .report import check_report, rises
@@ -25,6 +26,11 @@ def read(name: Path) -> bytes:
         return file.read(min(MAX_FILE_BYTES, name.stat().st_size or MAX_FILE_BYTES) + 1)
 
 
+def check_signed(key: str, signature: str, of_file: bytes, keys: Keys) -> None:
+    require(raw(key) in keys.cluster, "the file is signed with another cluster key")
+    check_signature(key, signature, SIGNED_PREFIX + of_file, "cluster")
+
+
 def check_extension(extension: Json, document: Json) -> None:
     require(not document.keys() & {"event", "package", "dispute"}, "only a certificate or a link has an extension")
     require(head(document["log"]) in map(head, extension["beginnings"]), "the extension is of another log")
@@ -35,9 +41,10 @@ def check_extension(extension: Json, document: Json) -> None:
 
 
 def verify(file: bytes, keys: Keys) -> Json:
+    if LARGE_FILE_BYTES < len(file) <= MAX_FILE_BYTES:
+        check_signed(*signed_parts(file), keys)
     document = parse(file)
     require(raw(document["chain_key"]) == keys.chain, "the file is for another chain key")
-    require(raw(document["cluster_key"]) in keys.cluster, "the file is signed with another cluster key")
     if "finality" in document:
         check_finality_rule(document["finality"]["ethereum"], document)
     if "bound" in document:
@@ -66,5 +73,5 @@ def verify(file: bytes, keys: Keys) -> Json:
     if "dispute" in document:
         check_dispute(**document["dispute"], document=document)
     signed = {name: member for name, member in document.items() if name != "signature"}
-    check_signature(document["cluster_key"], document["signature"], SIGNED_PREFIX + digest(signed), "cluster")
+    check_signed(document["cluster_key"], document["signature"], digest(signed), keys)
     return document

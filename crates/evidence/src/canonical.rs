@@ -2,7 +2,7 @@
 
 use crate::rejection::{Rejection, require};
 use corvid::B256;
-use serde::de::{DeserializeOwned, Error, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer};
+use serde::de::{DeserializeOwned, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeMap;
@@ -28,7 +28,6 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 pub struct Canonical(String);
 
 /// An object whose members are canonical.
-#[derive(Deserialize)]
 pub struct Members(BTreeMap<String, Canonical>);
 
 impl Canonical {
@@ -38,18 +37,31 @@ impl Canonical {
 }
 
 impl Members {
-    pub fn without(mut self, name: &str) -> Canonical {
-        self.0.remove(name);
-        self.join()
+    pub fn get<T: DeserializeOwned>(&self, name: &str) -> Result<T, Rejection> {
+        let member = self.0.get(name).filter(|member| member.0.len() <= MAX_COMPLAINT_CHARS);
+        read(member.ok_or_else(|| malformed(format!("`{name}` is missing or too long")))?.0.as_bytes())
+    }
+
+    /// That of the object which has all but one of them.
+    pub fn hash_without(&self, name: &str) -> B256 {
+        let mut hasher = Sha256::new();
+        write_object(self.0.iter().filter(|it| it.0 != name), |part| hasher.update(part));
+        B256::new(hasher.finalize().into())
     }
 
     fn join(self) -> Canonical {
-        let mut text = String::from("{");
-        for (nth, (name, Canonical(member))) in self.0.into_iter().enumerate() {
-            text.extend([if nth == 0 { "" } else { "," }, &quoted(&name), ":", &member]);
-        }
-        Canonical(text + "}")
+        let mut text = String::new();
+        write_object(self.0.iter(), |part| text.push_str(part));
+        Canonical(text)
     }
+}
+
+fn write_object<'a>(members: impl Iterator<Item = (&'a String, &'a Canonical)>, mut write: impl FnMut(&str)) {
+    write("{");
+    for (nth, (name, Canonical(member))) in members.enumerate() {
+        [if nth == 0 { "" } else { "," }, &quoted(name), ":", member].into_iter().for_each(&mut write);
+    }
+    write("}");
 }
 
 fn quoted(text: &str) -> String {
@@ -61,17 +73,25 @@ pub fn of<T: DeserializeOwned>(value: &impl Serialize) -> Result<T, Rejection> {
     serde_json::to_vec(value).and_then(|json| serde_json::from_slice(&json)).map_err(malformed)
 }
 
-/// Reads a `T`, which must be the very object that the file holds.
+/// A file's members, in no more memory than its text takes.
+pub fn members(file: &[u8]) -> Result<Members, Rejection> {
+    require!(file.len() <= MAX_FILE_BYTES, "the file is larger than {} MiB", MAX_FILE_BYTES >> 20);
+    crate::shape::check(file)?;
+    read(file)
+}
+
+fn read<T: DeserializeOwned>(file: &[u8]) -> Result<T, Rejection> {
+    serde_json::from_slice(file.strip_prefix(BYTE_ORDER_MARK).unwrap_or(file)).map_err(malformed)
+}
+
+/// Reads a `T`, which must be the very object whose [`members`] were `written` in the file.
 ///
 /// The derived parsers refuse repeated and unknown keys, but forgive spellings such as upper-case hex, leading zeros
 /// or an array for an object. Writing the result back and comparing refuses all of those at once.
-pub fn parse<T: Serialize + DeserializeOwned>(file: &[u8]) -> Result<(T, Members), Rejection> {
-    require!(file.len() <= MAX_FILE_BYTES, "the file is larger than {} MiB", MAX_FILE_BYTES >> 20);
-    let file = file.strip_prefix(BYTE_ORDER_MARK).unwrap_or(file);
-    let parsed: T = serde_json::from_slice(file).map_err(malformed)?;
+pub fn parse<T: Serialize + DeserializeOwned>(file: &[u8], Members(written): &Members) -> Result<T, Rejection> {
+    let parsed: T = read(file)?;
     let Members(proper) = of(&parsed)?;
-    let Members(written) = serde_json::from_slice(file).map_err(malformed)?;
-    for (name, Canonical(text)) in &written {
+    for (name, Canonical(text)) in written {
         let proper = proper.get(name).map_or("", |member| &member.0);
         if text != proper {
             let at = text.bytes().zip(proper.bytes()).take_while(|(a, b)| a == b).count();
@@ -80,12 +100,40 @@ pub fn parse<T: Serialize + DeserializeOwned>(file: &[u8]) -> Result<(T, Members
             return Err(malformed(format!("`{name}` is not written in its one valid form, near {near}")));
         }
     }
-    Ok((parsed, Members(written)))
+    Ok(parsed)
 }
 
 fn malformed(complaint: impl fmt::Display) -> Rejection {
     let complaint: String = complaint.to_string().chars().take(MAX_COMPLAINT_CHARS).collect();
     Rejection(format!("the file is malformed: {}", complaint.replace(char::is_control, " ")))
+}
+
+impl<'de> Deserialize<'de> for Members {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Collector)
+    }
+}
+
+/// A repeated member would be in no digest.
+struct Collector;
+
+impl<'de> Visitor<'de> for Collector {
+    type Value = Members;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Members, A::Error> {
+        let mut members = BTreeMap::new();
+        while let Some((name, member)) = entries.next_entry::<String, _>()? {
+            if members.contains_key(&name) {
+                return Err(A::Error::custom(format_args!("duplicate field `{name:.100}`")));
+            }
+            members.insert(name, member);
+        }
+        Ok(Members(members))
+    }
 }
 
 impl<'de> Deserialize<'de> for Canonical {
@@ -130,6 +178,6 @@ impl<'de> Visitor<'de> for Rewriter {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, members: A) -> Result<Canonical, A::Error> {
-        BTreeMap::deserialize(MapAccessDeserializer::new(members)).map(|members| Members(members).join())
+        Collector.visit_map(members).map(Members::join)
     }
 }

@@ -219,7 +219,7 @@ pub enum Claim<'a> {
 impl Document {
     /// Reads a file and checks its form only.
     pub fn parse(file: &[u8]) -> Result<Self, Rejection> {
-        canonical::parse(file).map(|(document, _)| document)
+        canonical::parse(file, &canonical::members(file)?)
     }
 
     pub fn claim(&self) -> Result<Claim<'_>, Rejection> {
@@ -260,8 +260,8 @@ impl Document {
 }
 
 /// The hash of a file's JSON without its signature.
-pub(crate) fn digest(document: Members) -> B256 {
-    document.without("signature").hash()
+pub(crate) fn digest(document: &Members) -> B256 {
+    document.hash_without("signature")
 }
 
 /// What the cluster signs, in every format. The digest covers the format's name.

@@ -111,7 +111,7 @@ impl Draft {
 
 impl Document {
     fn signed(self, key: &SigningKey) -> Result<Self, Rejection> {
-        let signature = key.sign(&message(digest(canonical::of(&self)?)));
+        let signature = key.sign(&message(digest(&canonical::of(&self)?)));
         Ok(Self { signature: signature.to_bytes().into(), ..self })
     }
 

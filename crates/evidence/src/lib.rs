@@ -14,6 +14,7 @@ mod prover;
 mod rejection;
 mod replay;
 mod report;
+mod shape;
 mod superseded;
 mod tally;
 mod transactions;

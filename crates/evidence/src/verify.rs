@@ -3,9 +3,10 @@
 use crate::document::{digest, message};
 use crate::proof::{root_from_consistency, root_from_inclusion};
 use crate::rejection::{Rejection, require};
+use crate::shape::LARGE_FILE_BYTES;
 use crate::{Answer, Bound, Claim, Dispute, Document, Event, Head, Since, canonical};
 use chain::Header;
-use corvid::{B256, Chain, ChainKind};
+use corvid::{B256, B512, Chain, ChainKind};
 use ed25519_dalek::{Signature, VerifyingKey};
 
 /// The public keys that the reader trusts. They must not come from the file.
@@ -14,6 +15,21 @@ pub struct Keys {
     pub chain: B256,
     /// Every key that the cluster has signed with.
     pub cluster: Vec<B256>,
+}
+
+impl Keys {
+    fn check_cluster(&self, key: B256) -> Result<(), Rejection> {
+        require!(self.cluster.contains(&key), "the file is signed with another cluster key, {key}");
+        Ok(())
+    }
+
+    fn check_signature(&self, key: B256, digest: B256, signature: B512) -> Result<(), Rejection> {
+        self.check_cluster(key)?;
+        let signature = Signature::from_bytes(&signature.0);
+        let outcome = VerifyingKey::from_bytes(&key.0).and_then(|key| key.verify_strict(&message(digest), &signature));
+        require!(outcome.is_ok(), "the cluster's signature does not match: the file was changed after it was signed");
+        Ok(())
+    }
 }
 
 impl Document {
@@ -47,12 +63,19 @@ impl Signed {
 
 /// Checks everything that can be checked offline.
 ///
-/// The signature comes last: it would catch any change, but the other checks can say what changed.
+/// The signature comes last: it would catch any change, but the other checks can say what changed. For a large file it
+/// comes first too, so that nothing is built from a stranger's.
 pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
-    let (document, json) = canonical::parse::<Document>(file)?;
+    let members = canonical::members(file)?;
+    let digest = digest(&members);
+    if file.len() > LARGE_FILE_BYTES {
+        keys.check_signature(members.get("cluster_key")?, digest, members.get("signature")?)?;
+    }
+    let document: Document = canonical::parse(file, &members)?;
+    drop(members);
     let Document { chain_key, cluster_key, log, .. } = document;
     require!(chain_key == keys.chain, "the file is for another chain key, {chain_key}");
-    require!(keys.cluster.contains(&cluster_key), "the file is signed with another cluster key, {cluster_key}");
+    keys.check_cluster(cluster_key)?;
     let id = document.chain_id.parse().ok().filter(|id: &u64| id.to_string() == document.chain_id);
     let chain = Chain { id: id.ok_or_else(|| Rejection("chain_id is not a 64-bit number".into()))?, key: chain_key };
     require!(document.format == document.needed_format(), "the file's members are not those of its format");
@@ -89,10 +112,7 @@ pub fn verify(file: &[u8], keys: &Keys) -> Result<Signed, Rejection> {
         extension.beginnings.iter().try_for_each(|since| check_since(since, extension.log))?;
         extension.blocks.iter().try_for_each(|it| self::check_bound(it, &chain, kind, extension.log).map(drop))?;
     }
-    let (digest, signature) = (digest(json), Signature::from_bytes(&document.signature.0));
-    let outcome =
-        VerifyingKey::from_bytes(&cluster_key.0).and_then(|key| key.verify_strict(&message(digest), &signature));
-    require!(outcome.is_ok(), "the cluster's signature does not match: the file was changed after it was signed");
+    keys.check_signature(cluster_key, digest, document.signature)?;
     Ok(Signed { document, digest })
 }
 

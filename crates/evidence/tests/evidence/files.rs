@@ -187,6 +187,34 @@ fn oversized_input_gets_a_short_refusal() {
     }
 }
 
+/// A certificate with so many more copies of a `fund`.
+pub fn stuffed(fund: &str, copies: usize) -> Vec<u8> {
+    let (text, more) = (std::str::from_utf8(&FILES[0]).unwrap(), format!("{fund},").repeat(copies));
+    text.replacen("\"funds\": [", &format!("\"funds\": [{more}"), 1).into()
+}
+
+/// A valid certificate of 10 MB, with text that JSON may write in several ways.
+pub fn large() -> Vec<u8> {
+    let mut draft = WORLD.certificate(crate::world::holdings());
+    let fund = &mut draft.report.as_mut().unwrap().funds[0];
+    (fund.name, fund.wallets) = (Some("\"Ø\": [{\\/\n\u{7f}\u{1f332}".into()), vec![fund.wallets[0].clone(); 70_000]);
+    file(draft)
+}
+
+#[test]
+fn nothing_is_built_from_a_large_file_before_its_shape_and_its_signature_are_checked() {
+    let wide = format!("{{{}\"a\":0}}", String::from_iter((0..1 << 20).map(|nth| format!("\"{nth}\":0,"))));
+    for (file, expected) in [
+        (stuffed(r#"["",[]]"#, 2 << 20), "signature does not match"),
+        (stuffed(r#"["",[]]"#, 6 << 20), "too many values"),
+        (stuffed(&wide, 1), "too many members"),
+        (stuffed("[[[[[[[[[[[[[[[[[]]]]]]]]]]]]]]]]]", 1 << 20), "nested too deeply"),
+    ] {
+        assert!(reason(&file).contains(expected), "{expected}: {}", reason(&file));
+    }
+    accepted(&large());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 

@@ -210,3 +210,20 @@ fn the_python_verifier_says_what_is_only_attested_and_exits_as_the_other_does() 
     let printed = String::from_utf8(run(&format!("sound {both}")).stdout).unwrap();
     assert!(printed.split_once("only attests").is_some_and(|(_, attested)| attested.contains("rows")), "{printed}");
 }
+
+#[test]
+#[ignore = "needs VERIFIER_PYTHON"]
+fn the_python_verifier_rejects_a_large_forgery_in_little_memory() {
+    let (dir, keys) = (tempfile::tempdir().unwrap(), WORLD.keys());
+    std::fs::write(dir.path().join("forged"), crate::files::stuffed("[[]]", 2 << 20)).unwrap();
+    let (verifier, mut capped) = (verifier(dir.path()), Command::new("sh"));
+    capped.args(["-c", r#"ulimit -d 150000; exec "$0" "$@""#]).arg(verifier.get_program()).args(verifier.get_args());
+    capped.args(["forged", "--chain-key", &keys.chain.to_string(), "--cluster-key", &keys.cluster[0].to_string()]);
+    let output = capped.current_dir(&dir).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("signature does not match"), "{output:?}");
+
+    let large = crate::files::large();
+    for (what, file) in reformatted(&large).into_iter().chain([("unchanged".into(), large)]) {
+        assert_eq!(verdicts(&file), [true; 2], "{what}");
+    }
+}
