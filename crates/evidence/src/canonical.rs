@@ -172,6 +172,7 @@ impl<'de> Visitor<'de> for Rewriter {
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Canonical, A::Error> {
         let mut text = String::from("[");
         while let Some(Canonical(item)) = items.next_element()? {
+            reconciliation::stop::checkpoint();
             text.extend([if text.len() == 1 { "" } else { "," }, &item]);
         }
         Ok(Canonical(text + "]"))

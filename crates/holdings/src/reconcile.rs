@@ -152,7 +152,7 @@ impl Holdings {
 
 impl Reconciliation {
     /// Classes and totals the differences that were found between `books` and the chain.
-    pub fn assess(
+    pub async fn assess(
         &mut self,
         (as_of, books): (&AsOf, &Books),
         valuation: &Valuation,
@@ -162,10 +162,11 @@ impl Reconciliation {
             return Ok(());
         }
         memory.try_take(self.breaks.len() * VALUE_BYTES).map_err(|busy| HoldingsError::Busy(busy.to_string()))?;
-        for rows in self.breaks.chunk_by_mut(|a, b| a.fund == b.fund) {
+        for rows in Vec::from_iter(self.breaks.chunk_by_mut(|a, b| a.fund == b.fund)) {
             let (_, holds) = as_of.view.funds.get(&rows[0].fund, as_of.funds).expect("it has been compared");
             let books = &books.funds[&*rows[0].fund];
             for row in rows {
+                tokio::task::consume_budget().await;
                 let is_qualitative = row.kind == BreakKind::WalletNotOwned;
                 // A row of zero is taken to have lost an amount with the balance's sign.
                 let is_negative = |part: Amount| if part.is_zero() { row.chain } else { part }.is_negative();

@@ -3,17 +3,24 @@
 use crate::emitters::Emitted;
 use crate::{AsOf, HoldingsError, Label, Marks};
 use corvid::token::{ETHER_LOGS, Form};
-use corvid::{Address, Asset, Height};
+use corvid::{Address, Asset, B256, Height};
 use foldhash::HashMap;
 use holdings_index::posting::{ItemPosting, Kind, Posting};
 use holdings_index::section::{self, Excerpt, Malformed, rank};
 use ledger::{DecoderVersion, State, TokenRule, TokensVersion};
+use parking_lot::{Mutex, MutexGuard};
+use segment::Decoder;
 use std::{collections::BTreeMap, sync::Arc};
+
+/// How many pairs of a token list and a decoder have their rules kept.
+const REMEMBERED_VERSIONS: usize = 8;
+
+type Listed = Arc<HashMap<Address, TokenRule>>;
 
 /// The rules other than the standard one, in one version of the list and one of the decoder.
 #[derive(Clone, PartialEq)]
 pub struct Rules {
-    listed: Arc<HashMap<Address, TokenRule>>,
+    listed: Listed,
     counts_items: bool,
     omits_ether_logs: bool,
 }
@@ -68,17 +75,14 @@ impl Rule {
 
 impl Rules {
     pub fn new(view: &State, tokens: TokensVersion, decoder: DecoderVersion) -> Result<Self, HoldingsError> {
-        let decoder = holdings_index::scan::decoder(view, decoder)?;
-        let mut rules: HashMap<Address, TokenRule> = view.tokens.rules(tokens).collect();
-        // No rule counts an event that the token's bound ABI lays out in another way.
-        for token in decoder.contested_wrappers() {
-            if rules.get(&token) == Some(&TokenRule::Wrapped) {
-                rules.remove(&token);
-            }
-        }
-        rules.extend(decoder.contested_tokens().map(|token| (token, TokenRule::Unread)));
         let (counts_items, omits_ether_logs) = (view.tokens.counts_items(tokens), !view.chain_kind.is_corvid());
-        Ok(Self { listed: Arc::new(rules), counts_items, omits_ether_logs })
+        let listed = remembered(&view.tokens, tokens, holdings_index::scan::decoder(view, decoder)?);
+        Ok(Self { listed, counts_items, omits_ether_logs })
+    }
+
+    /// How many tokens have one.
+    pub fn count(&self) -> usize {
+        self.listed.len()
     }
 
     pub fn omits_ether_logs(&self) -> bool {
@@ -99,6 +103,33 @@ impl Rules {
         let is_ether = self.omits_ether_logs && *token == ETHER_LOGS;
         Rule { listed: self.listed.get(token).copied().unwrap_or_default(), counts_items: self.counts_items, is_ether }
     }
+}
+
+/// A question about many funds needs the rules for each of them.
+fn remembered(list: &ledger::Tokens, version: TokensVersion, decoder: Arc<Decoder>) -> Listed {
+    /// The last that was used comes first.
+    static KEPT: Mutex<Vec<(B256, Arc<Decoder>, Listed)>> = Mutex::new(Vec::new());
+    let Some(digest) = list.has(version).then(|| list.digest(version)) else { return listed(list, version, &decoder) };
+    let mut kept = KEPT.lock();
+    let entry = match kept.iter().position(|it| it.0 == digest && Arc::ptr_eq(&it.1, &decoder)) {
+        Some(nth) => kept.remove(nth),
+        None => (digest, decoder.clone(), MutexGuard::unlocked(&mut kept, || listed(list, version, &decoder))),
+    };
+    kept.truncate(REMEMBERED_VERSIONS - 1);
+    kept.insert(0, entry);
+    kept[0].2.clone()
+}
+
+fn listed(list: &ledger::Tokens, version: TokensVersion, decoder: &Decoder) -> Listed {
+    let mut rules: HashMap<Address, TokenRule> = list.rules(version).collect();
+    // No rule counts an event that the token's bound ABI lays out in another way.
+    for token in decoder.contested_wrappers() {
+        if rules.get(&token) == Some(&TokenRule::Wrapped) {
+            rules.remove(&token);
+        }
+    }
+    rules.extend(decoder.contested_tokens().map(|token| (token, TokenRule::Unread)));
+    Arc::new(rules)
 }
 
 /// Whether a posting comes from an event that only tokens emit. That spares a probe of the list of emitters.
@@ -238,5 +269,23 @@ impl Tokens {
         section::merge_with_items(excerpts, |token, postings, items| {
             self.each_asset(token, (postings, items), &mut each)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rules_of_one_list_are_built_once_and_never_taken_for_those_of_another() {
+        let rules = |rule| {
+            let mut view = State::default();
+            let version =
+                view.tokens.import([(Address::ZERO, ledger::Token { symbol: "A".into(), decimals: 0, rule })]);
+            Rules::new(&view, version, view.decoders.active).unwrap()
+        };
+        let [first, other, again] = [TokenRule::Wrapped, TokenRule::NonFungible, TokenRule::Wrapped].map(rules);
+        assert!(Arc::ptr_eq(&first.listed, &again.listed));
+        assert_eq!(other.of(&Address::ZERO).listed, TokenRule::NonFungible);
     }
 }

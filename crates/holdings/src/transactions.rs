@@ -3,20 +3,22 @@
 use crate::parts::Asked;
 use crate::reconcile::MAX_BREAKS;
 use crate::tokens::Tokens;
-use crate::{AsOf, Holdings, HoldingsError, Marks, Movement, MovementKind, Subject, Warnings, times, unbounded};
+use crate::{
+    AsOf, Holdings, HoldingsError, Marks, Movement, MovementKind, Subject, Warnings, long_work, times, unbounded,
+};
 use admission::Account;
 use corvid::{Address, Asset, B256, Height, Span};
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use holdings_index::cpu::compute;
-use holdings_index::shard::Shard;
 use itertools::Itertools;
 use reconciliation::Valuation;
 use reconciliation::transactions::{Compared, Direction, Entry, Facts, Leg, Reconciled, Sides, Terms, compare};
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use store::blocking;
+use tokio::sync::Semaphore;
 
 /// What a row of the books takes, with its share of the matching.
 pub const ENTRY_BYTES: usize = 320;
@@ -83,6 +85,7 @@ impl Holdings {
         let (legs, until_block) = self.legs((as_of, &tokens), &funds, question, memory).await?;
 
         let breaks = Arc::<AtomicUsize>::default();
+        let cores = &Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get));
         let of_fund = |((fund, subject), legs): ((&String, _), Vec<Leg>)| {
             let (fund, question, tokens) = (fund.clone(), question.clone(), tokens.clone());
             let (memory, breaks) = (memory.clone(), breaks.clone());
@@ -92,7 +95,7 @@ impl Holdings {
             };
             let compared = async move {
                 let held = self.holdings(as_of, subject).await?;
-                let bytes = size_of_val(&*legs) + size_of_val(&*question.entries[&fund]);
+                let rows = legs.len() + question.entries[&fund].len();
                 let work = move || {
                     let closing = HashMap::from_iter(held.holdings.iter().map(|row| (row.asset(), row.amount)));
                     let mut seen = Vec::new();
@@ -112,7 +115,8 @@ impl Holdings {
                         held.warnings,
                     ))
                 };
-                compute(bytes, Shard::ALL, work).await
+                let _core = cores.acquire().await;
+                long_work(rows, work).await
             };
             compared.boxed()
         };

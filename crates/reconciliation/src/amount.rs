@@ -1,5 +1,6 @@
 //! Exact amounts, in arithmetic that is not the index's.
 
+use crate::stop::checkpoint;
 use num_bigint::{BigInt, Sign};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{fmt, str::FromStr};
@@ -8,6 +9,8 @@ use std::{fmt, str::FromStr};
 const MAX_DIGITS: usize = 100;
 
 /// A whole number of a token's smallest unit. In JSON it is a decimal string.
+///
+/// Every long list has amounts, so reading or writing one is a [`checkpoint`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Amount(pub BigInt);
 
@@ -26,6 +29,7 @@ impl FromStr for Amount {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        checkpoint();
         let digits = text.strip_prefix('-').unwrap_or(text);
         let is_plain = digits.len() <= MAX_DIGITS && digits.bytes().all(|byte| byte.is_ascii_digit());
         let amount = is_plain.then(|| text.parse().ok()).flatten();
@@ -35,6 +39,7 @@ impl FromStr for Amount {
 
 impl fmt::Display for Amount {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        checkpoint();
         self.0.fmt(f)
     }
 }

@@ -7,6 +7,7 @@ mod amount;
 mod materiality;
 mod money;
 mod rounding;
+pub mod stop;
 pub mod transactions;
 mod verdict;
 

@@ -134,6 +134,18 @@ fn a_cluster_does_not_issue_what_would_be_rejected() {
 }
 
 #[test]
+fn a_file_that_is_no_longer_wanted_is_neither_issued_nor_checked_to_its_end() {
+    let (draft, file) = (WORLD.certificate(crate::world::holdings()), &FILES[0]);
+    let steps: [&dyn Fn(); 2] = [&|| drop(draft.clone().issue(&SECRET)), &|| drop(accepted(file))];
+    for step in steps {
+        let (wanted, kept) = (reconciliation::stop::Wanted::default(), std::cell::Cell::new(None));
+        let work = wanted.guard(|| (drop(kept.take()), step()));
+        kept.set(Some(wanted));
+        assert_eq!(work(), None);
+    }
+}
+
+#[test]
 fn files_are_in_one_log_only_if_their_proofs_lead_to_the_longest() {
     let outcome = |drafts: &[&Draft]| {
         let files: Vec<_> = drafts.iter().map(|&draft| accepted(&file(draft.clone()))).collect();
@@ -197,7 +209,7 @@ pub fn stuffed(fund: &str, copies: usize) -> Vec<u8> {
 pub fn large() -> Vec<u8> {
     let mut draft = WORLD.certificate(crate::world::holdings());
     let fund = &mut draft.report.as_mut().unwrap().funds[0];
-    (fund.name, fund.wallets) = (Some("\"Ø\": [{\\/\n\u{7f}\u{1f332}".into()), vec![fund.wallets[0].clone(); 70_000]);
+    (fund.name, fund.wallets) = (Some("\"Ø\": [{\\/\n\u{7f}\u{1f332}".into()), vec![fund.wallets[0]; 70_000]);
     file(draft)
 }
 

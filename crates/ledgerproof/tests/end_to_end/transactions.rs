@@ -1,5 +1,6 @@
 //! A period's transactions and rounded books, from the file to a replayed certificate.
 
+mod long_work;
 mod planted;
 mod styles;
 

@@ -2,6 +2,7 @@
 
 use super::netting::{NetRows, offset_without_round_trips};
 use super::{Counts, Entry, Kind, Leg, Terms};
+use crate::stop::checkpoint;
 use crate::{Parts, Rounding, Version};
 use num_bigint::{BigInt, Sign};
 
@@ -76,11 +77,14 @@ impl<'a> Account<'a> {
         }
     }
 
+    /// Every step of the matching reads amounts, so this and [`Self::moved`] are where it can be stopped.
     pub fn booked(&self, row: usize) -> &'a BigInt {
+        checkpoint();
         &self.rows[row].amount.0
     }
 
     pub fn moved(&self, leg: usize) -> &'a BigInt {
+        checkpoint();
         &self.legs[leg].amount.0
     }
 

@@ -23,13 +23,13 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use corvid::{Address, Height};
 use evidence::{Dispute, Draft, Event, Head};
+use holdings::long_work;
 use issuer::{Content, CutOffs, Earlier, Form, Format, Issuer};
 use ledger::{Conflict, Pin};
 use query::{Ask, At, Bound, Edge};
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tokio::task::block_in_place;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -174,8 +174,9 @@ async fn certify(
         return Err(ApiError::invalid("a certified statement needs a block: `after` must be below `at`"));
     }
     let figures = report::Figures::read(&node.holdings, &as_of(&bound), &subject, from_block).await?;
-    charge_rows(&pass, figures.len())?;
-    let report = block_in_place(|| figures.report(&bound, subject, true));
+    charge_rows(&pass, &bound, figures.len())?;
+    let own = bound.clone();
+    let report = long_work(figures.len(), move || figures.report(&own, subject, true)).await;
     issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await
 }
 
@@ -200,9 +201,10 @@ async fn certify_books(
         Compared::new(&node, &asked, &upload, &pass.memory()).await?;
     let ends = [asked.question.end(&upload.caller)?, as_of.and_then(|text| text.parse().ok())];
     let cut_offs = CutOffs { opening: None, bound: ends.iter().flatten().find_map(Edge::cut_off) };
-    charge_rows(&pass, result.breaks.len())?;
+    charge_rows(&pass, &bound, result.breaks.len())?;
     let is_all = asked.question.fund.is_none();
-    let report = block_in_place(|| report::of_reconciliation(&bound, upload.sha256, &books, is_all, result));
+    let (own, sha256, rows) = (bound.clone(), upload.sha256, result.breaks.len() + result.matched as usize);
+    let report = long_work(rows, move || report::of_reconciliation(&own, sha256, &books, is_all, result)).await;
     let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
     Ok(unread.noted_on(reply))
 }
@@ -228,18 +230,19 @@ async fn certify_transactions(
     let mut matched = Matched::new(&node, &asked, upload, &pass.memory()).await?;
     let [after, at] = matched.cut_offs;
     let cut_offs = CutOffs { opening: matched.question.terms.from_block.checked_sub(1).zip(Some(after)), bound: at };
-    charge_rows(
-        &pass,
-        matched.question.entries.values().map(Vec::len).sum::<usize>() + 2 * matched.answer.result.rows.len(),
-    )?;
+    let rows = matched.question.entries.values().map(Vec::len).sum::<usize>() + 2 * matched.answer.result.rows.len();
+    charge_rows(&pass, &matched.bound, rows)?;
     let until_hash = certified(&node, &matched.caller, Some(matched.answer.until_block)).await?.block_hash;
     let (bound, unread) = (matched.bound.clone(), std::mem::take(&mut matched.unread));
-    let report = block_in_place(|| report::of_transactions(matched, until_hash, asked.question.fund.is_none()));
+    let is_all = asked.question.fund.is_none();
+    let report = long_work(rows, move || report::of_transactions(matched, until_hash, is_all)).await;
     let reply = issuer.issue(&node, &bound, Content::Report(report.into(), cut_offs), form).await?;
     Ok(unread.noted_on(reply))
 }
 
-fn charge_rows(pass: &Pass, rows: usize) -> Result<()> {
+/// Those of the answer, and one for each rule that the certificate lists.
+fn charge_rows(pass: &Pass, bound: &Bound, rows: usize) -> Result<()> {
+    let rows = rows + report::rules(bound)?.count();
     let memory = pass.memory();
     Ok(memory.try_take(memory.capped(rows * ROW_BYTES).saturating_sub(memory.used_by_request()))?)
 }

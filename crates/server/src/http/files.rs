@@ -305,8 +305,8 @@ pub async fn compare(
     let as_of = as_of(&bound);
     let mut result = node.holdings.reconcile(&as_of, file.books.clone(), memory).await?;
     if !result.breaks.is_empty() || !valuation.policy.is_exact() {
+        result.assess((&as_of, &file.books), valuation, memory).await?;
         block_in_place(|| {
-            result.assess((&as_of, &file.books), valuation, memory)?;
             let unexplained = result.breaks.iter().filter(|row| row.assessment.class != Some(Class::Rounding));
             file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(unexplained.clone()))?;
             Ok::<_, ApiError>(file.digits.judge(unexplained)?)

@@ -72,8 +72,8 @@ struct Reply<Row, Own> {
     shared_wallets: Vec<SharedWallet>,
 }
 
-impl<Row: Serialize, Own: Serialize> Reply<Row, Own> {
-    fn send(mut self, bound: &Bound, assessment: fn(&Row) -> &Assessment) -> Response {
+impl<Row: Serialize + Send + 'static, Own: Serialize + Send + 'static> Reply<Row, Own> {
+    async fn send(mut self, bound: &Bound, assessment: fn(&Row) -> &Assessment) -> Response {
         #[derive(Serialize)]
         struct Sent<Row, Own> {
             #[serde(flatten)]
@@ -83,14 +83,16 @@ impl<Row: Serialize, Own: Serialize> Reply<Row, Own> {
             #[serde(skip_serializing_if = "Option::is_none")]
             set_aside: Option<Vec<Row>>,
         }
-        block_in_place(|| {
+        let stamp = bound.stamp();
+        holdings::long_work(self.breaks.len(), move || {
             let set_aside = self.materiality.is_some().then(|| {
                 self.breaks.sort_by_cached_key(|row| by_value(assessment(row)));
                 self.breaks.extract_if(.., |row| !assessment(row).is_break()).collect()
             });
             let verdict = Verdict::new(self.breaks.len(), self.materiality.as_ref());
-            with_stamp(bound.stamp(), Sent { verdict, reply: self, set_aside })
+            with_stamp(stamp, Sent { verdict, reply: self, set_aside })
         })
+        .await
     }
 }
 
@@ -132,7 +134,7 @@ async fn reconcile(
     let Reconciliation { matched, breaks, materiality, not_in_books, warnings, .. } = result;
     let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
     let reply = Reply { funds, own, breaks, materiality, not_in_books, warnings, shared_wallets };
-    Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment)))
+    Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment).await))
 }
 
 /// Matches booked transactions with the movements from `after` through `at`: of every fund in the file, or only `fund`.
@@ -181,5 +183,5 @@ async fn reconcile_transactions(
     };
     let reply = Reply { funds: entries.len(), own, breaks, materiality, not_in_books, warnings, shared_wallets };
     block_in_place(|| drop(question));
-    Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment)))
+    Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment).await))
 }

@@ -9,6 +9,7 @@ use chain::{Header, VerifiedBlock};
 use corvid::{B256, Height, Millis, Span};
 use evidence::{Answer, Draft, Event, Extension, IssueError, Preparation, ProofError, Prover, Report};
 use futures::future::{OptionFuture, try_join_all};
+use holdings::{LONG_WORK_ROWS, long_work};
 use ledger::State;
 use query::{Bound, Extent, QueryError};
 use segment::Reader;
@@ -69,6 +70,20 @@ pub enum Content {
 }
 
 impl Content {
+    /// Of all its long lists.
+    fn rows(&self) -> usize {
+        let Self::Report(report, _) = self else { return 0 };
+        let answered = match &report.answer {
+            Answer::Holdings { rows } => rows.len(),
+            Answer::Statement { rows, .. } => rows.len(),
+            Answer::Reconciliation { rows, books, .. } => rows.len() + books.len(),
+            Answer::Transactions(it) => it.rows.len() + it.entries.iter().map(Vec::len).sum::<usize>(),
+        };
+        let listed =
+            report.funds.iter().map(|fund| fund.wallets.len()).chain(report.token_rules.as_ref().map(Vec::len));
+        answered + listed.sum::<usize>()
+    }
+
     fn horizon(&self) -> Option<Height> {
         let Self::Report(report, _) = self else { return None };
         if let Answer::Transactions(matched) = &report.answer { Some(matched.until_block) } else { None }
@@ -78,17 +93,24 @@ impl Content {
 pub struct Issuer {
     prover: Prover,
     turns: Semaphore,
+    /// Those of files with many rows, for which no small one waits.
+    long_turns: Semaphore,
 }
 
 impl Default for Issuer {
     fn default() -> Self {
-        Self { prover: Prover::default(), turns: Semaphore::new(FILES_AT_ONCE) }
+        Self {
+            prover: Prover::default(),
+            turns: Semaphore::new(FILES_AT_ONCE),
+            long_turns: Semaphore::new(FILES_AT_ONCE),
+        }
     }
 }
 
 impl Issuer {
     pub async fn issue(&self, node: &Node, bound: &Bound, content: Content, form: Form) -> Result<Response> {
-        let _turn = self.turns.acquire().await;
+        let rows = content.rows();
+        let _turn = if rows < LONG_WORK_ROWS { &self.turns } else { &self.long_turns }.acquire().await;
         let cut_offs = if let Content::Report(_, cut_offs) = content { cut_offs } else { CutOffs::default() };
         let size = form.log_size.unwrap_or(bound.view.log.certified_end());
         let since = form.earlier.as_ref().map(|it| it.log_size).filter(|&since| since <= size);
@@ -101,7 +123,7 @@ impl Issuer {
             Content::Event(event) => Draft { event: Some(event), ..blank },
             Content::Link => Draft { bound: None, ..blank },
         };
-        let response = block_in_place(|| {
+        let response = long_work(rows, move || {
             let (file, signed) = draft.issue(&secret)?;
             Ok::<_, ApiError>(match form.format {
                 Format::Json => ([(CONTENT_TYPE, "application/json")], file).into_response(),
@@ -109,7 +131,8 @@ impl Issuer {
                     Html(signed.page(&signed.verdict(None), &Preparation::now(form.preparer))).into_response()
                 }
             })
-        })?;
+        })
+        .await?;
         Ok(bounded(bound.stamp(), response))
     }
 

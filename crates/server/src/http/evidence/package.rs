@@ -22,17 +22,25 @@ use corvid::{B256, Height, Span};
 use evidence::package::{FileNames, INCLUDED, Manifest};
 use evidence::{Draft, IssueError, Keys, Preparation, Report};
 use futures::{FutureExt, StreamExt, stream};
-use holdings::{HoldingsError, Subject};
+use holdings::{HoldingsError, Subject, long_work};
 use ledger::{Period, PeriodName};
 use query::{Bound, Extent};
 use serde::Deserialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
-use tokio::task::block_in_place;
 use utoipa::ToSchema;
 
 /// Certificates that are made at once, and that may wait for an earlier one to be packed.
 const CERTIFICATES_AT_ONCE: usize = 16;
+
+/// Fewer are made at once if they would list more rules than this, since those are charged as rows are.
+const RULES_AT_ONCE: usize = 400_000;
+
+/// In all of a package's certificates together. They come to about 3 GB of text.
+const MAX_LISTED_RULES: usize = 30_000_000;
+
+/// About what a row takes in a file.
+const WRITTEN_ROW_BYTES: usize = 200;
 
 /// How often a fund whose history is being read is asked for again. Each attempt waits for some seconds.
 const ATTEMPTS: usize = 100;
@@ -77,6 +85,7 @@ pub async fn package(
     let bound = extent.bound.clone();
     let (period, subjects) =
         (caller.view.periods.get(order.period).map_err(ApiError::invalid)?, order.subjects(&caller, &bound)?);
+    let rules = check_rules(&bound, subjects.len())?;
     let from_block = (order.kind == Some(Kind::Statement)).then_some(extent.from_block);
     let cut_offs = CutOffs::of(&extent, from_block);
     let blank = issuer.draft(&node, &bound, cut_offs, period.log_size, None).await?;
@@ -85,22 +94,26 @@ pub async fn package(
 
     let mut names = FileNames::default();
     let files = Vec::from_iter(subjects.into_iter().map(|subject| (names.take(&title(&subject)), subject)));
-    let (included, sharing) = block_in_place(|| {
-        let including = Including { bound: &bound, blank: &blank, manifest: &manifest, files: &files };
+    let subjects = files.iter().map(|(_, subject)| subject.clone()).collect();
+    let including = Including { bound: bound.clone(), blank: blank.clone(), manifest: manifest.clone(), subjects };
+    let rows = order.include.iter().map(String::len).sum::<usize>() / WRITTEN_ROW_BYTES;
+    let (included, sharing) = long_work(rows, move || {
         let included = order.include.iter().enumerate().map(|(nth, text)| including.admit(nth, text, &mut names));
-        Ok::<_, ApiError>((included.collect::<Result<Vec<_>>>()?, sharing(&bound)))
-    })?;
+        Ok::<_, ApiError>((included.collect::<Result<Vec<_>>>()?, sharing(&including.bound)))
+    })
+    .await?;
     let (stamp, packer) = (
         bound.stamp(),
         Packer::new(blank.clone(), manifest, secret, bound.stamp(), from_block.is_some(), memory.clone()),
     );
-    let maker = Arc::new(Maker { node: node.clone(), bound, blank, secret, from_block, sharing, memory });
+    let maker = Arc::new(Maker { node: node.clone(), bound, blank, secret, from_block, sharing, rules, memory });
     let certificates = stream::iter(files).map(move |(name, subject)| {
         let (task, certificate) = maker.clone().certify(name, subject).remote_handle();
         tokio::spawn(task);
         certificate
     });
-    let certificates = certificates.buffer_unordered(CERTIFICATES_AT_ONCE).chain(stream::iter(included).map(Ok));
+    let at_once = (RULES_AT_ONCE / rules.max(1)).clamp(1, CERTIFICATES_AT_ONCE);
+    let certificates = certificates.buffer_unordered(at_once).chain(stream::iter(included).map(Ok));
     // It is made whole before any of it is sent, so that a failure is an ordinary error.
     let export =
         Export::prepare(packer.pack(certificates.boxed()), Version::HTTP_11, false, &node.export_spool).await?;
@@ -171,14 +184,25 @@ fn sharing(bound: &Bound) -> BTreeSet<String> {
     holdings::shared_wallets(registry, blocks, |_| true, |_| true).into_iter().flat_map(|it| it.funds).collect()
 }
 
-struct Including<'a> {
-    bound: &'a Bound,
-    blank: &'a Draft,
-    manifest: &'a Manifest,
-    files: &'a [(String, Subject)],
+/// Gives how many rules each certificate lists.
+fn check_rules(bound: &Bound, certificates: usize) -> Result<usize> {
+    let rules = report::rules(bound)?.count();
+    match MAX_LISTED_RULES.checked_div(rules).filter(|&most| certificates > most) {
+        Some(most) => Err(ApiError::limit(format!(
+            "each certificate lists the rules of {rules} tokens, so make packages of up to {most} funds and wallets"
+        ))),
+        None => Ok(rules),
+    }
 }
 
-impl Including<'_> {
+struct Including {
+    bound: Bound,
+    blank: Draft,
+    manifest: Manifest,
+    subjects: HashSet<Subject>,
+}
+
+impl Including {
     /// Takes a certificate that this cluster made of the period, unless it names a fund that the package is not of.
     fn admit(&self, nth: usize, text: &str, names: &mut FileNames) -> Result<Packed> {
         let refusal = |why: String| ApiError::invalid(format!("included file {}: {why}", nth + 1));
@@ -196,7 +220,7 @@ impl Including<'_> {
             fund.name.clone().map_or_else(|| Subject::Wallet(fund.wallets[0].wallet), Subject::Fund)
         };
         let subjects = Vec::from_iter(funds.map(subject));
-        if let Some(other) = subjects.iter().find(|&subject| self.files.iter().all(|(_, own)| own != subject)) {
+        if let Some(other) = subjects.iter().find(|&subject| !self.subjects.contains(subject)) {
             return Err(refusal(format!("it is of {:?}, which is not in this package", title(other))));
         }
         let whose = if let [only] = &subjects[..] { title(only) } else { format!("{} funds", subjects.len()) };
@@ -213,6 +237,7 @@ struct Maker {
     /// Of statements.
     from_block: Option<Height>,
     sharing: BTreeSet<String>,
+    rules: usize,
     memory: Account,
 }
 
@@ -225,8 +250,9 @@ impl Maker {
                 figures => break figures?,
             }
         };
-        let held = self.memory.try_hold(self.memory.capped(figures.len() * ROW_BYTES) / 2)?;
-        store::blocking(move || {
+        let rows = figures.len() + self.rules;
+        let held = self.memory.try_hold(self.memory.capped(rows * ROW_BYTES) / 2)?;
+        long_work(rows, move || {
             let may_share = matches!(&subject, Subject::Fund(fund) if self.sharing.contains(fund));
             let report: Report = figures.report(&self.bound, subject.clone(), may_share);
             let (file, signed) = Draft { report: Some(report), ..self.blank.clone() }.issue(&self.secret).map_err(

@@ -9,13 +9,12 @@ use evidence::package::{Entry, INDEX_PAGE, INDEX_TABLE, MANIFEST, Manifest};
 use evidence::{Answer, Draft, IndexPart, Signed};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, TryStreamExt};
-use holdings::Subject;
+use holdings::{Subject, long_work};
 use parking_lot::Mutex;
 use query::{Csv, Stamp};
 use serde_json::json;
 use std::io::{self, Write};
 use std::sync::Arc;
-use tokio::task::block_in_place;
 use zip::write::{PreparedZipFile, SimpleFileOptions, StreamWriter, ZipFileBuilder};
 use zip::{CompressionMethod, ZipWriter};
 
@@ -56,6 +55,7 @@ fn table(whose: [&str; 3], rows: &[impl serde::Serialize], columns: &str) -> Byt
     const ROWS_AT_ONCE: usize = 256;
     let mut csv = Csv::continued();
     for cells in rows.chunks(ROWS_AT_ONCE).flat_map(|some| Rows::pick(&json!(some), columns).rows) {
+        reconciliation::stop::checkpoint();
         csv.row(whose.map(String::from).into_iter().chain(cells.iter().map(api::rows::text)));
     }
     csv.take()
@@ -66,7 +66,9 @@ fn compressed(name: &str, file: &[u8]) -> Result<PreparedZipFile> {
         SimpleFileOptions::default().compression_method(CompressionMethod::DEFLATE).compression_level(Some(1));
     let compress = || {
         let mut builder = ZipFileBuilder::new(name, options.large_file(u32::try_from(file.len()).is_err()))?;
-        builder.write_all(file)?;
+        file.chunks(1 << 20)
+            .inspect(|_| reconciliation::stop::checkpoint())
+            .try_for_each(|part| builder.write_all(part))?;
         builder.finish()
     };
     compress().map_err(ApiError::unavailable)
@@ -134,7 +136,7 @@ impl Packer {
             let Some(mut packer) = packer else { return Ok(None) };
             Ok(Some(match certificates.try_next().await? {
                 Some(packed) => (packer.add(packed)?, (Some(packer), certificates)),
-                None => (block_in_place(|| packer.finish())?, (None, certificates)),
+                None => (long_work(packer.parts.len(), || packer.finish()).await?, (None, certificates)),
             }))
         })
     }

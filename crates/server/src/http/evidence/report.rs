@@ -94,7 +94,10 @@ fn kept_books(bound: &Bound, books: &Books) -> (Vec<BookEntry>, Option<B256>) {
     let all = || books.compared(&as_of);
     let hash = all().nth(MAX_LISTED_ENTRIES).map(|_| {
         let mut hasher = BooksHasher::default();
-        all().for_each(|(fund, asset, booked)| hasher.add(fund, asset, booked));
+        for (fund, asset, booked) in all() {
+            reconciliation::stop::checkpoint();
+            hasher.add(fund, asset, booked);
+        }
         hasher.finish()
     });
     let listed = all().filter(|(.., booked)| hash.is_none() || booked.is_zero());
@@ -195,6 +198,10 @@ fn report(
     Report { shared_wallets: shared_wallets(bound, &report.funds, &report.answer), ..report }
 }
 
+pub fn rules(bound: &Bound) -> Result<Rules, holdings::HoldingsError> {
+    Rules::new(&bound.view, bound.tokens_version, bound.decoder_version)
+}
+
 fn unshared(
     bound: &Bound,
     subjects: impl IntoIterator<Item = Subject>,
@@ -204,8 +211,7 @@ fn unshared(
     let funds = Vec::from_iter(subjects.into_iter().map(|subject| fund(bound, subject)));
     let undecoded = Undecoded { wallet_events: undecoded.wallet_events, tokens: undecoded.tokens };
     let holdings::Unexplained { wallet_events, tokens, harmless_version } = unexplained;
-    let rules = Rules::new(&bound.view, bound.tokens_version, bound.decoder_version);
-    let (stamp, rules) = (bound.stamp(), rules.expect("the answer was made under them"));
+    let (stamp, rules) = (bound.stamp(), rules(bound).expect("the answer was made under them"));
     Report {
         tokens_version: Some(stamp.tokens_version.0),
         // It has no digest of the fund list, which would confirm guesses at the other funds.
