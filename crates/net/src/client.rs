@@ -302,6 +302,15 @@ mod tests {
     use rustls::{CipherSuite, HandshakeKind, NamedGroup};
 
     #[tokio::test]
+    async fn a_node_of_an_earlier_release_cannot_connect() {
+        let (peers, address) = testing::pair(Routes::default()).await;
+        let mut earlier = rustls::ClientConfig::clone(peers.connector.config());
+        earlier.alpn_protocols = vec![b"ledgerproof/3".to_vec()];
+        let refusal = connect(&Arc::new(earlier).into(), &address).await.map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("NoApplicationProtocol"), "{refusal}");
+    }
+
+    #[tokio::test]
     async fn a_handshake_takes_one_round_trip_and_the_fast_algorithms() {
         let (peers, address) = testing::pair(Routes::default()).await;
         let connection = connect(&peers.connector, &address).await.unwrap();

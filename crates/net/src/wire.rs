@@ -20,8 +20,8 @@ pub const MAX_MESSAGE_BYTES: usize = 512 << 20;
 /// How often a node that is handling a call with an upload route shows that it is alive.
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(40);
 
-/// The TLS application protocol. Its version covers every call, so nodes that would misread each other never connect.
-pub(crate) const CALLS: &[u8] = b"ledgerproof/3";
+/// The TLS application protocol. It names the release, so nodes that would misread each other never connect.
+pub(crate) const CALLS: &[u8] = concat!("ledgerproof/", env!("CARGO_PKG_VERSION")).as_bytes();
 
 /// Linux doubles it. Left to itself it lets each upload have 4 MiB in flight, which overflows the queues on the way.
 const SEND_BUFFER_BYTES: usize = 400_000;
