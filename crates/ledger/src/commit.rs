@@ -186,8 +186,9 @@ impl State {
 
     /// Where segments must not be merged, since W only stands between two: at W, and where it is about to go.
     pub fn watermark_borders(&self) -> impl Iterator<Item = Height> {
-        let (reached, issued) = (self.log.watermark_end(), self.issued_end());
-        (issued > reached).then_some(issued).into_iter().chain([reached]).chain(self.record.coming_watermark_ends())
+        let reached = self.log.watermark_end();
+        let ahead = self.ends_to_return_to().filter(move |&end| end > reached);
+        ahead.chain([reached]).chain(self.record.coming_watermark_ends())
     }
 
     /// Each keeps its borders, so that a fork can still drop it alone.

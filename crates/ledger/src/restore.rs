@@ -2,6 +2,7 @@
 //!
 //! Nobody knows how high that was, but no W is above the chain's newest checkpoint.
 
+use crate::stored::Rules;
 use crate::{Node, SourceState, State};
 use corvid::{Checkpoint, Height};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,19 @@ pub(crate) enum Awaited {
     SettledTip,
     /// The end of that checkpoint's blocks.
     End(Height),
+}
+
+impl Awaited {
+    pub fn end(self) -> Option<Height> {
+        if let Self::End(end) = self { Some(end) } else { None }
+    }
+}
+
+impl Rules {
+    /// A dispute does not keep W below undisputed blocks that a restore waits for.
+    fn returns_to_awaited(self) -> bool {
+        self > Self::V0_5
+    }
 }
 
 impl State {
@@ -39,9 +53,10 @@ impl State {
         self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
     }
 
-    /// The end of the blocks that a restored cluster's W must be able to get back to.
-    pub(crate) fn issued_end(&self) -> Height {
-        self.issued.filter(|_| self.rules.returns_to_issued()).map_or(0, |issued| issued.end())
+    /// The ends of the blocks that a restored cluster's W must be able to get back to.
+    pub(crate) fn ends_to_return_to(&self) -> impl Iterator<Item = Height> {
+        let issued = self.issued.filter(|_| self.rules.returns_to_issued()).map(|issued| issued.end());
+        issued.into_iter().chain(self.awaited.end().filter(|_| self.rules.returns_to_awaited()))
     }
 
     pub(crate) fn await_settled_tip(&mut self, awaits: bool) {

@@ -156,8 +156,7 @@ impl State {
         if self.log.conflict.is_none() {
             return Height::MAX;
         }
-        let issued_end = self.issued_end();
-        if issued_end <= self.log.undisputed_end() { issued_end } else { 0 }
+        self.ends_to_return_to().filter(|&end| end <= self.log.undisputed_end()).max().unwrap_or(0)
     }
 
     /// Whether a conflict keeps W where it is.

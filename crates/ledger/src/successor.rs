@@ -28,7 +28,8 @@ impl State {
         let (numberings, decoded_to) = (genesis.numberings.clone(), next.decoders.newest_decoded_to);
         next.found(id, genesis)?;
         // The checkpoint that was chosen still bounds every W, unless it may be of the branch that does not stand.
-        if next.awaits_settled_tip() && resolved.is_none() && matches!(self.awaited, Awaited::End(_)) {
+        let stands = |end| resolved.is_none() || end <= self.log.undisputed_end();
+        if next.awaits_settled_tip() && self.awaited.end().is_some_and(stands) {
             next.awaited = self.awaited;
         }
         // The segment in which the dispute began has undisputed blocks too, and no backup may name their checkpoint.

@@ -267,6 +267,20 @@ fn after_a_resolved_dispute_no_w_is_shown_below_the_blocks_that_stayed_certified
     assert_eq!(new.successor(|_| {}).state.restoring_to(), Some(127));
 }
 
+#[test]
+fn w_gets_back_to_the_undisputed_blocks_although_a_resolved_dispute_returns() {
+    let old = disputed_within_a_segment();
+    let mut new = old.successor(|genesis| genesis.conflict = None);
+    new.settle_with_cuts(&[128, 320]);
+    new.settle(old.branch.checkpoint(192)).unwrap();
+    new.settle(old.branch.fork_at(170).checkpoint(192)).unwrap();
+    assert_eq!((new.state.log.undisputed_end(), new.state.restoring_to()), (128, Some(127)));
+    assert_eq!(new.successor(|genesis| genesis.conflict = None).state.restoring_to(), Some(127));
+    new.store_next();
+    new.record();
+    assert_eq!((new.watermark_end(), new.state.is_frozen(), new.state.is_restoring()), (128, true, false));
+}
+
 /// W can stand only between two segments, so the one that the dispute begins in is fetched again.
 #[test]
 #[should_panic(expected = "needs a source")]
