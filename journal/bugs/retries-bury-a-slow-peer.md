@@ -7,4 +7,4 @@ Now four run at once for each peer and runtime, and one whose caller has gone is
 Which calls made the storm was not traced, and the change was not timed at that size.
 
 **Requests.** On a starved machine an import of 800,000 wallets did not finish in 120 s. Its sender repeats it at each timeout, and the leader appends every copy.
-That is open. We built a leader that has a repeat wait for the copy under way, and left it out: its test also passed without it, and the starved import still failed.
+We built a leader that has a repeat wait for the copy under way, and left it out: its test also passed without it, and the starved import still failed. It was [fixed later](slow-import-is-appended-again.md).

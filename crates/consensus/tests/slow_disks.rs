@@ -6,6 +6,7 @@
 #[path = "cluster/rig.rs"]
 mod rig;
 
+use ledger::{Command, Ledger};
 use std::ffi::c_int;
 use std::time::Duration;
 
@@ -42,4 +43,21 @@ fn a_member_has_joined_only_once_it_has_saved_the_snapshot_that_lists_it() {
         }
         joining.is_empty().then_some(())
     });
+}
+
+#[test]
+fn a_request_that_is_repeated_while_it_waits_for_a_sync_is_appended_once() {
+    const REQUESTS: u32 = 400;
+    let cluster = rig::Cluster::running(1);
+    let node = cluster.node(0);
+    let before = cluster.read(0).revision;
+    let submit = async |nth| {
+        tokio::time::sleep(2 * SYNC_TIME * nth / REQUESTS).await;
+        node.ledger.submit(Command::ImportFunds([(nth.to_string(), Vec::new())].into())).await
+    };
+    node.block_on(futures::future::join_all((0..REQUESTS).map(submit)));
+    cluster.write(0);
+    // The record's steps and the node's health count too.
+    let appended = (cluster.read(0).revision.0 - before.0) as u32;
+    assert!((REQUESTS..REQUESTS + 50).contains(&appended), "{appended}");
 }

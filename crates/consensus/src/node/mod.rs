@@ -11,6 +11,7 @@ use crate::halt::Alarm;
 use crate::node::finder::Finder;
 use crate::node::incoming::Incoming;
 use crate::node::watch::{Looks, Moment};
+use crate::raft::proposals::Proposals;
 use crate::record::RecordLog;
 use crate::replica::Replica;
 use crate::rule::Activity;
@@ -79,6 +80,7 @@ pub struct LocalMember {
     pub fitness: Mutex<Activity>,
     pub raft: OnceLock<Raft>,
     pub leader_state: Mutex<Option<LeaderState>>,
+    pub proposals: Proposals,
     pub looks: Mutex<Looks>,
     pub doubts: Mutex<Doubts>,
     /// When it last heard from a leader, or else was opened or began to run, and whether it was the first.
@@ -118,6 +120,7 @@ impl LocalMember {
             fitness: Activity::Unfit.into(),
             raft: OnceLock::new(),
             leader_state: Mutex::default(),
+            proposals: Proposals::default(),
             looks: Mutex::default(),
             doubts: Mutex::default(),
             contact: Mutex::new((Instant::now(), false)),

@@ -4,11 +4,10 @@ use crate::halt::Halt;
 use crate::messages::{Answer, Ask, Lead, Position, SUBMIT_PATIENCE, timeout_for};
 use crate::node::{Claims, LeaderState, LocalMember, LocalNode, Raft};
 use crate::raft::membership::{self, DEAF_AFTER};
-use crate::rule;
-use crate::types::{Ballot, LogId, MemberId, MemberInfo, Metrics, NOBODY, Types, Vote, encode, seats};
-use ledger::{FailureDetector, Generation, HEARTBEAT_INTERVAL, NodeName, Voters};
+use crate::types::{Ballot, LogId, MemberId, Metrics, NOBODY, Types, Vote, encode};
+use ledger::{FailureDetector, Generation, HEARTBEAT_INTERVAL, NodeName};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, Instant as _, ReadPolicy, errors::Fatal, raft::VoteRequest};
+use openraft::{Instant as _, ReadPolicy, errors::Fatal, raft::VoteRequest};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, MissedTickBehavior, timeout};
@@ -72,7 +71,7 @@ impl LocalNode {
     async fn answer_as_leader(&self, member: &LocalMember, ask: Ask) -> Option<Answer> {
         let raft = member.raft.get()?;
         match ask {
-            Ask::Submit(request) => raft.client_write(request).await.ok()?.data.map(Answer::Applied),
+            Ask::Submit(request) => member.proposals.propose(raft, request).await.map(Answer::Applied),
             Ask::Read => {
                 raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
                 Some(Answer::Read(member.applied.lock().clone().into()))
@@ -165,8 +164,7 @@ impl LocalNode {
                 }
                 let state = self.replica.view();
                 let (unheard, listening) = (|name: &_| leading.unheard(name), awake_since.elapsed());
-                let change = membership::next_change(&metrics, &state.nodes, &leading.claims, unheard, listening);
-                let change = change.filter(|change| may_follow_record(change, &metrics, &state.record.voters));
+                let change = membership::next_change(&metrics, &state, &leading.claims, unheard, listening);
                 (leading.detector.decide(&state, leading.began.elapsed()), change)
             };
             while changes.try_join_next().is_some() {}
@@ -193,15 +191,6 @@ impl LeaderState {
         };
         membership.get_joint_config().iter().all(|voters| membership::is_majority(voters, is_heard))
     }
-}
-
-/// The voters' names stay within one change of the record's. So a reader knows whom the next generation's founders count.
-fn may_follow_record(change: &ChangeMembers<MemberId, MemberInfo>, metrics: &Metrics, recorded: &Voters) -> bool {
-    let ChangeMembers::ReplaceAllVoters(wanted) = change else { return true };
-    let membership = metrics.membership_config.membership();
-    let present = rule::names(&seats(membership));
-    let wanted = wanted.iter().filter_map(|id| Some(membership.get_node(id)?.name.clone())).collect();
-    present == *recorded || present.contains(&wanted)
 }
 
 /// Gives up the ballot of the member `id`, if it has one, by voting for nobody. Raft has no call for that.

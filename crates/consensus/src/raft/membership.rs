@@ -3,8 +3,9 @@
 mod votes;
 
 use crate::node::Claims;
-use crate::types::{MemberId, MemberInfo, Metrics};
-use ledger::{FailureDomain, NodeName, Nodes};
+use crate::rule;
+use crate::types::{MemberId, MemberInfo, Metrics, seats};
+use ledger::{FailureDomain, NodeName, Nodes, State};
 use openraft::{ChangeMembers, Instant as _};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -54,7 +55,7 @@ fn candidate<'a>(nodes: &'a Nodes, id: MemberId, info: &'a MemberInfo, standing:
 /// The leader has been able to hear the others for `listening`. `unheard` is the time since a node's last heartbeat.
 pub fn next_change(
     metrics: &Metrics,
-    nodes: &Nodes,
+    State { nodes, record, .. }: &State,
     claims: &Claims,
     unheard: impl Fn(&NodeName) -> Duration,
     listening: Duration,
@@ -118,6 +119,13 @@ pub fn next_change(
     // A change to voters that could not commit it would stop the ledger, so a removed voter stays until it is spared.
     let mut choices = zone_proof_voters(&candidates).into_iter().chain([most_voters(&candidates)]);
     let wanted = choices.find(|wanted| wanted == voters || is_majority(wanted, is_live));
+    // The voters' names stay within one change of the record's. So a reader knows whom the next generation's founders count.
+    // Until the record has caught up, only restarted voters take their own seats again.
+    let heir = |id: &MemberId| name(id).and_then(claim_of).map(|(new, _)| new).filter(is_ready).unwrap_or(*id);
+    let wanted = match rule::names(&seats(membership)) == record.voters {
+        true => wanted,
+        false => Some(voters.iter().map(heir).collect()).filter(|reseated| is_majority(reseated, is_live)),
+    };
     // Nor is the ledger left on one disk while another member could come to share it.
     let is_too_few = |wanted: &BTreeSet<_>| wanted.len() == 1 && membership.nodes().count() - vacated.len() > 1;
     if let Some(wanted) = wanted.filter(|wanted| wanted != voters && !is_too_few(wanted)) {

@@ -3,6 +3,7 @@
 mod abdication;
 pub mod leader;
 pub mod membership;
+pub mod proposals;
 mod recorder;
 mod succession;
 mod suspicion;

@@ -10,10 +10,11 @@ use crate::rule::Decision;
 use crate::storage::folder::Folder;
 use crate::storage::machine::Machine;
 use crate::storage::read_errors::is_failed_read;
-use crate::types::{MemberId, new_member_id};
+use crate::types::{LogId, MemberId, Metrics, new_member_id};
 use ledger::Generation;
 use net::on_disk::waiting;
 use openraft::SnapshotPolicy;
+use openraft::async_runtime::WatchReceiver;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -31,6 +32,9 @@ const SNAPSHOT_INTERVAL: u64 = 10_000;
 
 /// Entries kept behind a snapshot, so that a member that was away briefly needs none.
 const ENTRIES_KEPT: u64 = 10_000;
+
+/// A log with more, which is all in memory, is cut to half of this.
+const MOST_LOG_BYTES: usize = 256 << 20;
 
 /// The pause before a member that stopped is started again.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
@@ -143,6 +147,7 @@ impl LocalNode {
             () = self.until_over(&member) => Ok(()),
             never = self.take_seat(&member, raft, is_founder) => match never {},
             never = drop_trust(&member, folder) => match never {},
+            never = keep_log_short(&member, raft) => match never {},
             never = self.keep_looking(&member) => match never {},
             fatal = self.follow_leadership(&member, raft) => Err(io::Error::other(fatal)),
             error = member.log.disk().failed() => Err(error),
@@ -224,6 +229,22 @@ async fn drop_trust(member: &LocalMember, folder: &Folder) -> Infallible {
         if member.is_in_touch() {
             let folder = folder.clone();
             spawn_blocking(move || folder.is_trusted().then(|| folder.unmark_trusted())).await.ok();
+        }
+    }
+}
+
+/// Raft itself only counts entries.
+async fn keep_log_short(member: &LocalMember, raft: &Raft) -> Infallible {
+    loop {
+        sleep(LONGEST_INTERVAL).await;
+        let last = member.log.last_beyond(MOST_LOG_BYTES).and_then(|_| member.log.last_beyond(MOST_LOG_BYTES / 2));
+        let Some(last) = last else { continue };
+        let Metrics { snapshot, last_applied, .. } = *raft.metrics().borrow_watched();
+        let has_reached = |id: Option<LogId>| id.is_some_and(|id| id.index >= last);
+        if has_reached(snapshot) {
+            raft.trigger().purge_log(last).await.ok();
+        } else if has_reached(last_applied) {
+            raft.trigger().snapshot().await.ok();
         }
     }
 }

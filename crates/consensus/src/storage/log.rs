@@ -79,6 +79,12 @@ impl Log {
         memory.entries.last_key_value().map(|(_, entry)| entry.log_id).or(memory.header.purged)
     }
 
+    /// The index of the newest entry that does not fit in `room` bytes with all later ones.
+    pub fn last_beyond(&self, mut room: usize) -> Option<u64> {
+        let overflows = |entry: &&Entry| room.checked_sub(size(entry)).inspect(|&left| room = left).is_none();
+        self.memory.lock().entries.values().rev().find(overflows).map(|entry| entry.log_id.index)
+    }
+
     pub fn last_membership(&self) -> Option<(LogId, Membership)> {
         self.memory.lock().entries.values().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(membership) => Some((entry.log_id, membership.clone())),

@@ -1,6 +1,7 @@
 //! Members come and go with the ledger's list of nodes.
 
 use crate::rig::{Cluster, eventually};
+use archive::Fault;
 use ledger::{Command, Ledger, LedgerError};
 use std::time::Duration;
 
@@ -142,4 +143,32 @@ fn a_removed_voter_stays_until_a_new_member_can_share_the_ledger_with_the_last_o
     cluster.kill(new);
     cluster.start(new);
     cluster.await_voters(0, &[0, new]);
+}
+
+#[test]
+fn restarted_voters_get_their_seats_back_while_another_change_of_voters_waits_for_the_archive() {
+    let mut cluster = Cluster::running(5);
+    let standby = cluster.add(true);
+    cluster.start(standby);
+    let votes = |cluster: &Cluster, n| {
+        cluster.node(standby).ledger.members().iter().any(|member| member.voter && member.name == cluster.name(n))
+    };
+    let restart = |cluster: &mut Cluster, n| {
+        cluster.start(n);
+        eventually("it to join", || cluster.node(n).ledger.has_joined().then_some(()));
+    };
+    eventually("the standby", || cluster.node(standby).ledger.has_joined().then_some(()));
+    let mark = cluster.write(0);
+    cluster.archive.set(Fault::Gone);
+    cluster.kill(0);
+    eventually("the standby to vote", || (votes(&cluster, standby) && !votes(&cluster, 0)).then_some(()));
+    restart(&mut cluster, 0);
+    cluster.kill(1);
+    // Node 0 is due that vote by then, which would be a second change past the record.
+    std::thread::sleep(Duration::from_secs(17));
+    for n in [2, 3] {
+        cluster.kill(n);
+        restart(&mut cluster, n);
+    }
+    cluster.assert_holds(standby, &[mark]);
 }

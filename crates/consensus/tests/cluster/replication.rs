@@ -264,3 +264,26 @@ fn a_leader_that_runs_only_now_and_then_is_replaced() {
     });
     cluster.assert_holds(slow, &[mark, cluster.write(other)]);
 }
+
+#[test]
+fn a_log_of_few_but_large_requests_is_cut_short() {
+    let mut cluster = Cluster::running(1);
+    let (mark, node) = (cluster.write(0), cluster.node(0));
+    let large = Command::ImportFunds([("x".repeat(16 << 20), Vec::new())].into());
+    for _ in 0..20 {
+        let is_applied = |result| !matches!(result, Err(LedgerError::Unavailable(_)));
+        eventually("a large request", || is_applied(node.block_on(node.ledger.submit(large.clone()))).then_some(()));
+    }
+    eventually("a shorter log", || {
+        cluster.write(0);
+        // A restart would found a generation, with a new log.
+        let copy = cluster.back_up_paused(0);
+        let log = redb::Database::open(copy.join("raft/log.redb")).unwrap();
+        let bytes = log.begin_write().unwrap().stats().unwrap().stored_bytes();
+        std::fs::remove_dir_all(copy).unwrap();
+        (bytes <= 256 << 20).then_some(())
+    });
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.assert_holds(0, &[mark]);
+}
