@@ -152,7 +152,7 @@ impl Demo {
             (dir.join("ca.pem"), cluster.funds_csv.as_ref().map(|_| dir.join("funds.csv")));
         let configs = dir.configs(cluster)?;
         if configs.iter().any(|config| config.archive.is_none()) {
-            archiving::set(dir, &self.archive, false).await?;
+            archiving::set(dir, &self.archive, archiving::Consent::default()).await?;
         } else if self.archive.archive.is_some() {
             let (kept, named) = (configs[0].archive_location()?, self.archive.settle(dir, &configs)?);
             let is_same = *kept == named.seen_from(&dir.join(""));

@@ -22,6 +22,17 @@ pub struct Choice {
     pub archive: Option<Location>,
 }
 
+/// What the operator lets a new place lack.
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct Consent {
+    /// Begins an empty archive in a new place, although the old one is still there
+    #[arg(long, requires = "archive")]
+    empty: bool,
+    /// Even if the place holds an old copy. Only the nodes' disks then have the later changes, until they have started
+    #[arg(long)]
+    accept_older_copy: bool,
+}
+
 impl Choice {
     /// The location as the configurations in `dir` are to have it. One inside `dir` is relative, so `dir` can be moved.
     pub fn settle(&self, dir: &Directory, configs: &[Config]) -> Result<Location> {
@@ -59,7 +70,7 @@ impl Config {
         // Its other nodes are starting too.
         let _turn = dir.take_turn()?;
         if Self::load(path)?.archive.is_none() {
-            runtime::block_on(1, set(&dir, &Choice::default(), false))
+            runtime::block_on(1, set(&dir, &Choice::default(), Consent::default()))
                 .context("cannot give this cluster an archive")?;
         }
         Self::load(path)
@@ -78,21 +89,19 @@ impl Config {
 
 /// Gives the nodes in `dir` the archive that is chosen, or else the one that they have, and makes it if it is not there.
 /// Each step can be repeated.
-pub async fn set(dir: &Directory, choice: &Choice, may_be_empty: bool) -> Result<(Location, Vec<String>)> {
+pub async fn set(dir: &Directory, choice: &Choice, consent: Consent) -> Result<(Location, Vec<String>)> {
     let (files, configs): (Vec<PathBuf>, Vec<Config>) = nodes(dir)?.into_iter().unzip();
     let earlier = configs.iter().find_map(|config| config.archive.clone());
     let location = Choice { archive: choice.archive.clone().or(earlier.clone()) }.settle(dir, &configs)?;
     let key = cluster_key(dir, &configs)?;
     let place = location.seen_from(&dir.join(""));
     let new = Archive::open(&place, key.clone())?;
-    let old = earlier.filter(|earlier| *earlier != place).and_then(|earlier| Archive::open(&earlier, key).ok());
-    if let Some(old) = old.as_ref().filter(|_| !may_be_empty) {
-        moving::check_copied(old, &new).await?;
+    if let Some(Ok(old)) = earlier.as_ref().filter(|_| !consent.empty).map(|it| Archive::open(it, key.clone())) {
+        moving::check_copied(&old, &new).await?;
     }
     new.establish().await?;
-    if let Some(old) = &old {
-        moving::note_move(old, &new).await?;
-    }
+    let accepts_older = consent.accept_older_copy || (consent.empty && !moving::has_record(&new).await?);
+    moving::leave(&moving::other_copies(&new, &key, earlier, accepts_older).await?, &new).await?;
     configs.iter().try_for_each(|config| dir.give_secrets(config))?;
     for file in files {
         let text = with_archive(&String::from_utf8(super::read(&file)?)?, &location);

@@ -13,6 +13,7 @@ mod founding;
 mod init;
 mod layout;
 mod lock;
+mod missing_blocks;
 mod moving;
 mod owner;
 mod pointer;
@@ -69,9 +70,8 @@ pub enum Setup {
         dir: PathBuf,
         #[command(flatten)]
         archive: archiving::Choice,
-        /// Begins an empty archive in a new place, although the old one is still there
-        #[arg(long, requires = "archive")]
-        empty: bool,
+        #[command(flatten)]
+        consent: archiving::Consent,
     },
     /// Gives a node credentials for the `host` that its NAME.toml has now, so that clients accept it there
     Reissue {
@@ -124,8 +124,9 @@ impl Setup {
                 println!("Copy {name}.toml and {name}.keys from {} to the node, and start it.", dir.display());
                 Ok(())
             }
-            Setup::SetArchive { dir, archive, empty } => {
-                let (location, names) = runtime::block_on(1, archiving::set(&Directory::new(&dir)?, &archive, empty))?;
+            Setup::SetArchive { dir, archive, consent } => {
+                let (location, names) =
+                    runtime::block_on(1, archiving::set(&Directory::new(&dir)?, &archive, consent))?;
                 println!("The archive of {} is {location}.", names.join(", "));
                 println!("Stop every node, give each its NAME.toml and NAME.keys, and start them.");
                 Ok(())

@@ -1,25 +1,15 @@
-//! A move leaves two copies of an archive, and the old one soon lacks changes. So that is told where the new one is.
+//! The other copies of an archive, for a command that makes one copy the cluster's.
 
-use anyhow::{Result, ensure};
-use archive::{Archive, Error, Location};
+use anyhow::{Result, bail, ensure};
+use archive::{Archive, Error, Key, Location};
 use consensus::Record;
 
-const MOVED_TO: &str = "moved-to";
-
-/// Where the archive went, if this copy was left behind.
-pub async fn moved_to(archive: &Archive) -> Result<Option<Location>> {
-    match archive.get(MOVED_TO).await {
-        Err(Error::Damaged { .. }) => Ok(None),
-        note => Ok(note?.and_then(|note| String::from_utf8_lossy(&note).parse().ok())),
-    }
-}
+const WAY_ON: &str = "If it is lost or damaged, --accept-older-copy gives up its later changes, revocations included";
 
 /// Refuses a place with no record while the old one has one, since that is more often mistyped than meant.
 pub async fn check_copied(old: &Archive, new: &Archive) -> Result<()> {
-    let has_record = async |archive| Record::length(archive).await.map(|length| length > 0);
-    let is_copy = new.is_established().await? && has_record(new).await?;
     ensure!(
-        is_copy || has_record(old).await != Ok(true),
+        has_record(new).await? || has_record(old).await != Ok(true),
         "{} holds no copy of the archive {}. Copy all objects there first, or give --empty to begin a new archive, which \
          lacks whatever only the old one has",
         new.location(),
@@ -28,14 +18,70 @@ pub async fn check_copied(old: &Archive, new: &Archive) -> Result<()> {
     Ok(())
 }
 
-/// The old place may be lost, or no longer take writes.
-pub async fn note_move(old: &Archive, new: &Archive) -> Result<()> {
-    old.put(MOVED_TO, new.location().to_owned().into()).await.ok();
-    // The two may be one place, or the archive may have moved back.
-    note_arrival(new).await
+pub async fn has_record(archive: &Archive) -> archive::Result<bool> {
+    Ok(archive.is_established().await? && Record::length(archive).await? > 0)
 }
 
-/// This copy is the one in use from now on, wherever it has once pointed.
-pub async fn note_arrival(archive: &Archive) -> Result<()> {
-    Ok(archive.delete(MOVED_TO).await?)
+/// The copies that can be read, of the one that a backup or a configuration has `named` and those that a move has led to.
+///
+/// It refuses `here` if another may have later changes, unless the operator `accepts_older`.
+pub async fn other_copies(
+    here: &Archive,
+    key: &Key,
+    named: Option<Location>,
+    accepts_older: bool,
+) -> Result<Vec<Archive>> {
+    let moved_to = async |archive: &Archive| match archive.moved_to().await {
+        Err(Error::Damaged { .. }) if accepts_older => Ok(None),
+        Err(Error::Damaged { .. }) => bail!(
+            "{} is an old copy of the archive, and its note of the new place is damaged. Name that place with --archive. \
+             {WAY_ON}",
+            archive.location()
+        ),
+        place => Ok(place?),
+    };
+    let mut pending = Vec::from_iter(named.map(|place| (place, false)));
+    pending.extend(moved_to(here).await?.map(|place| (place, true)));
+    let (mut seen, mut copies) = (vec![here.location().to_owned()], Vec::new());
+    while let Some((place, is_later)) = pending.pop() {
+        if seen.contains(&place.to_string()) {
+            continue;
+        }
+        seen.push(place.to_string());
+        let is_ahead = match Archive::open(&place, key.clone()) {
+            Ok(other) if Record::length(&other).await.is_ok() => {
+                if here.is_same_as(&other).await? {
+                    continue;
+                }
+                pending.extend(moved_to(&other).await?.map(|place| (place, is_later)));
+                // A later place that has lost its past may have lost more.
+                let is_ahead = Record::lacks_part_of(here, &other).await?
+                    || (is_later && Record::lacks_part_of(&other, here).await?);
+                copies.push(other);
+                is_ahead
+            }
+            _ => {
+                eprintln!("note: {place} cannot be read. If it had later changes, {} lacks them", here.location());
+                is_later
+            }
+        };
+        ensure!(
+            !is_ahead || accepts_older,
+            "{} is an old copy of the archive {place}. Name that with --archive, or copy it again while no node runs. \
+             {WAY_ON}",
+            here.location()
+        );
+    }
+    Ok(copies)
+}
+
+/// Makes `here` the only one of the copies that a cluster starts on.
+pub async fn leave(copies: &[Archive], here: &Archive) -> Result<()> {
+    for copy in copies {
+        // No cluster starts there for as long as it takes no writes.
+        if let Err(error) = copy.note_move(here).await {
+            eprintln!("note: {error}, so it does not know of the move. Delete that copy before it takes writes again");
+        }
+    }
+    Ok(here.note_arrival().await?)
 }

@@ -2,7 +2,8 @@
 
 use super::archiving::{self, Choice};
 use super::founding::{Admin, Founding, Keys, found};
-use super::predecessor::{MissingBlocks, OtherPlace, Predecessor, UNFOUNDED};
+use super::missing_blocks::{self, Damage};
+use super::predecessor::{Predecessor, UNFOUNDED};
 use super::wrapping::WrappingKey;
 use super::{Backup, ClusterFile, Layout, chain_key, moving};
 use anyhow::{Context, Result, bail, ensure};
@@ -103,6 +104,8 @@ impl Restore {
             record.state.pack_folders.iter().all(|it| !it.is_lent),
             "a rehearsal cannot be rehearsed: name the real archive"
         );
+        // A replica of a running cluster's archive is always behind, and may be rehearsed. One that was left behind may not.
+        moving::other_copies(&old.archive, &old.keys.archive, None, self.accept_older_copy).await?;
         self.check_record(old, &record).await?;
         let mut copy = self.revive(old.backup_of(&record)?).await?;
         let founding = Founding::plan(
@@ -127,7 +130,8 @@ impl Restore {
         // A new chain key is checked while the old cluster still runs.
         let planned = self.revive(Backup::new(record.state.genesis().context(UNFOUNDED)?)).await?.genesis;
         let founding = Founding::plan(&self.layout, &archive, (planned.chain, planned.chain_kind))?;
-        let copies = self.check_other_places(old).await?;
+        let copies = self.check_other_copies(old).await?;
+        self.check_disks_are_needless(old, &record).await?;
         self.check_record(old, &record).await?;
         if self.take_over {
             founding.begin()?;
@@ -148,37 +152,26 @@ impl Restore {
         if let Some(file) = old.backup.as_ref().and_then(|it| it.file.as_deref()).filter(|_| has_unmoved_log) {
             query_log::restore(&old.archive, Some(file)).await?;
         }
-        moving::note_arrival(&old.archive).await?;
         for copy in &copies {
             // No cluster can start on one that takes no writes.
             Record::claim(copy, founding.cluster()).await.ok();
-            moving::note_move(copy, &old.archive).await?;
         }
+        moving::leave(&copies, &old.archive).await?;
         founding.write(backup, admin, &old.keys)
     }
 
     /// A restore from a copy neither hears nor stops a cluster that uses another, and lacks what that has recorded there.
     ///
     /// Gives the other copies that can be read.
-    async fn check_other_places(&self, old: &Predecessor) -> Result<Vec<Archive>> {
-        let (here, mut copies) = (&old.location, Vec::new());
-        for OtherPlace { location, archive, is_ahead } in old.other_places().await? {
-            ensure!(
-                !is_ahead || self.accept_older_copy,
-                "{here} is an old copy of the archive {location}. Name that with --archive. If it is lost or damaged, \
-                 --accept-older-copy gives up its later changes, revocations included"
-            );
-            let Some(archive) = archive else {
-                eprintln!(
-                    "note: {location} cannot be read. If it had later changes than {here}, this cluster lacks them"
-                );
-                continue;
-            };
+    async fn check_other_copies(&self, old: &Predecessor) -> Result<Vec<Archive>> {
+        let named = old.backup.as_ref().and_then(|backup| Some(backup.archive.as_ref()?.location.clone()));
+        let copies = moving::other_copies(&old.archive, &old.keys.archive, named, self.accept_older_copy).await?;
+        for copy in &copies {
             // No cluster records in a place that takes no writes.
-            if let Ok(Some(node)) = archive.call_roll().await {
-                bail!("the old cluster is alive: {node} is running on {location}, and {here} is only a copy of that");
+            if let Ok(Some(node)) = copy.call_roll().await {
+                let (there, here) = (copy.location(), &old.location);
+                bail!("the old cluster is alive: {node} is running on {there}, and {here} is only a copy of that");
             }
-            copies.push(archive);
         }
         Ok(copies)
     }
@@ -190,16 +183,28 @@ impl Restore {
         ensure!(has_had_dispute || !self.dispute_resolved || self.chain_key.is_some(), NO_DISPUTE);
         let keeps_key = self.chain_key.zip(state.chain).is_none_or(|(key, chain)| key == chain.key);
         ensure!(keeps_key || self.accept_missing_blocks || self.rehearse, FETCHES_AGAIN);
-        let MissingBlocks { all, on_disks } = old.missing_blocks(state).await?;
+        if let missing @ 1.. = missing_blocks::unlisted(&old.archive, state).await? {
+            eprintln!("note: the archive lacks {missing} certified blocks, which are a gap until a source serves them");
+        }
+        Ok(())
+    }
+
+    async fn check_disks_are_needless(&self, old: &Predecessor, Record { state, .. }: &Record) -> Result<()> {
+        if self.accept_missing_blocks {
+            return Ok(());
+        }
+        let damage = Damage::find(&old.archive, state).await?;
+        let mut on_disks = damage.blocks_only_on_disks(state);
+        if on_disks > 0 {
+            // A cluster that runs may have replaced those files while they were read.
+            on_disks = damage.blocks_only_on_disks(&old.record().await?.state);
+        }
         ensure!(
-            on_disks == 0 || self.accept_missing_blocks || self.rehearse,
+            on_disks == 0,
             "the archive lacks {on_disks} certified blocks that the old cluster's disks have, and a restore shuts those out. \
              Start the old cluster, run `ledgerproof check`, and wait until `status` says `archived through W`. If the disks \
              are lost, give --accept-missing-blocks"
         );
-        if all > 0 {
-            eprintln!("note: the archive lacks {all} certified blocks, which are a gap until a source serves them");
-        }
         Ok(())
     }
 

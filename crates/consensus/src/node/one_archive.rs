@@ -2,7 +2,8 @@
 //!
 //! A node that missed a move has an old copy, which looks like an archive that went back. So a generation is founded, and a
 //! record is mended, only where most voters find a [`Challenge`]. Every node also asks that when it starts and in each new
-//! generation, and takes no part if they have another archive.
+//! generation, and takes no part if they have another archive. A copy that says where the archive has moved is nobody's,
+//! however many voters have it.
 
 use crate::client::Consensus;
 use crate::node::LocalNode;
@@ -17,6 +18,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 const PROBLEM_KEY: &str = "one archive";
+
+const HAND_OUT: &str = "Stop every node, and give each its NAME.toml from `ledgerproof set-archive`";
 
 /// The pause after a comparison that showed nothing doubles within these bounds.
 const RETRY: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
@@ -35,7 +38,7 @@ struct Find(Challenge);
 
 impl net::Call for Find {
     const NAME: &'static str = "ledger.challenge";
-    /// The node's name, and whether its archive has it. Nothing if that does not answer.
+    /// The node's name, and whether its archive has it. Nothing if that does not answer, or was left behind.
     type Reply = Option<(NodeName, bool)>;
 }
 
@@ -47,7 +50,7 @@ pub enum Verdict {
     Unknown(Error),
     /// Too few have answered, and some have another.
     Opposed(Error),
-    /// Most have another.
+    /// Most have another, or a move has left this one behind.
     Stray(Error),
 }
 
@@ -93,7 +96,11 @@ pub fn start(local: Arc<LocalNode>, routes: &mut net::Routes) {
     tokio::spawn(net::supervisor::vital("comparing archives", keep_comparing(local.clone())));
     routes.handle(move |Find(challenge)| {
         let local = local.clone();
-        async move { Some((local.node.name.clone(), local.record.0.archive().holds(challenge).await.ok()?)) }
+        async move {
+            let archive = local.record.0.archive();
+            let (has_it, moved_to) = tokio::try_join!(archive.holds(challenge), archive.moved_to()).ok()?;
+            moved_to.is_none().then(|| (local.node.name.clone(), has_it))
+        }
     });
 }
 
@@ -133,8 +140,23 @@ impl LocalNode {
         }
     }
 
-    /// Asks the `members`, each a `name@address`, until most of the `voters` agree.
+    /// Each of the `members` is a `name@address`.
     pub async fn compare_archives(&self, voters: &Voters, members: Vec<String>) -> Verdict {
+        let archive = self.record.0.archive();
+        match tokio::join!(archive.moved_to(), self.ask_voters(voters, members)) {
+            (Ok(None), verdict) => verdict,
+            (Ok(Some(new)), _) => {
+                let error = refused(format!("{} has moved to {new}. {HAND_OUT}", archive.location()));
+                // A restore leaves such a note too, and a replaced node stays up to say that it was replaced.
+                let is_own = self.record.owner().await.is_ok_and(|owner| owner.is_none_or(|it| it == self.cluster));
+                if is_own { Verdict::Stray(error) } else { Verdict::Unknown(error) }
+            }
+            (Err(error), _) => Verdict::Unknown(error),
+        }
+    }
+
+    /// Asks the `members` until most of the `voters` agree.
+    async fn ask_voters(&self, voters: &Voters, members: Vec<String>) -> Verdict {
         let archive = self.record.0.archive();
         let most_say = |found: &BTreeMap<_, _>, word| is_majority(voters, |name| found.get(name) == Some(&word));
         let mut found = BTreeMap::from([(self.node.name.clone(), true)]);
@@ -166,9 +188,7 @@ impl LocalNode {
                 Error::PREFIX
             )));
         }
-        let error = refused(format!(
-            "{place} is not the one of {others}, but another copy. Stop every node, and give each its NAME.toml from              `ledgerproof set-archive`"
-        ));
+        let error = refused(format!("{place} is not the one of {others}, but another copy. {HAND_OUT}"));
         if most_say(&found, false) { Verdict::Stray(error) } else { Verdict::Opposed(error) }
     }
 }

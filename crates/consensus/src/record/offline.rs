@@ -48,6 +48,8 @@ impl Record {
     ///
     /// A busy cluster appends again before a large record can be read, so this comes first.
     pub async fn stop(archive: &Archive, cluster: &str) -> Result<()> {
+        // One that is nearer to the archive would win every race for the next entry.
+        Self::claim(archive, cluster).await?;
         let log = RecordLog::new(archive);
         while let number @ 1.. = log.0.last_number().await? {
             let Entry { position, header: last, .. } = log.get(number).await?.ok_or(Error::Lacks { number })?;

@@ -162,3 +162,20 @@ fn a_cluster_that_was_frozen_during_a_restore_stops_though_no_entry_follows_its_
     drop(pauses);
     assert_eq!(await_halt(&old), Halt::TakenOver);
 }
+
+#[test]
+fn a_take_over_stops_a_busy_cluster_that_is_nearer_to_the_archive() {
+    let cluster = founded();
+    let far = cluster.archive.view();
+    far.set(Fault::Slow(Duration::from_millis(300)));
+    let stopping = std::thread::spawn(move || block_on(Record::stop(&far.archive(), "heir")));
+    let mut marks = Vec::new();
+    eventually("the take-over", || {
+        marks.extend(cluster.try_write(0));
+        stopping.is_finished().then_some(())
+    });
+    stopping.join().unwrap().unwrap();
+    assert_eq!(await_halt(&cluster), Halt::TakenOver);
+    let state = read(&cluster).unwrap().state;
+    assert!(marks.iter().all(|&mark| has(&state, mark)));
+}

@@ -8,6 +8,7 @@
 
 mod caching;
 mod collect;
+pub(crate) mod offline;
 mod read;
 pub(crate) mod room;
 pub(crate) mod scrub;

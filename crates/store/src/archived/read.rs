@@ -20,7 +20,7 @@ const HEDGE_BYTES_PER_MICROSECOND: u64 = 20;
 const ATTEMPTS: usize = 3;
 
 /// A long read is made of requests of this size, so many at once. One connection to a bucket gives about 100 MB/s.
-const REQUEST_BYTES: u64 = 4 << 20;
+pub(super) const REQUEST_BYTES: u64 = 4 << 20;
 const REQUESTS_IN_FLIGHT: usize = 4;
 
 /// A read of up to this much goes through the cache, since a look-up makes several in the same chunks.

@@ -183,16 +183,29 @@ async fn a_restore_refuses_an_old_copy_of_the_archive(it: Archived) -> Result<()
     let (there, aside) = (it.stored().with_extension("second"), it.dir().join("aside"));
     it.tamper(|_| Ok(fs::rename(&there, &aside)?)).await?;
     assert_not_restored(it.restore("refused", &[text(&backup)]), "is an old copy");
-    it.tamper(|_| Ok(fs::rename(&aside, &there)?)).await?;
+    // The lost archive is made anew, and has no record.
+    run(Command::new(&it.world.turn.site.binary).args(set).current_dir(it.dir()))?;
+    assert_not_restored(it.restore("refused", &[text(&backup)]), "is an old copy");
+    assert_not_restored(it.restore("refused", &[text(&backup), "--rehearse"]), "is an old copy");
+    it.tamper(|_| copy(&aside, &there)).await?;
 
     it.restore("accepted", &[text(&backup), "--accept-older-copy"])?;
     it.world.cluster.start()?;
     assert_taken_over(&it).await
 }
 
+fn flip_middle_byte(file: &PathBuf) -> Result<()> {
+    let mut bytes = fs::read(file)?;
+    let middle = bytes.len() / 2;
+    bytes.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);
+    Ok(fs::write(file, bytes)?)
+}
+
 async fn a_restore_refuses_to_shut_out_the_only_disks_that_have_certified_blocks(it: Archived) -> Result<()> {
     let (backup, acknowledged) = (it.back_up().await?, it.make_changes().await?);
     it.world.cluster.kill()?;
+    it.tamper(|stored| files_in(&stored.join("files"))?.iter().try_for_each(flip_middle_byte)).await?;
+    assert_not_restored(it.restore("refused", &[text(&backup)]), "that the old cluster's disks have");
     it.tamper(|stored| Ok(fs::remove_dir_all(stored.join("files"))?)).await?;
     assert_not_restored(it.restore("refused", &[text(&backup)]), "that the old cluster's disks have");
     let restored = it.restore("accepted", &[text(&backup), "--accept-missing-blocks"])?;

@@ -1,6 +1,7 @@
 //! Naming an archive: for a new cluster, for one that an earlier version wrote, and wrongly.
 
-use crate::operations::{cli, text};
+use super::keeping::{copy, files_in};
+use crate::operations::{cli, text, verdict};
 use crate::world::{SMALL_CHAIN, THREE_NODES, Turn, World};
 use anyhow::{Context, Result};
 use axum::body::Bytes;
@@ -37,6 +38,12 @@ async fn last_words(site: &Site, config: &Path) -> Result<String> {
     let output = tokio::time::timeout(PATIENCE, ended).await.context("the node went on")??;
     assert_eq!(output.status.code(), Some(2));
     Ok(String::from_utf8(output.stderr)?)
+}
+
+fn set_archive(site: &Site, place: &str) -> Command {
+    let mut set = Command::new(&site.binary);
+    set.args(["set-archive", "--dir=cluster", "--archive", place]).current_dir(&site.dir);
+    set
 }
 
 /// Leaves the folder that `init` wrote as 0.4.0 would have.
@@ -132,16 +139,73 @@ async fn a_move_needs_a_copy_and_a_node_that_has_missed_it_ends() -> Result<()> 
     let world = World::certified(SMALL_CHAIN).await?;
     let (site, config) = (&world.turn.site, world.turn.site.dir.join("cluster/n1.toml"));
     world.cluster.kill()?;
-    let (earlier, mut set) = (fs::read(&config)?, Command::new(&site.binary));
-    assert_fails(set.args(["set-archive", "--dir=cluster", "--archive=moved"]).current_dir(&site.dir), "holds no copy");
+    let (earlier, mut set) = (fs::read(&config)?, set_archive(site, "moved"));
+    assert_fails(&mut set, "holds no copy");
     assert!(!site.dir.join("moved").exists() && fs::read(&config)? == earlier);
 
-    super::keeping::copy(&site.dir.join("cluster/archive"), &site.dir.join("moved"))?;
+    copy(&site.dir.join("cluster/archive"), &site.dir.join("moved"))?;
     run(&mut set)?;
     fs::write(&config, earlier)?;
+    // As if the old place had taken no writes just then.
+    fs::remove_file(site.dir.join("cluster/archive/moved-to"))?;
     world.cluster.nodes[1..].iter().try_for_each(|node| node.process.start())?;
     let said = last_words(site, &config).await?;
     assert!(said.contains("is not the one of n2, n3"), "{said}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn most_nodes_do_not_start_on_the_copy_that_a_move_left_behind() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let site = &world.turn.site;
+    let configs = ["n1", "n2"].map(|name| site.dir.join(format!("cluster/{name}.toml")));
+    world.cluster.kill()?;
+    let earlier = [fs::read(&configs[0])?, fs::read(&configs[1])?];
+    copy(&site.dir.join("cluster/archive"), &site.dir.join("moved"))?;
+    run(&mut set_archive(site, "moved"))?;
+    configs.iter().zip(earlier).try_for_each(|(config, text)| fs::write(config, text))?;
+    let entries = || files_in(&site.dir.join("cluster/archive/record"));
+    let before = entries()?;
+    world.cluster.nodes[2].process.start()?;
+    for said in futures::future::try_join_all(configs.iter().map(|config| last_words(site, config))).await? {
+        assert!(said.contains("has moved to") && said.contains("/moved"), "{said}");
+    }
+    assert_eq!(entries()?, before);
+    assert!(world.cluster.clients[2].get("/healthz", &[]).await.is_ok(), "the node with the real archive has ended");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_to_an_outdated_copy_needs_consent() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let (site, cluster) = (&world.turn.site, &world.cluster);
+    let [first, second] = ["cluster/archive", "moved"].map(|name| site.dir.join(name));
+    let add_user = async |name| {
+        cluster.start()?;
+        verdict(&cluster.manifest, &["users", "add", name]).await?;
+        cluster.kill()
+    };
+    cluster.kill()?;
+    copy(&first, &second)?;
+    add_user("late").await?;
+    assert_fails(&mut set_archive(site, "moved"), "is an old copy");
+    copy(&first, &second)?;
+    run(&mut set_archive(site, "moved"))?;
+
+    add_user("later").await?;
+    let refuses_the_way_back = || assert_fails(&mut set_archive(site, "cluster/archive"), "is an old copy");
+    refuses_the_way_back();
+    fs::remove_dir_all(&second)?;
+    refuses_the_way_back();
+    // An empty archive in the place of the lost one does not show that nothing was recorded there.
+    run(&mut set_archive(site, "moved"))?;
+    refuses_the_way_back();
+    fs::write(first.join("moved-to"), "rot")?;
+    refuses_the_way_back();
+
+    run(set_archive(site, "cluster/archive").arg("--accept-older-copy"))?;
+    cluster.start()?;
+    assert!(verdict(&cluster.manifest, &["users", "list"]).await?.to_string().contains("later"));
     Ok(())
 }
 

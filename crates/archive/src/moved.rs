@@ -1,0 +1,23 @@
+//! A move leaves two copies of an archive, and the old one soon lacks changes. So that is told where the new one is.
+
+use crate::{Archive, Error, Location, Result};
+
+const MOVED_TO: &str = "moved-to";
+
+impl Archive {
+    /// Where the archive went, if this copy was left behind.
+    pub async fn moved_to(&self) -> Result<Option<Location>> {
+        let place = self.get(MOVED_TO).await?.map(|note| String::from_utf8_lossy(&note).parse());
+        place.transpose().map_err(|_| Error::Damaged { name: MOVED_TO.into() })
+    }
+
+    /// No cluster starts on this copy from now on.
+    pub async fn note_move(&self, new: &Self) -> Result<()> {
+        self.put(MOVED_TO, new.location().to_owned().into()).await
+    }
+
+    /// This copy is the one in use from now on, wherever it has once pointed.
+    pub async fn note_arrival(&self) -> Result<()> {
+        self.delete(MOVED_TO).await
+    }
+}
