@@ -12,8 +12,6 @@ works, and W falls from 1407 to 1279. The third node, which has the true history
 Two cases needed care. A restore leaves the same note, and a replaced node must stay up to say that it was replaced, so the note ends only the archive's owner. And a note that is damaged, or unreadable for five seconds,
 stops a founding but ends no node, since a flaky bucket must not do that. `restore` and `set-archive` took a damaged note for none, and now need `--accept-older-copy`.
 
-**What remains.** An old place that takes no writes during the move gets no note. The command says so.
-
 **Cost.** One more read in each comparison, beside the others.
 
 **Test.** `most_nodes_do_not_start_on_the_copy_that_a_move_left_behind`. The older test of one such node now deletes the note, so that it still shows the majority's rule.

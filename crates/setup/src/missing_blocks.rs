@@ -5,6 +5,7 @@ use archive::Archive;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{CopyName, File, FileId, State};
 use std::collections::HashSet;
+use store::OfflineStore;
 
 const FILES_AT_ONCE: usize = 16;
 
@@ -36,9 +37,9 @@ impl Damage {
                 bytes >> 30
             );
         }
-        let packs = &archive.packs()?;
+        let store = &OfflineStore::new(archive, state)?;
         let reads = stream::iter(files).map(|(file, copy)| async move {
-            anyhow::Ok((!store::is_whole_in(packs, state, file).await?).then_some((file.id, copy.pack)))
+            anyhow::Ok((!store.is_whole(file, copy).await?).then_some((file.id, copy.pack)))
         });
         let found: Vec<_> = reads.buffer_unordered(FILES_AT_ONCE).try_collect().await?;
         Ok(Self(found.into_iter().flatten().collect()))

@@ -1,6 +1,6 @@
 //! The other copies of an archive, for a command that makes one copy the cluster's.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use archive::{Archive, Error, Key, Location};
 use consensus::Record;
 
@@ -9,7 +9,7 @@ const WAY_ON: &str = "If it is lost or damaged, --accept-older-copy gives up its
 /// Refuses a place with no record while the old one has one, since that is more often mistyped than meant.
 pub async fn check_copied(old: &Archive, new: &Archive) -> Result<()> {
     ensure!(
-        has_record(new).await? || has_record(old).await != Ok(true),
+        has_record(new).await? || !has_record(old).await?,
         "{} holds no copy of the archive {}. Copy all objects there first, or give --empty to begin a new archive, which \
          lacks whatever only the old one has",
         new.location(),
@@ -75,13 +75,9 @@ pub async fn other_copies(
     Ok(copies)
 }
 
-/// Makes `here` the only one of the copies that a cluster starts on.
-pub async fn leave(copies: &[Archive], here: &Archive) -> Result<()> {
-    for copy in copies {
-        // No cluster starts there for as long as it takes no writes.
-        if let Err(error) = copy.note_move(here).await {
-            eprintln!("note: {error}, so it does not know of the move. Delete that copy before it takes writes again");
-        }
-    }
-    Ok(here.note_arrival().await?)
+/// An old place that is away can neither be compared nor told of the move, and would pass for the archive once it is back.
+pub async fn check_at_hand(old: &Archive) -> Result<()> {
+    old.check().await.context(
+        "the old archive must be there to be told of the move. If it is gone for good, give --accept-older-copy",
+    )
 }

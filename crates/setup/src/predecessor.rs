@@ -7,6 +7,7 @@ use archive::{Archive, Location};
 use consensus::Record;
 use corvid::B256;
 use ledger::SigningSecret;
+use store::OfflineStore;
 
 pub const UNFOUNDED: &str = "the archive's cluster never ran, so there is nothing to restore";
 
@@ -19,10 +20,11 @@ pub struct Predecessor {
 
 impl Predecessor {
     /// The backup that the cluster would have given at the end of its record.
-    pub fn backup_of(&self, record: &Record) -> Result<Backup> {
-        let mut backup = Backup::new(record.state.genesis().context(UNFOUNDED)?);
+    pub async fn backup_of(&self, Record { state, .. }: &Record) -> Result<Backup> {
+        let store = OfflineStore::new(&self.archive, state)?;
+        let mut backup = Backup::new(ingest::genesis(state, &store).await.context(UNFOUNDED)?);
         let genesis = &mut backup.genesis;
-        // Only a running cluster can find the very last checkpoint below a dispute. Any other backup's checkpoint adds
+        // The archive may lack the page with the very last checkpoint below a dispute. Any other backup's checkpoint adds
         // nothing, and may be of a branch that has fallen since.
         let saved = self.backup.as_ref().map(|it| &it.genesis);
         if let Some(saved) = saved.filter(|it| it.conflict.is_some() && it.conflict == genesis.conflict) {

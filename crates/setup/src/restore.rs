@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use archive::{Archive, Location};
 use consensus::Record;
 use corvid::B256;
+use futures::TryFutureExt;
 use jiff::Timestamp;
 use std::path::PathBuf;
 
@@ -107,7 +108,7 @@ impl Restore {
         // A replica of a running cluster's archive is always behind, and may be rehearsed. One that was left behind may not.
         moving::other_copies(&old.archive, &old.keys.archive, None, self.accept_older_copy).await?;
         self.check_record(old, &record).await?;
-        let mut copy = self.revive(old.backup_of(&record)?).await?;
+        let mut copy = self.revive(old.backup_of(&record).await?).await?;
         let founding = Founding::plan(
             &self.layout,
             &Choice { archive: Some(place.clone()) },
@@ -142,7 +143,7 @@ impl Restore {
         } else if let Some(node) = old.archive.call_roll().await? {
             bail!("the old cluster is alive: {node} is running on {}. {WAYS_ON}", old.location);
         }
-        let mut backup = self.revive(old.backup_of(&record)?).await?;
+        let mut backup = self.revive(old.backup_of(&record).await?).await?;
         let admin = Admin::add(&mut backup, ADMIN, &old.keys.wrapping)?;
         founding.begin()?;
         let has_unmoved_log = !record.state.query_log.pieces.is_empty();
@@ -154,9 +155,12 @@ impl Restore {
         }
         for copy in &copies {
             // No cluster can start on one that takes no writes.
-            Record::claim(copy, founding.cluster()).await.ok();
+            let left = Record::claim(copy, founding.cluster()).and_then(|()| copy.note_move(&old.archive));
+            if let Err(error) = left.await {
+                eprintln!("note: {error}. Delete that copy before it takes writes again");
+            }
         }
-        moving::leave(&copies, &old.archive).await?;
+        old.archive.note_arrival().await?;
         founding.write(backup, admin, &old.keys)
     }
 

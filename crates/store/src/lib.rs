@@ -38,7 +38,7 @@ mod survey;
 mod threads;
 mod tree;
 
-pub use archived::{Traffic, offline::is_whole_in};
+pub use archived::{Traffic, offline::OfflineStore};
 pub use cache::{Cache, cache};
 pub use checksums::Checksums;
 pub use chunks::file_hash;

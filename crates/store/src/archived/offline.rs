@@ -1,28 +1,59 @@
-//! Checking the archive's copy of a file with no cluster running.
+//! The archive's copies of files, with no cluster running.
 
 use super::read::REQUEST_BYTES;
 use super::{parts, path};
-use crate::chunks::pieces;
-use archive::{Packs, Result};
-use ledger::{File, State};
+use crate::chunks::{covering, pieces};
+use crate::{Priority, Store, StoreError};
+use archive::{Archive, Error, Packs, Part};
+use async_trait::async_trait;
+use bytes::Bytes;
+use ledger::{ArchiveCopy, CopyName, File, State};
+use std::ops::Range;
 
-/// Reads all of it. Each block's tag shows that it was written for a file of this hash.
-pub async fn is_whole_in(packs: &Packs, state: &State, file: &File) -> Result<bool> {
-    let Some((copy, folder)) = file.archived.and_then(|copy| Some((copy, state.pack_folder(copy.pack)?))) else {
-        return Ok(false);
-    };
-    let name = path(folder, copy.pack);
-    for part in parts(file.hash, file.bytes, copy.offset) {
-        for piece in pieces(0..part.bytes, REQUEST_BYTES) {
-            let read = match folder.is_lent {
-                true => packs.read_lent(&name, part, piece).await,
-                false => packs.read(&name, part, piece).await,
-            };
-            match read {
-                Err(error) if error.is_damaged_pack() => return Ok(false),
-                read => read?,
-            };
+/// It only reads. Each block's tag shows that it was written for a file of the ledger's hash.
+pub struct OfflineStore<'a> {
+    packs: Packs,
+    state: &'a State,
+}
+
+impl<'a> OfflineStore<'a> {
+    pub fn new(archive: &Archive, state: &'a State) -> archive::Result<Self> {
+        Ok(Self { packs: archive.packs()?, state })
+    }
+
+    pub async fn is_whole(&self, file: &File, copy: ArchiveCopy) -> archive::Result<bool> {
+        for part in parts(file.hash, file.bytes, copy.offset) {
+            for piece in pieces(0..part.bytes, REQUEST_BYTES) {
+                match self.fetch(copy, part, piece).await {
+                    Err(error) if error.is_damaged_pack() => return Ok(false),
+                    read => read?,
+                };
+            }
+        }
+        Ok(true)
+    }
+
+    async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>) -> archive::Result<Bytes> {
+        let folder = self.state.pack_folder(copy.pack).ok_or_else(|| Error::damaged_pack(&copy.pack.to_string()))?;
+        match folder.is_lent {
+            true => self.packs.read_lent(&path(folder, copy.pack), part, range).await,
+            false => self.packs.read(&path(folder, copy.pack), part, range).await,
         }
     }
-    Ok(true)
+}
+
+#[async_trait]
+impl Store for OfflineStore<'_> {
+    async fn put(&self, _: Vec<(CopyName, Bytes)>, _: Priority) -> Result<Vec<File>, StoreError> {
+        Err(StoreError::TooFewStores("no cluster is running".into()))
+    }
+
+    async fn read(&self, file: &File, range: Range<u64>) -> Result<Bytes, StoreError> {
+        crate::interface::check_range(file, &range)?;
+        let unreadable = |cause| StoreError::Unreadable { file: file.id, cause };
+        let copy = file.archived.ok_or_else(|| unreadable("the archive lacks it".into()))?;
+        let ([part, _], whole) = (parts(file.hash, file.bytes, copy.offset), covering(&range, file.bytes));
+        let bytes = self.fetch(copy, part, whole.clone()).await.map_err(|error| unreadable(error.to_string()))?;
+        Ok(bytes.slice((range.start - whole.start) as usize..(range.end - whole.start) as usize))
+    }
 }

@@ -256,6 +256,21 @@ async fn a_dispute_that_only_a_backup_has_is_resolved_once_and_no_backup_brings_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restore_finds_the_last_undisputed_checkpoint_within_a_segment() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let backup = it.back_up().await?;
+    dispute_without_the_archive(&it).await?;
+    it.set_gone(false)?;
+    verdict(it.admin(), &["users", "add", "recorded"]).await?;
+    it.world.cluster.kill()?;
+    let restored = it.restore("copy", &[text(&backup), "--rehearse", "--dispute-resolved"])?;
+    let config = setup::Config::load(&restored.nodes[0].dir.with_extension("toml"))?;
+    let state = consensus::Record::read(&config.open_archive()?).await?.context("a record")?.state;
+    assert_eq!(state.issued.map(|it| it.end()), Some(1152));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_that_is_lost_while_its_archive_is_gone_hands_on_its_dispute_and_names_the_gap_in_its_log()
 -> Result<()> {
     let it = Archived::new(false).await?;

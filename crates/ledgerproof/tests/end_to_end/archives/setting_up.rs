@@ -190,6 +190,9 @@ async fn a_move_to_an_outdated_copy_needs_consent() -> Result<()> {
     add_user("late").await?;
     assert_fails(&mut set_archive(site, "moved"), "is an old copy");
     copy(&first, &second)?;
+    fs::rename(&first, site.dir.join("away"))?;
+    assert_fails(&mut set_archive(site, "moved"), "to be told of the move");
+    fs::rename(site.dir.join("away"), &first)?;
     run(&mut set_archive(site, "moved"))?;
 
     add_user("later").await?;
