@@ -1,9 +1,10 @@
 //! Whether the archive could give the cluster back, found by reading what a restore would.
 
 use crate::node::Node;
+use archive::Error;
 use consensus::Record;
 use corvid::{Height, Span};
-use ledger::Ledger;
+use ledger::{Command, Ledger, RecordStep};
 use std::time::Duration;
 use store::NodeCheck;
 use tokio::time::{Instant, sleep};
@@ -24,7 +25,13 @@ async fn record_flaw(node: &Node) -> Option<String> {
     let recorded = node.ledger.view().record.head.number;
     match Record::read(&node.archive).await.map(|record| record.map_or(0, |it| it.position.number)) {
         Ok(last) => (last < recorded).then(|| format!("its record ends at entry {last}, and should reach {recorded}")),
-        Err(error) => Some(format!("its record could not be read: {error}")),
+        Err(error) => {
+            if matches!(error, Error::Damaged { .. } | Error::Lacks { .. }) {
+                // The leader's own slow reading might take half an hour to come to it.
+                node.ledger.submit(Command::Record(RecordStep::Mend)).await.ok();
+            }
+            Some(format!("its record could not be read: {error}"))
+        }
     }
 }
 

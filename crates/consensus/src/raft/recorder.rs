@@ -154,9 +154,9 @@ impl Writer<'_> {
         let (began, mut written_at, mut bytes) = (Instant::now(), Instant::now() - *IDLE_SPACING.start(), 0);
         loop {
             let last = self.last.lock().clone();
-            if last.is_some() {
+            if let Some((_, header)) = &last {
                 self.local.vitals.set_problem(PROBLEM_KEY, None);
-                self.until_due(written_at, record.0.archive().rest(began.elapsed(), IDLE_SPACING)).await;
+                self.until_due(header, written_at, record.0.archive().rest(began.elapsed(), IDLE_SPACING)).await?;
             } else {
                 self.begin_mending().await?;
             }
@@ -225,22 +225,26 @@ impl Writer<'_> {
         Ok(())
     }
 
-    async fn until_due(&self, written_at: Instant, idle_spacing: Duration) {
+    /// It fails if another node has found a flaw in what a replay of `last` needs.
+    async fn until_due(&self, last: &Header, written_at: Instant, idle_spacing: Duration) -> archive::Result<()> {
         sleep_until(written_at + URGENT_SPACING).await;
         loop {
             let view = self.local.replica.view();
             let spacing = match view.urgency() {
-                _ if self.voters() != view.record.voters => return,
+                _ if view.record.mended_at > Some(last.snapshot.at.revision) => {
+                    return Err(Error::Damaged { name: "record".into() });
+                }
+                _ if self.voters() != view.record.voters => return Ok(()),
                 // Its next entry then finds its place taken, and that ends the generation.
-                _ if self.member.looks.lock().are_ahead_of(&view) => return,
-                Urgency::High => return,
+                _ if self.member.looks.lock().are_ahead_of(&view) => return Ok(()),
+                Urgency::High => return Ok(()),
                 Urgency::Medium => COLLECTION_SPACING,
                 Urgency::Low if view.revision.0 - view.recorded_revision().0 >= MANY_REQUESTS => *IDLE_SPACING.start(),
                 Urgency::Low => idle_spacing,
                 Urgency::None => Duration::MAX,
             };
             if written_at.elapsed() >= spacing {
-                return;
+                return Ok(());
             }
             let next = view.revision.next();
             drop(view);

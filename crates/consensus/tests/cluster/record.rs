@@ -393,3 +393,17 @@ fn members_rest_while_nothing_is_read_and_look_before_they_vouch_again() {
     std::thread::sleep(Duration::from_secs(1));
     assert!(cluster.try_read(1).is_none());
 }
+
+#[test]
+fn a_record_starts_anew_on_another_nodes_word_that_it_is_flawed() {
+    let cluster = settled(3);
+    let mark = cluster.write(0);
+    let snapshots = || block_on(cluster.archive.archive().list("snapshots")).unwrap();
+    let (before, node) = (snapshots(), cluster.node((cluster.leader() + 1) % 3));
+    eventually("the report", || node.block_on(node.ledger.submit(Command::Record(ledger::RecordStep::Mend))).ok());
+    let marks = [mark, cluster.write(0), cluster.write(0)];
+    assert!(snapshots().last() > before.last(), "a replay still needs the earlier entries");
+    before.iter().for_each(|name| cluster.archive.remove(&format!("snapshots/{name}")));
+    let state = read(&cluster).unwrap().state;
+    assert!(marks.iter().all(|&mark| has(&state, mark)));
+}
