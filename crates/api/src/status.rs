@@ -87,6 +87,9 @@ pub struct ArchiveStatus {
     pub waiting_bytes: u64,
     /// Blocks through W that it lacks, after an upgrade or damage. A restore would need a source for them.
     pub missing_blocks: u64,
+    /// It was lost or damaged, and the stores have yet to put the query log back.
+    #[serde(default)]
+    pub lacks_query_log: bool,
     /// Files that no store which is up has, and that are read from the archive.
     pub uncached_files: usize,
 }

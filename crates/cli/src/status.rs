@@ -57,6 +57,7 @@ fn summary(status: &Status) -> Vec<String> {
     let (ranges, stored) = (status.ranges_left, HumanCount(status.stored_events));
     let archive_wait = if status.archive.wait.is_some() { ": changes and W wait for it" } else { "" };
     let history = match status.archive.missing_blocks {
+        0 if status.archive.lacks_query_log => "the query log is not back in the archive yet".into(),
         0 => "archived through W".into(),
         blocks => format!("{} blocks through W are not archived yet", HumanCount(blocks)),
     };

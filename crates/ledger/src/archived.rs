@@ -40,6 +40,8 @@ pub enum ArchiveReport {
     },
     /// It has listed the archive after this revision, and has reported each of its packs that is absent.
     Listed(Revision),
+    /// It has given the archive every object of the query log that the stores had after this revision.
+    QueryLogPutBack(Revision),
 }
 
 /// The packs of one generation. They have a folder of their own, so no other ledger ever uses their names.
@@ -190,6 +192,7 @@ impl State {
                 self.change_copies(self.files.by_id.keys().copied().collect(), |it| it.in_bucket = in_bucket);
             }
             ArchiveReport::Listed(after) => _ = self.record.mended_at.take_if(|at| *at <= after),
+            ArchiveReport::QueryLogPutBack(after) => _ = self.record.query_log_owed.take_if(|at| *at <= after),
         }
     }
 

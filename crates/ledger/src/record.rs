@@ -77,6 +77,9 @@ pub struct Recording {
     pub mended_at: Option<Revision>,
     /// [`State::first_owed_block`] is not below this.
     pub(crate) uploaded_to: Height,
+    /// The last [`RecordStep::Mend`], until the stores have put back what the archive lacks of the query log.
+    #[serde(deserialize_with = "crate::stored::added_since_0_5")]
+    pub query_log_owed: Option<Revision>,
 }
 
 /// What comes into force once the requests through `revision` are recorded.
@@ -245,7 +248,7 @@ impl State {
                 self.show(decoder, watermark.filter(|_| !self.owes_archive()));
                 self.release_through(mark.revision);
             }
-            RecordStep::Mend => self.record.mended_at = Some(self.revision),
+            RecordStep::Mend => [self.record.mended_at, self.record.query_log_owed] = [Some(self.revision); 2],
         }
         Ok(())
     }

@@ -1,14 +1,15 @@
 //! Mends the archive's copies of the log from the stores', and those from the archive's.
 
 use super::copies::List;
-use super::{HISTORY, Objects, PIECES, stores};
+use super::{CONCURRENT_CALLS, COPIES, HISTORY, Objects, PIECES, stores};
 use crate::links::{Links, running};
 use crate::round::{Head, Round, RoundId};
 use crate::scan::Scan;
 use crate::{Loss, QueryLog};
 use anyhow::Result;
 use futures::future::join_all;
-use ledger::NodeName;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{ArchiveReport, Command, NodeName};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -71,16 +72,20 @@ impl QueryLog {
     /// `round` is the newest. Unless it `reads`, it only compares names. Returns how many objects no store takes.
     pub(crate) async fn mend(&self, round: &Round, reads: bool) -> Result<u64> {
         let (links, objects, mut only_in_archive) = (&*self.links, Objects::mending(&self.links), 0);
+        let mut owed = links.ledger.view().record.query_log_owed;
         copy_released_rounds(&objects, round.released).await?;
         for top in [HISTORY, PIECES] {
-            for folder in list(links, top, false).await?.0.into_keys() {
-                let (found, have_all_answered) = list(links, &folder, reads).await?;
+            let (folders, silent) = list(links, top, false).await?;
+            owed.take_if(|_| silent >= COPIES);
+            for folder in folders.into_keys() {
+                let (found, silent) = list(links, &folder, reads).await?;
+                let lacking = found.iter().filter(|(_, holders)| !holders.archive).map(|(name, _)| objects.get(name));
+                let put_back = stream::iter(Vec::from_iter(lacking)).buffer_unordered(CONCURRENT_CALLS);
+                let is_all_back = put_back.try_fold(true, async |all, got| Ok(all && got.is_some())).await?;
+                owed.take_if(|_| silent >= COPIES || !is_all_back);
                 for (name, holders) in found {
-                    if !holders.archive {
-                        objects.get(&name).await?;
-                    }
                     // A store that is away may have the other copy, and no copy is ever taken back.
-                    if have_all_answered || holders.stores.is_empty() {
+                    if silent == 0 || holders.stores.is_empty() {
                         match objects.top_up(links, &name, holders.stores).await {
                             Ok(holders) => only_in_archive += u64::from(holders == 0),
                             Err(error) if error.is::<archive::Error>() => return Err(error),
@@ -90,6 +95,9 @@ impl QueryLog {
                     }
                 }
             }
+        }
+        if let Some(since) = owed {
+            links.ledger.submit(Command::ReportArchive(ArchiveReport::QueryLogPutBack(since))).await?;
         }
         let problem = (only_in_archive > 0).then(|| "no store takes a copy of part of the query log".to_owned());
         links.copies.are_in_doubt.store(problem.is_some(), Relaxed);
@@ -108,8 +116,9 @@ impl QueryLog {
             let view = links.ledger.view();
             let stores = Vec::from_iter(view.nodes.iter().filter(|it| it.info.roles.store).map(|it| it.incarnation));
             let is_first = running(&view).next().is_some_and(|node| node.info.name == *links.name());
-            let mut is_due =
-                is_first && view.chain.is_some() && (stores != known || compared.elapsed() >= COMPARE_INTERVAL);
+            let is_owed = view.record.query_log_owed.is_some();
+            let has_cause = is_owed || stores != known || compared.elapsed() >= COMPARE_INTERVAL;
+            let mut is_due = is_first && view.chain.is_some() && has_cause;
             drop(view);
             if is_first && looked.elapsed() >= links.archive.rest(compared.elapsed(), LOOK_INTERVALS) {
                 looked = Instant::now();
@@ -118,9 +127,10 @@ impl QueryLog {
             if !is_due && !links.copies.are_in_doubt.load(Relaxed) {
                 continue;
             }
-            let (began, reads) = (Instant::now(), is_first && read.elapsed() >= READ_INTERVAL);
+            // Only a reading tells a copy that is damaged, and will never be put back, from one that did not arrive.
+            let (began, reads) = (Instant::now(), is_first && (is_owed || read.elapsed() >= READ_INTERVAL));
             match self.audit(reads).await {
-                Ok(_) if reads => (known, compared, read) = (stores, began, began),
+                Ok(_) if reads && !is_owed => (known, compared, read) = (stores, began, began),
                 Ok(_) => (known, compared, took) = (stores, began, began.elapsed()),
                 Err(error) => tracing::warn!(error = format!("{error:#}"), "could not compare the query log's copies"),
             }
@@ -148,8 +158,8 @@ async fn copy_released_rounds(objects: &Objects, last: u64) -> Result<()> {
     Ok(())
 }
 
-/// Everything that the archive or a store has in `folder`, and whether all stores have answered.
-async fn list(links: &Links, folder: &str, verifies: bool) -> Result<(BTreeMap<String, Holders>, bool)> {
+/// Everything that the archive or a store has in `folder`, and how many stores have not answered.
+async fn list(links: &Links, folder: &str, verifies: bool) -> Result<(BTreeMap<String, Holders>, usize)> {
     let mut found = BTreeMap::<_, Holders>::new();
     for name in links.archive.list(folder).await? {
         found.entry(format!("{folder}/{name}")).or_default().archive = true;
@@ -159,7 +169,7 @@ async fn list(links: &Links, folder: &str, verifies: bool) -> Result<(BTreeMap<S
         Some((links.call(&store.name, call, links.timeouts.read).await.flatten().ok()?, store.name))
     });
     let lists = Vec::from_iter(join_all(lists).await.into_iter().flatten());
-    let have_all_answered = lists.len() >= links.ledger.view().nodes.iter().filter(|it| it.info.roles.store).count();
+    let silent = links.ledger.view().nodes.iter().filter(|it| it.info.roles.store).count().saturating_sub(lists.len());
     for (names, store) in lists {
         for name in names {
             found.entry(format!("{folder}/{name}")).or_default().stores.insert(store.clone());
@@ -167,5 +177,5 @@ async fn list(links: &Links, folder: &str, verifies: bool) -> Result<(BTreeMap<S
     }
     // Others are partial files, or an operator's.
     found.retain(|name, _| name[folder.len() + 1..].chars().all(|it| it.is_ascii_hexdigit() || it == '-'));
-    Ok((found, have_all_answered))
+    Ok((found, silent))
 }

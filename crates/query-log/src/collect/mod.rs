@@ -82,6 +82,10 @@ impl QueryLog {
         while attempts < ATTEMPTS {
             let mut head = Head::load(objects, self.links.clock.now()).await?;
             let survey = self.survey(&mut head).await?;
+            // No spool has heard of a round whose writer failed at its slot, so no store may have it either.
+            if head.round.id.nonce.is_some() && survey.last_rounds().iter().all(|last| last.id() != head.round.id) {
+                objects.replicate(head.round.objects()).await;
+            }
             let mut pass = Pass::run(self, &head, survey, None).await?;
             let pieces = std::mem::replace(&mut pass.packer, Packer::new(None)).finish().await?;
             let (old, new) = (&head.round.books, &pass.books);
@@ -134,7 +138,7 @@ impl QueryLog {
         if let Err(error) = &head {
             // Without marks, the streams of two nodes that are silent or have other disks may be unknown.
             let last = pass.survey.last_rounds().pop_last().filter(|&last| pass.survey.count_unaware_of(last) < 2);
-            let until = last.map_or(now, |round| round.time);
+            let until = last.map(|round| round.time).filter(|&time| !pass.survey.may_hide_since(time)).unwrap_or(now);
             pass.books.losses.insert(Loss { since: None, until, node: None, error: error.clone() });
         }
         let (migrating, pieces) = (pass.survey.migrating(), pass.packer.finish().await?);

@@ -158,8 +158,16 @@ impl Survey {
 
     /// Brings `starts` up to date, and says whether the nodes that have restarted may have answered unknown to the others.
     pub fn note_starts(&self, starts: &mut Starts) -> bool {
-        let found = Starts(self.listings.iter().map(|(node, listing)| (node.clone(), listing.started)).collect());
-        starts.update(&self.voters, found, |node| self.nodes.contains(node))
+        starts.update(&self.voters, self.starts(), &self.nodes)
+    }
+
+    /// The same without the archive's books.
+    pub fn may_hide_since(&self, time: Timestamp) -> bool {
+        self.starts().may_hide(&self.voters, &self.nodes, |_, started| started >= time)
+    }
+
+    fn starts(&self) -> Starts {
+        Starts(self.listings.iter().map(|(node, listing)| (node.clone(), listing.started)).collect())
     }
 
     /// Whether a holder of a stream that was `opened` then has restarted since.

@@ -207,7 +207,7 @@ impl Round {
     }
 
     /// The names of its pieces' objects, and then of its own.
-    fn objects(&self) -> Vec<String> {
+    pub fn objects(&self) -> Vec<String> {
         self.pieces.iter().filter_map(Piece::object).cloned().chain([self.id.name()]).collect()
     }
 

@@ -4,6 +4,7 @@ use crate::rig::{BACK_TO_IMAGE, Cluster, KEEP, ROUNDS, covers, eventually, noise
 use anyhow::Result;
 use archive::Memory;
 use jiff::Timestamp;
+use ledger::{Command, Ledger, RecordStep};
 use std::fs;
 
 /// Three rounds, of which the second has a piece in an object of its own.
@@ -169,5 +170,40 @@ async fn every_slot_may_be_damaged() -> Result<()> {
     }
     cluster.objects().await?.iter().filter(|it| it.starts_with(ROUNDS)).for_each(|slot| cluster.archive.damage(slot));
     assert_eq!(cluster.summary().await?, of(&["kept"; 20], &[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_round_whose_writer_failed_at_its_slot_gets_its_copies_before_the_spools_let_go() -> Result<()> {
+    let mut cluster = Cluster::of(3).await?;
+    cluster.ask(0, "asked").await?;
+    cluster.take_images(0..3)?;
+    cluster.reader().collect().await?;
+    // Only the archive shows that there was a round.
+    cluster.restart(0..3, BACK_TO_IMAGE).await?;
+    cluster.lose_second_copies()?;
+    cluster.archive_all().await;
+    cluster.objects().await?.iter().for_each(|name| cluster.archive.remove(name));
+    assert_eq!(cluster.summary().await?.0, ["asked"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mended_archive_is_owed_the_log_until_enough_stores_have_put_it_back() -> Result<()> {
+    let (mut cluster, asked) = with_three_rounds().await?;
+    cluster.objects().await?.iter().for_each(|name| cluster.archive.remove(name));
+    cluster.ledger.apply(Command::Record(RecordStep::Mend))?;
+    let is_owed = |cluster: &Cluster| cluster.ledger.view().record.query_log_owed.is_some();
+    for nth in 1..3 {
+        cluster.stop(nth).await;
+    }
+    cluster.log(0).check().await;
+    assert!(is_owed(&cluster));
+    for nth in 1..3 {
+        cluster.start(nth).await?;
+    }
+    cluster.maintain(0);
+    eventually("the log to be back", async || !is_owed(&cluster)).await;
+    assert!(in_the_archive_alone(&cluster).await? == asked);
     Ok(())
 }

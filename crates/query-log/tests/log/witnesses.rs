@@ -143,6 +143,41 @@ async fn the_time_is_named_if_every_disk_goes_back_while_the_archive_is_out_of_r
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_time_is_named_while_the_archive_is_still_out_of_reach() -> Result<()> {
+    let cluster = lose_all_while_cut_off(BACK_TO_IMAGE).await?;
+    cluster.nodes.values().for_each(|node| node.archive.set(Fault::Gone));
+    let restarted = Timestamp::now();
+    let losses = cluster.read_all(Default::default(), None).await?.1;
+    assert!(losses.iter().any(|loss| covers(loss, restarted)), "{losses:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_time_is_named_if_voters_come_back_on_images_in_two_groups() -> Result<()> {
+    let mut cluster = Cluster::of(5).await?;
+    cluster.ask_and_archive("archived").await?;
+    cluster.take_images(0..4)?;
+    cluster.nodes.values().for_each(|node| node.archive.set(Fault::Gone));
+    cluster.cut(0, &[4]);
+    let asked = Timestamp::now();
+    cluster.ask(0, "gone").await?;
+    for nth in 0..4 {
+        cluster.stop(nth).await;
+    }
+    cluster.nodes[&4].archive.set(Fault::None);
+    for group in [0..2, 2..4] {
+        for nth in group {
+            BACK_TO_IMAGE(cluster.spool(nth))?;
+            cluster.start(nth).await?;
+        }
+        cluster.log(4).collect().await?;
+    }
+    let (entries, losses) = cluster.read_all(Default::default(), None).await?;
+    assert!(entries.len() == 1 && losses.iter().any(|loss| covers(loss, asked)), "{losses:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_restart_one_by_one_name_nothing() -> Result<()> {
     let mut cluster = Cluster::of(3).await?;
     for nth in 0..3 {

@@ -119,6 +119,7 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
             waiting_files: inventory.unarchived.len(),
             waiting_bytes: inventory.unarchived_bytes,
             missing_blocks,
+            lacks_query_log: view.record.query_log_owed.is_some(),
             uncached_files: inventory.uncached.len(),
         },
         watermark: watermark_of(&view).ok(),

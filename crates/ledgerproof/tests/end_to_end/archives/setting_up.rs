@@ -199,7 +199,7 @@ async fn a_move_to_an_outdated_copy_needs_consent() -> Result<()> {
     let refuses_the_way_back = || assert_fails(&mut set_archive(site, "cluster/archive"), "is an old copy");
     refuses_the_way_back();
     fs::remove_dir_all(&second)?;
-    refuses_the_way_back();
+    assert_fails(&mut set_archive(site, "cluster/archive"), "to be told of the move");
     // An empty archive in the place of the lost one does not show that nothing was recorded there.
     run(&mut set_archive(site, "moved"))?;
     refuses_the_way_back();
