@@ -13,6 +13,7 @@ use crate::text::MAX_ROW_BYTES;
 use crate::{ImportError, Options};
 use admission::{Metered, checkpoint};
 use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxCellFormulaMetadataRecord, XlsxCellReader};
+use jiff::civil::Date;
 use reconciliation::transactions::DAY_MS;
 use std::borrow::Cow;
 use std::fmt::Display;
@@ -201,7 +202,12 @@ fn text_of<'a>(cell: &'a XlsxCellFormulaMetadataRecord<'_>, is_uncalculated: boo
         DataRef::Error(error) => error.to_string().into(),
         DataRef::DateTime(time) if time.is_duration() || time.as_f64() < 1.0 => hours_of(time.as_f64()).into(),
         DataRef::DateTime(time) => match time.to_ymd_hms_milli() {
-            (year, month, day, 0, 0, 0, 0) => format!("{year:04}-{month:02}-{day:02}").into(),
+            (year, month, day, 0, 0, 0, 0) => {
+                let date = format!("{year:04}-{month:02}-{day:02}");
+                // Rounding to milliseconds must not move the end of a day into the next, which may be in another period.
+                let eve = date.parse().and_then(Date::yesterday).ok().filter(|_| time.as_f64().fract() > 0.5);
+                eve.map_or(date, |eve| format!("{eve}T23:59:59.999")).into()
+            }
             (year, month, day, hour, minute, second, millis) => {
                 let fraction = fraction_of(millis.into());
                 format!("{year:04}-{month:02}-{day:02}T{hour:02}:{minute:02}:{second:02}{fraction}").into()

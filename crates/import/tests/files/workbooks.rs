@@ -355,14 +355,31 @@ fn a_format_that_scales_an_amount_is_refused_until_it_is_named() {
     assert_eq!(amounts(books_with(of_note, &ignoring("value"), None)), ["7"]);
 }
 
+/// What an own table makes of so many days in a built-in number format.
+fn time(format: u8, days: &str) -> String {
+    let mut parts = parts(&[sheet(&format!("t\n<c s=\"1\"><v>{days}</v></c>"))]);
+    parts.iter_mut().for_each(|part| part.1 = part.1.replace("numFmtId=\"14\"", &format!("numFmtId=\"{format}\"")));
+    import::any_table(&zipped(&parts), None).unwrap().columns[0].values().flatten().collect()
+}
+
 #[test]
 fn a_time_keeps_its_milliseconds_and_a_duration_gets_no_date() {
-    for (format, days, text) in
-        [(22, "46000.50000142361", "2025-12-09T12:00:00.123"), (46, "1.5", "36:00:00"), (21, "0.75", "18:00:00")]
-    {
-        let mut parts = parts(&[sheet(&format!("t\n<c s=\"1\"><v>{days}</v></c>"))]);
-        parts.iter_mut().for_each(|part| part.1 = part.1.replace("numFmtId=\"14\"", &format!("numFmtId=\"{format}\"")));
-        let table = import::any_table(&zipped(&parts), None).unwrap();
-        assert_eq!(table.columns[0].values().next(), Some(Some(text)));
+    assert_eq!(time(22, "46000.50000142361"), "2025-12-09T12:00:00.123");
+    assert_eq!([time(46, "1.5"), time(21, "0.75")], ["36:00:00", "18:00:00"]);
+}
+
+#[test]
+fn the_last_instant_of_a_day_is_not_rounded_into_the_next() {
+    for days in ["46022.99999999537", "46022.99999999999"] {
+        assert_eq!(time(22, days), "2025-12-31T23:59:59.999");
     }
+    assert_eq!([time(22, "46023"), time(22, "46023.000000001")], ["2026-01-01"; 2]);
+}
+
+#[test]
+fn a_row_of_a_workbook_has_the_limits_of_any_other() {
+    let long = "x".repeat(1 << 20);
+    assert_refused(funds(of(&format!("{long}|{long}|x"))), 1, "a row may have 2 MiB");
+    let wide = format!("<sheetData><row>{}<c><v>1</v></c></row></sheetData>", "<c/>".repeat(1 << 16));
+    assert_refused(funds(workbook(&[wide])), 1, "a row may have 65536 cells");
 }
