@@ -4,13 +4,13 @@ use crate::HoldingsError;
 use crate::parts::Asked;
 use crate::tokens::Tokens;
 use corvid::{Asset, Height, Span};
+use holdings_index::cpu::compute;
 use holdings_index::plan::Detail;
 use holdings_index::posting::Posting;
 use holdings_index::section::Excerpt;
 use holdings_index::shard::Shard;
 use ledger::State;
 use locator::overlap;
-use store::blocking;
 
 /// About the most postings in a window, wanted or not.
 const WINDOW_POSTINGS: u64 = 1 << 17;
@@ -76,9 +76,9 @@ impl<'a> Legs<'a> {
         let rest = Span::new(self.end, self.end.saturating_add(self.horizon).min(self.asked.as_of.block + 1));
         self.horizon = self.horizon.saturating_mul(HORIZON_GROWTH);
         let (ahead, tokens) = (self.asked.gather(self.shard, rest, Detail::SUMS).await?, self.tokens.clone());
-        let survey = blocking(move || {
+        let survey = merging(ahead, move |ahead| {
             let (mut first, mut wanted, mut all) = (rest.end, 0u64, 0u64);
-            let merged = tokens.merge(&ahead, |asset, _, postings| {
+            let merged = tokens.merge(ahead, |asset, _, postings| {
                 for posting in postings {
                     all += posting.count.unsigned_abs();
                     if is_wanted(asset, posting) {
@@ -98,6 +98,14 @@ impl<'a> Legs<'a> {
         (self.end, self.survey) = (first, Survey { end, width, most_width });
         Ok(())
     }
+}
+
+/// Runs `work`, which merges the excerpts. That holds all of a contract's items at once, so only a few large ones run together.
+pub async fn merging<T: Send + 'static>(
+    excerpts: Vec<Excerpt>,
+    work: impl FnOnce(&[Excerpt]) -> T + Send + 'static,
+) -> T {
+    compute(excerpts.iter().map(|it| it.section.len()).sum(), Shard::ALL, move || work(&excerpts)).await
 }
 
 /// Each segment's blocks in `span`, with about their events. None has less than one.

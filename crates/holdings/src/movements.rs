@@ -3,30 +3,36 @@
 mod carriers;
 mod many;
 
-use crate::cursor::{List, MAX_PAGE_SEGMENTS};
-use crate::legs::Legs;
+use crate::cursor::{List, MAX_PAGE_ROWS, MAX_PAGE_SEGMENTS};
+use crate::legs::{Legs, merging};
 use crate::parts::Asked;
 use crate::pick::Picking;
 use crate::times::{self, Times};
 use crate::tokens::Tokens;
 use crate::{Amount, AsOf, Cursor, Holdings, HoldingsError, Label, Marks, Movement, MovementKind, Movements};
-use admission::Held;
+use admission::{Account, Halt, Meter};
 use corvid::{Address, Asset, Height, Position, Span, TokenId, U256};
 use foldhash::{HashMap, HashSet};
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt, stream};
 use holdings_index::definition::Definition;
 use holdings_index::plan::Detail;
 use holdings_index::posting::{Kind, Posting};
-use holdings_index::section::{Excerpt, Malformed};
+use holdings_index::section::Excerpt;
 use itertools::Itertools;
 use ledger::{State, TokenRule};
 use segment::WholeTransfer;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use store::blocking;
 
 /// What a row takes while its page is made: as it is outlined, picked, listed and written out.
 pub const MOVEMENT_BYTES: usize = 1 << 10;
+
+/// What a row takes while it is only outlined.
+const OUTLINED_BYTES: usize = 320;
+
+/// A page outlines all of its first block, whatever it skips. So one in a whole list goes on to its last block's end, or
+/// to this many rows. Otherwise a block's time would grow with the square of its rows.
+const LONG_PAGE_ROWS: usize = 1 << 18;
 
 /// What the index says of the blocks that a page may reach.
 struct Outline {
@@ -40,13 +46,21 @@ struct Outline {
     transfers: BTreeMap<Height, Vec<U256>>,
     /// Balances brought and taken by wallets, at blocks that may lie beyond `span`.
     carried: BTreeMap<(Height, Kind, Asset), Amount>,
+    /// `None` if its maker does the charging.
+    meter: Option<Meter>,
 }
 
 impl Outline {
     /// Takes in excerpts, and goes on to `end`. Those from before the page come last, and only they may be sums.
-    fn add(mut self, excerpts: &[Excerpt], end: Height) -> Result<Self, Malformed> {
-        let Self { tokens, span, only, balances, transfers, carried } = &mut self;
+    fn add(mut self, excerpts: &[Excerpt], end: Height) -> Result<Self, HoldingsError> {
+        let (mut rows, mut charged) = (self.transfer_count() + self.carried.len(), Ok(()));
+        let Self { tokens, span, only, balances, transfers, carried, meter } = &mut self;
         tokens.merge(excerpts, |asset, rule, postings| {
+            rows += postings.iter().filter(|it| it.effective >= span.start && is_wanted(*only, asset, it)).count();
+            charged = charge(meter.as_ref(), rows * OUTLINED_BYTES);
+            if charged.is_err() {
+                return;
+            }
             let (mut opening, mut has_row) = (Amount::ZERO, false);
             for posting in postings.iter().filter(|posting| is_wanted(*only, asset, posting)) {
                 has_row |= posting.effective >= span.start;
@@ -63,7 +77,7 @@ impl Outline {
             balance.into_iter().for_each(|balance| *balance += opening);
         })?;
         self.span.end = end;
-        Ok(self)
+        charged.map(|()| self)
     }
 
     /// What [`Picking`] needs to find its transfers.
@@ -122,7 +136,7 @@ impl Outline {
     }
 
     /// Ends the outline once it has more than `limit` transfers beyond its first block's, or as many segments as a page
-    /// may read. Until then, it says how many transfers are lacking.
+    /// may read, or a first block that fills any page. Until then, it says how many transfers are lacking.
     fn cut_or_count_lacking(&mut self, view: &State, limit: usize) -> Option<usize> {
         let (mut lacking, mut segments, mut segment_end) = (limit + 1, 0, 0);
         let is_enough = |&(&block, amounts): &(&Height, &Vec<U256>)| {
@@ -133,13 +147,23 @@ impl Outline {
             lacking = lacking.saturating_sub(amounts.len());
             lacking == 0 || segments == MAX_PAGE_SEGMENTS
         };
-        let Some((&last, _)) = self.transfers.range(self.span.start + 1..).find(is_enough) else {
+        let crowded = self.transfers.get_key_value(&self.span.start).filter(|(_, all)| all.len() > MAX_PAGE_ROWS);
+        let Some((&last, _)) = crowded.or_else(|| self.transfers.range(self.span.start + 1..).find(is_enough)) else {
             return Some(lacking);
         };
         self.span.end = last + 1;
         self.transfers.split_off(&self.span.end);
         None
     }
+}
+
+fn charge(meter: Option<&Meter>, bytes: usize) -> Result<(), HoldingsError> {
+    meter.map_or(Ok(()), |meter| meter.reserve(bytes)).map_err(|halt| match halt {
+        Halt::TooLarge(_) => HoldingsError::Limit(format!(
+            "one block has so many movements that {halt}: ask for one token or wallet, or ask a larger node"
+        )),
+        other => HoldingsError::Busy(other.to_string()),
+    })
 }
 
 fn is_wanted(only: Option<Asset>, asset: Asset, posting: &Posting) -> bool {
@@ -155,29 +179,57 @@ impl Holdings {
         as_of: &AsOf,
         cursor: &Cursor,
         limit: usize,
+        memory: &Account,
     ) -> Result<Movements, HoldingsError> {
-        self.movements_charged(as_of, cursor, limit, None).await
+        self.page_of_movements(as_of, cursor, (limit, limit), &Meter::new(memory.clone())).await
     }
 
-    /// The same, for a caller who has not paid for `limit` rows. `memory` grows for those that there are, before they are read.
-    pub async fn movements_charged(
+    /// All from `first` on, as `render` makes them, up to [`MAX_PAGE_ROWS`] at a time.
+    pub fn all_movements<T>(
+        self: Arc<Self>,
+        as_of: AsOf,
+        first: Cursor,
+        memory: Account,
+        render: fn(&[Movement]) -> T,
+    ) -> impl Stream<Item = Result<T, HoldingsError>> {
+        let pages = stream::try_unfold(
+            (self, as_of, memory, Some(first)),
+            move |(service, as_of, memory, cursor)| async move {
+                let Some(cursor) = cursor else { return Ok::<_, HoldingsError>(None) };
+                let meter = Meter::new(memory.clone());
+                let Movements { movements, next, .. } =
+                    service.page_of_movements(&as_of, &cursor, (MAX_PAGE_ROWS, LONG_PAGE_ROWS), &meter).await?;
+                drop(meter);
+                let held = memory.hold(size_of_val(&movements[..]));
+                let parts = (0..movements.len().max(1)).step_by(MAX_PAGE_ROWS).map(move |start| {
+                    let _held = &held;
+                    Ok(render(&movements[start..movements.len().min(start + MAX_PAGE_ROWS)]))
+                });
+                Ok(Some((stream::iter(parts), (service, as_of, memory, next.as_deref().map(str::parse).transpose()?))))
+            },
+        );
+        pages.try_flatten()
+    }
+
+    /// It aims at `limit` rows, and gives up to `most` if their blocks have more.
+    async fn page_of_movements(
         self: &Arc<Self>,
         as_of: &AsOf,
         cursor: &Cursor,
-        limit: usize,
-        memory: Option<&mut Held>,
+        (limit, most): (usize, usize),
+        meter: &Meter,
     ) -> Result<Movements, HoldingsError> {
-        let (ref cursor, wanted) = cursor.rows_wanted(List::Movements, as_of, limit)?;
+        let (ref cursor, mut wanted) = cursor.rows_wanted(List::Movements, as_of, limit)?;
         let subject =
             cursor.subject.as_ref().ok_or_else(|| HoldingsError::Invalid("name a fund or a wallet".into()))?;
         let (asked, tokens) = futures::try_join!(self.asked(as_of, subject), self.tokens(as_of))?;
+        wanted = wanted.saturating_add(most - limit);
         let rows = async {
-            let outline = outline(&asked, &tokens, cursor, limit).await?;
-            let end = outline.span.end;
-            if let Some(memory) = memory {
-                let bytes = wanted.min(outline.transfer_count() + outline.carried.len()) * MOVEMENT_BYTES;
-                memory.try_grow_to(bytes).map_err(|busy| HoldingsError::Busy(busy.to_string()))?;
-            }
+            let outline = outline(&asked, &tokens, cursor, limit, Some(meter.clone())).await?;
+            // Every transfer of its blocks is picked, however few are wanted.
+            let (end, carried) = (outline.span.end, outline.carried_rows().take(wanted).count());
+            let (made, others) = (outline.transfer_count() + carried, outline.carried.len() - carried);
+            charge(Some(meter), made * MOVEMENT_BYTES + others * OUTLINED_BYTES)?;
             Ok((self.rows(&asked, outline, wanted).await?, end))
         };
         let ((rows, end), mut warnings) = futures::try_join!(rows, asked.warnings_of_page(cursor))?;
@@ -187,7 +239,10 @@ impl Holdings {
         movements.iter_mut().zip(labels).for_each(|(row, label)| row.label = label);
         let marked = movements.iter().filter(|row| row.label.marks.any() && !given.contains(&row.token));
         let marked = marked.map(|row| (row.token, row.label.marks)).collect();
-        unmoved(&asked, &tokens, cursor, marked).await?.into_values().for_each(|marks| warnings.count_token(marks));
+        unmoved(&asked, &tokens, cursor, marked, meter)
+            .await?
+            .into_values()
+            .for_each(|marks| warnings.count_token(marks));
         Ok(Movements { movements, next, warnings })
     }
 
@@ -202,10 +257,16 @@ impl Holdings {
     }
 }
 
-async fn outline(asked: &Asked, tokens: &Tokens, cursor: &Cursor, limit: usize) -> Result<Outline, HoldingsError> {
+async fn outline(
+    asked: &Asked,
+    tokens: &Tokens,
+    cursor: &Cursor,
+    limit: usize,
+    meter: Option<Meter>,
+) -> Result<Outline, HoldingsError> {
     let (start, only, (balances, transfers, carried)) = (cursor.from_block, cursor.only, Default::default());
     let mut outline =
-        Outline { tokens: tokens.clone(), span: Span::new(start, start), only, balances, transfers, carried };
+        Outline { tokens: tokens.clone(), span: Span::new(start, start), only, balances, transfers, carried, meter };
     let shards = only.map_or_else(|| asked.shards.clone(), |only| vec![asked.shard_of(&only.token)]);
     let before = Asked { shards, ..asked.clone() };
     let before = before.by_shard(move |asked, shard| async move { asked.below(shard, start).await }).try_concat();
@@ -213,12 +274,12 @@ async fn outline(asked: &Asked, tokens: &Tokens, cursor: &Cursor, limit: usize) 
     let (before, mut window) = futures::try_join!(before, legs.next(limit, is_wanted))?;
     while let Some(excerpts) = window {
         let end = legs.end;
-        outline = blocking(move || outline.add(&excerpts, end)).await?;
+        outline = merging(excerpts, move |excerpts| outline.add(excerpts, end)).await?;
         let Some(lacking) = outline.cut_or_count_lacking(&asked.as_of.view, limit) else { break };
         window = legs.next(lacking, is_wanted).await?;
     }
     let end = outline.span.end;
-    Ok(blocking(move || outline.add(&before, end)).await?)
+    merging(before, move |before| outline.add(before, end)).await
 }
 
 /// Those of `marked` that have no row from the start of the cursor's period up to the block that its page starts in.
@@ -227,6 +288,7 @@ async fn unmoved(
     tokens: &Tokens,
     cursor: &Cursor,
     mut marked: HashMap<Address, Marks>,
+    meter: &Meter,
 ) -> Result<HashMap<Address, Marks>, HoldingsError> {
     let earlier = Span::new(cursor.period_start.min(cursor.from_block), cursor.from_block);
     if earlier.is_empty() {
@@ -238,8 +300,8 @@ async fn unmoved(
             futures::try_join!(asked.below(shard, earlier.start), asked.gather(shard, earlier, Detail::SUMS))?;
         excerpts.extend(period);
         let tokens = tokens.clone();
-        let sifting = blocking(move || {
-            let merged = tokens.merge(&excerpts, |asset, rule, postings| {
+        let sifting = merging(excerpts, move |excerpts| {
+            let merged = tokens.merge(excerpts, |asset, rule, postings| {
                 for posting in postings.iter().filter(|it| !it.kind.is_count() && earlier.contains(it.effective)) {
                     if posting.kind.is_transfer() {
                         marked.remove(&asset.token);
@@ -258,7 +320,7 @@ async fn unmoved(
         let has_row = async || {
             let mut first = cursor.clone();
             (first.only, first.from_block) = (Some(token.into()), earlier.start);
-            let rows = outline(asked, tokens, &first, 1).await?.carried;
+            let rows = outline(asked, tokens, &first, 1, Some(meter.clone())).await?.carried;
             Ok::<_, HoldingsError>(rows.iter().any(|((block, ..), it)| earlier.contains(*block) && !it.is_zero()))
         };
         if marked.contains_key(&token) && (!is_zero || has_row().await?) {

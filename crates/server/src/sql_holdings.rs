@@ -3,7 +3,7 @@
 use admission::Account;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use holdings::{Amount, AsOf, Cursor, Holding, Holdings, HoldingsError, Label, MAX_PAGE_ROWS, Movement, MovementKind};
+use holdings::{Amount, AsOf, Cursor, Holding, Holdings, HoldingsError, Label, Movement, MovementKind};
 use holdings::{Rows, StatementLine, Subject, Warnings};
 use query::{Bound, Cells, HoldingsSource, List, Listed, Owner, QueryError};
 use std::sync::Arc;
@@ -34,6 +34,7 @@ impl HoldingsSource for SqlHoldings {
         let parts = stream::once(parts(self.0.clone(), as_of(&bound), subject, list, memory)).try_flatten();
         let refusal = |error: HoldingsError| match error {
             HoldingsError::UnknownFund { .. } | HoldingsError::Invalid(_) => QueryError::Invalid(error.to_string()),
+            HoldingsError::Limit(_) | HoldingsError::Crowded => QueryError::Limit(error.to_string()),
             HoldingsError::Busy(why) => QueryError::Busy(why),
             _ => QueryError::Unavailable(error.to_string()),
         };
@@ -59,15 +60,8 @@ async fn parts(
         List::Statement { from_block } => service.statement_in_parts(&as_of, &subject, from_block, of_lines).await?,
         List::Movements { from_block } => {
             let first = Cursor::first(&as_of, Some(subject.clone()), from_block, None);
-            let start = (service.clone(), as_of.clone(), memory, Some(first));
-            let pages = stream::try_unfold(start, async |(service, as_of, memory, cursor)| {
-                let Some(cursor) = cursor else { return Ok(None) };
-                let mut held = memory.hold(0);
-                let page = service.movements_charged(&as_of, &cursor, MAX_PAGE_ROWS, Some(&mut held)).await?;
-                let next = page.next.as_deref().map(str::parse).transpose()?;
-                Ok(Some(((of_movements(&page.movements), page.warnings), (service, as_of, memory, next))))
-            });
-            pages.boxed()
+            let parts = service.clone().all_movements(as_of.clone(), first, memory, of_movements);
+            parts.map_ok(|columns| (columns, Warnings::default())).boxed()
         }
     };
     let warnings = service.wallets_warnings(&as_of, &subject).await?;

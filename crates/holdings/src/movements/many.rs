@@ -90,7 +90,7 @@ impl Part {
             while !span.is_empty() {
                 let asked = Asked { as_of: AsOf { block: span.last(), ..asked.as_of.clone() }, ..asked.clone() };
                 let cursor = Cursor::first(&asked.as_of, None, span.start, None);
-                let outline = outline(&asked, tokens, &cursor, OUTLINE_ROWS).await?;
+                let outline = outline(&asked, tokens, &cursor, OUTLINE_ROWS, None).await?;
                 charge(outline.transfer_count() + outline.carried.len())?;
                 span.start = outline.span.end;
                 outlines.push(Outline { balances: HashMap::default(), ..outline });

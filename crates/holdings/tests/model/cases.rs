@@ -90,7 +90,7 @@ async fn small_questions_are_answered_at_the_first_try() {
             node.holdings(&as_of, &fund("oak")).await.map(drop),
             node.holdings(&as_of, &Subject::Wallet(STRANGER)).await.map(drop),
             node.statement(&as_of, &fund("oak"), 8).await.map(drop),
-            node.movements(&as_of, &Cursor::first(&as_of, Some(fund("oak")), 0, None), 1).await.map(drop),
+            node.movements(&as_of, &Cursor::first(&as_of, Some(fund("oak")), 0, None), 1, &memory()).await.map(drop),
             node.reconcile(&as_of, Books { funds: [("yew".into(), FundBooks::default())].into() }, &memory())
                 .await
                 .map(drop),
@@ -131,17 +131,15 @@ async fn an_answer_is_qualified_from_the_block_of_an_undecoded_event() {
 
 #[tokio::test]
 async fn a_page_of_movements_is_charged_for_the_rows_that_it_has() {
-    let (world, memory) = (oak().await, memory());
+    let world = oak().await;
     let (node, as_of) = (&world.nodes[0], at(&world, 45));
     let cursor = Cursor::first(&as_of, Some(fund("oak")), 0, None);
-    let page = ready(async || node.movements(&as_of, &cursor, 10_000).await).await;
-    let mut held = memory.hold(0);
-    assert_eq!(node.movements_charged(&as_of, &cursor, 10_000, Some(&mut held)).await.unwrap(), page);
+    let page = ready(async || node.movements(&as_of, &cursor, 10_000, &memory()).await).await;
     let bytes = page.movements.len() * holdings::MOVEMENT_BYTES;
-    assert!((bytes..2 * bytes).contains(&memory.used()));
-    let _rest = memory.hold(memory.limit());
-    let refused = node.movements_charged(&as_of, &cursor, 10_000, Some(&mut memory.hold(0))).await;
-    assert!(matches!(refused, Err(HoldingsError::Busy(_))));
+    let ann = admission::Budget::new("memory", 2 * bytes).account("ann");
+    assert_eq!(node.movements(&as_of, &cursor, 10_000, &ann).await.unwrap(), page);
+    let _rest = ann.hold(bytes + 1);
+    assert!(matches!(node.movements(&as_of, &cursor, 10_000, &ann).await, Err(HoldingsError::Busy(_))));
 }
 
 #[tokio::test]
@@ -149,9 +147,11 @@ async fn many_pages_of_movements_read_only_so_many_segments_at_once() {
     let world = oak().await;
     let (node, as_of) = (&world.nodes[0], at(&world, 45));
     let cursor = Cursor::first(&as_of, Some(fund("oak")), 0, None);
-    let page = ready(async || node.movements(&as_of, &cursor, 100).await).await;
+    let page = ready(async || node.movements(&as_of, &cursor, 100, &memory()).await).await;
     let closed = world.store.gate.write().await;
-    let pages = futures::future::join_all((0..600).map(|_| ready(async || node.movements(&as_of, &cursor, 100).await)));
+    let pages = futures::future::join_all(
+        (0..600).map(|_| ready(async || node.movements(&as_of, &cursor, 100, &memory()).await)),
+    );
     let watch = async {
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         let waiting = world.store.waiting.load(std::sync::atomic::Ordering::Relaxed);
@@ -170,7 +170,7 @@ async fn pages_of_one_row_join_up_within_a_block() {
     let (node, as_of) = (&world.nodes[0], at(&world, 45));
     let (mut next, mut balances) = (Some(Cursor::first(&as_of, Some(fund("oak")), 0, None)), Vec::new());
     while let Some(cursor) = next {
-        let page = ready(async || node.movements(&as_of, &cursor, 1).await).await;
+        let page = ready(async || node.movements(&as_of, &cursor, 1, &memory()).await).await;
         balances.extend(page.movements.iter().map(|row| row.balance.to_string()));
         next = page.next.map(|text| text.parse().unwrap());
     }
@@ -193,7 +193,7 @@ async fn movements_are_told_from_other_events_with_the_same_amount() {
     world.backfill(2).await;
     let as_of = world.as_of(100, FundsVersion(0));
     let cursor = Cursor::first(&as_of, Some(Subject::Wallet(ONE)), 0, Some(TOKEN.into()));
-    let page = ready(async || world.nodes[0].movements(&as_of, &cursor, 100).await).await;
+    let page = ready(async || world.nodes[0].movements(&as_of, &cursor, 100, &memory()).await).await;
     let expected = amounts.iter().flat_map(|&amount| [(TOKEN, Some(ONE), amount.into()); 2]);
     assert!(page.movements.iter().map(|row| (row.token, row.recipient, row.amount)).eq(expected), "{page:?}");
 }
@@ -204,8 +204,8 @@ async fn bad_questions_are_refused() {
     let (node, as_of) = (&world.nodes[0], at(&world, 45));
     let cursor = Cursor::first(&as_of, Some(fund("oak")), 0, None);
     let refusals = [
-        node.movements(&at(&world, 46), &cursor, 10).await.unwrap_err(),
-        node.movements(&as_of, &cursor, 0).await.unwrap_err(),
+        node.movements(&at(&world, 46), &cursor, 10, &memory()).await.unwrap_err(),
+        node.movements(&as_of, &cursor, 0, &memory()).await.unwrap_err(),
         node.statement(&as_of, &fund("oak"), 47).await.unwrap_err(),
         node.holdings(&world.as_of(45, FundsVersion(2)), &fund("oak")).await.unwrap_err(),
         cursor.to_string().replacen("01", "02", 2).parse::<Cursor>().unwrap_err(),
@@ -220,9 +220,9 @@ async fn a_cursor_is_refused_by_another_list_and_where_its_version_has_other_con
     let world = oak().await;
     let (node, as_of) = (&world.nodes[0], at(&world, 45));
     let first = Cursor::first(&as_of, Some(fund("oak")), 0, None);
-    let page = ready(async || node.movements(&as_of, &first, 1).await).await;
+    let page = ready(async || node.movements(&as_of, &first, 1, &memory()).await).await;
     let next: Cursor = page.next.unwrap().parse().unwrap();
-    assert!(node.movements(&as_of, &next, 1).await.is_ok());
+    assert!(node.movements(&as_of, &next, 1, &memory()).await.is_ok());
     assert!(node.unexplained(&as_of, &next, 1).await.unwrap_err().to_string().contains("another kind of list"));
 
     // As after a restore from an earlier backup, and another import.
@@ -230,7 +230,7 @@ async fn a_cursor_is_refused_by_another_list_and_where_its_version_has_other_con
     restored.funds = Default::default();
     restored.funds.import([("oak".into(), vec![owns(STRANGER, 0, None)])].into());
     let restored = holdings::AsOf { view: restored.into(), ..as_of };
-    assert!(node.movements(&restored, &next, 1).await.unwrap_err().to_string().contains("other versions"));
+    assert!(node.movements(&restored, &next, 1, &memory()).await.unwrap_err().to_string().contains("other versions"));
 }
 
 #[tokio::test]
@@ -391,7 +391,10 @@ async fn what_no_file_covers_is_read_only_where_the_locator_finds_it() {
     reads();
     assert_eq!(holdings_of(node, &as_of, &Subject::Wallet(TWO)).await[&TOKEN.into()], U256::from(9).into());
     let of_holdings = reads();
-    let page = node.movements(&as_of, &Cursor::first(&as_of, Some(Subject::Wallet(ONE)), 0, None), 10).await.unwrap();
+    let page = node
+        .movements(&as_of, &Cursor::first(&as_of, Some(Subject::Wallet(ONE)), 0, None), 10, &memory())
+        .await
+        .unwrap();
     assert_eq!((page.movements.iter().map(|row| row.block).collect(), page.next), (vec![70, 9000], None));
     let of_movements = reads();
     assert!(of_holdings < 75 && of_movements < 100, "{of_holdings} and {of_movements} reads");
@@ -443,7 +446,7 @@ async fn the_warnings_of_pages_of_movements_and_of_wallets_add_up() {
             while let Some(cursor) = next {
                 let page = async || match is_by_wallet {
                     true => node.holdings_by_wallet(&as_of, &cursor, limit).await.map(|it| (it.warnings, it.next)),
-                    false => node.movements(&as_of, &cursor, limit).await.map(|it| (it.warnings, it.next)),
+                    false => node.movements(&as_of, &cursor, limit, &memory()).await.map(|it| (it.warnings, it.next)),
                 };
                 let (warnings, text) = ready(page).await;
                 sum.add(&warnings);

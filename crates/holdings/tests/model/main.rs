@@ -2,6 +2,7 @@
 
 mod cases;
 mod cluster;
+mod crowded_blocks;
 mod crowding;
 mod echoes;
 mod lagging;
@@ -285,7 +286,9 @@ impl Trial {
         let (mut rows, mut next, mut nodes) = (Vec::new(), Some(first), self.world.nodes.iter().cycle());
         let (mut warnings, mut marks) = (holdings::Warnings::default(), Vec::new());
         while let (Some(cursor), Some(node)) = (next, nodes.next()) {
-            let page = ready(async || node.movements(as_of, &cursor, limit.min(holdings::MAX_PAGE_ROWS)).await).await;
+            let page =
+                ready(async || node.movements(as_of, &cursor, limit.min(holdings::MAX_PAGE_ROWS), &memory()).await)
+                    .await;
             assert!(page.movements.len() <= limit);
             warnings.add(&page.warnings);
             marks.extend(page.movements.iter().map(|row| (row.token, row.label.marks.undecoded)));

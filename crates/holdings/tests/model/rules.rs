@@ -280,7 +280,7 @@ async fn on_ethereum_the_logs_of_ether_are_no_tokens() {
             let first = Cursor::first(&as_of, Some(subject.clone()), 0, None);
             let held = ready(async || node.holdings(&as_of, &subject).await).await;
             let stated = ready(async || node.statement(&as_of, &subject, 0).await).await;
-            let moved = ready(async || node.movements(&as_of, &first, 10).await).await;
+            let moved = ready(async || node.movements(&as_of, &first, 10, &crate::memory()).await).await;
             let listed = ready(async || node.unexplained(&as_of, &first, 10).await).await;
             assert_eq!(Vec::from_iter(held.holdings.iter().map(|it| it.token)), tokens);
             assert_eq!(Vec::from_iter(stated.lines.iter().map(|it| it.token)), tokens);

@@ -6,8 +6,8 @@ use crate::world::{THREE_NODES, World};
 use anyhow::{Context, Result, bail, ensure};
 use harness::wait::{require, until};
 use serde_json::json;
-use std::collections::BTreeSet;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ffi::OsString, fs};
 use tokio::io::AsyncWriteExt;
 
 const MIB: usize = 1 << 20;
@@ -103,6 +103,16 @@ async fn smallest_node() -> Result<(World, String)> {
     Ok((world, format!("/proc/{}", fs::read_to_string(pid_file)?)))
 }
 
+/// Whether each of a process's threads wants a core, and the hundredths of a second that it has had.
+fn threads(process: &str) -> Result<BTreeMap<OsString, (bool, u64)>> {
+    let read = |thread: fs::DirEntry| {
+        let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
+        let mut fields = stat.split_once(") ")?.1.split(' ');
+        Some((thread.file_name(), (fields.next()? == "R", fields.nth(10)?.parse().ok()?)))
+    };
+    Ok(fs::read_dir(format!("{process}/task"))?.flatten().filter_map(read).collect())
+}
+
 fn filled_in(call: &str) -> String {
     let query = match call {
         "POST /v1/abis" => "?name=vault",
@@ -184,34 +194,29 @@ async fn no_route_makes_more_of_a_body_than_its_sender_may_hold() -> Result<()> 
 #[tokio::test(flavor = "multi_thread")]
 async fn reading_a_file_stops_at_a_hang_up_and_at_a_revocation() -> Result<()> {
     let (world, process) = smallest_node().await?;
-    let cpu_seconds = || {
-        let stat = fs::read_to_string(format!("{process}/stat"))?;
-        anyhow::Ok(stat.split(' ').nth(13).context("its user time")?.parse::<f64>()? / 100.0)
-    };
     // Each name to ignore is looked for among all the headings, which would take hours.
     let options = json!({"ignore_columns": "x,".repeat(1_000_000)});
     let body = json!({"sql": "SELECT 1", "books": "a,".repeat(60_000), "books_options": options}).to_string();
     for (user, hangs_up) in [("ann", true), ("bob", false)] {
-        let (token, before) = (world.client().add_analyst(user).await?, cpu_seconds()?);
+        let (token, before) = (world.client().add_analyst(user).await?, threads(&process)?);
+        let find_reader = || async {
+            let has_run = |(id, (_, ticks)): &(_, (_, u64))| *ticks > before.get(id).map_or(0, |it| it.1) + 200;
+            Ok(threads(&process)?.into_iter().find(has_run).context("no thread has run for 2 s")?.0)
+        };
         let mut request = Box::pin(send(&world, "POST /v1/sql", &token, body.clone()));
-        tokio::select! {
+        let reader = tokio::select! {
             reply = &mut request => bail!("the reading ended: {reply:?}"),
-            began = until("the reading", || async { require(cpu_seconds()? > before + 2.0, "it has hardly run") }) => began?,
-        }
+            reader = until("the reading", find_reader) => reader?,
+        };
         if hangs_up {
             drop(request);
         } else {
             crate::operations::cli(&world.cluster.manifest, &["users", "remove", user]).await?;
             assert_eq!(tokio::time::timeout(std::time::Duration::from_mins(2), request).await??.0, 401);
         }
-        until("the reading to stop", || async {
-            let mut states = Vec::new();
-            for thread in fs::read_dir(format!("{process}/task"))? {
-                states.push(fs::read_to_string(thread?.path().join("stat")).unwrap_or_default());
-            }
-            require(!states.iter().any(|stat| stat.contains(") R ")), "a thread still wants a core")
-        })
-        .await?;
+        let rests =
+            || async { require(threads(&process)?.get(&reader).is_none_or(|it| !it.0), "it still wants a core") };
+        until("the reading to stop", rests).await?;
     }
     Ok(())
 }

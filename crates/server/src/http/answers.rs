@@ -22,7 +22,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
-use holdings::{Books, Cursor, MAX_PAGE_ROWS, MOVEMENT_BYTES};
+use holdings::{Books, Cursor};
 use import::BooksFile;
 use ledger::Pin;
 use query::{Ask, Bound, Extent, Extra, Stamp};
@@ -377,8 +377,7 @@ async fn movements(
 ) -> Result<Response> {
     let (bound, cursor) = question.page(&node, &caller, Start::OfPeriod).await?;
     let limit = question.limit.unwrap_or(DEFAULT_PAGE_ROWS);
-    pass.memory().try_take(limit.min(MAX_PAGE_ROWS) * MOVEMENT_BYTES)?;
-    stamped_page(&bound, &cursor, node.holdings.movements(&as_of(&bound), &cursor, limit).await?)
+    stamped_page(&bound, &cursor, node.holdings.movements(&as_of(&bound), &cursor, limit, &pass.memory()).await?)
 }
 
 /// The unexplained events by contract and by event: of a fund, a wallet or a token, or else of all the user's funds.

@@ -14,7 +14,7 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::Version;
 use axum::response::Response;
-use futures::stream;
+use futures::{Stream, TryStreamExt, stream};
 use holdings::{Cursor, MAX_PAGE_ROWS};
 use query::{Bound, Csv};
 use serde_json::{Value, json};
@@ -41,15 +41,8 @@ async fn export_movements(
     Params(question): Params<Question>,
 ) -> Result<Response> {
     let (bound, first) = question.page(&node, &caller, Start::OfPeriod).await?;
-    let (service, as_of) = (node.holdings.clone(), as_of(&bound));
-    let page = move |cursor| {
-        let (service, as_of) = (service.clone(), as_of.clone());
-        async move {
-            let page = service.movements(&as_of, &cursor, MAX_PAGE_ROWS).await?;
-            Ok((json!(page.movements), page.next))
-        }
-    };
-    file(&node, &pass, &bound, MOVEMENT_COLUMNS, first, page).await
+    let pages = node.holdings.clone().all_movements(as_of(&bound), first.clone(), pass.memory(), |rows| json!(rows));
+    file(&node, &pass, &bound, MOVEMENT_COLUMNS, &first, pages.err_into()).await
 }
 
 /// Every balance of a fund's wallets.
@@ -65,37 +58,27 @@ async fn wallets(
 ) -> Result<Response> {
     let (bound, first) = question.page_by_wallet(&node, &caller).await?;
     let (service, as_of) = (node.holdings.clone(), as_of(&bound));
-    let page = move |cursor| {
-        let (service, as_of) = (service.clone(), as_of.clone());
-        async move {
-            let page = service.holdings_by_wallet(&as_of, &cursor, MAX_PAGE_ROWS).await?;
-            Ok((json!(page.holdings), page.next))
-        }
-    };
-    file(&node, &pass, &bound, WALLET_COLUMNS, first, page).await
+    let pages = stream::try_unfold((service, as_of, Some(first.clone())), async |(service, as_of, cursor)| {
+        let Some(cursor) = cursor else { return Ok(None) };
+        let page = service.holdings_by_wallet(&as_of, &cursor, MAX_PAGE_ROWS).await?;
+        Ok(Some((json!(page.holdings), (service, as_of, page.next.as_deref().map(str::parse).transpose()?))))
+    });
+    file(&node, &pass, &bound, WALLET_COLUMNS, &first, pages).await
 }
 
 /// It is made whole before any of it is sent, so that a failure reaches the browser with its reason.
-async fn file<F: Future<Output = Result<(Value, Option<String>)>> + Send + 'static>(
+async fn file(
     node: &Node,
     pass: &Pass,
     bound: &Bound,
     columns: &'static str,
-    first: Cursor,
-    page: impl Fn(Cursor) -> F + Send + 'static,
+    first: &Cursor,
+    pages: impl Stream<Item = Result<Value>> + Send + 'static,
 ) -> Result<Response> {
     pass.memory().try_take(MAX_PAGE_ROWS * ROW_BYTES)?;
     let part = Narrowed::to(first.only, first.period_start).unwrap_or_default().in_heading();
-    let csv = Csv::narrowed(columns.split(' '), Some(bound.stamp()), &part);
-    let parts = stream::try_unfold((csv, Some(first)), move |(mut csv, cursor)| {
-        let page = cursor.map(&page);
-        async move {
-            let Some(page) = page else { return Ok(None) };
-            let (rows, next) = page.await?;
-            let part = block_in_place(|| Rows::pick(&rows, columns).add_to(&mut csv));
-            Ok(Some((part, (csv, next.as_deref().map(str::parse).transpose()?))))
-        }
-    });
+    let mut csv = Csv::narrowed(columns.split(' '), Some(bound.stamp()), &part);
+    let parts = pages.map_ok(move |rows| block_in_place(|| Rows::pick(&rows, columns).add_to(&mut csv)));
     let export = Export::prepare(parts, Version::HTTP_11, false, &node.export_spool).await?;
     Ok(bounded(bound.stamp(), export.send("text/csv; charset=utf-8")))
 }
