@@ -102,8 +102,14 @@ pub struct Shape {
 }
 
 impl<const N: usize> Header<N> {
-    /// The header is the first row that names every required column. `rows` is left below it.
-    pub fn find(rows: &mut impl Rows, columns: &[Column; N], options: &Options) -> Result<Option<Self>, ImportError> {
+    /// The header is the first row that names every required column. `rows` is left below it. If there is none, `nearest`
+    /// has learnt of the rows that were tried.
+    pub fn find(
+        rows: &mut impl Rows,
+        columns: &[Column; N],
+        options: &Options,
+        nearest: &mut Nearest,
+    ) -> Result<Option<Self>, ImportError> {
         let mut titles = Vec::new();
         let mut row = Row::default();
         while titles.len() <= MAX_TITLE_ROWS && rows.next(&mut row)? {
@@ -120,14 +126,10 @@ impl<const N: usize> Header<N> {
                 let header = Self { row, places, unknown, width, titles, remarks, formats, footnotes };
                 return header.check(columns, options).map(|()| Some(header));
             }
+            nearest.consider(&row, columns.iter().zip(places), &unknown);
             titles.push(std::mem::take(&mut row));
         }
         Ok(None)
-    }
-
-    pub fn missing(columns: &[Column; N]) -> ImportError {
-        let names: Vec<&str> = columns.iter().filter(|column| column.is_required).map(|column| column.name).collect();
-        ImportError::at(1, format!("no header row names the columns {}", names.join(", ")).trim_end())
     }
 
     pub fn shape(&self, columns: &[Column; N]) -> Shape {
@@ -184,6 +186,49 @@ impl<const N: usize> Header<N> {
             argument(&Vec::from_iter(labels.iter().map(|label| [options.scope.prefix, label].concat())).join(",")),
         );
         ImportError::at(self.row.line, cause)
+    }
+}
+
+/// How many of a row's unknown headings a refusal quotes.
+const QUOTED_HEADINGS: usize = 10;
+
+/// The row that names the most columns without being a header.
+#[derive(Default)]
+pub struct Nearest {
+    named: usize,
+    refusal: Option<ImportError>,
+}
+
+impl Nearest {
+    fn consider<'a>(
+        &mut self,
+        row: &Row,
+        places: impl Iterator<Item = (&'a Column, Option<usize>)>,
+        unknown: &[usize],
+    ) {
+        let (named, absent): (Vec<_>, Vec<_>) = places.partition(|(_, place)| place.is_some());
+        let lacking = absent.iter().filter(|(column, _)| column.is_required);
+        let lacking = Vec::from_iter(lacking.map(|(it, _)| format!("{} (as {})", it.name, it.headings.join(", "))));
+        if named.len() <= self.named || lacking.is_empty() {
+            return;
+        }
+        let others = unknown.iter().map(|&place| row.text(place)).filter(|text| !text.is_empty());
+        let advice = match Vec::from_iter(others.take(QUOTED_HEADINGS).map(quoted)).join(", ") {
+            others if others.is_empty() => others,
+            others => format!(". If one of its unknown headings is meant, rename it: {others}"),
+        };
+        let cause = format!(
+            "no header row is complete: this one lacks the column {}{advice}",
+            lacking.join(" and the column ")
+        );
+        *self = Self { named: named.len(), refusal: Some(ImportError::at(row.line, cause)) };
+    }
+
+    /// That of a file with no header.
+    pub fn refusal(self, columns: &[Column]) -> ImportError {
+        let names: Vec<&str> = columns.iter().filter(|column| column.is_required).map(|column| column.name).collect();
+        let cause = format!("no header row names the columns {}", names.join(", "));
+        self.refusal.unwrap_or_else(|| ImportError::at(1, cause.trim_end()))
     }
 }
 

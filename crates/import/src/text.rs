@@ -1,6 +1,6 @@
 //! The rows of a CSV file.
 
-use crate::header::{Column, Header, Shape};
+use crate::header::{Column, Header, Nearest, Shape};
 use crate::table::{Row, Rows, check_width};
 use crate::{ImportError, Options, quotes};
 use admission::checkpoint;
@@ -34,21 +34,23 @@ impl<'a> Text<'a> {
         columns: &[Column; N],
         options: &Options,
     ) -> Result<(Records<'_>, Header<N>), ImportError> {
+        let mut nearest = Nearest::default();
         for delimiter in DELIMITERS {
             let mut records = Records::new(&self.0, delimiter, Lines::of(&self.0));
-            if let Some(header) = Header::find(&mut records, columns, options)? {
+            if let Some(header) = Header::find(&mut records, columns, options, &mut nearest)? {
                 return Ok((records, header));
             }
         }
-        Err(Header::missing(columns))
+        Err(nearest.refusal(columns))
     }
 
     /// The rows below the first, under the delimiter that gives that one the most headings.
     pub fn widest_table(&self) -> Result<(Records<'_>, Header<0>), ImportError> {
         let tables = DELIMITERS.into_iter().rev().map(|delimiter| {
             let mut records = Records::new(&self.0, delimiter, Lines::of(&self.0));
-            let header = Header::find(&mut records, &[], &Options::default())?;
-            Ok((records, header.ok_or_else(|| Header::missing(&[]))?))
+            let mut nearest = Nearest::default();
+            let header = Header::find(&mut records, &[], &Options::default(), &mut nearest)?;
+            Ok((records, header.ok_or_else(|| nearest.refusal(&[]))?))
         });
         tables.max_by_key(|table| table.as_ref().map_or(0, |(_, header)| header.width)).expect("there are delimiters")
     }

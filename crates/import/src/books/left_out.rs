@@ -2,13 +2,16 @@
 
 use super::amounts::Amounts;
 use super::lists::TokenNames;
+use super::titles::Titles;
 use super::{File, Lists, labels, totals};
 use crate::cell::quoted;
 use crate::header::Header;
 use crate::names::plain;
 use crate::unread::{Ignored, says_something};
-use crate::{ImportError, Options, TitleLines, Unused};
+use crate::{ImportError, Options, TitleLines, Unused, may_be_day};
 use foldhash::HashSet;
+use jiff::civil::Date;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -18,7 +21,18 @@ pub struct LeftOut {
     /// Those that were taken for other funds than the one asked about, the most like it first.
     pub skipped_funds: Vec<String>,
     pub titles: TitleLines,
+    /// Those that are harmless if their days are the bound's.
+    dated_titles: Vec<DatedTitle>,
     pub unused: Unused,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct DatedTitle {
+    line: u64,
+    days: Vec<String>,
+    text: String,
+    /// The ways out of its refusal.
+    advice: String,
 }
 
 impl LeftOut {
@@ -27,24 +41,57 @@ impl LeftOut {
         file: File,
         header: &Header<N>,
         (mut totals, amounts): (Vec<(u64, String)>, &Amounts),
-        lines_of_funds: impl ExactSizeIterator<Item = (&'a String, impl Iterator<Item = u32>)>,
+        lines_of_funds: impl Iterator<Item = (&'a String, impl Iterator<Item = u32>)>,
         lists: Lists,
     ) -> Result<Self, ImportError> {
         totals.sort_unstable();
         totals::check(file, &Vec::from_iter(totals.iter().map(|&(line, _)| line)), amounts)?;
-        check_outside_text(header, file.options, labels::unread(totals, lists), lists)?;
-        if lines_of_funds.len() == 0 {
+        let (lines_of_funds, mut dated_titles) = (Vec::from_iter(lines_of_funds), Vec::new());
+        let titles = LazyCell::new(|| Titles::about(lines_of_funds.iter().map(|(fund, _)| fund.as_str())));
+        let ignored = Ignored::by(file.options);
+        let is_harmless = |line, text: &str| {
+            let Some(days) = titles.days_in(text) else { return false };
+            if !days.is_empty() && !ignored.has(text) {
+                dated_titles.push(DatedTitle {
+                    line,
+                    days,
+                    text: quoted(text),
+                    advice: ignored.advice(&[text.into()]),
+                });
+            }
+            true
+        };
+        check_outside_text(header, file.options, is_harmless, labels::unread(totals, lists), lists)?;
+        drop(titles);
+        if lines_of_funds.is_empty() {
             return Err(ImportError::of_file("there are no rows but totals"));
         }
         let listed: HashSet<&str> = lists.funds.iter().copied().collect();
-        let unlisted = lines_of_funds.filter(|(fund, _)| !listed.contains(fund.as_str()));
+        let unlisted = lines_of_funds.into_iter().filter(|(fund, _)| !listed.contains(fund.as_str()));
         let unlisted_funds = unlisted.filter_map(|(fund, lines)| Some((fund.clone(), lines.min()?.into()))).collect();
         Ok(Self {
             unlisted_funds,
             skipped_funds: Vec::new(),
             titles: header.title_lines(),
+            dated_titles,
             unused: Unused::by(header, file.options),
         })
+    }
+
+    pub fn has_dated_titles(&self) -> bool {
+        !self.dated_titles.is_empty()
+    }
+
+    /// Refuses a title with another date than the `day` that ends at the bound, if one does.
+    pub fn check_dated_titles(&self, day: Option<Date>) -> Result<(), ImportError> {
+        let is_the_day = |text: &String| day.is_some_and(|day| may_be_day(text, day));
+        let other = self.dated_titles.iter().find(|it| !it.days.iter().all(is_the_day));
+        let Some(DatedTitle { line, text, advice, .. }) = other else { return Ok(()) };
+        let doubt = match day {
+            Some(day) => format!("has a date or a number that is not the bound's day, {day}"),
+            None => "has a date or a number, while the bound (--at) is not the end of a day".into(),
+        };
+        Err(ImportError::at(*line, format!("{text} is not read, and {doubt}. {advice}")))
     }
 
     /// Takes the unlisted funds for others than `fund`, if the user names them. Any of them could be a typo for it.
@@ -60,14 +107,16 @@ impl LeftOut {
     }
 }
 
-/// Refuses titles, remarks and `labels` that the user has not named.
+/// Refuses titles, remarks and `labels` that the user has not named, but no title that `is_harmless` on its line.
 pub(super) fn check_outside_text<const N: usize>(
     header: &Header<N>,
     options: &Options,
+    mut is_harmless: impl FnMut(u64, &str) -> bool,
     labels: impl Iterator<Item = (u64, String)>,
     lists: Lists,
 ) -> Result<(), ImportError> {
-    let titles = header.titles.iter().map(|title| (title.line, title.joined())).filter(|it| says_something(&it.1));
+    let titles = header.titles.iter().map(|title| (title.line, title.joined()));
+    let titles = titles.filter(|(line, text)| says_something(text) && !is_harmless(*line, text));
     let doubt = "could change what the books mean, as \"in thousands\" or a row above the header would";
     Ignored::by(options).check(titles.chain(labels), doubt)?;
     let remarks = header.remarks.iter().map(|it| (header.row.line, it.clone()));

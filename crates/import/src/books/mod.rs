@@ -8,6 +8,7 @@ mod digits;
 mod labels;
 mod left_out;
 mod lists;
+mod titles;
 mod totals;
 pub mod transactions;
 mod unit;

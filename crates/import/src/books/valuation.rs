@@ -47,7 +47,9 @@ pub fn prices(
         }
         Ok(())
     })?;
-    super::check_outside_text(&header, options, std::iter::empty(), lists)?;
+    let titles = super::titles::Titles::about(["price", "prices"].into_iter());
+    let is_harmless = |_, text: &str| titles.days_in(text).is_some_and(|days| days.is_empty());
+    super::check_outside_text(&header, options, is_harmless, std::iter::empty(), lists)?;
     let (mut tokens, mut prices) = (TokenNames::new(lists), HashMap::default());
     read_rows(bytes, options, &PRICES, |_, [token, token_id, symbol, decimals, currency, _, price]| {
         if !price.is_nil()

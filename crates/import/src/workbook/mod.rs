@@ -7,7 +7,7 @@ mod survey;
 pub use formats::NumberFormat;
 
 use crate::cell::{NO_RESULT, argument, quoted};
-use crate::header::{Column, Header, Holds, Shape};
+use crate::header::{Column, Header, Holds, Nearest, Shape};
 use crate::table::{Row, Rows, check_width};
 use crate::text::MAX_ROW_BYTES;
 use crate::{ImportError, Options};
@@ -58,7 +58,9 @@ impl<'a> Workbook<'a> {
         let remarks = self.place_of(&name).map(|nth| self.survey.remarks(nth)).unwrap_or_default();
         let formats = self.place_of(&name).map(|nth| self.survey.formats(nth)).unwrap_or_default();
         let mut sheet = self.sheet(&name)?;
-        let header = Header::find(&mut sheet, columns, options)?.ok_or_else(|| Header::missing(columns))?;
+        let mut nearest = Nearest::default();
+        let header =
+            Header::find(&mut sheet, columns, options, &mut nearest)?.ok_or_else(|| nearest.refusal(columns))?;
         let has_amounts =
             |place| columns.iter().zip(header.places).any(|it| (it.0.holds, it.1) == (Holds::Amounts, Some(place)));
         let of_amounts = formats.into_iter().filter(|it| has_amounts(it.place) && it.last_line > header.row.line);
@@ -93,9 +95,9 @@ impl<'a> Workbook<'a> {
         if names.iter().enumerate().any(|(nth, name)| names[..nth].contains(name)) {
             return Err(damaged("two sheets have one name"));
         }
-        let (mut tables, mut others) = (Vec::new(), Vec::new());
+        let (mut tables, mut others, mut nearest) = (Vec::new(), Vec::new(), Nearest::default());
         for name in names {
-            if Header::find(&mut self.sheet(&name)?, columns, options)?.is_some() {
+            if Header::find(&mut self.sheet(&name)?, columns, options, &mut nearest)?.is_some() {
                 tables.push(name);
             } else if self.holds_anything(&name)? {
                 others.push(name);
@@ -105,10 +107,11 @@ impl<'a> Workbook<'a> {
             let cause = format!("the sheets {} each have a table: name the sheet to read (--sheet)", list(&tables));
             return Err(ImportError::of_file(cause));
         }
-        let name = tables.pop().ok_or_else(|| Header::missing(columns))?;
+        let missing = nearest.refusal(columns);
+        let name = tables.pop().ok_or_else(|| missing.clone())?;
         if self.xlsx.sheets_metadata().iter().any(|sheet| sheet.name == name && sheet.visible != SheetVisible::Visible)
         {
-            let (missing, name) = (Header::missing(columns).cause, quoted(&name));
+            let (missing, name) = (missing.cause, quoted(&name));
             return Err(ImportError::of_file(format!(
                 "in the sheets that can be seen, {missing}. {name} is hidden: name it (--sheet) if it is the one to read"
             )));

@@ -20,12 +20,12 @@ const TEXTS: [&str; 14] = [
     ",,'000",
     ",,000",
     ",,x1000",
-    "Yew,Holdings report,31/12/2026",
+    "Yew,Opening holdings,31/12/2026",
     "Yew,LEAD,5",
     "Yeww,cash,1.2E+21",
     "Total (thousands),,12",
     ",Yew in millions,12",
-    "Quarter end | draft",
+    "Quarter end | at cost",
     "-5% haircut",
     "\"$(echo a) `echo b` \"\"c\"\" \\ !d\ne\"",
 ];
@@ -45,14 +45,36 @@ fn text_on_any_line_of_books_is_refused_until_it_is_named() {
 }
 
 #[test]
+fn a_title_may_have_harmless_words_the_files_funds_and_the_bounds_day() {
+    let read = |title: &str| {
+        let file = books(format!("{title};;\n;;\nFund;Token;Amount\nOak I;GOLD;7"))?;
+        file.left_out.check_dated_titles("2025-12-31".parse().ok()).map(|()| file)
+    };
+    let plain = "Year-end books|Oak I - Trial Balance (unaudited)|Holdings as of 31 December 2025|Balances at Dec 31, 2025|\
+                 Fund: OAK I, date: 31.12.2025|Annual report FY2025|Ledger, December 2025";
+    plain.split('|').for_each(|title| assert_eq!(amounts(read(title)), ["7"]));
+    let others = "Books in thousands|Balances (USD)|Balances, $|Books '000|Books 1000|Balances (-)|Oak I (-)|Balances \u{2030}|Yew books|\
+                  GOLD balances|Opening balances|Books at 30 December 2025|Books 2024|June 2025|Books 2025-12-31 09:00|Books at 200";
+    others.split('|').for_each(|title| assert_refused(read(title).map(|_| title), 1, "--ignore-text"));
+}
+
+#[test]
+fn a_header_that_lacks_a_column_is_refused_for_just_that() {
+    let refusal = books("Fund;Yew\n\nFund;Token;Balance (EOD)\nYew;GOLD;7").unwrap_err().to_string();
+    let [lacks_amount, lacks_token] = ["amount", "token"].map(|it| refusal.contains(&format!("the column {it}")));
+    assert!(refusal.starts_with("line 3") && lacks_amount && !lacks_token, "{refusal}");
+    assert!(refusal.ends_with("\"Balance (EOD)\""), "{refusal}");
+}
+
+#[test]
 fn a_title_that_has_changed_must_be_named_again() {
     let read = |title: &str, options| books_with(format!("{title}\nfund,token,amount\nYew,GOLD,7"), options, None);
     let named = naming("holdings, 31 March");
     assert_eq!(amounts(read("Holdings,31 March\n-----", &named)), ["7"]);
     assert_refused(read("Holdings,31 March,'000", &named), 1, "is not read");
-    let refusal = read("Holdings,31 March\nDraft\nUnaudited", &named).unwrap_err();
-    assert!(refusal.line == Some(2) && refusal.cause.contains("\"Draft\" is not read"), "{refusal}");
-    assert_eq!(amounts(read("Holdings,31 March\nDraft\nUnaudited", &as_advised(&refusal))), ["7"]);
+    let refusal = read("Holdings,31 March\nAt cost\nHalved", &named).unwrap_err();
+    assert!(refusal.line == Some(2) && refusal.cause.contains("\"At cost\" is not read"), "{refusal}");
+    assert_eq!(amounts(read("Holdings,31 March\nAt cost\nHalved", &as_advised(&refusal))), ["7"]);
     assert_eq!(amounts(books("sep=;\nfund;token;amount\nYew;GOLD;7")), ["7"]);
 }
 

@@ -89,7 +89,7 @@ async fn books_are_read_alike_by_reconcile_certify_and_sql() -> Result<()> {
         (&dated("2026-12-31"), &[], "with its zone"),
         (&dated(&local[..10]), &["--at", &format!("{local}+01:00")], "the books' as_of is"),
         (&dated("2025-03-31"), &["--at", "2025-03-30Z"], "with its zone"),
-        (&titled.clone().into(), &[], "line 1: \"Quarter end\" is not read"),
+        (&titled.clone().into(), &[], "line 3: \"As of block 60\" is not read"),
         (&b"fund,token,amount,as_of\nOak I,CASH,2,500".into(), &[], "line 2: amount 2,500 may be one number"),
         (&dated("99999999"), &[], "[past_watermark]"),
         (&headed("As Of Date", "200"), &[], "may be a date"),

@@ -219,9 +219,33 @@ impl Unread {
     }
 }
 
-/// Bounds a question by the `as_of` of its books. If it has a bound of its own, they must come to the same block. `at` is
-/// that bound as the user wrote it.
+/// Bounds a question by its books, whose titles must name no other day. `at` is its own bound, as the user wrote it.
 pub async fn dated(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, file: &BooksFile) -> Result<Ask> {
+    let ask = by_as_of(node, caller, ask, at, file).await?;
+    let zone = at.into_iter().chain(file.as_of.as_deref()).find_map(api::split_zone).map_or("Z", |(_, zone)| zone);
+    check_dated_titles(node, caller, (ask, zone), &file.left_out).await.map(|()| ask)
+}
+
+/// Refuses a file with a date in its title, unless that day ends at the bound in this zone.
+pub async fn check_dated_titles(node: &Node, caller: &Caller, (ask, zone): (Ask, &str), file: &LeftOut) -> Result<()> {
+    if !file.has_dated_titles() {
+        return Ok(());
+    }
+    let resolve = |at| Bound::resolve(caller.view.clone(), &*node.store, Ask { at, ..ask });
+    let bound = resolve(ask.at).await?;
+    let moment = ask.at.and_then(At::time).or(bound.stamp().time);
+    let day = moment.zip(api::parse_zone(zone).ok()).map(|(moment, zone)| zone.to_datetime(moment).date());
+    let end = day.and_then(|day| end_of(day, zone));
+    let is_its_end = end.is_some() && (end == ask.at || resolve(end).await.is_ok_and(|it| it.block == bound.block));
+    Ok(file.check_dated_titles(day.filter(|_| is_its_end))?)
+}
+
+fn end_of(day: Date, zone: &str) -> Option<At> {
+    format!("{day} {zone}").parse().ok()
+}
+
+/// If the question has a bound of its own, that and the books' `as_of` must come to the same block.
+async fn by_as_of(node: &Node, caller: &Caller, ask: Ask, at: Option<&str>, file: &BooksFile) -> Result<Ask> {
     let Some(as_of) = &file.as_of else { return Ok(ask) };
     let refuse = |cause: String| {
         let advice =
@@ -273,7 +297,7 @@ fn in_zone_of(at: &str, as_of: &str, heading: AsOfHeading) -> Option<At> {
         return at.parse().ok();
     }
     let is_its_day = heading != AsOfHeading::Block && import::may_be_day(as_of, local.date());
-    is_its_day.then(|| format!("{} {zone}", local.date()).parse().ok())?
+    is_its_day.then(|| end_of(local.date(), zone))?
 }
 
 /// Under a heading that does not tell, whether `number` is a day of the chain's life or of the year after W, written as

@@ -189,3 +189,21 @@ async fn nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_title_passes_with_the_day_that_ends_at_the_bound_and_no_other() -> Result<()> {
+    let desk = Desk::open().await?;
+    let transfers = desk.transfers("F0").await?;
+    let (first, last) = (&transfers[0].date, &transfers[transfers.len() - 1].date);
+    for layout in [Layout::Balance, Layout::TransferWithHash] {
+        let books = Style(layout, Digits::BaseUnits, Signs::Minus).write("F0", &layout.rows(&transfers));
+        let judge = async |day: &str, time: &str| {
+            desk.reconcile(&format!("Books of F0 as at {day}\n{books}"), &format!("--unit=base --at={last}{time}Z"))
+                .await
+        };
+        assert_eq!(judge(last, "").await?["agrees"], true);
+        assert_refused(judge(first, "").await, &format!("not the bound's day, {last}"));
+        assert_refused(judge(last, "T00:00").await, "is not the end of a day");
+    }
+    Ok(())
+}

@@ -3,7 +3,7 @@
 use super::policy::Asked;
 use crate::http::books::BooksUpload;
 use crate::http::error::{ApiError, Result};
-use crate::http::files::{Unread, with_lists};
+use crate::http::files::{Unread, check_dated_titles, with_lists};
 use crate::http::question::Question;
 use crate::http::request::Caller;
 use crate::node::Node;
@@ -63,6 +63,7 @@ impl Matched {
         let extent = question.extent(node, caller).await?;
         let terms = matching.terms(node, caller, question, &extent).await?;
         let horizon = extent.horizon(&*node.store, ask, matching.until.as_deref().map(str::parse).transpose()?).await?;
+        let end = extent.at.as_ref().map_or(At::Block(extent.bound.block), |edge| edge.at);
         let (zone, cut_offs, bound) = (matching.zone(&extent), extent.cut_offs(), extent.bound);
         let unknown = |_| ApiError::invalid(format!("{zone:?} is no time zone, such as UTC, +01:00 or Europe/London"));
         let (unit, date_order, netting) = (params.unit, matching.date_order, matching.netting);
@@ -74,6 +75,7 @@ impl Matched {
             })?)
         });
         let TransactionsFile { funds: mut entries, mut left_out, doubts } = reading.await?;
+        check_dated_titles(node, caller, (question.ask(caller, Some(end)), &zone), &left_out).await?;
         let valuation = policy.valuation(&upload, ask, params, &left_out).await?;
         params.narrow(caller, ask, fund, &mut entries, &mut left_out)?;
         let (sha256, caller) = (upload.sha256, upload.into_caller());
