@@ -16,6 +16,9 @@ loop over rows is covered without anyone remembering it. Small certificates have
 | Passing a flag and an error through every step | Serializers, sort keys and iterators have no place for either, and they are where a certificate's time goes |
 | Leaving one shared thread free of matching | Two users' reconciliations would wait for each other instead |
 
+**What failed at first.** With only this fix, the script still saw 9 CPU-seconds after its hang-up. In a debug build it hangs up while the file is still being read, and it passed once reading could be stopped too.
+Hanging up later, during the matching and during the signing of 300,000 rows, left no work after a second.
+
 **Cost.** A large reconciliation shares the cores equally with backfill, where it used to get three times as much.
 
 **What is left.** One sort, or the JSON of one reply of balances, still runs to its end.
