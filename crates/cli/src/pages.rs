@@ -26,6 +26,9 @@ const SHOWN_GROUPS: usize = 40;
 pub async fn gaps(client: &Client, format: Format) -> Result<bool> {
     let pages = pages(client, Call::get("gaps"), |next| Call::get("gaps").with("after", Some(next)));
     let reply = joined(pages, "gaps").await?;
+    if let Some(reason) = reply["stalled"].as_str().filter(|_| format != Format::Json) {
+        eprintln!("No gap is open, but W is stalled: {reason}");
+    }
     found(!reply["gaps"][0].is_null(), format.print(&reply, &Rows::pick(&reply["gaps"], GAP_COLUMNS)))
 }
 

@@ -1,7 +1,9 @@
 //! The first block that W waits for, and what that block waits on. Whenever W is behind a checkpoint there is one.
 
+mod obstacles;
+
 use crate::{GapReason, Lease, Segment, State, Task};
-use corvid::{CHECKPOINT_INTERVAL, Height, Span};
+use corvid::{Height, Span};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -71,17 +73,6 @@ impl State {
         } else {
             Awaited { block, cause: self.hold_on_range(block) }
         })
-    }
-
-    /// The dispute or the settled block's gap that keeps W from its next checkpoint, or from that of `block`.
-    pub fn obstacle(&self, block: Option<Height>) -> Option<String> {
-        if let Some(conflict) = self.log.conflict.filter(|_| self.is_frozen()) {
-            return Some(format!("the chain's checkpoints conflict on block {}", conflict.lower.height));
-        }
-        let (gap, needed) =
-            (self.log.gaps.values().flatten().next()?, self.log.watermark_end().max(block.unwrap_or(0)));
-        let is_in_the_way = gap.blocks.start / CHECKPOINT_INTERVAL <= needed / CHECKPOINT_INTERVAL;
-        (is_in_the_way && gap.blocks.start < self.log.settled_tip()?.end()).then(|| gap.to_string())
     }
 
     fn hold_on(&self, segment: &Segment) -> Option<String> {

@@ -18,7 +18,8 @@ const EXAMINATION_TIME: Duration = Duration::from_secs(30);
 
 // The places of rows in their block. An event's is its position, so a cursor keeps its meaning when other faults come or go.
 const LOST: u128 = 0;
-const FIRST_EVENT: u128 = 1;
+const UNREPORTED: u128 = 1;
+const FIRST_EVENT: u128 = 2;
 /// A row that names no event stands for some that an earlier page may not have reached, so it follows them all.
 const FIRST_UNNAMED: u128 = FIRST_EVENT + (1 << 64);
 /// Of the row that says that there are more faults.
@@ -86,14 +87,15 @@ pub(crate) async fn gaps(view: &State, examine: Option<&Examine>, after: Option<
     let first = after.map_or(GapCursor { block: 0, place: LOST }, GapCursor::next);
     let from = first.block;
     let lost = view.losses_in(Span::new(from, Height::MAX)).take(limit.saturating_add(2)).collect();
-    let mut pager = Pager { first, limit, examine, examinations: 0, lost, rows: Vec::new(), ends_at: None };
+    let unreported = view.unreported_gaps().into();
+    let mut pager = Pager { first, limit, examine, examinations: 0, lost, unreported, rows: Vec::new(), ends_at: None };
     if let Some((_, [gap])) = view.log.gaps.range(..from).next_back().map(|(block, gaps)| (block, &gaps[..]))
         && gap.reason == Some(GapReason::Unexamined)
     {
         pager.add_unexamined(gap).await;
     }
     for (&block, gaps) in view.log.gaps.range(from..) {
-        pager.add_lost_through(view, block).await;
+        pager.add_stored_through(view, block).await;
         if pager.ends_at.is_some() {
             break;
         }
@@ -103,7 +105,7 @@ pub(crate) async fn gaps(view: &State, examine: Option<&Examine>, after: Option<
             _ => pager.add_block(block, gaps),
         }
     }
-    pager.add_lost_through(view, Height::MAX).await;
+    pager.add_stored_through(view, Height::MAX).await;
     GapPage { next: pager.ends_at.map(|it| it.to_string()), gaps: pager.rows.into_iter().map(|it| it.1).collect() }
 }
 
@@ -115,12 +117,30 @@ struct Pager<'a> {
     examinations: usize,
     /// The lost segments that are still to be listed.
     lost: VecDeque<(Span, Loss)>,
+    /// Likewise those of [`State::unreported_gaps`].
+    unreported: VecDeque<Gap>,
     rows: Vec<(GapCursor, GapRow)>,
     /// The next page's `after`, once this one is known not to be the last.
     ends_at: Option<GapCursor>,
 }
 
 impl Pager<'_> {
+    /// The faults of stored blocks, up to those that begin at `last`.
+    async fn add_stored_through(&mut self, view: &State, last: Height) {
+        while let Some(gap) = self.unreported.pop_front_if(|gap| gap.blocks.start <= last) {
+            self.add_lost_through(view, gap.blocks.start).await;
+            // A lost segment's rows may reach past this one's first block, and places must not go back.
+            let lost = view.losses_in(Span::single(gap.blocks.start)).next();
+            let place = lost.map_or(GapCursor { block: gap.blocks.start, place: UNREPORTED }, |(blocks, _)| {
+                GapCursor { block: blocks.last(), place: LAST }
+            });
+            if place >= self.first {
+                self.add(place, first_row_of(&gap));
+            }
+        }
+        self.add_lost_through(view, last).await;
+    }
+
     /// Each gets a row for its blocks. On Ethereum one for each event follows, if the blocks' records have outlived them.
     async fn add_lost_through(&mut self, view: &State, last: Height) {
         while let Some((blocks, loss)) = self.lost.pop_front_if(|(blocks, _)| blocks.start <= last) {

@@ -1,6 +1,6 @@
 //! What W waits for, in each state that a block can be in.
 
-use crate::fixture::{Fixture, NODES, span};
+use crate::fixture::{Fixture, NODES, segments_of, span};
 use ledger::{Command, Health, Task};
 
 #[track_caller]
@@ -42,4 +42,17 @@ fn at_the_tip_it_is_the_first_block_not_stored_or_else_the_first_that_may_be_an_
     assert_awaits(&ledger, 150, "it is not stored, and a has the tip");
     ledger.commit(&holder, holder.tip(&fork, None, &[span(150, 192)])).unwrap();
     assert_awaits(&ledger, 128, "a branch that no checkpoint signs");
+}
+
+#[test]
+fn a_fall_in_time_between_stored_segments_is_in_the_way_of_the_blocks_from_there_on() {
+    let mut ledger = Fixture::with_ranges(&[64, 192]);
+    let (lowest, holder) = (ledger.next_range(), ledger.next_range());
+    let mut work = holder.range(&ledger.branch, &[span(64, 128), span(128, 192)], 192);
+    segments_of(&mut work)[1].summary.first_time = ledger.branch.0[127].time - 1;
+    ledger.commit(&holder, work).unwrap();
+    let fall = Some("block 128 is unexpected: it has an earlier time than its parent".to_owned());
+    assert_eq!([ledger.state.obstacle(Some(127)), ledger.state.obstacle(Some(128))], [None, fall.clone()]);
+    ledger.commit(&lowest, lowest.whole_range(&ledger.branch)).unwrap();
+    assert_eq!(ledger.state.obstacle(None), fall);
 }

@@ -93,6 +93,13 @@ async fn the_lag_is_unknown_while_the_source_is_behind_or_down() -> Result<()> {
         assert_eq!(status_where(&world, "the cause", names_it).await?["lag_blocks"], Value::Null);
         assert!(printed(&world)?.contains("Lag          unknown"));
         assert_eq!((gauge(&world, "lag_blocks").await?, gauge(&world, "stalled").await?), (None, Some(1)));
+        for path in ["/v1/gaps", "/v1/wait?at=1000000&seconds=0"] {
+            let gives_it = || async {
+                let reply = world.client().get(path, &[]).await?.body.to_string();
+                require(reply.contains("source: every endpoint"), reply)
+            };
+            until("the same cause", gives_it).await?;
+        }
         world.chain.control("release", &json!({})).await?;
     }
     Ok(())

@@ -1,9 +1,9 @@
 //! Pages of the list of gaps, while the faults and the source change between them.
 
 use crate::fixture::*;
-use corvid::Span;
+use corvid::{B256, Checkpoint, Span};
 use ledger::GapReason::{self, Abridged, NotServed, Unexamined};
-use ledger::{EventRun, Gap, GapKind, Ledger, State};
+use ledger::{Conflict, EventRun, Gap, GapKind, Ledger, State};
 use query::{GapCursor, GapPage};
 use std::sync::{Arc, Mutex};
 
@@ -105,4 +105,15 @@ fn a_page_of_gaps_begins_at_its_cursor_however_many_rows_come_before() {
     let (_, after) = read(query::reported_gaps(&reporting([vec![late]]), None, 1));
     let expected = vec![(7, 7, Some((99, 3_999_999_999))), (7, 7, Some((100, 0)))];
     assert_eq!(read(query::reported_gaps(&view, after, 2)), (expected, cursor(7, 100)));
+}
+
+#[test]
+fn disputed_blocks_are_listed_once_and_in_their_place() {
+    let mut view = reporting([vec![missing(7, 0, 1)], vec![missing(200, 0, 1)]]);
+    let signed = |byte| Checkpoint { height: 127, hash: B256::repeat_byte(byte), signature: Default::default() };
+    view.log.conflict = Some(Conflict { lower: signed(1), other: signed(2) });
+    let expected = [(7, 7, Some((0, 0))), (64, 127, None), (200, 200, Some((0, 0)))];
+    assert_eq!(rest(&view, None), expected);
+    view.log.gaps.insert(64, vec![unnamed(Span::new(64, 128), GapReason::Disputed)]);
+    assert_eq!(rest(&view, None), expected);
 }

@@ -3,8 +3,7 @@
 use super::App;
 use super::error::{ApiError, Result};
 use super::request::{self, Caller, NoParams, Params};
-use super::stall::{stall, watchers};
-use crate::archive_watch::complaint;
+use super::stall::{archive_wait, stalled, watchers};
 use crate::node::Node;
 use api::status::{ArchiveStatus, LeaseStatus, NextDecoder, NodeStatus, Status, Watermark};
 use axum::Json;
@@ -12,10 +11,10 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use corvid::{Height, Span};
 use ledger::{Ledger, Loss, SourceState, Task};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -93,7 +92,7 @@ pub async fn observer(node: &Node, headers: &HeaderMap) -> Result<Caller> {
 }
 
 pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
-    let standstill = node.ledger.vitals().standstills.note(&view, Instant::now());
+    let stalled = stalled(node, &view);
     let index_backlog = node.holdings.backlog().await + locator::backlog(&view);
     let Survey { nodes, inventory, missing_blocks, losses } = tokio::task::block_in_place(|| survey(node, &view));
     let (log, decoders) = (&view.log, &view.decoders);
@@ -104,17 +103,15 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
     problems.extend(setup::zones::warnings(view.nodes.iter().map(|node| &node.info)));
     let leased_ranges = view.leases.iter().filter(|lease| matches!(lease.task, Task::Range(_))).count();
     let leader = node.ledger.leader().map(|name| name.to_string());
-    let leading = nodes.iter().find(|node| Some(&node.name) == leader.as_ref());
-    let wait = leading.and_then(|leader| complaint(&leader.problems)).cloned();
     Status {
         node: node.ledger.vitals().node().to_string(),
         incarnation: node.ledger.vitals().incarnation().0,
         leader,
         tip_owner: view.leases.tip().map(|lease| lease.holder.to_string()),
-        stalled: stall(&view, certified_losses, wait.as_deref(), standstill),
+        stalled,
         archive: ArchiveStatus {
             location: node.archive.location().into(),
-            wait,
+            wait: archive_wait(node, &view),
             waiting_changes: view.record.waiting_changes(),
             waiting_files: inventory.unarchived.len(),
             waiting_bytes: inventory.unarchived_bytes,
@@ -127,7 +124,7 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
         lag_blocks: lag(&view),
         provisional_tip: log.linked_end().checked_sub(1),
         under_replicated: inventory.under_replicated,
-        gaps: reported_gaps.sum::<u64>() + losses.len() as u64,
+        gaps: reported_gaps.sum::<u64>() + (losses.len() + view.unreported_gaps().len()) as u64,
         lost_blocks: certified_losses.iter().map(|(blocks, _)| blocks.len()).sum(),
         first_lost_block: certified_losses.first().map(|(blocks, _)| blocks.start),
         segments: log.segments.len(),
@@ -226,18 +223,28 @@ struct GapParams {
     limit: Option<usize>,
 }
 
+#[derive(Serialize)]
+struct Gaps {
+    #[serde(flatten)]
+    page: query::GapPage,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stalled: Option<String>,
+}
+
 /// Every open gap, in chain order.
 #[utoipa::path(get, path = "/v1/gaps", params(GapParams), responses(
     (status = OK, body = Object, description = "`gaps`: `block`, `tx_index`, `event_index`, `kind`, `last_block`, \
-        `block_hash` and `note` of each. `next`: a cursor, if there are more."),
+        `block_hash` and `note` of each. `next`: a cursor, if there are more. `stalled`: why W stands, if it does though there is no gap."),
     ApiError,
 ))]
-async fn gaps(State(node): App, caller: Caller, Params(params): Params<GapParams>) -> Result<Json<query::GapPage>> {
+async fn gaps(State(node): App, caller: Caller, Params(params): Params<GapParams>) -> Result<Json<Gaps>> {
     let after = params.after.map(|after| after.parse()).transpose()?;
     let limit = params.limit.unwrap_or(DEFAULT_GAP_ROWS).clamp(1, MAX_GAP_ROWS);
     // Finding the lost segments walks the catalogue.
     let page = node.engine.gaps(&caller.view, after, limit);
-    Ok(Json(tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(page))))
+    let page = tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(page));
+    let has_none = after.is_none() && page.gaps.is_empty() && page.next.is_none();
+    Ok(Json(Gaps { page, stalled: has_none.then(|| stalled(&node, &caller.view)).flatten() }))
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use super::App;
 use super::error::{ApiError, Result};
 use super::request::{Caller, Params};
+use super::stall::stalled;
 use crate::node::Node;
 use axum::{Json, extract::State, http::HeaderMap};
 use corvid::Span;
@@ -60,7 +61,9 @@ async fn wait(
         drop(caller);
         while standing(&node.ledger.view()) == before {
             if Instant::now() >= deadline {
-                return Err(refusal.into());
+                let mut refusal = ApiError::from(refusal);
+                refusal.message.extend(stalled(&node, &node.ledger.view()).map(|why| format!(". W is stalled: {why}")));
+                return Err(refusal);
             }
             tokio::time::sleep(INTERVAL).await;
         }
@@ -71,9 +74,7 @@ async fn wait(
 /// Blocks that were certified may have been lost since.
 fn whole(bound: &Bound) -> Result<()> {
     match tokio::task::block_in_place(|| bound.view.losses_in(Span::new(0, bound.block + 1)).next()) {
-        Some((blocks, loss)) => {
-            Err(ApiError::gap(format!("blocks {} to {} cannot be read: {loss}", blocks.start, blocks.last())))
-        }
+        Some((blocks, loss)) => Err(ApiError::gap(loss.describe(blocks))),
         None => Ok(()),
     }
 }
