@@ -1,6 +1,6 @@
 # Look-ups after an upgrade convert all of history
 
-Found by an independent test, run by a model. It is fixed for segments of 0.3.0 and 0.4.0, and open for earlier ones.
+Found by an independent test, run by a model. Conversions are now bounded. A look-up still scans history until the locator is back.
 
 An upgrade from 0.4.0 drops the locator, so a look-up scans every segment until the locator is built again. A segment of the
 old format is read whole and converted in memory before it can be scanned. Each choice is cheap alone. Together they make
@@ -48,5 +48,13 @@ The same 24M events on three nodes that shared four loaded cores, with one run e
 Every answer that came was 0.4.0's. A transaction's look-up now takes about 0.35 CPU-seconds. It still waited for seconds there, which we put down to its low priority beside the rebuilding of the indexes.
 Holdings got `not_ready` until the index was back, after about 13 s. Letting the old locator serve meanwhile was not built.
 
-The tests are `format_2_is_searched_page_by_page_and_gives_what_format_3_does` and `known_issue_any_number_of_files_of_format_1_are_read_whole_at_once`. Format 1 has one dictionary
-for the whole file. The other two fixes have only the figures above.
+The test is `format_2_is_searched_page_by_page_and_gives_what_format_3_does`. The other two fixes have only the figures above.
+
+## Segments of 0.1.0 and 0.2.0
+
+Format 1 has one dictionary for the whole file, so it is still converted whole. A node now reads and converts two such files at once, and the other readers wait before they read anything.
+
+The turns are no semaphore, for the reason above, and because a fair semaphore also hands permits to waiters that are not polled. A waiter takes a turn only while it runs,
+and a turn lapses after 5 s unless its conversion has begun. Questions that meet many such files queue for longer. The effect on a node's peak was not measured.
+
+The test is `few_files_of_format_1_are_read_whole_at_once_and_readers_that_have_stopped_keep_no_other_out`.

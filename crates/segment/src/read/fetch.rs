@@ -1,11 +1,12 @@
 //! Fetches just the parts of a stored file that a read needs.
 
+use super::turns::Turn;
 use crate::error::bad;
 use crate::events::WINDOW_BYTES;
 use crate::pages::{Content, Directory, File, Scope, Tail};
 use crate::{ReadError, Reader};
 use corvid::B256;
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use ledger::FileId;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -62,8 +63,13 @@ impl<'a> Remote<'a> {
                 return Ok(current);
             }
             let convert = async {
+                let turn = OptionFuture::from((content == Content::Events).then(Turn::take)).await;
                 let bytes = store.read_all(listed).await?;
-                let file = blocking(move || File::whole(&bytes, content, scope)).await?;
+                let file = blocking(move || {
+                    turn.as_ref().inspect(|turn| turn.keep());
+                    File::whole(&bytes, content, scope)
+                })
+                .await?;
                 let size = file.memory();
                 Ok::<_, ReadError>(((file, scope), size))
             };

@@ -8,6 +8,7 @@ mod scan;
 mod search;
 mod sieve;
 mod step;
+mod turns;
 
 pub use encoded::{Encoded, Encodings};
 pub use pick::WholeTransfer;

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use ledger::{CopyName, File};
 use segment::{AnyOf, Reader, Scan, Sealed, Wallets, seal, unseal, verify};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 use store::{Priority, Store, StoreError};
 
 /// What the files were sealed from: two pages then, with every form of word, and silent transactions and blocks.
@@ -127,9 +128,8 @@ async fn format_2_is_searched_page_by_page_and_gives_what_format_3_does() {
     assert_eq!(found, 32);
 }
 
-/// See journal/bugs/look-ups-after-an-upgrade.md.
 #[tokio::test]
-async fn known_issue_any_number_of_files_of_format_1_are_read_whole_at_once() {
+async fn few_files_of_format_1_are_read_whole_at_once_and_readers_that_have_stopped_keep_no_other_out() {
     let (new, reads) = (seal(&content().0, &[], &[decoder(&[]).unwrap()]).unwrap(), AtomicUsize::new(0));
     let mut segments = Vec::new();
     for nth in 0..64 {
@@ -144,5 +144,17 @@ async fn known_issue_any_number_of_files_of_format_1_are_read_whole_at_once() {
     };
     let mut all = Vec::from_iter(segments.iter().map(|it| Box::pin(tokio::task::unconstrained(look_up(it)))));
     assert!(all.iter_mut().all(|it| it.now_or_never().is_none()));
-    assert_eq!(reads.load(Relaxed), segments.len());
+    let begun = reads.load(Relaxed);
+    assert!(begun <= 2, "{begun} are read at once");
+
+    // The others are no longer polled, like scans whose clients have stopped reading.
+    let has_begun = async {
+        while reads.load(Relaxed) == begun {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = tokio::time::timeout(Duration::from_secs(120), has_begun) => result.unwrap(),
+        _ = all.last_mut().unwrap() => unreachable!("its read never ends"),
+    }
 }
