@@ -5,7 +5,7 @@
 
 use crate::Ingest;
 use corvid::{Address, PREFETCH_DISTANCE};
-use ledger::{Command, Contracts, NodeName, State};
+use ledger::{Command, Contracts, Ledger, NodeName, State};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -81,6 +81,24 @@ impl Candidates {
         }
     }
 
+    /// It never returns.
+    async fn propose(&self, ledger: &dyn Ledger) {
+        loop {
+            self.found.notified().await;
+            let [before, mut pause] = waits(&ledger.view(), ledger.vitals().node());
+            sleep(before).await;
+            let contracts = self.take(&ledger.view());
+            if contracts.len() < MOST_PER_REQUEST {
+                pause = pause.max(PAUSE_AFTER_FEW);
+            }
+            if !contracts.is_empty() {
+                // If this is lost, they are met again.
+                ledger.submit(Command::AddContracts(contracts)).await.ok();
+            }
+            sleep(pause).await;
+        }
+    }
+
     /// The busiest go first, since low IDs take fewer bytes. Those that do not fit will be met again if they matter.
     fn take(&self, view: &State) -> Vec<Address> {
         let mut chosen = std::mem::take(&mut self.sketch.lock().chosen);
@@ -97,32 +115,23 @@ impl Candidates {
 }
 
 /// How long a worker waits before its request, and after it. All meet the same new contracts at the same moment.
+///
+/// Those that are listed as down keep their turns, since an overloaded leader lists nodes so that are hard at work.
 fn waits(view: &State, worker: &NodeName) -> [Duration; 2] {
-    let (turn, place) = (TURN_PER_NODE * view.nodes.iter().count() as u32, jobs::place(view, worker, 0));
-    [place, view.workers().count().saturating_sub(place)].map(|turns| turn * turns as u32)
+    let workers = view.nodes.iter().filter(|node| node.info.roles.worker).map(|node| &node.info.name);
+    let (turn, order) = (TURN_PER_NODE * view.nodes.iter().count() as u32, jobs::in_order(workers, 0));
+    let place = order.iter().take_while(|&&other| other != worker).count();
+    [place, order.len() - place].map(|turns| turn * turns as u32)
 }
 
 pub(crate) async fn run(ingest: Arc<Ingest>) {
-    loop {
-        ingest.candidates.found.notified().await;
-        let [before, mut pause] = waits(&ingest.ledger.view(), ingest.name());
-        sleep(before).await;
-        let contracts = ingest.candidates.take(&ingest.ledger.view());
-        if contracts.len() < MOST_PER_REQUEST {
-            pause = pause.max(PAUSE_AFTER_FEW);
-        }
-        if !contracts.is_empty() {
-            // If this is lost, they are met again.
-            ingest.ledger.submit(Command::AddContracts(contracts)).await.ok();
-        }
-        sleep(pause).await;
-    }
+    ingest.candidates.propose(&*ingest.ledger).await
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ledger::{Ledger, LocalLedger, NodeInfo, Roles};
+    use ledger::{Health, LocalLedger, NodeInfo, Roles};
 
     fn contract(nth: u32) -> Address {
         Address::left_padding_from(&nth.to_be_bytes())
@@ -143,14 +152,37 @@ mod tests {
         assert_eq!(chosen(&view, &pages), [contract(3)]);
     }
 
+    fn node(nth: u32) -> NodeInfo {
+        NodeInfo { name: format!("n{nth}").as_str().into(), address: String::new(), zone: None, roles: Roles::ALL }
+    }
+
+    /// An overloaded leader lists nodes as down that are hard at work.
+    #[tokio::test(start_paused = true)]
+    async fn hundreds_of_workers_propose_one_at_a_time_even_if_they_are_listed_as_down() {
+        for down in [0, 136, 189] {
+            let first = LocalLedger::new(node(0));
+            let workers = Vec::from_iter((0..189).map(|nth| (first.join(node(nth)), Candidates::default())));
+            for vitals in workers[..down].iter().map(|(ledger, _)| ledger.vitals()) {
+                let (node, incarnation) = (vitals.node().clone(), vitals.incarnation());
+                first.apply(Command::SetHealth { node, incarnation, health: Health::DOWN }).unwrap();
+            }
+            let proposing = workers.iter().map(|(ledger, candidates)| candidates.propose(&**ledger));
+            let (mut proposing, mut new) = (futures::future::join_all(proposing), (0..).map(contract));
+            for _ in 0..120 {
+                for (_, candidates) in &workers {
+                    candidates.sketch.lock().chosen.extend(new.next());
+                    candidates.found.notify_one();
+                }
+                let before = first.view().revision.0;
+                tokio::time::timeout(Duration::from_secs(1), &mut proposing).await.unwrap_err();
+                let requests = first.view().revision.0 - before;
+                assert!((1..=2).contains(&requests), "{requests} requests in a second, with {down} nodes down");
+            }
+        }
+    }
+
     #[tokio::test]
     async fn a_large_clusters_workers_make_their_requests_one_after_another() {
-        let node = |nth: u32| NodeInfo {
-            name: format!("n{nth}").as_str().into(),
-            address: String::new(),
-            zone: None,
-            roles: Roles::ALL,
-        };
         let ledger = LocalLedger::new(node(0));
         (1..70).for_each(|nth| drop(ledger.join(node(nth))));
         let view = ledger.view();

@@ -26,7 +26,12 @@ pub fn rendezvous_hash(seed: u64, node: &NodeName) -> u64 {
 
 /// All of [`State::workers`], in their order for the task named by `key`.
 pub fn worker_order(view: &State, key: u64) -> Vec<&NodeName> {
-    let mut order: Vec<&NodeName> = view.workers().collect();
+    in_order(view.workers(), key)
+}
+
+/// The same for any `nodes`.
+pub fn in_order<'a>(nodes: impl Iterator<Item = &'a NodeName>, key: u64) -> Vec<&'a NodeName> {
+    let mut order: Vec<&NodeName> = nodes.collect();
     let first = scatter(key).checked_rem(order.len() as u64).unwrap_or(0);
     order.rotate_left(first as usize);
     order

@@ -7,7 +7,7 @@
 mod assignment;
 mod runner;
 
-pub use assignment::{Stalls, falls_to, head_start, place, rendezvous_hash, scatter, worker_order};
+pub use assignment::{Stalls, falls_to, head_start, in_order, place, rendezvous_hash, scatter, worker_order};
 pub use runner::{Runner, Worker};
 
 use ledger::{Grant, Ledger, LedgerError, Task};
