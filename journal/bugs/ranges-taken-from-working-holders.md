@@ -23,3 +23,6 @@ A holder that has lost its range ends its batch at the next checkpoint. Cancelli
 
 **Test.** `behind_a_rate_limit_each_range_stays_with_its_first_holder` and `a_worker_that_has_lost_its_range_fetches_no_further_than_the_next_checkpoint`.
 `a_range_leaves_a_worker_that_crawls_through_it_while_others_are_quick` guards the other side.
+
+**The same mistake elsewhere.** While a lost segment was being fetched again, one more worker joined in every 5 s, and none stopped: 40 within 200 s. Each turn is now 5 s longer than the last, which makes that 9.
+A job that only one of many workers can do reaches it later. The test is `few_workers_join_one_that_is_slow_to_fetch_a_lost_segment_and_each_does_in_the_end`.

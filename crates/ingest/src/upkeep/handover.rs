@@ -27,7 +27,7 @@ impl Queues {
                 jobs::falls_to(
                     node,
                     &Vec::from_iter([owner].into_iter().chain(others)),
-                    self.0.of(&(owner.clone(), kind), now),
+                    in_growing_turns(self.0.of(&(owner.clone(), kind), now), patience),
                     patience,
                 )
             };
@@ -38,6 +38,14 @@ impl Queues {
         jobs.sort_unstable();
         jobs.into_iter().map(|(.., job)| job).collect()
     }
+}
+
+/// The stall as it counts if each turn is longer than the last by `patience`.
+///
+/// A worker goes on with a job after its turn, so behind a rate limit each one that joins slows all the others.
+fn in_growing_turns(stall: Duration, patience: Duration) -> Duration {
+    let equal_turns = stall.div_duration_f64(patience) as u64;
+    patience * (((8 * equal_turns + 1).isqrt() - 1) / 2) as u32
 }
 
 /// In order of urgency, each with its patience.
@@ -56,9 +64,12 @@ mod tests {
     use corvid::Span;
     use ledger::{DecoderVersion, Ledger, LocalLedger, NodeInfo, Roles};
 
+    fn node(name: &str) -> NodeInfo {
+        NodeInfo { name: name.into(), address: String::new(), zone: None, roles: Roles::ALL }
+    }
+
     #[test]
     fn decoding_is_handed_on_only_while_its_owner_gets_no_further() {
-        let node = |name: &str| NodeInfo { name: name.into(), address: String::new(), zone: None, roles: Roles::ALL };
         let view = LocalLedger::new(node("a")).join(node("b")).view();
         let job = |nth: u64| Job::Decode(DecoderVersion(1), Span::new(64 * nth, 64 * (nth + 1)));
         let all = Vec::from_iter((0..100).map(|nth| (job(nth), NodeName::from("a"))));
@@ -68,5 +79,21 @@ mod tests {
         };
         assert!((0..60).all(|second| share_of_b(second as usize, second) == 0));
         assert_eq!([share_of_b(59, 62), share_of_b(59, 65), share_of_b(60, 66)], [0, 41, 0]);
+    }
+
+    #[test]
+    fn few_workers_join_one_that_is_slow_to_fetch_a_lost_segment_and_each_does_in_the_end() {
+        let ledger = LocalLedger::new(node("owner"));
+        (0..40).for_each(|nth| drop(ledger.join(node(&format!("n{nth}")))));
+        let (view, all) = (ledger.view(), [(Job::Restore(Span::new(0, 64)), NodeName::from("owner"))]);
+        let joined_within = |seconds| {
+            let joins = |worker: &&NodeName| {
+                let (mut queues, began) = (Queues::default(), Instant::now());
+                let mut times = (0..seconds).step_by(5).map(|second| began + Duration::from_secs(second));
+                times.any(|now| !queues.share(&view, worker, &all, now).is_empty())
+            };
+            view.workers().filter(joins).count()
+        };
+        assert_eq!([10, 200, 5000].map(joined_within), [2, 9, 41]);
     }
 }
