@@ -69,7 +69,7 @@ impl Cpu for Metered {
             let mut spent = spent.lock();
             match class {
                 Class::Tip => {}
-                Class::Upkeep => spent.upkeep += thread_cpu() - before,
+                Class::Urgent | Class::Upkeep => spent.upkeep += thread_cpu() - before,
                 Class::Backfill => {
                     spent.sealing += thread_cpu() - before;
                     spent.busy += started.elapsed();

@@ -11,6 +11,8 @@ use tokio::sync::oneshot;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     Tip,
+    /// The upkeep that answers wait for, and its planning.
+    Urgent,
     Backfill,
     Upkeep,
 }
@@ -52,7 +54,7 @@ pub struct Threads(Vec<(net::Threads, Runtime)>);
 impl Threads {
     /// Each class computes on at most `workers` threads.
     pub fn new(workers: usize) -> io::Result<Self> {
-        let classes = [("tip", 0, 1), ("backfill", 10, workers), ("upkeep", 15, 1)];
+        let classes = [("tip", 0, 1), ("urgent-upkeep", 5, 1), ("backfill", 10, workers), ("upkeep", 15, 1)];
         let threads = classes.into_iter().map(|(name, niceness, drivers)| {
             let on_start = move || lower_priority(niceness);
             let mut pool = Builder::new_current_thread();

@@ -208,7 +208,7 @@ impl State {
         // A decoder that took over or made progress meanwhile must not lose ground.
         let decoders = &self.decoders;
         let has = |version| segments.iter().all(|segment| segment.decodings.contains_key(&version));
-        if !has(decoders.active) || (span.start < decoders.newest_decoded_to && !has(decoders.newest())) {
+        if !has(decoders.active) || (span.start < decoders.newest_decoded_to && !has(self.building_decoder())) {
             return Err(Refusal::Taken);
         }
         let crosses =

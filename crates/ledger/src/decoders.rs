@@ -6,6 +6,9 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+/// Up to so many new ABIs are always built together.
+const BUILT_TOGETHER: usize = 4;
+
 /// A JSON ABI, with the contracts that it is bound to. Only `segment` reads it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Abi {
@@ -20,7 +23,7 @@ pub struct Decoders {
     digests: Vector<B256>,
     /// The version that W vouches for, and that queries use.
     pub active: DecoderVersion,
-    /// The newest version's own watermark: every block below this has its outcomes.
+    /// The own watermark of the version that is [next](Self::next): every block below this has its outcomes.
     pub newest_decoded_to: Height,
     #[serde(skip)]
     pub(crate) numbering: Numbering,
@@ -49,9 +52,21 @@ impl Decoders {
         (1..).map(|place| DecoderVersion(self.numbering.number(place))).zip(&self.abis)
     }
 
+    /// The version that is to take over next, or the active one if there is no newer.
+    ///
+    /// Each change begins the decoding again. So of many new ABIs it has a power of two, and however fast they come,
+    /// each attempt has twice as long as the last.
+    pub fn next(&self) -> DecoderVersion {
+        let active = self.place(self.active);
+        match self.count() - active {
+            ..=BUILT_TOGETHER => self.newest(),
+            new => DecoderVersion(self.numbering.number(active + (1 << new.ilog2()))),
+        }
+    }
+
     /// The versions that a new segment should be decoded with.
     pub fn wanted(&self) -> Vec<DecoderVersion> {
-        let mut versions = vec![self.active, self.newest()];
+        let mut versions = vec![self.active, self.next()];
         versions.dedup();
         versions
     }

@@ -1,5 +1,6 @@
 //! When a new decoder version takes over, and what becomes of the files of those before it.
 
+use crate::stored::Rules;
 use crate::{DecoderVersion, FundsVersion, Segment, State};
 use corvid::{Height, Span};
 use std::sync::Arc;
@@ -11,8 +12,19 @@ const UNCOUNTED_EVENTS: u64 = 1 << 17;
 /// The segments that one command looks through for superseded outcomes, so that no command takes long.
 const SEGMENTS_PER_COMMAND: usize = 1024;
 
+impl Rules {
+    /// A decoder version that is not the newest may be built and take over.
+    fn builds_decoders_in_steps(self) -> bool {
+        self > Self::V0_5
+    }
+}
+
 impl State {
-    /// Moves the newest version's own watermark.
+    pub(crate) fn building_decoder(&self) -> DecoderVersion {
+        if self.rules.builds_decoders_in_steps() { self.decoders.next() } else { self.decoders.newest() }
+    }
+
+    /// Moves the own watermark of the version that is being built.
     pub(crate) fn note_decoding(&mut self) {
         if self.decoders.active != self.decoders.newest() {
             self.decoders.newest_decoded_to = self.decoded_to();
@@ -20,22 +32,31 @@ impl State {
     }
 
     fn decoded_to(&self) -> Height {
-        let (newest, certified) =
-            (self.decoders.newest(), Span::new(self.decoders.newest_decoded_to, self.log.watermark_end()));
-        let undecoded = self.log.segments_in(certified).find(|segment| !segment.decodings.contains_key(&newest));
+        let (building, certified) =
+            (self.building_decoder(), Span::new(self.decoders.newest_decoded_to, self.log.watermark_end()));
+        let undecoded = self.log.segments_in(certified).find(|segment| !segment.decodings.contains_key(&building));
         undecoded.map_or(certified.end, |segment| segment.span().start)
     }
 
-    /// The newest version if it is ready to take over, or else the active one.
+    /// The version that is being built if it is ready to take over, or else the active one.
     pub(crate) fn next_decoder(&self) -> DecoderVersion {
-        let (active, newest) = (self.decoders.active, self.decoders.newest());
-        let is_ready = || self.decoded_to() == self.log.watermark_end() && self.is_counted(newest);
-        if active != newest && is_ready() { newest } else { active }
+        let (active, building) = (self.decoders.active, self.building_decoder());
+        let is_ready = || self.decoded_to() == self.log.watermark_end() && self.is_counted(building);
+        if active != building && is_ready() { building } else { active }
+    }
+
+    /// What was decoded for `before` says nothing of another version.
+    pub(crate) fn restart_decoding_unless(&mut self, before: DecoderVersion) {
+        if self.building_decoder() != before {
+            self.decoders.newest_decoded_to = 0;
+        }
     }
 
     pub(crate) fn take_over(&mut self, version: DecoderVersion) {
         if self.decoders.active != version {
+            let building = self.building_decoder();
             (self.decoders.active, self.outcomes_collected_to) = (version, 0);
+            self.restart_decoding_unless(building);
             let superseded = self.index.patches.remove(|patch| patch.series.recount.is_some_and(|it| it < version));
             self.files.unlist(superseded, self.revision);
         }

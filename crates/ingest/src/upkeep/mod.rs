@@ -12,6 +12,7 @@ use crate::pack::{Packed, Run, Unpublished};
 use crate::{Class, Ingest};
 use bytes::Bytes;
 use corvid::{Checkpoint, Span};
+use futures::future::select;
 use futures::{StreamExt, TryStreamExt, stream};
 use handover::Queues;
 use jobs::Runner;
@@ -19,10 +20,11 @@ use ledger::{Contracts, DecoderVersion, FileId, LostSince, Segment, State, View,
 use plan::{Job, Progress, UpkeepPlanner, most_ranges};
 use segment::{Decode, SealError, Sealed, Sealer};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use store::{NewFiles, Priority, StoreError};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// The pause between plans for each [`SEGMENTS_PER_PAUSE`] segments that one looks at, which bounds their cost.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -115,7 +117,7 @@ async fn keep_planning(ingest: &Arc<Ingest>, runner: &Runner<'_, Upkeep>) {
     let (mut stranded, mut progress, mut queues) = (LostSince::default(), Progress::default(), Queues::default());
     let mut last_busy = Instant::now();
     loop {
-        let view = ingest.view_where(|view| view.nodes.can_commit() && !view.is_frozen()).await;
+        let view = ingest.view_where(|view| view.nodes.can_commit()).await;
         let is_backfilling = is_busy(&view);
         if is_backfilling {
             last_busy = Instant::now();
@@ -126,20 +128,27 @@ async fn keep_planning(ingest: &Arc<Ingest>, runner: &Runner<'_, Upkeep>) {
         let planning = move || {
             let (view, is_quiet) = (&*planned_view, now - last_busy > QUIET);
             let lost = stranded.given_up(view, now, ledger::STRANDED);
-            let all = UpkeepPlanner { view, sizes: &this.sizes, lost: &lost, is_quiet }.owned_jobs(&mut progress);
+            let mut all = UpkeepPlanner { view, sizes: &this.sizes, lost: &lost, is_quiet }.owned_jobs(&mut progress);
+            // Undisputed blocks are still asked about. The ledger refuses a rewrite from the rival history.
+            all.retain(|(job, _)| !view.is_frozen() || matches!(job, Job::Restore(_) | Job::Decode(..)));
             (queues.share(view, this.name(), &all, now), all, stranded, progress, queues)
         };
         let (share, all);
-        (share, all, stranded, progress, queues) = ingest.cpu.computed(Class::Upkeep, planning).await;
+        (share, all, stranded, progress, queues) = ingest.cpu.computed(Class::Urgent, planning).await;
         let pause = PAUSE * (1 + progress.examined / SEGMENTS_PER_PAUSE) as u32;
         // Backfill moves the frontier with most commits, and a plan then looks at all that is above W.
         let frontier = |view: &State| (!is_backfilling).then_some(view.log.frontier);
-        let news = |view: &State| (frontier(view), view.decoders.active, view.decoders.newest());
+        let news = |view: &State| (frontier(view), view.decoders.active, view.decoders.next());
         let (seen, planned) = (news(&view), Instant::now());
         drop(view);
 
         runner.offer_share(share, |job| all.binary_search_by_key(job, |(job, _)| *job).is_ok());
-        runner.drain(PAUSES_PER_PLAN * pause).await;
+        // A new version's next plan does not wait for merges, which may get no core.
+        let decoding_is_due = async {
+            ingest.view_where(|view| view.decoders.active != view.decoders.next()).await;
+            sleep(PAUSES_PER_PLAN * pause).await;
+        };
+        select(pin!(runner.drain(PAUSES_PER_PLAN * pause)), pin!(decoding_is_due)).await;
         ingest.ledger.vitals().set_problem("upkeep", runner.find_failure(|&job, error| error.problem(job)));
         timeout(pause.saturating_sub(planned.elapsed()), ingest.view_where(|view| news(view) != seen)).await.ok();
     }
@@ -183,7 +192,8 @@ impl Ingest {
         }
         let versions: BTreeSet<_> = view.log.segments_in(span).flat_map(|it| it.decodings.keys().copied()).collect();
         let versions: Arc<[DecoderVersion]> = versions.into_iter().collect();
-        let packed = match (self.repack(&view, span, &versions).await, job) {
+        let class = if matches!(job, Job::Restore(_)) { Class::Urgent } else { Class::Upkeep };
+        let packed = match (self.repack(class, &view, span, &versions).await, job) {
             (Err(Undone::Unsound(SealError::Damaged(_))), _) | (Err(_), Job::Restore(_)) => {
                 self.refetch(span, &versions).await?
             }
@@ -225,6 +235,7 @@ impl Ingest {
     /// Packs the stored blocks of `span` into as few segments as memory allows.
     async fn repack(
         self: &Arc<Self>,
+        class: Class,
         view: &State,
         span: Span,
         versions: &Arc<[DecoderVersion]>,
@@ -248,7 +259,7 @@ impl Ingest {
             }
             Ok(packed)
         };
-        self.cpu.computed(Class::Upkeep, packing).await
+        self.cpu.computed(class, packing).await
     }
 
     async fn refetch(
@@ -290,7 +301,7 @@ impl Ingest {
     /// Keeps every decoder version that the blocks had, so that answers which name one need not decode them again.
     async fn pack_again(self: &Arc<Self>, run: Run, versions: &Arc<[DecoderVersion]>) -> Result<Packed, SealError> {
         let (ingest, versions) = (self.clone(), versions.clone());
-        self.cpu.computed(Class::Upkeep, move || ingest.pack(&run.blocks, &run.checkpoints, &versions)).await
+        self.cpu.computed(Class::Urgent, move || ingest.pack(&run.blocks, &run.checkpoints, &versions)).await
     }
 
     async fn decode(&self, view: View, version: DecoderVersion, span: Span) -> Result<(), Undone> {
@@ -300,7 +311,7 @@ impl Ingest {
             let (decoder, contracts) = (self.decoder(&view, version), view.contracts.clone());
             let decoding = self
                 .cpu
-                .computed(Class::Upkeep, move || segment::redecode(&segment.summary, &events, &*decoder, &contracts));
+                .computed(Class::Urgent, move || segment::redecode(&segment.summary, &events, &*decoder, &contracts));
             decoded.push((start, decoding.await?));
         }
         self.replace(view, Job::Decode(version, span), &[], |files| {

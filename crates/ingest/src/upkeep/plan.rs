@@ -47,7 +47,7 @@ impl Job {
 #[derive(Default)]
 pub(super) struct Progress {
     segments: OrdMap<Height, Arc<Segment>>,
-    /// What else the plan went by: the lost files, the active and newest decoders, and whether it was quiet.
+    /// What else the plan went by: the lost files, the active and next decoders, and whether it was quiet.
     terms: (BTreeSet<FileId>, [DecoderVersion; 2], bool),
     /// No job of any node began below this, and neither W nor the frontier was below it.
     idle_end: Height,
@@ -76,7 +76,7 @@ impl UpkeepPlanner<'_> {
     /// Every node's jobs, each with its first segment.
     fn jobs(&self, progress: &mut Progress) -> Vec<(Job, &Segment)> {
         let (log, decoders) = (&self.view.log, &self.view.decoders);
-        let terms = (self.lost.clone(), [decoders.active, decoders.newest()], self.is_quiet);
+        let terms = (self.lost.clone(), [decoders.active, decoders.next()], self.is_quiet);
         let from = if terms == progress.terms { self.first_in_doubt(progress) } else { 0 };
         let settled: Vec<&Segment> = log.segments.range(from..log.frontier).map(|(_, segment)| &**segment).collect();
         let (segments, idle_end) = (log.segments.clone(), log.watermark_end());
@@ -122,7 +122,7 @@ impl UpkeepPlanner<'_> {
         let decoders = &self.view.decoders;
         let absent = |version| Some(version).filter(|it| !segment.decodings.contains_key(it));
         let lost = segment.decodings.iter().find(|(_, decoding)| self.lost.contains(&decoding.outcomes));
-        absent(decoders.active).or(lost.map(|(&version, _)| version)).or(absent(decoders.newest()))
+        absent(decoders.active).or(lost.map(|(&version, _)| version)).or(absent(decoders.next()))
     }
 
     /// The first segment, and as many like it as fit in so many `ranges` with no hole and W not between them.

@@ -4,6 +4,7 @@
 //! every command.
 
 mod chain;
+mod decoders;
 mod dice;
 mod invariants;
 mod lag;
@@ -17,7 +18,7 @@ mod world;
 use chain::{BLOCK_TIME, Canon, Fork, Lie, Mood, Replica};
 use dice::Dice;
 use ingest::SourceError;
-use ledger::{Abi, Command, EventRun, FailureDetector, GapKind, State};
+use ledger::{Command, EventRun, FailureDetector, GapKind, State};
 use node::Node;
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -86,11 +87,7 @@ impl Cluster {
             7 | 8 => world.loss.store([0, 0, 10, 40][dice.index(4)], Ordering::Relaxed),
             9 => *world.detector.lock() = FailureDetector::new(world.started.elapsed()),
             10 => self.lose_file(&state),
-            _ => {
-                let name = format!("Event{}", state.decoders.newest());
-                let json = format!(r#"[{{"type":"event","name":"{name}","inputs":[]}}]"#).into();
-                world.command(Command::AddAbi(Abi { name, json })).unwrap();
-            }
+            _ => decoders::add_abi(world),
         }
     }
 

@@ -163,8 +163,8 @@ async fn an_index_names_the_version_that_counted_its_undecoded_events_though_ano
     assert!((0..=view.contracts.len()).any(|len| stored == made_with(len)));
 }
 
-/// Upkeep gets no core while the lock is held for writing.
-struct Starved(Arc<dyn Cpu>, Arc<RwLock<()>>);
+/// These classes get no core while the lock is held for writing.
+struct Starved(Arc<dyn Cpu>, Arc<RwLock<()>>, &'static [Class]);
 
 impl Cpu for Starved {
     fn drive(&self, class: Class, job: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
@@ -172,9 +172,9 @@ impl Cpu for Starved {
     }
 
     fn compute(&self, class: Class, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        let (cpu, core) = (self.0.clone(), self.1.clone());
+        let (cpu, core, starved) = (self.0.clone(), self.1.clone(), self.2);
         Box::pin(async move {
-            if class == Class::Upkeep {
+            if starved.contains(&class) {
                 drop(core.read().await);
             }
             cpu.compute(class, job).await
@@ -194,7 +194,7 @@ async fn a_new_version_does_not_wait_for_compaction_to_catch_up() {
     }));
     let (parts, core) = (rig.parts(rig.ledger.clone()), Arc::new(RwLock::new(())));
     let taken = core.write().await;
-    Rig::run(Parts { cpu: Arc::new(Starved(parts.cpu, core.clone())), ..parts });
+    Rig::run(Parts { cpu: Arc::new(Starved(parts.cpu, core.clone(), &[Class::Urgent, Class::Upkeep])), ..parts });
     rig.certifies(HISTORY).await;
     let (name, json) = rig.sim.abis().remove(0);
     rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
@@ -209,4 +209,16 @@ async fn a_new_version_does_not_wait_for_compaction_to_catch_up() {
     rig.until("began to decode", |_| at_first_decoding.get().is_some()).await;
     let [before, after] = [&behind, at_first_decoding.wait()].map(|view| in_pieces(view, behind.log.watermark_end()));
     assert!(before - after <= 2, "{} of {before} windows were compacted first", before - after);
+}
+
+#[tokio::test]
+async fn history_is_decoded_for_a_new_version_although_compaction_gets_no_core() {
+    let rig = Rig::live(1).await;
+    let (parts, core) = (rig.parts(rig.ledger.clone()), Arc::new(RwLock::new(())));
+    let _taken = core.write().await;
+    Rig::run(Parts { cpu: Arc::new(Starved(parts.cpu, core.clone(), &[Class::Upkeep])), ..parts });
+    rig.certifies(HISTORY + 128).await;
+    let (name, json) = rig.sim.abis().remove(0);
+    rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
+    rig.until("decoded history", |view| view.decoders.newest_decoded_to >= HISTORY + 128).await;
 }

@@ -1,10 +1,11 @@
 //! Checkpoints that conflict.
 
-use crate::rig::{HISTORY, Rig};
+use crate::rig::{HISTORY, Rig, is_whole};
 use chain::Frame;
 use corvid::{Height, wire::Request};
 use futures::{StreamExt, stream::BoxStream};
 use ingest::{Endpoint, SourceError};
+use ledger::{Abi, Command, DecoderVersion};
 use serde_json::json;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -96,4 +97,21 @@ async fn a_dispute_is_followed_down_once_older_checkpoints_can_be_had() {
 async fn a_dispute_is_followed_past_checkpoints_that_can_never_be_had() {
     let (rig, _) = Rig::with_rival_that_fails_at(256..HISTORY).await;
     assert_eq!(rig.until_disputed_at(255).await.log.certified_end(), 192);
+}
+
+#[tokio::test]
+async fn new_decoder_versions_take_over_during_a_dispute() {
+    let (rig, _) = Rig::with_rival_that_fails_at(0..0).await;
+    rig.until_disputed_at(255).await;
+    for (version, (name, json)) in (1..=2).zip(rig.sim.abis()) {
+        rig.ledger.apply(Command::AddAbi(Abi { name, json: json.into() })).unwrap();
+        rig.until("built it", |view| view.decoders.active == DecoderVersion(version)).await;
+    }
+}
+
+#[tokio::test]
+async fn undisputed_blocks_that_are_lost_during_a_dispute_are_fetched_again() {
+    let (rig, _) = Rig::with_rival_that_fails_at(0..0).await;
+    rig.lose(rig.until_disputed_at(255).await.log.segments[&0].events);
+    rig.until("fetched them again", is_whole).await;
 }

@@ -155,7 +155,9 @@ impl State {
     }
 
     pub(super) fn apply_under(&mut self, rules: Rules, request: Request) -> Result<Outcome, Refusal> {
+        let building = self.building_decoder();
         let last = std::mem::replace(&mut self.rules, rules);
+        self.restart_decoding_unless(building);
         let reaches_0_5 = last < Rules::V0_5 && rules >= Rules::V0_5;
         if reaches_0_5 {
             self.log.released_until = Some(self.leases.last_epoch).filter(|epoch| epoch.0 > 0);

@@ -294,3 +294,15 @@ fn a_change_of_0_5_shuts_out_older_ones_after_the_upgrade_and_no_others() {
         }
     }
 }
+
+#[test]
+fn what_0_5_had_decoded_for_the_newest_version_does_not_count_for_an_earlier_one() {
+    for (abis, decoded_to) in [(4, 64), (5, 0)] {
+        let mut state = State { rules: Rules::V0_5, ..State::default() };
+        (0..abis).for_each(|nth| _ = state.decoders.add(crate::Abi { name: "a".into(), json: nth.to_string().into() }));
+        state.decoders.newest_decoded_to = 64;
+        let command = Command::SetDraining { node: "absent".into(), draining: true };
+        state.apply_under(Rules::Current, Request { id: 1, command }).unwrap_err();
+        assert_eq!(state.decoders.newest_decoded_to, decoded_to);
+    }
+}

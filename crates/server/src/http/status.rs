@@ -136,7 +136,7 @@ pub async fn read(node: &Node, Caller { view, .. }: Caller) -> Status {
         funds_version: view.funds.version.0,
         decoder_version: decoders.active.0,
         next_decoder: (decoders.active != decoders.newest())
-            .then(|| NextDecoder { version: decoders.newest().0, decoded_to: decoders.newest_decoded_to }),
+            .then(|| NextDecoder { version: decoders.next().0, decoded_to: decoders.newest_decoded_to }),
         conflict: log.conflict,
         problems: problems.into_iter().collect(),
         nodes,
