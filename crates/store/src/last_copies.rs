@@ -49,7 +49,7 @@ impl Local {
         let mut whole = self.whole_on_other_stores(files).await;
         if let Some(archived) = &self.archived {
             let rest = Vec::from_iter(files.iter().map(|it| it.0).filter(|file| !whole.contains(&file.id)).cloned());
-            whole.extend(archived.read_back(&rest).await.0.into_iter().map(|(id, _)| id));
+            whole.extend(archived.read_back(&rest, Duration::MAX).await.0.into_iter().map(|(id, _)| id));
         }
         whole
     }

@@ -243,7 +243,8 @@ impl Local {
         self.disk.set(disk.clone()).ok();
         let watch = async {
             if self.config.keeps_files {
-                tokio::join!(disk.clone().watch(self.ledger.vitals(), self.config.slack), self.report_capacity(&disk));
+                let health = disk.clone().watch(self.ledger.vitals(), self.config.slack, self.is_cache());
+                tokio::join!(health, self.report_capacity(&disk));
             }
         };
         tokio::join!(watch, collect::run(&self, &disk), scrub::run(&self, &disk));

@@ -44,8 +44,13 @@ fn every_acknowledged_change_is_in_the_record() {
 #[test]
 fn an_entry_whose_reply_was_lost_is_found_again() {
     let cluster = settled(3);
-    cluster.archive.set(Fault::LosesReplies);
-    let mark = cluster.write(0);
+    // Only one entry gets through, since a probe must pass before the next. It may be another than this change's.
+    let mark = eventually("a commit with no reply", || {
+        cluster.archive.set(Fault::None);
+        cluster.write(0);
+        cluster.archive.set(Fault::LosesReplies);
+        cluster.try_write(0)
+    });
     cluster.archive.set(Fault::None);
     assert!(has(&read(&cluster).unwrap().state, mark));
 }

@@ -40,6 +40,9 @@ const COUNTERS: usize = 1 << 16;
 const ROUND_BYTES: u64 = 512 << 20;
 const ROUND_FILES: usize = 512;
 
+/// No more last copies are begun after this long. Those that were read free no room until their round ends.
+const READ_BACK_TIME: Duration = Duration::from_secs(3);
+
 const TICK: Duration = Duration::from_millis(250);
 const FAILED_REST: Duration = Duration::from_secs(2);
 
@@ -283,7 +286,7 @@ async fn drop_second_copies(node: &Local, files: &[File]) -> Result<BTreeSet<Fil
 }
 
 async fn drop_last_copies(node: &Local, archived: &Archived, files: &[File]) -> Result<usize, Setback> {
-    let (whole, setback) = archived.read_back(files).await;
+    let (whole, setback) = archived.read_back(files, READ_BACK_TIME).await;
     archived.report(&whole, |whole| ArchiveReport::Evicted(node.name().clone(), whole)).await?;
     setback.map_or(Ok(whole.len()), Err)
 }

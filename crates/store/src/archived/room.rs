@@ -41,7 +41,11 @@ impl Local {
 
     /// Beside a folder nothing is evicted, so the setting has no effect.
     pub fn cache_limit(&self) -> Option<u64> {
-        self.config.cache_bytes.filter(|_| self.archived.as_ref().is_some_and(|archived| archived.is_bucket()))
+        self.config.cache_bytes.filter(|_| self.is_cache())
+    }
+
+    pub fn is_cache(&self) -> bool {
+        self.archived.as_ref().is_some_and(|archived| archived.is_bucket())
     }
 
     /// Whether the stores will lack the room for two copies of history.
@@ -108,4 +112,16 @@ fn fits(bytes: u64, held: u64, capacity: u64, brim: f64) -> bool {
 fn stored_share(view: &State) -> f64 {
     let stored = view.log.segments.len().max(1);
     stored as f64 / (stored + view.log.pending.len()) as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nothing tells a store to evict for a write that waits.
+    #[test]
+    fn known_issue_a_write_of_over_a_fifth_of_a_cache_may_never_find_room() {
+        let most_without_eviction = (FULL * 100.0) as u64;
+        assert!(!fits(21, most_without_eviction, 100, BRIM));
+    }
 }

@@ -67,10 +67,13 @@ pub(super) async fn follow_doubts(archived: &Archived) {
 }
 
 impl Archived {
-    /// Those of `files` that it gives back whole, each with its pack, and why it went no further.
-    pub async fn read_back(&self, files: &[File]) -> (Vec<(FileId, CopyName)>, Option<Setback>) {
+    /// Those of `files` that it gives back whole, each with its pack, and why it went no further. None is begun after `time`.
+    pub async fn read_back(&self, files: &[File], time: Duration) -> (Vec<(FileId, CopyName)>, Option<Setback>) {
         let copies = files.iter().filter_map(|file| Some((file.id, file.archived?.pack)));
-        let reads = Vec::from_iter(copies.map(|copy| async move { Ok(self.examine(copy.0).await?.then_some(copy)) }));
+        let began = Instant::now();
+        let read =
+            |copy @ (id, _)| async move { Ok((began.elapsed() < time && self.examine(id).await?).then_some(copy)) };
+        let reads = Vec::from_iter(copies.map(read));
         until_setback(files, reads).await
     }
 

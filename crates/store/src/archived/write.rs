@@ -25,7 +25,7 @@ impl Local {
         let must_archive = task.as_ref().is_some_and(|task| view.must_archive(task));
         let is_backfill = matches!(task, Some(Task::Range(_)));
         let is_large = parcel.priority == Priority::Bulk && parcel.size() >= LEAST_BYTES;
-        let is_for_cache = is_large && self.archived.as_ref().is_some_and(|archived| archived.is_bucket());
+        let is_for_cache = is_large && self.is_cache();
         let is_crowded = is_for_cache && self.is_crowded(&view);
         drop(view);
         let set = match is_for_cache {

@@ -21,6 +21,9 @@ const SLOW_BYTES_PER_SECOND: u64 = 5 << 20;
 const PROBE_BYTES: usize = 256 << 10;
 const PROBE_TIME: Duration = Duration::from_secs(1);
 
+/// Eviction always frees this part of a cache. One that waited for more would stay full for good.
+const EVICTED_DIVISOR: u64 = 10;
+
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -127,9 +130,10 @@ impl Health {
     }
 
     /// Notices a disk that others have filled, and one that has recovered.
-    fn examine(&self) {
+    fn examine(&self, is_cache: bool) {
         let before = self.fault.lock().clone();
-        let wanted_bytes = if before == Some(Fault::Full) { self.wanted_bytes.load(Relaxed) } else { 0 };
+        let most = if is_cache { self.capacity_bytes() / EVICTED_DIVISOR } else { u64::MAX };
+        let wanted_bytes = if before == Some(Fault::Full) { self.wanted_bytes.load(Relaxed).min(most) } else { 0 };
         match (self.writing(0, || self.room()), &before) {
             (Ok(room), _) if room < wanted_bytes.max(PROBE_BYTES as u64) => self.raise(Fault::Full),
             (Err(_), _) | (_, None | Some(Fault::Broken(_))) => {}
@@ -163,11 +167,11 @@ impl Health {
 
 impl Disk {
     /// Keeps the node's heartbeat true to the disk's state, even while the disk hangs.
-    pub async fn watch(self: Arc<Self>, vitals: &Vitals, slack: Duration) {
+    pub async fn watch(self: Arc<Self>, vitals: &Vitals, slack: Duration, is_cache: bool) {
         let examine = async {
             loop {
                 let disk = self.clone();
-                blocking(move || disk.health.examine()).await;
+                blocking(move || disk.health.examine(is_cache)).await;
                 sleep(WATCH_INTERVAL * 2).await;
             }
         };
@@ -204,7 +208,7 @@ mod tests {
         let (health, dir) = health();
         let unsyncable = fs::File::from(std::os::fd::OwnedFd::from(io::pipe().unwrap().1));
         assert!(health.sync(0, &unsyncable).is_err());
-        health.examine();
+        health.examine(false);
         assert!(matches!(health.current_fault(Duration::ZERO), Some(Fault::Broken(_))));
         assert!(health.admit(1).is_err());
         assert!(health.sync(0, &fs::File::open(dir.path()).unwrap()).is_err(), "a write under way got its receipt");
@@ -223,8 +227,16 @@ mod tests {
     fn a_full_disk_stays_out_until_the_refused_write_would_fit() {
         let (health, _dir) = health();
         assert!(health.admit(u64::MAX).is_err());
-        health.examine();
+        health.examine(false);
         assert_eq!(health.admit(1).unwrap_err().to_string(), "the disk is full");
+    }
+
+    #[test]
+    fn a_cache_does_not_wait_for_more_room_than_eviction_makes() {
+        let (health, _dir) = health();
+        assert!(health.admit(u64::MAX).is_err());
+        // A busy disk may fail a probe.
+        assert!((0..100).map(|_| health.examine(true)).any(|()| health.admit(1).is_ok()));
     }
 
     #[test]
@@ -243,7 +255,7 @@ mod tests {
     fn a_disk_is_slow_while_a_write_hangs_and_still_takes_writes() {
         let (health, _dir) = health();
         health.deadlines.lock().push(Instant::now() - Duration::from_secs(1));
-        health.examine();
+        health.examine(false);
         assert_eq!(health.current_fault(Duration::ZERO), Some(Fault::Slow));
         assert!(health.admit(1).is_ok());
     }

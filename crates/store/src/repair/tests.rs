@@ -357,11 +357,10 @@ fn a_last_copy_is_doubled_where_a_third_finds_no_room() {
 #[test]
 fn an_empty_disk_is_filled_as_far_as_the_others_are() {
     let mut model = Model::new(2, 0);
-    (0..90).for_each(|_| model.write_to(&[0, 1].map(name)));
+    (0..7).for_each(|_| model.write_to(&[0, 1].map(name)));
     model.add_node(2);
+    (0..83).for_each(|_| model.write(0));
     (0..3).for_each(|nth| model.set_capacity(nth, 100 * FILE_BYTES));
-    // One at a time, so that the two holders cannot overshoot together.
-    model.cut.push([name(0), name(2)]);
     model.run(120);
     assert_eq!(model.files_on(2), 90);
 }

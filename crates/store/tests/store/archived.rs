@@ -44,6 +44,14 @@ impl Cluster {
         events
     }
 
+    /// Any file that is not of a segment ranks as an index.
+    async fn store_index(&self, writer: &str, bytes: Bytes) -> File {
+        let grant = self.grant(writer).await;
+        let index = self.store(writer).put(vec![(grant.next_name(), bytes)], Priority::Bulk).await.unwrap().remove(0);
+        grant.commit(vec![index.clone()], listing(&index)).await.unwrap();
+        index
+    }
+
     /// Makes every disk seem all but full, with sparse files that stay for as long as the lease that this returns.
     async fn fill_disks(&mut self) -> Grant {
         self.start("w1").await;
@@ -238,6 +246,24 @@ async fn a_last_copy_is_read_back_once_over_a_narrow_link_and_then_evicted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_slow_eviction_frees_room_as_it_goes() {
+    let bucket = Memory::new();
+    let mut cluster = Cluster::beside(bucket.archive(), None).await;
+    for nth in 0..100 {
+        cluster.store_index("n1", noise(BYTES + nth)).await;
+    }
+    cluster.until_safe().await;
+    for other in ["n2", "n3"] {
+        cluster.kill(other).await;
+    }
+    bucket.set(Fault::Slow(Duration::from_secs(1)));
+    cluster.restart_with_cache(Some(0)).await;
+    let kept = || cluster.view().files.all().values().filter(|file| nodes_of(file).contains(&"n1")).count();
+    until("some are evicted", || kept() < 100).await;
+    assert!(kept() > 0, "all waited for the last");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn backfill_waits_for_room_and_leaves_the_last_of_it_to_the_tip() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), None).await;
@@ -278,6 +304,16 @@ async fn no_copy_is_evicted_while_the_bucket_is_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_file_whose_holders_are_all_paused_is_read_from_the_archive() {
+    let folder = Memory::like_a_folder();
+    let mut cluster = Cluster::beside(folder.archive(), None).await;
+    let file = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
+    cluster.start("w1").await;
+    let _paused = [cluster.pause("n1").await, cluster.pause("n2").await, cluster.pause("n3").await];
+    assert!(cluster.store("w1").read_all(&file).await.unwrap() == noise(BYTES));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn reads_do_not_queue_behind_those_that_hang_in_the_bucket() {
     let bucket = Memory::new();
     let cluster = Cluster::beside(bucket.archive(), Some(0)).await;
@@ -306,13 +342,9 @@ async fn large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes() {
 async fn an_index_that_no_store_has_takes_the_place_of_old_blocks() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), Some(4 * BYTES as u64)).await;
-    // Any file that is not of a segment ranks as an index.
     let drain = |draining| cluster.ledger.apply(Command::SetDraining { node: "n1".into(), draining }).unwrap();
     drain(true);
-    let grant = cluster.grant("n2").await;
-    let index = cluster.store("n2").put(vec![(grant.next_name(), noise(BYTES + 3))], Priority::Bulk).await;
-    let index = index.unwrap().remove(0);
-    grant.commit(vec![index.clone()], listing(&index)).await.unwrap();
+    let index = cluster.store_index("n2", noise(BYTES + 3)).await;
     drain(false);
     for nth in 0..3 {
         cluster.store_segment(None, &noise(BYTES + nth)).await;
