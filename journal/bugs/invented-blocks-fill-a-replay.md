@@ -12,7 +12,7 @@
 
 **Fix.** From then on each block must match its header's hash (`evidence/src/replay.rs`). Only one byte of each hash is kept, under a random key, which stops an invented branch within a block or two. The verdict still rests on whole hashes.
 
-**What remains.** Each core may hold one reply of 256 MiB and its sums. A hostile certificate can still take 3 GB to reject.
+**What remains.** Each core may hold one reply of 256 MiB and its sums.
 
 **Cost.** A very large replay reads the headers twice, and keeps a byte for each block.
 

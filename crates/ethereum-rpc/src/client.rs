@@ -119,7 +119,7 @@ impl Client {
     }
 
     /// How many calls it takes in one request.
-    pub(crate) fn batch_calls(&self) -> usize {
+    pub fn batch_calls(&self) -> usize {
         self.throttle.lock().calls()
     }
 

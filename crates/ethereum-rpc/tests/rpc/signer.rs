@@ -216,3 +216,8 @@ async fn known_issue_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_t
     });
     assert_eq!(signed_in_the_end(balancer.await, 127).await, hash(127, 2));
 }
+
+#[tokio::test]
+async fn known_issue_most_endpoints_can_have_a_false_block_signed() {
+    assert_eq!(newest(&[(5, 190, 1), (5, 190, 2), (5, 190, 2)]).await, Ok(Some((127, 2))));
+}

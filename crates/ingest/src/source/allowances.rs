@@ -22,7 +22,21 @@ pub(super) struct Allowances {
     /// For every reply to begin, until one begins without need of it.
     latency: Duration,
     kinds: Vec<Kind>,
-    last_crawl: Option<Instant>,
+    pub crawls: Crawls,
+}
+
+/// When an endpoint's replies have crawled.
+#[derive(Default)]
+pub(super) struct Crawls(Option<Instant>);
+
+impl Crawls {
+    pub fn note(&mut self) {
+        self.0 = Some(Instant::now());
+    }
+
+    pub fn are_recent(&self) -> bool {
+        self.0.is_some_and(|last| last.elapsed() < STANDS)
+    }
 }
 
 /// What is known of one kind of request. Blocks may come from cold storage, while all else comes at once.
@@ -59,12 +73,8 @@ impl Allowances {
         self.silence(request).max(SILENCE + self.latency)
     }
 
-    pub fn is_narrow(&self) -> bool {
-        self.last_crawl.is_some_and(|at| at.elapsed() < STANDS)
-    }
-
     pub fn is_tardy(&self) -> bool {
-        self.latency > SILENCE || self.is_narrow() || self.kinds.iter().any(|kind| kind.pause().is_some())
+        self.latency > SILENCE || self.crawls.are_recent() || self.kinds.iter().any(|kind| kind.pause().is_some())
     }
 
     pub fn note_time_out(&mut self, request: Request) {
@@ -90,9 +100,5 @@ impl Allowances {
     pub fn note_need(&mut self, request: Request) {
         let kind = self.kind(request);
         kind.pause = kind.pause().map(|pause| (pause, Instant::now()));
-    }
-
-    pub fn note_crawl(&mut self) {
-        self.last_crawl = Some(Instant::now());
     }
 }

@@ -1,5 +1,7 @@
 //! An Ethereum JSON-RPC endpoint. Its checkpoints come from the finality signers.
 
+use super::allowances::Crawls;
+use super::reply::LONGEST_REPLY_SECONDS;
 use super::{Endpoint, SourceError, chain_of};
 use chain::{Frame, Tip};
 use corvid::wire::{LONG_POLL, Request, density_part};
@@ -10,6 +12,7 @@ use futures::future::{OptionFuture, ready, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, join};
 use ledger::Ledger;
+use parking_lot::Mutex;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -37,6 +40,7 @@ struct Shared {
     ledger: Arc<dyn Ledger>,
     /// What it last said that its chain is. 0 until it has.
     chain_id: AtomicU64,
+    crawls: Mutex<Crawls>,
 }
 
 impl EthereumEndpoint {
@@ -45,7 +49,13 @@ impl EthereumEndpoint {
         let signers = Arc::new(Signers::new(signers.iter().map(super::http::connect)));
         urls.iter().map(move |url| {
             let (client, signers) = (Client::new(super::http::connect(url)), signers.clone());
-            Self(Arc::new(Shared { client, signers, ledger: ledger.clone(), chain_id: AtomicU64::new(0) }))
+            Self(Arc::new(Shared {
+                client,
+                signers,
+                ledger: ledger.clone(),
+                chain_id: AtomicU64::new(0),
+                crawls: Mutex::default(),
+            }))
         })
     }
 
@@ -57,9 +67,9 @@ impl EthereumEndpoint {
         priority: Priority,
     ) -> impl Stream<Item = Result<Vec<Frame>, SourceError>> {
         let (shared, mut start) = (self.0.clone(), span.start);
-        let at_once = if self.is_local() { LOCAL_BATCHES } else { REMOTE_BATCHES };
+        let at_once = shared.batches_at_once();
         let parts = std::iter::from_fn(move || {
-            let most = if is_whole { shared.client.batch_blocks() } else { CHECKPOINT_INTERVAL };
+            let most = shared.batch_blocks(is_whole);
             let end = span.end.min(start + most).min((start + 1).next_multiple_of(CHECKPOINT_INTERVAL));
             (start < end).then(|| Span::new(std::mem::replace(&mut start, end), end))
         });
@@ -80,6 +90,10 @@ impl Endpoint for EthereumEndpoint {
 
     fn is_local(&self) -> bool {
         self.0.client.is_local()
+    }
+
+    fn is_narrow(&self) -> bool {
+        self.0.crawls.lock().are_recent()
     }
 
     fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
@@ -125,6 +139,16 @@ impl Shared {
         self.signers.at_with_headers(&chain_of(&*self.ledger), height, &self.client).await
     }
 
+    fn batches_at_once(&self) -> usize {
+        if self.client.is_local() { LOCAL_BATCHES } else { REMOTE_BATCHES }
+    }
+
+    /// No more than one request takes, so that a reply shows its progress.
+    fn batch_blocks(&self, is_whole: bool) -> u64 {
+        let calls = self.client.batch_calls() as u64;
+        if is_whole { calls.min(self.client.batch_blocks()) } else { calls }
+    }
+
     /// The frames of `part`, which crosses no checkpoint, and whether the endpoint had them all.
     async fn batch(
         self: Arc<Self>,
@@ -134,7 +158,15 @@ impl Shared {
     ) -> Result<(Vec<Frame>, bool), SourceError> {
         // The tip takes its checkpoints from the ledger.
         let signing = (ends_on_checkpoint(part.end) && priority != Priority::Tip).then(|| self.checkpoint(part.last()));
-        let fetching = async { if is_whole { self.blocks(part).await } else { self.headers(part).await } };
+        let fetching = async {
+            let (began, at_once) = (Instant::now(), self.batch_blocks(is_whole) * self.batches_at_once() as u64);
+            let frames = if is_whole { self.blocks(part).await } else { self.headers(part).await };
+            let for_window = began.elapsed() * CHECKPOINT_INTERVAL.div_ceil(at_once) as u32;
+            if frames.is_ok() && for_window.as_secs() >= LONGEST_REPLY_SECONDS.into() {
+                self.crawls.lock().note();
+            }
+            frames
+        };
         let (frames, checkpoint) = join!(fetching, OptionFuture::from(signing));
         let mut frames = frames?;
         let has_all = frames.len() as u64 == part.len();

@@ -108,7 +108,7 @@ impl Endpoint for HttpEndpoint {
     }
 
     fn is_narrow(&self) -> bool {
-        self.allowances.lock().is_narrow()
+        self.allowances.lock().crawls.are_recent()
     }
 
     fn request(&self, mut request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
@@ -199,7 +199,7 @@ impl Reading {
             let now = Instant::now();
             // After a longer wait than is allowed, it was this thread that did not run.
             if now > *usual && now < since + silence {
-                self.allowances.lock().note_crawl();
+                self.allowances.lock().crawls.note();
                 self.may_crawl.then_some(()).ok_or(SourceError::Silent)?;
             }
             for (deadline, rate) in [(usual, USUAL_RATE), (last, LEAST_RATE)] {

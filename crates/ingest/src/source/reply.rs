@@ -129,3 +129,41 @@ fn is_large(frame: &Frame) -> bool {
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::source::{Endpoint, Standing};
+    use futures::FutureExt;
+    use ledger::{LocalLedger, NodeInfo, Roles};
+
+    struct Narrow(bool);
+
+    impl Endpoint for Narrow {
+        fn name(&self) -> &str {
+            "endpoint"
+        }
+
+        fn is_narrow(&self) -> bool {
+            self.0
+        }
+
+        fn request(&self, _: Request, _: Priority) -> Reply<'static> {
+            stream::empty().boxed()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_reply_is_left_only_if_it_stands_still_or_another_endpoint_may_be_quicker() {
+        for (is_other_narrow, pause, is_left) in [(true, 20, false), (true, 40, true), (false, 20, true)] {
+            let node = NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL };
+            let source =
+                Source::new(vec![Arc::new(Narrow(true)), Arc::new(Narrow(is_other_narrow))], LocalLedger::new(node));
+            source.endpoints().for_each(|endpoint| source.change(endpoint, |it| Standing { ready: true, ..it }));
+            let frames =
+                stream::iter(0..9).then(|id| sleep(Duration::from_secs(pause)).map(move |()| Ok(Frame::ChainId(id))));
+            let read = source.watched(0, frames.boxed(), LONGEST_REPLY_SECONDS).try_collect::<Vec<_>>().await;
+            assert_eq!(read.err(), is_left.then_some(SourceError::Slow), "{is_other_narrow}, {pause}");
+        }
+    }
+}

@@ -1,13 +1,15 @@
 //! Ethereum's finality signers, whose own endpoints lag, disagree or have pruned old blocks.
 
 use crate::rig::{HISTORY, Rig, node};
-use corvid::{B256, Height};
+use corvid::wire::{Compression, Request};
+use corvid::{B256, Height, Span};
 use ethereum_rpc::Url;
 use ethereum_rpc::signer::{Key, Signer};
+use futures::StreamExt;
 use ingest::{Config, Parts};
 use ledger::{Command, Genesis, LocalLedger};
 use serde_json::json;
-use store::MemoryStore;
+use store::{MemoryStore, Priority};
 
 const KEY: Key = Key { chain_id: 0, quorum: 1, secret: B256::repeat_byte(7) };
 const PROFILE: &str = "ethereum = true\nblock_time_ms = 3_600_000\nhistory_events = 3000\n";
@@ -76,4 +78,19 @@ async fn a_disagreement_is_shown_while_an_endpoint_that_lags_makes_a_quorum_belo
     let signer = signer(key(&rig), &[rpc(&rig, 0), rpc(&rig, 1), rpc(&other, 0)]).await;
     reaches(&rig, &[rpc(&rig, 0)], &[signer], 128).await;
     rig.until_problem("answer and agree").await;
+}
+
+#[tokio::test]
+async fn an_ethereum_endpoint_that_needs_minutes_for_a_window_is_not_taken_for_a_quicker_one() {
+    let rig = ethereum(1).await;
+    rig.control(0, "latency", json!({"ms": 2000})).await;
+    let config = Config { sources: vec![rpc(&rig, 0)], signers: vec![rpc(&rig, 0)], workers: 1, ..Config::default() };
+    let endpoint = Parts::new(config, rig.ledger.clone(), rig.store.clone()).unwrap().endpoints.remove(0);
+    let mut reply = endpoint.request(Request::Headers { span: Span::single(1) }, Priority::Bulk);
+    assert!(!endpoint.is_narrow());
+    reply.next().await.unwrap().unwrap();
+    assert!(!endpoint.is_narrow(), "it would give a whole batch in the same time");
+    let request = Request::Blocks { span: Span::single(0), compression: Compression::None };
+    endpoint.request(request, Priority::Bulk).next().await.unwrap().unwrap();
+    assert!(endpoint.is_narrow());
 }
