@@ -17,7 +17,7 @@ which was the last copy of an acknowledged change. No conflict was raised, then 
 | List the earlier generations in the ledger's state | Covers any absence, and adds to the stored format |
 | Running members tell which generation and entry theirs went on from | Chosen. It needs no disk: the founder knows it, each member that joins learns it, and a generation ends with its processes. |
 
-A voter that has missed two generations now needs the archive to join.
+A voter that had missed two generations then [needed the archive to join](voter-that-missed-two-starts.md).
 
 **Tests.** `a_member_that_remembers_more_keeps_its_log_until_it_reaches_the_archive` and the model's `a_member_raises_a_conflict_and_keeps_its_log_if_the_archive_and_the_others_go_back` failed before the fix.
 `a_voter_that_missed_a_cold_start_joins_without_the_archive_though_the_founder_has_restarted` guards the other side.

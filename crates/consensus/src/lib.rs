@@ -64,7 +64,6 @@ pub fn start(config: Config, peers: net::Peers, routes: &mut net::Routes) -> Res
         incoming: Default::default(),
         callers: Default::default(),
         ended: Default::default(),
-        follows: Default::default(),
         last_run: Default::default(),
         comparisons: Default::default(),
         owned: Default::default(),

@@ -31,8 +31,8 @@ pub struct Standing {
     pub seats: Seats,
     /// The last entry that it knows to have been in the record.
     pub remembered: u64,
-    /// If it runs: the generation that its own went on from, and the last entry that it took over from that one.
-    pub follows: (Generation, u64),
+    /// The generations that its own has gone on from, newest first, each with the last entry that was taken over.
+    pub follows: Vec<(Generation, u64)>,
     /// It knows that the generations up to this number are over.
     pub ended: u64,
     pub activity: Activity,
@@ -187,7 +187,7 @@ impl Survey<'_> {
     fn may_give_up_log_for(&self, other: &Standing) -> bool {
         let remembered = self.remembered(self.own);
         let is_recorded = remembered <= self.record.map_or(0, |record| record.last);
-        let is_inherited = other.follows.0 == self.own.generation && remembered <= other.follows.1;
+        let is_inherited = other.follows.iter().any(|&(it, last)| it == self.own.generation && remembered <= last);
         other.remembered > remembered && (is_recorded || is_inherited || other.seats(self.own.id))
     }
 

@@ -17,6 +17,9 @@ use std::{collections::BTreeSet, sync::Arc};
 /// A generation raises each counter to a multiple of this, which is above whatever a lost tail of the log gave out.
 pub const COUNTS_PER_GENERATION: u64 = 1 << 32;
 
+/// A member that has missed more needs the archive to join.
+const FOLLOWED_GENERATIONS: usize = 100;
+
 /// One run of Raft, from an entry of the record until too few of its members are left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Generation {
@@ -80,6 +83,9 @@ pub struct Recording {
     /// The last [`RecordStep::Mend`], until the stores have put back what the archive lacks of the query log.
     #[serde(deserialize_with = "crate::stored::added_since_0_5")]
     pub query_log_owed: Option<Revision>,
+    /// The latest generations that this one has gone on from, newest first, each with the last entry that was taken over.
+    #[serde(deserialize_with = "crate::stored::added_since_0_5")]
+    pub follows: Vector<(Generation, u64)>,
 }
 
 /// What comes into force once the requests through `revision` are recorded.
@@ -230,6 +236,8 @@ impl State {
     pub(crate) fn take_step(&mut self, id: u128, step: RecordStep) -> Result<(), Refusal> {
         match step {
             RecordStep::Begin { entry, generation, voters, above } => {
+                self.record.follows.push_front((self.record.generation, self.record.head.number));
+                self.record.follows.truncate(FOLLOWED_GENERATIONS);
                 self.begin(Generation { number: generation, id }, above);
                 self.record.head = Mark { number: entry, revision: self.revision, lineage: self.lineage };
                 self.record.voters = voters;

@@ -50,8 +50,6 @@ pub struct LocalNode {
     pub callers: Mutex<BTreeMap<NodeName, MemberInfo>>,
     /// It knows that the generations up to this number are over.
     pub ended: AtomicU64,
-    /// See [`crate::rule::Standing::follows`]. A founder knows it, and a member that joins learns it from one that runs.
-    pub follows: Mutex<(Generation, u64)>,
     /// The number of the last generation in which this process has run a member.
     pub last_run: AtomicU64,
     pub comparisons: one_archive::Comparisons,

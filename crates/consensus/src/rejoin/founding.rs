@@ -93,7 +93,7 @@ impl LocalNode {
             surveyor.record = None;
             surveyor.ask_members(self, member).await;
             if surveyor.decide(&self.standing(member), false) == Decision::Join(member.generation) {
-                return self.join(member.generation, &surveyor);
+                return Start::Join(member.generation);
             }
             surveyor.read_record(self, member).await;
             *member.fitness.lock() = self.fitness(folder, &surveyor);
@@ -102,7 +102,7 @@ impl LocalNode {
             let own = self.standing(member);
             let problem = match surveyor.decide(&own, has_waited) {
                 Decision::Join(generation) => match self.check_joining(&surveyor, member, machine).await {
-                    Ok(()) => return self.join(generation, &surveyor),
+                    Ok(()) => return Start::Join(generation),
                     Err(error) => Some(cannot_start(&error)),
                 },
                 Decision::Found(founding) => {
@@ -135,7 +135,7 @@ impl LocalNode {
     /// The member that began the record has compared its log with those of the members that it gave a seat.
     async fn check_joining(&self, surveyor: &Surveyor, member: &LocalMember, machine: &Machine) -> archive::Result<()> {
         let has_compared =
-            |other: &Standing| other.is_running() && other.follows == Default::default() && other.seats(member.id);
+            |other: &Standing| other.is_running() && other.follows == [Default::default()] && other.seats(member.id);
         if member.generation.number > 0 || surveyor.others.iter().any(|(other, _)| has_compared(other)) {
             return Ok(());
         }
@@ -144,12 +144,6 @@ impl LocalNode {
             self.alarm.raise(Halt::UpgradeConflict { node: self.node.name.clone() });
         }
         stake.require_nothing()
-    }
-
-    fn join(&self, generation: Generation, surveyor: &Surveyor) -> Start {
-        let running = surveyor.others.iter().find(|(other, _)| other.is_running() && other.generation == generation);
-        *self.follows.lock() = running.map(|(other, _)| other.follows).unwrap_or_default();
-        Start::Join(generation)
     }
 
     /// A process is unfit if a later generation than its own has its node elsewhere. Two that are cut off from each other
@@ -233,10 +227,6 @@ impl LocalNode {
                 Some((last, _)) => last.header.snapshot,
                 None => self.record.save(number, state.clone()).await?,
             },
-        };
-        *self.follows.lock() = match last.filter(|_| mends_after.is_none()) {
-            Some(last) => (last.header.generation, end.last),
-            None => (member.generation, member.remembered().number),
         };
         let appended = match last.filter(|_| mends_after.is_none()) {
             Some(last) => self.record.append(last.position, &header, unrecorded.unwrap_or_default()).await?,

@@ -74,6 +74,7 @@ impl LocalNode {
             Some(_) => Activity::Leaderless,
             None => *member.fitness.lock(),
         };
+        let record = &self.replica.view().record;
         Standing {
             name: self.node.name.clone(),
             id: member.id,
@@ -81,7 +82,7 @@ impl LocalNode {
             last: member.log.last().map(|id| (id.leader_id.term, id.leader_id.node_id, id.index)),
             seats: seats(&member.membership()),
             remembered: member.remembered().number,
-            follows: *self.follows.lock(),
+            follows: Vec::from_iter(record.follows.iter().copied().filter(|_| record.generation == member.generation)),
             ended: self.ended.load(Ordering::Relaxed),
             activity,
         }

@@ -124,8 +124,7 @@ fn a_voter_that_missed_a_cold_start_joins_without_the_archive_though_the_founder
 }
 
 #[test]
-#[should_panic(expected = "it waits for the archive")]
-fn known_issue_a_voter_that_missed_two_cold_starts_needs_the_archive() {
+fn a_voter_that_missed_two_cold_starts_joins_without_the_archive() {
     let mut cluster = settled(3);
     for _ in 0..2 {
         cluster.kill_all();

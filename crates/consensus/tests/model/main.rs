@@ -53,7 +53,7 @@ impl Cluster {
     fn steps(&self, (world, left): &State, generation: u8, next: &mut Vec<State>) {
         let Some((log, seated)) = world.quorum(generation, Set::MAX) else { return };
         let is_least = |quorum: &Set| quorum.count_ones() == log.voters().count_ones() / 2 + 1;
-        let entry = Entry { generation, changes: log.changes, voters: log.voters() };
+        let entry = Entry { generation, changes: log.changes, follows: log.follows, voters: log.voters() };
         let head = world.head().filter(|head| head.generation == generation);
         if world.record.len() == usize::from(log.remembered) && head.is_some_and(|head| head != entry) {
             next.push((World { record: [&world.record[..], &[Some(entry)]].concat(), ..world.clone() }, *left));

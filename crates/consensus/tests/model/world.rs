@@ -41,6 +41,9 @@ pub fn has_name(set: Set, name: &NodeName) -> bool {
     members(set).any(|node| name_of(node) == *name)
 }
 
+/// By generation, the last entry that was taken over from that one.
+type Follows = [Option<u8>; 6];
+
 /// A log, as what it leads to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Log {
@@ -51,8 +54,7 @@ pub struct Log {
     /// Those that it knows to be recorded, and so shows.
     pub shown: Set,
     pub remembered: u8,
-    /// The generation that its own went on from, and that one's last entry.
-    pub follows: (u8, u8),
+    pub follows: Follows,
     /// By node.
     pub seats: [Option<u8>; MOST_NODES],
     pub recorded_voters: Set,
@@ -77,6 +79,7 @@ pub struct Process {
 pub struct Entry {
     pub generation: u8,
     pub changes: Set,
+    pub follows: Follows,
     pub voters: Set,
 }
 
@@ -111,7 +114,7 @@ impl World {
         };
         Self {
             processes: (0..nodes).map(|node| Process { node, id: 16 * node as u8, log, is_running: true }).collect(),
-            record: vec![Some(Entry { generation: 1, changes: 0, voters: log.voters() })],
+            record: vec![Some(Entry { generation: 1, changes: 0, follows: log.follows, voters: log.voters() })],
             images: [Log::default(), log].into(),
             generations: 1,
             committed: 0,
@@ -175,7 +178,10 @@ impl World {
                 last: (log.length > 0).then_some((1, 0, log.length.into())),
                 seats: Vec::from_iter((log.length > 0).then(|| (0..MOST_NODES).filter_map(seat).collect())),
                 remembered: log.remembered.into(),
-                follows: (generation(log.follows.0), log.follows.1.into()),
+                follows: (0..)
+                    .zip(log.follows)
+                    .filter_map(|(nth, last)| Some((generation(nth), last?.into())))
+                    .collect(),
                 ended: 0,
                 activity: match is_running {
                     true if is_led(log.generation) => Activity::Led,
@@ -252,8 +258,11 @@ impl World {
             _ => own_log.changes,
         };
         let head = self.head().filter(|_| mends_after.is_none());
-        let follows =
-            head.map_or((own_log.generation, own_log.remembered), |it| (it.generation, self.record.len() as u8));
+        let (mut follows, before, last) = match head {
+            Some(head) => (head.follows, head.generation, self.record.len() as u8),
+            None => (own_log.follows, own_log.generation, own_log.remembered),
+        };
+        follows[usize::from(before)] = Some(last);
         self.record.resize(mends_after.map_or(self.record.len(), |last| last as usize), None);
         self.generations += 1;
         self.has_lost |= self.acknowledged & !changes != 0;
@@ -261,7 +270,7 @@ impl World {
         let mut log =
             Log { generation, length: 1, changes, shown: changes, remembered, follows, seats, recorded_voters: 0 };
         log.recorded_voters = log.voters();
-        self.record.push(Some(Entry { generation, changes, voters: log.voters() }));
+        self.record.push(Some(Entry { generation, changes, follows, voters: log.voters() }));
         (self.processes[own].log, self.processes[own].is_running) = (log, true);
         self.images.insert(log);
     }
