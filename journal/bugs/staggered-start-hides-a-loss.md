@@ -12,6 +12,9 @@ But the paused voter and the first two made a quorum. Without the archive, a rea
 
 **Fix.** When a round finds a restart, silent voters count as restarted too. A reader without the archive asks the same of the starts since the last round.
 
-**Cost.** With one voter of three down, a restart of another now names the time since the last round. `backup` does not fail for it.
+**A regression.** An independent test of this fix, run by a model, restarted three voters in turn by the manual, and the log named a loss. The first was ready before any round had noted its start, and the second was then down.
+`/readyz` now waits for that round, unless the archive is in trouble, and for 20 s at most.
 
-**Tests.** `the_time_is_named_if_voters_come_back_on_images_in_two_groups` and `the_time_is_named_while_the_archive_is_still_out_of_reach`.
+**Cost.** A node is ready up to a few seconds later. With one voter of three down, a restart of another now names the time since the last round. `backup` does not fail for it.
+
+**Tests.** `a_rolling_restart_names_no_loss`, `the_time_is_named_if_voters_come_back_on_images_in_two_groups` and `the_time_is_named_while_the_archive_is_still_out_of_reach`.

@@ -128,6 +128,7 @@ impl QueryLog {
         routes.handle(move |Release { round, copies, marks }| {
             log.writers.iter().for_each(|writer| writer.marks.forget(&marks));
             log.was_collected.store(true, Relaxed);
+            log.unnoted_start.lock().take_if(|_| round.is_some());
             log.on_disk(move |spool| round.map_or(Ok(()), |round| spool.release(&copies, &marks, round)))
         });
         let (gatherer, links) = (Gatherer::default(), self.links.clone());

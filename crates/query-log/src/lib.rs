@@ -46,10 +46,11 @@ use jiff::Timestamp;
 use ledger::Ledger;
 use links::Links;
 use net::{Peers, Routes, Threads};
+use parking_lot::Mutex;
 use spool::Spool;
 use std::path::PathBuf;
 use std::sync::{Arc, atomic::AtomicBool};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use store::Store;
 use tokio::runtime::Handle;
 use write::Writer;
@@ -87,6 +88,8 @@ pub struct QueryLog {
     is_full: AtomicBool,
     /// Whether a round has listed its spool, since this was last cleared.
     was_collected: AtomicBool,
+    /// When this process started, until a round has listed its spool.
+    unnoted_start: Mutex<Option<Instant>>,
     turns: collect::Turns,
 }
 
@@ -99,7 +102,8 @@ impl QueryLog {
         let links = Arc::new(Links { ledger, archive, peers, home, thread, spool, copies, clock, timeouts });
         let writers = [false, true].map(|has_long_lines| Writer::start(links.clone(), has_long_lines));
         let ((is_full, was_collected), turns) = (Default::default(), collect::Turns::new(timeouts.turn));
-        let log = Arc::new(Self { links, writers, held_bytes, is_full, was_collected, turns });
+        let unnoted_start = Some(Instant::now()).into();
+        let log = Arc::new(Self { links, writers, held_bytes, is_full, was_collected, unnoted_start, turns });
         log.serve(routes);
         Ok(log)
     }

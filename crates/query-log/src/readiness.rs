@@ -14,6 +14,9 @@ const ROOM_TIMEOUT: Duration = Duration::from_millis(500);
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A node is ready after this long, even if no round has ended.
+const ROUND_PATIENCE: Duration = Duration::from_secs(20);
+
 impl QueryLog {
     /// Keeps the node's problems true to whether its spool can take a short line. It never returns.
     pub(crate) async fn watch_disk(&self) {
@@ -58,6 +61,13 @@ impl QueryLog {
             }
         }
         Err("fewer than two nodes have room for the query log: free disk space")
+    }
+
+    /// Whether a round is about to note this process. If another voter stopped before that, the log would name a loss.
+    pub fn awaits_first_round(&self) -> bool {
+        self.unnoted_start.lock().is_some_and(|started| started.elapsed() < ROUND_PATIENCE)
+            && self.links.ledger.view().nodes.get(self.links.name()).is_some_and(has_spool)
+            && !self.has_archive_trouble()
     }
 
     /// How long the oldest write or sync of its spool that is in progress has taken so far.

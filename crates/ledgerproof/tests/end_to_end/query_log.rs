@@ -248,3 +248,23 @@ async fn a_question_that_fails_for_a_lost_file_waits_for_its_entry() -> Result<(
     }
     until("a refusal that names the log", || fails_with("query log")).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_names_no_loss() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let cluster = &world.cluster;
+    let ready =
+        |nth: usize| until("readiness", move || async move { cluster.clients[nth].get("/readyz", &[]).await?.ok() });
+    let log =
+        |nth: usize| until("the log", move || async move { cluster.clients[nth].get("/v1/log", &[]).await?.ok() });
+    futures::future::try_join_all((0..3).map(ready)).await?;
+    for nth in 0..3 {
+        cluster.nodes[nth].process.kill();
+        // Reading it makes a round.
+        log((nth + 1) % 3).await?;
+        cluster.nodes[nth].process.start()?;
+        ready(nth).await?;
+    }
+    assert_eq!(log(0).await?["losses"], json!([]));
+    Ok(())
+}

@@ -158,5 +158,8 @@ async fn readiness(State(node): App) -> Result<&'static str> {
     }
     status::check_restored(&view)?;
     node.query_log.check_ready().await.map_err(ApiError::unavailable)?;
+    if node.query_log.awaits_first_round() {
+        return Err(ApiError::unavailable("the query log has not noted this node's start yet"));
+    }
     Ok("ready\n")
 }
