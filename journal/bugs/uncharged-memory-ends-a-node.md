@@ -24,6 +24,13 @@ It does not hold back ingest. The files of control groups were tested as copies,
 election and a peak of 2.11 GiB. No limit was enforced in that run. Under `prlimit --data` of 5 GiB a node aborted beside the unread JSON answers. That limit
 counts reserved address space, such as threads' stacks, and not what is resident, so the backstop does not see it.
 
+Once [bodies were metered](own-tables-end-a-node.md), all its loads passed under that limit, with a peak of 1.35 GiB and no failed request of the other analyst's. That run was smaller:
+200,000 events, 8 s a phase, and two cores for all three nodes, so there were fewer stacks too. It does not show that the abort is gone. Bursts of 16 own tables, and of 16 bodies that each need over 1 GiB,
+took a node under the same limit to 1.81 GiB, and a bystander got all 808 answers.
+
+**Still open.** No run had a real control group. A meter cannot follow a query's work, which moves between threads. So memory that a query takes with no charge can still end another user's request first
+(`known_issue_growth_that_nobody_is_charged_for_ends_another_users_request_first`).
+
 **Cost.** A few small reads of `/proc` and `/sys`, from 2 to 50 times a second. An innocent request may be ended beside the one that grows. A node
 whose own memory grows to the first mark refuses questions until those under way have ended, and for 2 s more, or [for about 20 s](a-node-short-of-memory-never-rested.md).
 

@@ -219,6 +219,14 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_growth_that_nobody_is_charged_for_ends_another_users_request_first() {
+        let mut node = Node::new(usize::MAX / 4);
+        [("grower", 1), ("bystander", 10)].into_iter().for_each(|(user, charge)| node.begin(user, charge));
+        assert_eq!(node.at(880), (false, 1));
+        assert_eq!(["grower", "bystander"].map(|user| node.0.budget.account(user).used()), [1, 0]);
+    }
+
+    #[test]
     fn neither_freed_memory_nor_a_large_ledger_refuses_work() {
         let mut node = Node::new(usize::MAX / 4);
         node.begin("ann", 0);
