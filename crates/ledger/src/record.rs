@@ -82,9 +82,11 @@ pub struct Recording {
     pub(crate) uploaded_to: Height,
     /// The last [`RecordStep::Mend`], until the stores have put back what the archive lacks of the query log.
     #[serde(deserialize_with = "crate::stored::added_since_0_5")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub query_log_owed: Option<Revision>,
     /// The latest generations that this one has gone on from, newest first, each with the last entry that was taken over.
     #[serde(deserialize_with = "crate::stored::added_since_0_5")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     pub follows: Vector<(Generation, u64)>,
 }
 

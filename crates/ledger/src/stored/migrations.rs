@@ -121,6 +121,18 @@ fn added_to_state_since_0_5() -> impl Serialize {
 /// The same from 0.4.0.
 fn added_to_state_since_0_4() -> impl Serialize {
     let State { record, contracts, staging, pack_folders, chain_kind, periods, .. } = State::default();
+    // As 0.5.0 wrote it, since its later fields are not read.
+    let [cuts, waiting] = [(); 2].map(|()| Vec::<()>::new());
+    let record = (
+        record.generation,
+        record.head,
+        record.voters,
+        cuts,
+        waiting,
+        record.uploads,
+        record.mended_at,
+        record.uploaded_to,
+    );
     (record, contracts, staging, pack_folders, chain_kind, periods, added_to_state_since_0_5())
 }
 
