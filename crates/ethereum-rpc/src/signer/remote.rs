@@ -4,6 +4,7 @@ use super::Newest;
 use super::lineage::Progress;
 use crate::{Choice, Client, Http};
 use corvid::{Chain, Checkpoint, FinalityRule, Height};
+use futures::future::join_all;
 use reqwest::StatusCode;
 use serde::de::DeserializeOwned;
 use std::time::Duration;
@@ -50,19 +51,17 @@ impl Signers {
     }
 
     /// The highest that any of them has, since one whose node has stopped following the chain goes on answering.
+    /// Among equally high ones each has its chance, so that a second history shows.
     pub async fn newest(&self, chain: &Chain) -> Result<Option<Newest>, SignerError> {
         let replies = self.0.each(|signer| newest_of(signer, chain)).await;
         let worst = replies.iter().filter_map(|it| it.as_ref().err().copied()).max().unwrap_or_default();
-        let rank = |it: &Newest| (it.checkpoint.height, it.no_quorum_above.is_some());
+        let rank = |it: &Newest| (it.checkpoint.height, it.no_quorum_above.is_some(), rand::random::<u64>());
         replies.into_iter().flatten().max_by_key(|newest| newest.as_ref().map(rank)).ok_or(worst)
     }
 
     /// `None` unless a finalized checkpoint stands there.
     pub async fn at(&self, chain: &Chain, height: Height) -> Result<Option<Checkpoint>, SignerError> {
-        let asking = self.0.first(|signer| async move {
-            let signed: Option<_> = ask(signer, &format!("checkpoints/{height}"), None, LONG_WAIT).await?;
-            Ok::<_, Option<SignerError>>(checked(signed.ok_or(None)?, chain)?)
-        });
+        let asking = self.0.first(|signer| async move { checkpoint_of(signer, chain, height).await?.ok_or(None) });
         let problems = match asking.await {
             Ok((_, signed)) => return Ok(Some(signed)),
             Err(problems) => Vec::from_iter(problems.into_iter().map(|it| it.1)),
@@ -71,7 +70,8 @@ impl Signers {
         if worst < SignerError::NoQuorum && problems.contains(&None) { Ok(None) } else { Err(worst) }
     }
 
-    /// The same, but a signer whose own endpoints lack the block is brought the headers down to it from `endpoint`.
+    /// The same for `endpoint`'s history, if any signer has that. One whose own endpoints lack the block is brought the
+    /// headers down to it.
     pub async fn at_with_headers(
         &self,
         chain: &Chain,
@@ -80,6 +80,9 @@ impl Signers {
     ) -> Result<Option<Checkpoint>, SignerError> {
         let mut worst = match self.at(chain, height).await {
             Err(error @ SignerError::NoQuorum) => error,
+            Ok(Some(signed)) if self.0.all().len() > 1 => {
+                return self.prefer_own(signed, chain, endpoint).await.map(Some);
+            }
             signed => return signed,
         };
         for signer in self.0.all() {
@@ -89,6 +92,22 @@ impl Signers {
             }
         }
         Err(worst)
+    }
+
+    /// The first to answer may have stopped on a history that `endpoint` has left. Its word alone would hide the conflict.
+    async fn prefer_own(&self, first: Checkpoint, chain: &Chain, endpoint: &Client) -> Result<Checkpoint, SignerError> {
+        let headers = endpoint.headers(&[first.height]).await.unwrap_or_default();
+        let own = headers.into_iter().flatten().next().map(|header| header.hash);
+        if own == Some(first.hash) {
+            return Ok(first);
+        }
+        let replies = join_all(self.0.all().iter().map(|signer| checkpoint_of(signer, chain, first.height))).await;
+        let rivals = replies.iter().flatten().flatten().filter(|it| it.hash != first.hash);
+        match rivals.max_by_key(|it| Some(it.hash) == own) {
+            Some(rival) => Ok(*rival),
+            None if own.is_none() => Ok(first),
+            None => replies.into_iter().filter_map(Result::err).max().map_or(Ok(first), Err),
+        }
     }
 
     async fn bring_headers(
@@ -134,6 +153,11 @@ async fn headers_down(endpoint: &Client, top: Height, bottom: Height) -> Vec<u8>
 
 fn checked(checkpoint: Checkpoint, chain: &Chain) -> Result<Checkpoint, SignerError> {
     checkpoint.is_signed_by(chain).then_some(checkpoint).ok_or(SignerError::OtherKey)
+}
+
+async fn checkpoint_of(signer: &Http, chain: &Chain, height: Height) -> Result<Option<Checkpoint>, SignerError> {
+    let signed: Option<_> = ask(signer, &format!("checkpoints/{height}"), None, LONG_WAIT).await?;
+    signed.map(|signed| checked(signed, chain)).transpose()
 }
 
 async fn newest_of(signer: &Http, chain: &Chain) -> Result<Option<Newest>, SignerError> {

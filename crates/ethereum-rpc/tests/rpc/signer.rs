@@ -221,3 +221,21 @@ async fn known_issue_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_t
 async fn known_issue_most_endpoints_can_have_a_false_block_signed() {
     assert_eq!(newest(&[(5, 190, 1), (5, 190, 2), (5, 190, 2)]).await, Ok(Some((127, 2))));
 }
+
+#[tokio::test]
+async fn a_signer_that_stopped_on_another_history_does_not_hide_the_endpoints() {
+    let [stopped, live] = [witness((5, 300, 1)).await, witness((5, 300, 2)).await];
+    let mut urls = Vec::new();
+    for node in [stopped, live.clone()] {
+        let (listener, url) = listen().await;
+        tokio::spawn(Signer::new(KEY, &[node]).unwrap().serve(listener));
+        urls.push(url);
+    }
+    let (signers, chain) = (Signers::new(urls), &KEY.chain());
+    let mut histories = std::collections::BTreeSet::new();
+    for _ in 0..64 {
+        histories.extend(signers.newest(chain).await.ok().flatten().map(|it| it.checkpoint.hash[0]));
+    }
+    let signed = signers.at_with_headers(chain, 127, &Client::new(live)).await.unwrap().unwrap();
+    assert_eq!((signed.hash, histories), (hash(127, 2), [1, 2].into()));
+}
