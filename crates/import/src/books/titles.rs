@@ -14,7 +14,9 @@ const HARMLESS: &str = "account accounts and annual as asset assets at audited b
 /// Any other mark may be a sign or a scale.
 const PUNCTUATION: [char; 11] = [',', '.', ':', ';', '|', '/', '&', '_', '-', '\u{2013}', '\u{2014}'];
 
+/// The time to read a title grows faster than its length.
 const MOST_WORDS: usize = 64;
+const MOST_BYTES: usize = 1000;
 
 pub struct Titles(HashSet<String>);
 
@@ -27,7 +29,8 @@ impl Titles {
     /// The days that a title names, if all else in it is harmless.
     pub fn days_in(&self, title: &str) -> Option<Vec<String>> {
         let all = Vec::from_iter(title.split_whitespace().take(MOST_WORDS + 1));
-        let (mut rest, mut days) = (Some(&all[..]).filter(|all| all.len() <= MOST_WORDS)?, Vec::new());
+        let (mut rest, mut days) =
+            (Some(&all[..]).filter(|all| all.len() <= MOST_WORDS && title.len() <= MOST_BYTES)?, Vec::new());
         while !rest.is_empty() {
             let (length, day) =
                 (1..=rest.len()).rev().find_map(|length| Some((length, self.read(&rest[..length])?)))?;

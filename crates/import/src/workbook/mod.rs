@@ -20,6 +20,9 @@ use std::fmt::Display;
 use std::io::Cursor;
 use survey::Survey;
 
+/// The codes of the amounts' styles together. Each is parsed into many times its size.
+const MOST_FORMAT_BYTES: usize = 1 << 20;
+
 /// The most that a workbook may unpack to, and that its cells may hold.
 const MAX_UNPACKED_BYTES: u64 = 512 << 20;
 
@@ -63,7 +66,13 @@ impl<'a> Workbook<'a> {
             Header::find(&mut sheet, columns, options, &mut nearest)?.ok_or_else(|| nearest.refusal(columns))?;
         let has_amounts =
             |place| columns.iter().zip(header.places).any(|it| (it.0.holds, it.1) == (Holds::Amounts, Some(place)));
-        let of_amounts = formats.into_iter().filter(|it| has_amounts(it.place) && it.last_line > header.row.line);
+        let of_amounts = formats.iter().filter(|it| has_amounts(it.place) && it.last_line > header.row.line);
+        if of_amounts.clone().map(|it| it.code.len()).sum::<usize>() > MOST_FORMAT_BYTES {
+            return Err(ImportError::at(
+                header.row.line,
+                "the amounts' number formats pass 1 MiB: give them one format",
+            ));
+        }
         let formats = of_amounts.filter_map(|it| NumberFormat::parse(&it.code, it.last_line)).collect();
         let header = Header { remarks, formats, ..header };
         // Only the first of the merged cells has the value, so the others would read as empty.

@@ -56,6 +56,7 @@ fn a_title_may_have_harmless_words_the_files_funds_and_the_bounds_day() {
     let others = "Books in thousands|Balances (USD)|Balances, $|Books '000|Books 1000|Balances (-)|Oak I (-)|Balances \u{2030}|Yew books|\
                   GOLD balances|Opening balances|Books at 30 December 2025|Books 2024|June 2025|Books 2025-12-31 09:00|Books at 200";
     others.split('|').for_each(|title| assert_refused(read(title).map(|_| title), 1, "--ignore-text"));
+    assert_refused(read(&format!("{}Books", "(".repeat(1000))).map(drop), 1, "--ignore-text");
 }
 
 #[test]

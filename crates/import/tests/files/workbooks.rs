@@ -323,6 +323,18 @@ fn a_comment_a_text_box_or_a_page_header_of_books_is_refused_until_it_is_named()
 }
 
 #[test]
+fn a_long_format_in_many_styles_is_refused_before_it_is_parsed() {
+    let rows = String::from_iter((1..=20).map(|style| format!("\nYew|CASH|<c s=\"{style}\"><v>5</v></c>")));
+    let mut parts = parts(&[sheet(&format!("fund|token|amount{rows}"))]);
+    let (code, styles) = ("a0".repeat(50_000), r#"<xf numFmtId="164"/>"#.repeat(20));
+    parts.iter_mut().find(|part| part.0 == "xl/styles.xml").unwrap().1 = format!(
+        r#"<styleSheet><numFmts><numFmt numFmtId="164" formatCode="{code}"/></numFmts>
+        <cellXfs><xf numFmtId="0"/>{styles}</cellXfs></styleSheet>"#
+    );
+    assert_refused(books(zipped(&parts)), 1, "number formats pass 1 MiB");
+}
+
+#[test]
 fn a_format_that_scales_an_amount_is_refused_until_it_is_named() {
     let formatted = |code: &str, rows: &str| {
         let mut parts = parts(&[sheet(&rows.replace('@', r#"<c s="1"><v>5000</v></c>"#))]);
