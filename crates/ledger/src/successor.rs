@@ -33,7 +33,9 @@ impl State {
             next.awaited = self.awaited;
         }
         // The segment in which the dispute began has undisputed blocks too, and no backup may name their checkpoint.
-        if !next.awaits_settled_tip() && next.log.watermark_end() < self.log.certified_end() {
+        // Under a new key, only that key's checkpoint says which blocks stand.
+        if self.chain == next.chain && !next.awaits_settled_tip() && next.log.watermark_end() < self.log.certified_end()
+        {
             next.awaited = Awaited::End(self.log.certified_end());
         }
         // The record had every version, so none needs to be skipped.

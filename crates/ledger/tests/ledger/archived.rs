@@ -268,6 +268,15 @@ fn after_a_resolved_dispute_no_w_is_shown_below_the_blocks_that_stayed_certified
 }
 
 #[test]
+fn a_successor_with_a_new_chain_key_does_not_wait_for_blocks_that_only_the_old_key_signed() {
+    let mut old = Fixture::recording();
+    old.store_next();
+    old.record();
+    let new = old.successor(|genesis| (genesis.chain.key, genesis.issued) = ([9; 32].into(), None));
+    assert!(old.watermark_end() > 0 && !new.state.is_restoring());
+}
+
+#[test]
 fn w_gets_back_to_the_undisputed_blocks_although_a_resolved_dispute_returns() {
     let old = disputed_within_a_segment();
     let mut new = old.successor(|genesis| genesis.conflict = None);
