@@ -7,7 +7,9 @@ const MOVED_TO: &str = "moved-to";
 impl Archive {
     /// Where the archive went, if this copy was left behind.
     pub async fn moved_to(&self) -> Result<Option<Location>> {
-        let place = self.get(MOVED_TO).await?.map(|note| String::from_utf8_lossy(&note).parse());
+        // A second pass of copying brings the note along to the new place.
+        let note = self.get(MOVED_TO).await?.filter(|note| note != self.location());
+        let place = note.map(|note| String::from_utf8_lossy(&note).parse());
         place.transpose().map_err(|_| Error::Damaged { name: MOVED_TO.into() })
     }
 

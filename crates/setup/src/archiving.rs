@@ -1,5 +1,7 @@
 //! Giving a cluster its archive, and each node the key to it.
 
+pub use super::moving::Consent;
+
 use super::wrapping::{self, WrappingKey};
 use super::{Config, Directory, moving};
 use anyhow::{Context, Result, bail, ensure};
@@ -20,17 +22,6 @@ pub struct Choice {
     /// s3://BUCKET/PREFIX, or a folder that every node has mounted. With all nodes on loopback, DIR/archive by default
     #[arg(long)]
     pub archive: Option<Location>,
-}
-
-/// What the operator lets a new place lack.
-#[derive(clap::Args, Clone, Copy, Default)]
-pub struct Consent {
-    /// Begins an empty archive in a new place, although the old one is still there
-    #[arg(long, requires = "archive")]
-    empty: bool,
-    /// Even if the place holds an old copy, or the old one is gone. Only the nodes' disks then have any later changes, until they have started
-    #[arg(long)]
-    accept_older_copy: bool,
 }
 
 impl Choice {
@@ -96,17 +87,7 @@ pub async fn set(dir: &Directory, choice: &Choice, consent: Consent) -> Result<(
     let key = cluster_key(dir, &configs)?;
     let place = location.seen_from(&dir.join(""));
     let new = Archive::open(&place, key.clone())?;
-    if let Some(earlier) = earlier.as_ref().filter(|&it| *it != place && !consent.empty && !consent.accept_older_copy) {
-        let old = Archive::open(earlier, key.clone())?;
-        moving::check_at_hand(&old).await?;
-        moving::check_copied(&old, &new).await?;
-    }
-    new.establish().await?;
-    let accepts_older = consent.accept_older_copy || (consent.empty && !moving::has_record(&new).await?);
-    for copy in moving::other_copies(&new, &key, earlier, accepts_older).await? {
-        copy.note_move(&new).await.or_else(|error| if accepts_older { Ok(()) } else { Err(error) })?;
-    }
-    new.note_arrival().await?;
+    moving::arrive(&new, &key, earlier, &configs[0].cluster, consent).await?;
     configs.iter().try_for_each(|config| dir.give_secrets(config))?;
     for file in files {
         let text = with_archive(&String::from_utf8(super::read(&file)?)?, &location);

@@ -1,24 +1,67 @@
 //! The other copies of an archive, for a command that makes one copy the cluster's.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use archive::{Archive, Error, Key, Location};
 use consensus::Record;
+use futures::TryFutureExt;
 
 const WAY_ON: &str = "If it is lost or damaged, --accept-older-copy gives up its later changes, revocations included";
 
-/// Refuses a place with no record while the old one has one, since that is more often mistyped than meant.
-pub async fn check_copied(old: &Archive, new: &Archive) -> Result<()> {
-    ensure!(
-        has_record(new).await? || !has_record(old).await?,
-        "{} holds no copy of the archive {}. Copy all objects there first, or give --empty to begin a new archive, which \
-         lacks whatever only the old one has",
-        new.location(),
-        old.location()
-    );
-    Ok(())
+/// What the operator lets a new place lack.
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct Consent {
+    /// Begins an empty archive in a new place, although the old one is still there
+    #[arg(long, requires = "archive")]
+    empty: bool,
+    /// Even if the place holds an old copy, or the old one is gone. Only the nodes' disks then have any later changes, until they have started
+    #[arg(long)]
+    accept_older_copy: bool,
 }
 
-pub async fn has_record(archive: &Archive) -> archive::Result<bool> {
+/// Makes `new` the archive of `cluster`, in place of the `earlier` one, which may be the same.
+pub async fn arrive(
+    new: &Archive,
+    key: &Key,
+    earlier: Option<Location>,
+    cluster: &str,
+    consent: Consent,
+) -> Result<()> {
+    let is_empty = !has_record(new).await?;
+    let accepts_older = consent.accept_older_copy || (consent.empty && is_empty);
+    if let Some(earlier) = earlier.as_ref().filter(|it| it.to_string() != new.location() && !consent.empty) {
+        let old = async { Archive::open(earlier, key.clone()) }.and_then(async |old| {
+            old.check().await?;
+            has_record(&old).await
+        });
+        let had_record = old.await;
+        // An empty place is more often mistyped than meant.
+        ensure!(
+            !is_empty || had_record == Ok(false),
+            "{} holds no copy of the archive {earlier}. Copy all objects there first, or give --empty to begin a new \
+             archive, which lacks whatever only the old one has",
+            new.location()
+        );
+        // One that is away can neither be compared nor told, and would pass for the archive once it is back.
+        if let Some(error) = had_record.err().filter(|_| !accepts_older) {
+            bail!("{error}. It must be there to be told of the move. If it is gone for good, give --accept-older-copy");
+        }
+    }
+    new.establish().await?;
+    let copies = other_copies(new, key, earlier, accepts_older).await?;
+    for copy in &copies {
+        ensure!(
+            !Record::is_taken_from(copy, cluster).await?,
+            "another cluster has been restored from {}, and has replaced this one. Name that cluster's folder with --dir",
+            copy.location()
+        );
+    }
+    for copy in &copies {
+        copy.note_move(new).await.or_else(|error| if accepts_older { Ok(()) } else { Err(error) })?;
+    }
+    Ok(new.note_arrival().await?)
+}
+
+async fn has_record(archive: &Archive) -> archive::Result<bool> {
     Ok(archive.is_established().await? && Record::length(archive).await? > 0)
 }
 
@@ -73,11 +116,4 @@ pub async fn other_copies(
         );
     }
     Ok(copies)
-}
-
-/// An old place that is away can neither be compared nor told of the move, and would pass for the archive once it is back.
-pub async fn check_at_hand(old: &Archive) -> Result<()> {
-    old.check().await.context(
-        "the old archive must be there to be told of the move. If it is gone for good, give --accept-older-copy",
-    )
 }

@@ -7,7 +7,7 @@
 
 use crate::client::Consensus;
 use crate::node::LocalNode;
-use crate::record::refused;
+use crate::record::{Record, refused};
 use crate::rule::is_majority;
 use archive::{Challenge, Error};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -148,7 +148,7 @@ impl LocalNode {
             (Ok(Some(new)), _) => {
                 let error = refused(format!("{} has moved to {new}. {HAND_OUT}", archive.location()));
                 // A restore leaves such a note too, and a replaced node stays up to say that it was replaced.
-                let is_own = self.record.owner().await.is_ok_and(|owner| owner.is_none_or(|it| it == self.cluster));
+                let is_own = Record::is_taken_from(archive, &self.cluster).await == Ok(false);
                 if is_own { Verdict::Stray(error) } else { Verdict::Unknown(error) }
             }
             (Err(error), _) => Verdict::Unknown(error),

@@ -70,6 +70,11 @@ impl Record {
         archive.begin_roll_call().await
     }
 
+    /// Whether `restore` has given `archive` to another cluster.
+    pub async fn is_taken_from(archive: &Archive, cluster: &str) -> Result<bool> {
+        Ok(RecordLog::new(archive).owner().await?.is_some_and(|owner| owner != cluster))
+    }
+
     /// The same state as the start of a rehearsal's record, which [`Self::take_over`] then writes in an empty archive.
     pub fn for_rehearsal(self) -> Self {
         Self { state: self.state.for_rehearsal(), position: Position::START, overrules: 0, ..self }

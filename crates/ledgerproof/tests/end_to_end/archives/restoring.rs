@@ -190,6 +190,9 @@ async fn a_restore_refuses_an_old_copy_of_the_archive(it: Archived) -> Result<()
     it.tamper(|_| copy(&aside, &there)).await?;
 
     it.restore("accepted", &[text(&backup), "--accept-older-copy"])?;
+    let revive = ["set-archive", "--dir=cluster", "--archive=third", "--empty"];
+    let revived = run(Command::new(&it.world.turn.site.binary).args(revive).current_dir(it.dir()));
+    assert!(format!("{revived:?}").contains("has replaced this one"), "{revived:?}");
     it.world.cluster.start()?;
     assert_taken_over(&it).await
 }

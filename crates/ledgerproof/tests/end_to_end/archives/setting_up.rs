@@ -141,6 +141,7 @@ async fn a_move_needs_a_copy_and_a_node_that_has_missed_it_ends() -> Result<()> 
     world.cluster.kill()?;
     let (earlier, mut set) = (fs::read(&config)?, set_archive(site, "moved"));
     assert_fails(&mut set, "holds no copy");
+    assert_fails(set_archive(site, "moved").arg("--accept-older-copy"), "holds no copy");
     assert!(!site.dir.join("moved").exists() && fs::read(&config)? == earlier);
 
     copy(&site.dir.join("cluster/archive"), &site.dir.join("moved"))?;
@@ -194,6 +195,8 @@ async fn a_move_to_an_outdated_copy_needs_consent() -> Result<()> {
     assert_fails(&mut set_archive(site, "moved"), "to be told of the move");
     fs::rename(site.dir.join("away"), &first)?;
     run(&mut set_archive(site, "moved"))?;
+    // A second pass brings the note of the move along.
+    copy(&first, &second)?;
 
     add_user("later").await?;
     let refuses_the_way_back = || assert_fails(&mut set_archive(site, "cluster/archive"), "is an old copy");
