@@ -194,6 +194,18 @@ fn gaps_in_history_and_at_the_tip_are_listed_while_the_stores_that_take_writes_a
 }
 
 #[test]
+fn a_gap_in_history_is_listed_while_every_store_drains() {
+    on_virtual_time(async {
+        let (world, replicas) = world(0);
+        replicas.iter().for_each(|replica| _ = replica.mood.lock().lies.insert(100, Lie::Skip));
+        for node in crate::standstills::start(&world, &replicas) {
+            world.command(Command::SetDraining { node: node.vitals().node().clone(), draining: true }).unwrap();
+        }
+        world.until("listed it", MINUTE, |state| !state.log.gaps.is_empty()).await;
+    });
+}
+
+#[test]
 fn a_checkpoint_that_its_announcer_left_out_is_had_from_another_endpoint() {
     on_seeds(async |seed| {
         let (world, replicas) = world(seed);

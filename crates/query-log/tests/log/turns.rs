@@ -113,11 +113,13 @@ async fn a_collector_that_dies_or_freezes_is_passed_over_before_that() -> Result
     another_collects(&cluster).await
 }
 
-/// Each of its requests would succeed, so it never gives its turn up.
+/// With the shorter delay each of its requests succeeds, so it never gives its turn up.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_collector_whose_archive_is_slow_is_passed_over_by_one_whose_archive_is_not() -> Result<()> {
-    let (cluster, first) = with_a_slow_collector(FOR_EVER, Duration::from_secs(9)).await?;
-    another_collects(&cluster).await?;
-    assert!(!first.is_finished(), "it waited for the whole turn");
+    for delay in [Duration::from_secs(9), FOR_EVER] {
+        let (cluster, first) = with_a_slow_collector(FOR_EVER, delay).await?;
+        another_collects(&cluster).await?;
+        assert!(delay == FOR_EVER || !first.is_finished(), "it waited for the whole turn");
+    }
     Ok(())
 }
