@@ -230,3 +230,22 @@ async fn the_text_of_a_date_meets_an_earlier_period_from_data_in_any_zone() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_filter_above_nested_unions_sees_their_converted_values() {
+    let cluster = Cluster::new().await;
+    let blocks = "select time, time::date d, time::timestamp wall, block n from blocks where block <= 400";
+    for (first, second, condition) in
+        [("d", "time", "extract(hour from x) = 0"), ("wall", "time", "extract(hour from x) < 9"), ("n", "2.5", "x > 1")]
+    {
+        let rows = format!(
+            "select {first}, n from k union all select {second}, 1 from k union all select null, sum(n) from k"
+        );
+        let counted = async |count: String, filter: String| {
+            let sql = format!("with k as ({blocks}) select {count} from ({rows}) t(x, n) {filter}");
+            rows_in(&cluster, "America/New_York", &sql).await.unwrap()
+        };
+        let expected = counted(format!("sum(n) filter (where {condition})"), String::new()).await;
+        assert_eq!(counted("sum(n)".into(), format!("where {condition}")).await, expected, "{condition}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use crate::bind::names::own_name_of;
 use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
@@ -31,9 +31,21 @@ impl OptimizerRule for PushFiltersToTotals {
             LogicalPlan::Aggregate(rows) if matches!(rows.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
                 Ok(Transformed::no(plan))
             }
-            _ => PushDownFilter::new().rewrite(plan, config),
+            _ => PushDownFilter::new().rewrite(with_full_names(plan)?, config),
         }
     }
+}
+
+/// Has a filter name each column just as its input does. Elsewhere `d` can stand for `k.d`, but a condition on `d` would
+/// pass the step that computes `k.d` unchanged.
+fn with_full_names(step: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Filter(filter) = &step else { return Ok(step) };
+    let columns = filter.input.schema().clone();
+    let in_full = |part: Expr| {
+        let found = part.try_as_col().and_then(|column| columns.maybe_index_of_column(column));
+        Ok(found.map_or(Transformed::no(part), |nth| Transformed::yes(columns.qualified_field(nth).into())))
+    };
+    Ok(step.map_expressions(|condition| condition.transform_up(in_full))?.data)
 }
 
 /// DataFusion's search for join keys, kept to equalities. A join has one rule for NULL in all its keys, and so

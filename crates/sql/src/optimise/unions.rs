@@ -30,10 +30,7 @@ impl OptimizerRule for FlattenUnions {
 
 fn with_names(branch: LogicalPlan, names: &DFSchema) -> Result<Transformed<LogicalPlan>> {
     let (own, wanted) = (branch.schema().columns(), names.columns());
-    let answers_to = |(own, wanted): (&Column, &Column)| {
-        own.name == wanted.name && (wanted.relation.is_none() || own.relation == wanted.relation)
-    };
-    if own.iter().zip(&wanted).all(answers_to) {
+    if own == wanted {
         return Ok(Transformed::no(branch));
     }
     let renamed = |(own, wanted): (Column, Column)| Expr::Column(own).alias_qualified(wanted.relation, wanted.name);
