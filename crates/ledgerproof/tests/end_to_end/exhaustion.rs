@@ -72,7 +72,7 @@ async fn work_that_gives_no_rows_stops_when_its_client_has_gone() -> Result<()> 
     for rows in [
         format!("{a} JOIN {b} ON a.n % 2 = b.n % 2 AND a.n + b.n < 0"),
         format!("{a} JOIN {b} ON a.n + b.n < 0"),
-        format!("{a} WHERE NOT EXISTS (SELECT FROM {b} WHERE a.n % 2 = b.n % 2)"),
+        format!("{a} WHERE NOT EXISTS (SELECT FROM {b} WHERE a.n % 2 = b.n % 2 AND a.n + b.n > 0)"),
         format!("generate_series(1, {{rows}}::bigint * {{rows}}) a(n) WHERE {powers} < 0"),
         format!("(SELECT n FROM {a} GROUP BY n) g WHERE {powers} + {} < 0", powers.replace("150", "140")),
     ] {

@@ -1,7 +1,8 @@
-//! Joins with no equality, of which one side is larger than memory.
+//! Joins that could run for ever: with no equality and a side that is larger than memory, or with few distinct keys.
 
 use crate::fixture::*;
 use query::Config;
+use std::time::Duration;
 
 #[tokio::test]
 async fn a_join_with_no_equality_whose_kept_side_does_not_fit_repeats_no_row() {
@@ -38,5 +39,34 @@ async fn a_range_join_keeps_the_side_that_fits_whichever_was_guessed_to() {
     let cluster = Cluster::empty(None, small).await.filled().await;
     for sql in queries {
         assert_eq!(cluster.rows(&sql).await, roomy.rows(&sql.replace("400, 'x'", "1, 'x'")).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn nested_joins_with_no_equality_each_swap_their_sides_once() {
+    let limits = |it: &mut Config| (it.memory_bytes, it.time_limit) = (32 << 20, Duration::from_secs(200));
+    let large = "(select n, lpad('', 100, 'x') t from generate_series(1, 400000) s(n))".to_string();
+    let small = "(select unnest(array[1]) m)";
+    let join = |rows, _| format!("(select coalesce(m, n) n, t from {rows} a left join {small} b on n + m < 0)");
+    let sql = format!("select count(t), max(n) from {} r", (0..16).fold(large, join));
+    Cluster::empty(None, limits).await.expect(&[(sql, "400000 400000")]).await;
+}
+
+#[tokio::test]
+async fn a_value_that_a_subquery_repeats_is_compared_once() {
+    let rows = |values| format!("(select nullif(n % {values}, 0) v from generate_series(1, 600000) s(n))");
+    let (few, more) = (rows(3), rows(4));
+    let count = |test: String| format!("select count(*) from {more} a where {test}");
+    let cases = [
+        (count(format!("v not in (select v from {few} b where v is not null)")), "150000"),
+        (count(format!("v not in (select v from {few} b)")), "0"),
+        (count(format!("v in (select v from {few} b)")), "300000"),
+        (count(format!("v is null or v in (select v from {few} b)")), "450000"),
+        (count(format!("not exists (select from {few} b where b.v = a.v)")), "300000"),
+        (count(format!("exists (select from {few} b where b.v % 2 = a.v % 2 and b.v < a.v)")), "150000"),
+    ];
+    for wide_rows in [0, u64::MAX] {
+        let limits = |it: &mut Config| (it.wide_rows, it.time_limit) = (wide_rows, Duration::from_secs(60));
+        Cluster::empty(None, limits).await.expect(&cases).await;
     }
 }

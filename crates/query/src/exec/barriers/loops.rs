@@ -5,7 +5,7 @@
 use super::{Barrier, BarrierExec, Plan, afresh};
 use crate::memory::Copying;
 use datafusion::arrow::array::RecordBatch;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DataFusionError, Result, internal_err};
 use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext, runtime_env::RuntimeEnv};
@@ -80,8 +80,8 @@ fn swapped(join: &Plan, disk: &Arc<DiskManager>) -> Result<Plan> {
     let [left, right] = join.children()[..] else { return internal_err!("a join has two sides") };
     let partitioning = join.output_partitioning().clone();
     let dealt = Partitioning::RoundRobinBatch(partitioning.partition_count());
-    let kept: Plan = Arc::new(CoalescePartitionsExec::new(afresh(bare(right))?));
-    let passing: Plan = Arc::new(RepartitionExec::try_new(afresh(bare(left))?, dealt)?);
+    let kept: Plan = Arc::new(CoalescePartitionsExec::new(again(right)?));
+    let passing: Plan = Arc::new(RepartitionExec::try_new(again(left)?, dealt)?);
     let copied = Copying::of(join).into_iter().flatten().zip([kept, passing]);
     let mut sides: Vec<_> =
         copied.map(|(copying, side)| with_barrier(on_disk(&side, disk), Barrier::Copied(copying))).collect();
@@ -95,6 +95,15 @@ fn swapped(join: &Plan, disk: &Arc<DiskManager>) -> Result<Plan> {
         }
         _ => Ok(rows),
     }
+}
+
+/// `side`, to be read once more. Its own joins stay swapped, or each level of them would double the tries.
+fn again(side: &Plan) -> Result<Plan> {
+    let as_it_ran = |step: Plan| {
+        let swapped = step.downcast_ref::<BarrierExec>().and_then(|it| it.run.swapped.lock().clone());
+        Ok(swapped.map_or(Transformed::no(step), Transformed::yes))
+    };
+    afresh(bare(side).transform_down(as_it_ran)?.data)
 }
 
 /// A join or one of its sides, without the barriers that it got as such.

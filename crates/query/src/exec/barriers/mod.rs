@@ -1,8 +1,9 @@
-//! A step that passes rows on unchanged, and stands where DataFusion has to be held back.
+//! A step that passes rows on, and stands where DataFusion has to be held back.
 
 mod loops;
 mod orders;
 mod pacing;
+mod repeats;
 mod restraint;
 
 pub(crate) use {orders::ForgetOrders, pacing::yielding, restraint::Restrain};
@@ -29,6 +30,7 @@ pub(crate) fn execute(plan: Plan, context: Arc<TaskContext>) -> Result<SendableR
 
 /// `plan` as it runs, with the steps that no rule knows, and that cannot be sent to another node.
 pub(crate) fn ready(plan: Plan, context: &TaskContext) -> Result<Plan> {
+    let plan = plan.transform_up(repeats::thinned)?.data;
     let (paced, disk) = (plan.transform_up(pacing::paced)?.data, &context.runtime_env().disk_manager);
     let held = paced.transform_up(|step| loops::never_spilled(step, disk))?.data;
     with_quick_groups(held.transform_up(with_own_rounds)?.data)
@@ -67,11 +69,13 @@ enum Barrier {
     Kept,
     /// The input is a nested loop, which may keep its other side instead.
     Swappable,
+    /// Most rows that repeat an earlier one in these values are dropped.
+    Thinned(repeats::Compared),
     /// The input spills to this disk, or with none not at all.
     Disk(Option<Arc<DiskManager>>),
 }
 
-/// Passes its input on unchanged.
+/// Passes on the rows of its input that can matter.
 #[derive(Debug)]
 struct BarrierExec {
     input: Plan,
@@ -97,7 +101,7 @@ impl DisplayAs for BarrierExec {
         let held_back = match self.barrier {
             Barrier::Unknown => "order",
             Barrier::Copied(_) | Barrier::Kept | Barrier::Swappable | Barrier::Disk(_) => "memory",
-            Barrier::Yielding | Barrier::Aside => "time",
+            Barrier::Yielding | Barrier::Aside | Barrier::Thinned(_) => "time",
         };
         write!(f, "BarrierExec: {held_back}")
     }
@@ -157,6 +161,10 @@ impl ExecutionPlan for BarrierExec {
             }
             Barrier::Yielding => pacing::yielding(pacing::cut(batches, &context)).boxed(),
             Barrier::Aside => pacing::aside(batches).boxed(),
+            Barrier::Thinned(compared) => {
+                let mut recent = repeats::Recent::default();
+                batches.map(move |batch| recent.new_rows(&batch?, &compared)).boxed()
+            }
             Barrier::Copied(copying) => {
                 let memory = MemoryConsumer::new(self.name()).register(context.memory_pool());
                 let mut seen = Seen::default();
