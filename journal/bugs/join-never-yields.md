@@ -17,6 +17,6 @@ was not enough for powers, of which one batch took over 2 s.
 **Cost.** Each such join costs a task and a change of threads for each batch. It was not measured apart.
 
 **Limit.** One pass of the planner and one search by a regular expression are library calls that cannot be interrupted (K39). Both are bounded
-by the limits on a statement's and a value's size.
+by the limits on a statement's and a value's size. That was not enough, and both were mended later: see [the search](one-search-cannot-be-stopped.md) and [the planner](planning-cannot-be-stopped.md).
 
 **Test.** `work_that_gives_no_rows_stops_when_its_client_has_gone` and `joins_that_pass_no_pair_keep_no_thread_from_another_user`.

@@ -16,7 +16,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, Sort, lit};
 use datafusion::physical_plan::{ExecutionPlan, collect};
-use sql::exact::{ADDRESS, HASH, is_hex, sizes::longest};
+use sql::exact::{ADDRESS, HASH, is_hex, sizes::MAX_CONSTANT_BYTES, sizes::longest};
 use std::{collections::HashSet, sync::Arc};
 
 /// The most addresses or hashes that are handed to a scan.
@@ -51,7 +51,8 @@ async fn inline_subqueries(plan: LogicalPlan, planner: &Scattering) -> Result<Lo
         step if takes_values(step) => step.apply_expressions(|whole| {
             whole.apply(|expr| {
                 if let Expr::ScalarSubquery(subquery) = expr {
-                    let most_bytes = if let LogicalPlan::Filter(_) = step { usize::MAX } else { MAX_RESULT_BYTES };
+                    let most_bytes =
+                        if let LogicalPlan::Filter(_) = step { MAX_CONSTANT_BYTES } else { MAX_RESULT_BYTES };
                     subqueries
                         .extend(subquery.outer_ref_columns.is_empty().then(|| (subquery.subquery.clone(), most_bytes)));
                 }

@@ -10,8 +10,11 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, scalar_subquery::ScalarSubqueryExec, unnest::UnnestExec};
 use parking_lot::Mutex;
-use sql::exact::sizes::{is_unbounded, longest};
+use sql::exact::sizes::{MAX_BATCH_BYTES, is_unbounded, longest};
 use std::{collections::BTreeMap, sync::Arc};
+
+/// About how many copies of a subquery's value the calls of one expression hold at once.
+const SUBQUERY_COPIES: usize = 32;
 
 /// How a step copies the rows of one of its inputs.
 #[derive(Clone, Debug)]
@@ -21,7 +24,7 @@ pub(crate) enum Copying {
     /// The copies of a plan that run a fragment's parts share `left`, as they may share a hash table. So it has the most
     /// that each partition of the left side has given in any one run, and never a total over runs.
     Join { side: usize, left: Arc<Mutex<BTreeMap<usize, Seen>>> },
-    /// Into every row of a batch.
+    /// Into each call that names it, and into the rows of a batch as far as the limit on a column allows.
     Subquery,
     /// Into `results` new columns, of a batch or of all the rows, which the window then also holds and copies.
     Window { results: usize, holds_all: bool },
@@ -100,7 +103,10 @@ impl Copying {
                     |own: Seen, other: Seen| (BATCH_ROWS * own.widest).min(own.bytes.saturating_mul(other.rows));
                 Ok(copies(left, *seen) + copies(*seen, left))
             }
-            Self::Subquery => seen.add(rows, columns).map(|()| BATCH_ROWS * seen.widest),
+            Self::Subquery => {
+                seen.add(rows, columns)?;
+                Ok(SUBQUERY_COPIES * seen.widest + MAX_BATCH_BYTES.min(BATCH_ROWS * seen.widest))
+            }
             Self::Window { results, holds_all } => {
                 seen.add(rows, columns)?;
                 let (rows, held) = if *holds_all { (seen.rows, seen.bytes) } else { (seen.rows.min(BATCH_ROWS), 0) };

@@ -84,17 +84,17 @@ impl LookUp {
         let (mut nodes, mut queries, mut selects, mut tables) = (0, 0, 0, 0);
         let check = |step: Step| {
             match step {
-                Leave(_) => return Ok(()),
+                Leave(_) => return true,
                 Enter(Node::Statement(Statement::Query(_))) => {}
                 Enter(Node::Query(_)) => queries += 1,
                 Enter(Node::Select(_)) => selects += 1,
                 Enter(Node::Relation(TableFactor::Table { args: None, alias: None, .. })) => tables += 1,
                 Enter(Node::Expr(expr)) if is_plain(expr, params) => nodes += 1,
-                Enter(_) => return Err(()),
+                Enter(_) => return false,
             }
-            (nodes <= MAX_NODES && queries.max(selects).max(tables) <= 1).then_some(()).ok_or(())
+            nodes <= MAX_NODES && queries.max(selects).max(tables) <= 1
         };
-        statement.try_walk(check).ok().filter(|()| statement.to_string().len() <= MAX_BYTES)?;
+        (statement.all(check) && statement.to_string().len() <= MAX_BYTES).then_some(())?;
         let (mut statement, mut found, mut left) = (Box::new(statement.clone()), Vec::new(), Vec::new());
         statement.walk(|step| match step {
             Enter(Node::Select(select)) => select.selection.iter_mut().for_each(|it| mask(it, params, &mut found)),

@@ -259,10 +259,13 @@ async fn regular_expressions_stop_before_they_fill_the_memory() {
     let cases = [
         (over(nested(64), 1), "1"),
         (over(nested(65), 1), "!may have 64 groups"),
-        (over(format!("regexp_replace(t, '.*', '{}')", r"\&".repeat(32)), 16), "!matches of a regular expression"),
+        (
+            over(format!("regexp_replace(t, '.*', '{}')", r"\&".repeat(32)), 16),
+            "!builds text or lists that are too long",
+        ),
         (
             over(format!("regexp_match(t, '{}.*{}')", "(".repeat(60), ")".repeat(60)), 8),
-            "!matches of a regular expression",
+            "!builds text or lists that are too long",
         ),
     ];
     Cluster::new().await.expect(&cases).await;

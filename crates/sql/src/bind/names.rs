@@ -55,6 +55,7 @@ pub(crate) fn rewrite_step(step: LogicalPlan, rewrite: &mut Rewrite) -> Result<T
     };
     let names = NamePreserver::new(&step);
     let mut whole = |mut expr| {
+        crate::stop::check()?;
         let name = names.save(&expr);
         let key_names: Vec<_> = grouping_keys(&mut expr).iter().map(|key| names.save(key)).collect();
         let restore = |mut expr| {

@@ -4,14 +4,16 @@ use super::arithmetic::{Operation, check_bits, check_untied};
 use super::convert::{convert, with_places};
 use super::pattern::{self, with_backslashes};
 use super::{float, letters::Case, regex::Search, runs::ByRuns, sizes::Size, time::Clock};
+use super::{library::Library, like, sizes::is_short, slices, slices::Cost};
 use crate::error::invalid;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array, ListArray};
 use datafusion::arrow::compute::{is_null, nullif, take};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Int64Type};
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::{Arc, LazyLock};
@@ -25,6 +27,9 @@ pub enum Exact {
     Cast(#[serde(serialize_with = "write_type", deserialize_with = "read_type")] DataType),
     Time(Clock),
     ByRuns(ByRuns),
+    Library(Library),
+    /// See [`like`].
+    Like,
     /// A `LIKE` pattern with this escape character, as one with a backslash.
     Pattern(char),
     Search(Search),
@@ -120,6 +125,8 @@ impl ScalarUDFImpl for Exact {
             Self::Time(Clock::ToWall(name) | Clock::FromWall(name)) => name,
             Self::Time(_) => "exact_time",
             Self::ByRuns(_) => "by_runs",
+            Self::Library(function) => function.0.name(),
+            Self::Like => "like",
             Self::Pattern(_) => "pattern",
             Self::Search(_) => "search",
             Self::Part => "part",
@@ -150,7 +157,25 @@ impl ScalarUDFImpl for Exact {
     }
 
     fn signature(&self) -> &Signature {
-        &AS_GIVEN
+        if let Self::Library(function) = self { function.0.signature() } else { &AS_GIVEN }
+    }
+
+    fn coerce_types(&self, args: &[DataType]) -> Result<Vec<DataType>> {
+        if let Self::Library(function) = self { function.0.coerce_types(args) } else { Ok(args.into()) }
+    }
+
+    /// A pattern that has turned out short is given back to the optimiser.
+    fn simplify(&self, mut args: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        Ok(match (self, &mut args[..]) {
+            (Self::Like, [text, pattern])
+                if is_short(pattern)
+                    && let Some(pattern) = pattern.as_literal()
+                    && let Some(text_type) = context.get_data_type(text).ok().filter(DataType::is_string) =>
+            {
+                ExprSimplifyResult::Simplified(std::mem::take(text).like(lit(pattern.cast_to(&text_type)?)))
+            }
+            _ => ExprSimplifyResult::Original(args),
+        })
     }
 
     fn return_type(&self, args: &[DataType]) -> Result<DataType> {
@@ -159,6 +184,8 @@ impl ScalarUDFImpl for Exact {
             Self::Cast(to) => to.clone(),
             Self::Time(clock) => clock.result_type(&args[0]),
             Self::ByRuns(by_runs) => by_runs.function().return_type(args)?,
+            Self::Library(function) => function.0.return_type(args)?,
+            Self::Like => DataType::Boolean,
             Self::Pattern(_) | Self::Part | Self::Case(_) | Self::Places(_) => DataType::Utf8,
             Self::Search(search) => search.result_type(),
             Self::NotNegative => DataType::Int64,
@@ -172,8 +199,12 @@ impl ScalarUDFImpl for Exact {
 
     /// Those that are put into a finished plan must not change what it says of NULL.
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
-        if let Self::ByRuns(by_runs) = self {
-            return by_runs.function().return_field_from_args(call);
+        // Every pass of the planner asks this again at each level of nested calls.
+        crate::stop::check()?;
+        match self {
+            Self::ByRuns(by_runs) => return by_runs.function().return_field_from_args(call),
+            Self::Library(function) => return function.0.return_field_from_args(call),
+            _ => {}
         }
         let types: Vec<_> = call.arg_fields.iter().map(|arg| arg.data_type().clone()).collect();
         let keeps_nulls = matches!(
@@ -191,6 +222,13 @@ impl ScalarUDFImpl for Exact {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         crate::stop::check()?;
+        let cost = if let Self::Library(function) = self { function.cost() } else { Cost::Sum };
+        slices::invoke(call, cost, |call| self.invoke(call))
+    }
+}
+
+impl Exact {
+    fn invoke(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let is_constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { call.number_rows };
         // The others take one value for a whole column.
@@ -202,6 +240,8 @@ impl ScalarUDFImpl for Exact {
         let args = call.args.iter().cloned().map(array).collect::<Result<Vec<ArrayRef>>>()?;
         let result = match self {
             Self::ByRuns(by_runs) => return by_runs.invoke(call),
+            Self::Library(function) => return function.0.invoke_with_args(call),
+            Self::Like => like::apply(&args, rows)?,
             Self::Cast(to) => convert(&args[0], to)?,
             Self::Time(clock) => clock.apply(&args)?,
             Self::Pattern(escape) => with_backslashes(&args[0], *escape)?,

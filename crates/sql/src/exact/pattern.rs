@@ -33,7 +33,8 @@ pub(crate) fn with_backslashes(patterns: &ArrayRef, escape: char) -> Result<Arra
 pub(super) fn check_groups(source: &str, groups: usize, ignores_case: bool) -> Result<(), QueryError> {
     let has_choice = ["|", ")?", ")*", ")+", "){"].iter().any(|mark| source.contains(mark));
     let syntax = syntax::Config::new().dot_matches_new_line(true).case_insensitive(ignores_case);
-    let is_ambiguous = || onepass::Builder::new().syntax(syntax).build(source).is_err();
+    let config = onepass::Config::new().size_limit(Some(super::sizes::MAX_BATCH_BYTES));
+    let is_ambiguous = || onepass::Builder::new().configure(config).syntax(syntax).build(source).is_err();
     if groups > 0 && has_choice && (repeats_inner_group(source) || is_ambiguous()) {
         return invalid!(
             Unsupported:

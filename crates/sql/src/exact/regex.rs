@@ -3,7 +3,8 @@
 //! Rust's give other meanings to some escapes and to marks within brackets, and take the first alternative that matches
 //! where PostgreSQL takes the longest.
 
-use super::{convert::strict_cast, sizes::MAX_BATCH_BYTES};
+use super::regex_work::{self, Work};
+use super::{convert::strict_cast, sizes::MAX_BATCH_BYTES, sizes::MAX_CONSTANT_BYTES};
 use crate::{QueryError, error::invalid};
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListBuilder};
 use datafusion::arrow::array::{StringArray, StringBuilder};
@@ -41,19 +42,19 @@ impl Search {
         let call = Call { search: self, texts, rows, budget: Budget::default() };
         Ok(match self {
             Self::Like => {
-                Arc::new(BooleanArray::from(call.each(|pattern, row| Some(pattern.first.is_match(call.text(0, row))))?))
+                Arc::new(BooleanArray::from(call.each(|pattern, row| pattern.is_match(call.text(0, row)).map(Some))?))
             }
             Self::Groups => {
                 let mut lists = ListBuilder::new(StringBuilder::new());
-                lists.extend(call.each(|pattern, row| pattern.groups(call.text(0, row)))?);
+                lists.extend(call.each(|pattern, row| Ok(pattern.groups(call.text(0, row))))?);
                 Arc::new(lists.finish())
             }
-            Self::Substring => {
-                Arc::new(StringArray::from(call.each(|pattern, row| pattern.groups(call.text(0, row))?[0])?))
-            }
+            Self::Substring => Arc::new(StringArray::from(
+                call.each(|pattern, row| Ok(pattern.groups(call.text(0, row)).and_then(|groups| groups[0])))?,
+            )),
             Self::Replace => Arc::new(StringArray::from(call.each(|pattern, row| {
                 let most = if call.text(3, row).contains('g') { usize::MAX } else { 1 };
-                Some(pattern.replace(call.text(0, row), call.text(2, row), most))
+                Ok(Some(pattern.replace(call.text(0, row), call.text(2, row), most)))
             })?)),
         })
     }
@@ -80,7 +81,7 @@ impl Budget {
     /// Some patterns read the rest of the text for every match, so this is asked before each.
     fn check(&self) -> Result<(), QueryError> {
         if self.built_bytes.get() > MAX_BATCH_BYTES {
-            return Err(QueryError::Limit("the matches of a regular expression take too much memory".into()));
+            return Err(super::sizes::too_long());
         }
         crate::stop::check()
     }
@@ -91,7 +92,10 @@ impl Call {
         self.texts[nth].as_string::<i32>().value(row % self.texts[nth].len())
     }
 
-    fn each<T>(&self, result: impl Fn(&Pattern, usize) -> Option<T>) -> Result<Vec<Option<T>>, QueryError> {
+    fn each<T>(
+        &self,
+        result: impl Fn(&Pattern, usize) -> Result<Option<T>, QueryError>,
+    ) -> Result<Vec<Option<T>>, QueryError> {
         let mut compiled = None;
         let one = |row: usize| {
             if self.texts.iter().any(|arg| arg.is_null(row % arg.len())) {
@@ -103,7 +107,10 @@ impl Call {
                 _ => Pattern::new(written.0, written.1, self.search, &self.budget)?,
             };
             pattern.check(self.text(0, row))?;
-            let result = result(&compiled.insert((written, pattern)).1, row);
+            if self.search != Search::Like && !pattern.work.is_brief(self.text(0, row)) {
+                return Err(regex_work::too_long());
+            }
+            let result = result(&compiled.insert((written, pattern)).1, row)?;
             self.budget.check().map(|()| result)
         };
         // One value can take minutes, so the runtime's other tasks move to another thread.
@@ -115,6 +122,7 @@ struct Pattern<'a> {
     first: Regex,
     /// Finds the longest match from where `first` found one to start.
     longest: Option<Regex>,
+    work: Work,
     has_edge: bool,
     ignores_case: bool,
     budget: &'a Budget,
@@ -126,6 +134,9 @@ impl<'b> Pattern<'b> {
             flags.chars().find(|&flag| !("is".contains(flag) || flag == 'g' && search == Search::Replace))
         {
             return invalid!(Unsupported: "the flag {flag} is not supported here");
+        }
+        if written.len() > MAX_CONSTANT_BYTES {
+            return Err(QueryError::Limit(format!("a regular expression may have {MAX_CONSTANT_BYTES} bytes")));
         }
         let Translation { source, is_greedy, is_lazy, has_edge, ignores_case, groups } = Translation::of(written)?;
         let ignores_case = ignores_case || flags.contains('i');
@@ -139,16 +150,19 @@ impl<'b> Pattern<'b> {
                 Unsupported: "a pattern with *? or +? can have no greedy repeat and no |: use a class such as [^,]*"
             );
         }
+        regex_work::check_classes(&source)?;
+        let syntax = syntax::Config::new().dot_matches_new_line(true).case_insensitive(flags.contains('i'));
+        let work = Work::of(syntax::parse_with(&source, &syntax).or_else(|_| wrong(written))?)?;
+        let build = |kind| {
+            let built = Regex::builder().configure(Regex::config().match_kind(kind)).build_from_hir(work.pattern());
+            built.or_else(|_| wrong(written))
+        };
+        let first = build(MatchKind::LeftmostFirst)?;
         if search != Search::Like {
             super::pattern::check_groups(&source, groups, flags.contains('i'))?;
         }
-        let build = |kind| -> Result<_, QueryError> {
-            let syntax = syntax::Config::new().dot_matches_new_line(true).case_insensitive(flags.contains('i'));
-            let built = Regex::builder().syntax(syntax).configure(Regex::config().match_kind(kind)).build(&source);
-            built.map_or_else(|_| invalid!("'{written:.100}' is a wrong or unsupported regular expression"), Ok)
-        };
         let longest = (is_greedy && search != Search::Like).then(|| build(MatchKind::All)).transpose()?;
-        let pattern = Self { first: build(MatchKind::LeftmostFirst)?, longest, has_edge: false, ignores_case, budget };
+        let pattern = Self { first, longest, work, has_edge: false, ignores_case, budget };
         pattern.check(written).map(|()| Self { has_edge, ..pattern })
     }
 
@@ -167,6 +181,10 @@ impl<'b> Pattern<'b> {
         } else {
             Ok(())
         }
+    }
+
+    fn is_match(&self, text: &str) -> Result<bool, QueryError> {
+        if self.work.is_brief(text) { Ok(self.first.is_match(text)) } else { self.work.is_match_by_steps(text) }
     }
 
     fn matches(&self, text: &str) -> impl Iterator<Item = Captures> {
@@ -211,6 +229,10 @@ impl<'b> Pattern<'b> {
         }
         out + &text[copied..]
     }
+}
+
+fn wrong<T>(pattern: &str) -> Result<T, QueryError> {
+    invalid!("'{pattern:.100}' is a wrong or unsupported regular expression")
 }
 
 /// A pattern in Rust's syntax.

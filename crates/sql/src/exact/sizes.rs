@@ -1,10 +1,11 @@
 //! The limits on the text and lists that functions may build.
 
-use super::convert::strict_cast;
+use super::{convert::strict_cast, function::Exact};
 use crate::QueryError;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::arrow::{compute::max, error::ArrowError};
+use datafusion::{common::ScalarValue, logical_expr::Expr};
 use serde::{Deserialize, Serialize};
 
 /// No memory pool counts what a function builds, and it builds that for a whole batch of rows at once.
@@ -25,8 +26,16 @@ const MAX_INSERTION_BYTES: usize = 64;
 /// Room for the hex of any likely event's data.
 const MAX_VALUE_BYTES: usize = 1 << 20;
 /// A constant may be repeated for each row of a batch.
-pub(crate) const MAX_CONSTANT_BYTES: usize = 64 << 10;
-pub(crate) const MAX_BATCH_BYTES: usize = 64 << 20;
+pub const MAX_CONSTANT_BYTES: usize = 64 << 10;
+pub const MAX_BATCH_BYTES: usize = 64 << 20;
+/// Room for a hash, and a few marks around it.
+const SHORT_BYTES: usize = 80;
+
+pub(super) fn too_long() -> QueryError {
+    QueryError::Limit(TOO_LONG.into())
+}
+
+const TOO_LONG: &str = "the query builds text or lists that are too long";
 
 impl Size {
     /// A constant comes as one value, though it stands for `rows`.
@@ -35,17 +44,16 @@ impl Size {
             Ok::<_, QueryError>(max(strict_cast(values, &DataType::Int64)?.as_primitive::<Int64Type>()).unwrap_or(0))
         };
         let bytes = || values.to_data().get_slice_memory_size();
-        let too_long = "the query builds text or lists that are too long";
         let problem = match self {
             Self::Padding if greatest()? > MAX_PADDING => format!("text may be padded to {MAX_PADDING} characters"),
             Self::Insertion if longest(values)? > MAX_INSERTION_BYTES => {
                 format!("a replacement or separator may have {MAX_INSERTION_BYTES} bytes")
             }
             Self::Result if bytes()? > if is_constant { MAX_CONSTANT_BYTES } else { MAX_BATCH_BYTES } => {
-                too_long.into()
+                TOO_LONG.into()
             }
-            Self::Result if values.data_type().is_string() && longest(values)? > MAX_VALUE_BYTES => too_long.into(),
-            Self::Share(room) if bytes()? * if is_constant { rows } else { 1 } > room => too_long.into(),
+            Self::Result if values.data_type().is_string() && longest(values)? > MAX_VALUE_BYTES => TOO_LONG.into(),
+            Self::Share(room) if room < if is_constant { total(values)? * rows } else { bytes()? } => TOO_LONG.into(),
             _ => return Ok(()),
         };
         Err(QueryError::Limit(problem))
@@ -55,6 +63,39 @@ impl Size {
 /// Whether values of this type can have any size. A number has at most about a kilobyte.
 pub fn is_unbounded(data_type: &DataType) -> bool {
     data_type.is_string() || data_type.is_nested() || matches!(data_type, DataType::Binary | DataType::BinaryView)
+}
+
+/// Whether `expr` is a literal that costs little for each row, or for each byte of another value.
+pub(crate) fn is_short(expr: &Expr) -> bool {
+    match Exact::of(expr) {
+        Some((Exact::Limited(_), [value])) => is_short(value),
+        _ => expr.as_literal().is_some_and(|value| of_constant(value) <= SHORT_BYTES),
+    }
+}
+
+/// About the bytes of one copy of `value`.
+pub(crate) fn of_constant(value: &ScalarValue) -> usize {
+    match (value, value.try_as_str()) {
+        (_, Some(text)) => text.map_or(0, str::len),
+        (ScalarValue::List(list), _) => total(&**list).unwrap_or_else(|_| value.size()),
+        _ => value.data_type().primitive_width().unwrap_or_else(|| value.size() - size_of_val(value)),
+    }
+}
+
+/// About the bytes of a copy of `values` that shares nothing.
+pub(super) fn total(values: &dyn Array) -> Result<usize, ArrowError> {
+    let with_views = |bytes: usize| bytes + values.len() * size_of::<u128>();
+    Ok(match values.data_type() {
+        DataType::List(_) => {
+            let lists = values.as_list::<i32>();
+            let [first, end] = [0, lists.len()].map(|row| lists.offsets()[row] as usize);
+            total(&lists.values().slice(first, end - first))?
+        }
+        DataType::Struct(_) => values.as_struct().columns().iter().map(|it| total(it)).sum::<Result<_, _>>()?,
+        DataType::Utf8View => with_views(values.as_string_view().total_buffer_bytes_used()),
+        DataType::BinaryView => with_views(values.as_binary_view().total_buffer_bytes_used()),
+        _ => values.to_data().get_slice_memory_size()?,
+    })
 }
 
 /// About the bytes of the longest value, in a column whose values differ in size.

@@ -12,7 +12,9 @@ use super::{
     floats, functions::Deferred, hex_text, intervals, lineage::Scope, numerics, texts, times, widths, windows,
 };
 use crate::desugar::{lists, refusals};
-use crate::exact::{collecting::Collecting, is_hex, is_ours, sizes::Size, time::INTERVAL};
+use crate::exact::{
+    collecting::Collecting, is_hex, is_ours, like::stoppable, sizes::Size, sizes::is_short, time::INTERVAL,
+};
 use crate::optimise::{correlated, guards, repeats};
 use crate::{error::invalid, supported};
 use datafusion::arrow::datatypes::DataType;
@@ -63,6 +65,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let plan = plan.data.map_subqueries(exact_subquery)?.data;
     let has_results = matches!(plan, LogicalPlan::Projection(_));
     let exact_part = |part| {
+        crate::stop::check()?;
         let mut part = retyped(part, outer);
         lists::check_searched(&part, &schema)?;
         supported::types::check(&part, &schema)?;
@@ -231,6 +234,10 @@ fn exact_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             texts::use_backslashes(like);
             if std::mem::take(&mut like.case_insensitive) {
                 texts::lower_both([&mut like.expr, &mut like.pattern]);
+            }
+            // The optimiser would search a constant with Arrow's.
+            if !is_short(&like.pattern) {
+                return Ok(stoppable(like));
             }
         }
         Expr::Between(between) => {

@@ -268,6 +268,7 @@ impl ScalarUDFImpl for Deferred {
 
     /// That of the call which arguments of these types would resolve to.
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        crate::stop::check()?;
         let stand_in = |(field, value): (&FieldRef, &Option<&ScalarValue>)| match value {
             Some(value) => Ok(lit((*value).clone())),
             None => ScalarValue::try_from(field.data_type()).map(|null| cast(lit(null), field.data_type().clone())),

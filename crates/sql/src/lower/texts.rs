@@ -2,7 +2,7 @@
 
 use super::times::text_of;
 use crate::error::invalid;
-use crate::exact::{function::Exact, letters::Case, regex::Search, sizes::Size};
+use crate::exact::{function::Exact, letters::Case, library, regex::Search, sizes::Size};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{ExprSchema, Result};
 use datafusion::functions::core::expr_fn::nullif;
@@ -80,7 +80,7 @@ pub(crate) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
         ("decode", [digits, format]) if text_of(format) == Some("hex") && types[0].is_string() => {
             Exact::Cast(DataType::Binary).call(vec![binary_expr(lit("0x"), Operator::StringConcat, digits.clone())])
         }
-        _ => function.call(args),
+        _ => library::call(function, args, schema),
     };
     Ok(if GROWERS.contains(&function.name()) && !is_written { limited(call, Size::Result) } else { call })
 }

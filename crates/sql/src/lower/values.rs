@@ -35,6 +35,7 @@ impl RelationPlanner for TypedValues {
         relation: TableFactor,
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
+        crate::stop::check()?;
         let list = match &relation {
             TableFactor::Derived { subquery, alias: Some(alias), .. }
                 if alias.name.value == MARK
@@ -46,6 +47,7 @@ impl RelationPlanner for TypedValues {
         };
         let (none, mut rows) = (DFSchema::empty(), Vec::new());
         for row in &list.rows {
+            crate::stop::check()?;
             rows.push(row.iter().map(|cell| context.sql_to_expr(cell.clone(), &none)).collect::<Result<Vec<_>>>()?);
         }
         for nth in 0..rows.first().map_or(0, Vec::len) {

@@ -7,7 +7,7 @@ use crate::error::unsupported_subquery;
 use crate::exact::number::{Number, POWERS_OF_TEN};
 use crate::exact::time::{Clock, instant_type};
 use crate::exact::{ADDRESS, HASH, NUMERIC, arithmetic::Operation, distinct::CountDistinct, function::Exact};
-use crate::exact::{runs::ByRuns, sum::Summing};
+use crate::exact::{library, like, runs::ByRuns, sum::Summing};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -19,7 +19,7 @@ pub fn finished(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = budget::shared(rewritten(keyed, &mut |expr, schema| {
         let quickened =
             expr.transform_up(|part| repeats::each_key_once(part, schema)?.transform_data(|it| quicker(it, schema)))?;
-        quickened.transform_data(guards::guarded)
+        quickened.transform_data(guards::guarded)?.transform_data(|it| budget::with_bounded_copies(it, schema))
     })?)?;
     plan.transform_up_with_subqueries(derive_no_orders).map(|plan| plan.data)
 }
@@ -33,7 +33,8 @@ pub(crate) fn rewritten(plan: LogicalPlan, rewrite: &mut Rewrite) -> Result<Logi
     Ok(plan.transform_up_with_subqueries(in_step)?.data)
 }
 
-/// Puts a kernel of ours in place of one that fails or is far slower on the chain's types. Refuses a subquery that has none.
+/// Puts a kernel of ours in place of one that fails, cannot be stopped, or is far slower on the chain's types.
+/// Refuses a subquery that has none.
 fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     match &mut expr {
         Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_) | Expr::OuterReferenceColumn(..) => {
@@ -80,6 +81,11 @@ fn quicker(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             call.func = Arc::new(Exact::ByRuns(by_runs).into());
             Ok(Transformed::yes(expr))
         }
+        Expr::ScalarFunction(call) if let Some(sliced) = library::sliced(&call.func, &call.args, schema) => {
+            call.func = Arc::new(sliced.into());
+            Ok(Transformed::yes(expr))
+        }
+        Expr::Like(test) if !like::is_plain(&test.pattern) => Ok(Transformed::yes(like::stoppable(test))),
         Expr::Cast(cast)
             if *cast.field.data_type() == DataType::Date32
                 && cast.expr.get_type(schema).is_ok_and(|from| from == instant_type()) =>

@@ -3,6 +3,7 @@
 //! DataFusion's own loops check each subquery again for every one around it. That doubles their time with each level,
 //! as in a chain of CTEs that each read the last in a subquery, and nothing can stop them. These check each one once.
 
+use crate::stop;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::SessionState;
@@ -12,7 +13,10 @@ use datafusion::optimizer::ApplyOrder;
 
 pub fn analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let mut rules = state.analyzer().rules.iter();
-    checked(rules.try_fold(plan, |plan, rule| rule.analyze(plan, state.config_options()))?)
+    checked(rules.try_fold(plan, |plan, rule| {
+        stop::check()?;
+        rule.analyze(plan, state.config_options())
+    })?)
 }
 
 /// `plan` must have been analysed.
@@ -21,8 +25,10 @@ pub fn optimized(mut plan: LogicalPlan, state: &SessionState) -> Result<LogicalP
     for _ in 0..state.config_options().optimizer.max_passes {
         let before = plan.clone();
         for rule in state.optimizers() {
-            crate::stop::check()?;
-            let rewrite = |step| rule.rewrite(step, state);
+            let rewrite = |step| {
+                stop::check()?;
+                rule.rewrite(step, state)
+            };
             plan = match rule.apply_order() {
                 Some(ApplyOrder::TopDown) => plan.transform_down_with_subqueries(rewrite)?.data,
                 Some(ApplyOrder::BottomUp) => plan.transform_up_with_subqueries(rewrite)?.data,
@@ -51,6 +57,8 @@ fn checked(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(TreeNodeRecursion::Continue)
     };
     plan.apply_with_subqueries(|step| step.apply_expressions(|expr| expr.apply(|part| check(step, part))))?;
+    // A rule may have taken a stop for a type that it could not tell, and such a plan must not be kept.
+    stop::check()?;
     Ok(plan)
 }
 

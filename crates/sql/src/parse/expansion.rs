@@ -15,7 +15,7 @@ const MAX_TERMS: usize = 100_000;
 /// Room for the deepest expression that may be written, as it is planned.
 const MAX_LEVELS: usize = 2 * super::size::MAX_DEPTH;
 
-type Walk = datafusion::common::Result<TreeNodeRecursion>;
+pub(super) type Walk = datafusion::common::Result<TreeNodeRecursion>;
 
 fn too_large() -> QueryError {
     QueryError::Limit(format!(
@@ -97,6 +97,7 @@ pub(crate) fn check_step(step: &LogicalPlan) -> Walk {
 }
 
 fn write_out(expr: &planned::Expr, scope: &Scope, depth: usize, terms: &mut usize) -> Walk {
+    crate::stop::check()?;
     *terms += usize::from(expr.as_literal().is_none());
     if *terms > MAX_TERMS || depth > MAX_LEVELS {
         return Err(too_large().into());

@@ -1,9 +1,10 @@
 //! The one walk over a statement's syntax tree. The parser's own is compiled anew for each visitor, at over a megabyte each.
 
+use crate::{QueryError, stop};
 use datafusion::sql::sqlparser::ast::{
     Expr, OrderBy, Query, Select, SelectItem, Statement, TableFactor, VisitMut, VisitorMut, WindowSpec,
 };
-use std::{convert::Infallible, ops::ControlFlow};
+use std::ops::ControlFlow;
 
 pub enum Node<'a> {
     Statement(&'a mut Statement),
@@ -25,21 +26,31 @@ type Visit<'a> = dyn FnMut(Step) -> ControlFlow<()> + 'a;
 pub trait Tree {
     fn accept(&mut self, visit: &mut Visit);
 
-    /// Stops at the first error.
-    fn try_walk<E>(&mut self, mut visit: impl FnMut(Step) -> Result<(), E>) -> Result<(), E> {
+    /// Stops at the first error, or when the query is stopped.
+    fn try_walk<E: From<QueryError>>(&mut self, mut visit: impl FnMut(Step) -> Result<(), E>) -> Result<(), E> {
         let mut result = Ok(());
-        self.accept(&mut |step| {
-            result = visit(step);
-            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        self.all(|step| {
+            result = stop::check().map_err(E::from).and_then(|()| visit(step));
+            result.is_ok()
         });
         result
     }
 
     fn walk(&mut self, mut visit: impl FnMut(Step)) {
-        let Ok(()) = self.try_walk::<Infallible>(|step| {
+        self.all(|step| {
             visit(step);
-            Ok(())
+            true
         });
+    }
+
+    /// Stops at the first step that does not pass.
+    fn all(&mut self, mut passes: impl FnMut(Step) -> bool) -> bool {
+        let mut has_passed = true;
+        self.accept(&mut |step| {
+            has_passed = passes(step);
+            if has_passed { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        has_passed
     }
 
     /// Visits each expression after its operands.

@@ -260,6 +260,7 @@ impl Walk<'_> {
     }
 
     fn count(&mut self, origins: usize) -> Result<()> {
+        crate::stop::check()?;
         self.origins += origins;
         if self.origins > MAX_ORIGINS {
             return Err(QueryError::Limit("the query is too involved for its limits to be checked".into()).into());

@@ -29,7 +29,7 @@ pub struct Call {
     pub covers: Vec<String>,
     /// The values of each argument. One that must be a constant has only one.
     arguments: Vec<Vec<Sample>>,
-    kinds: Vec<Kind>,
+    pub kinds: Vec<Kind>,
 }
 
 fn product<T: Clone>(choices: &[Vec<T>]) -> Vec<Vec<T>> {

@@ -4,6 +4,7 @@
 //! compared at least once from each source. `LEDGERPROOF_TEST_NAME=lpad` tries one name.
 
 mod calls;
+mod long_values;
 mod manual;
 mod samples;
 

@@ -106,6 +106,7 @@ impl Ties {
         }
         let (input, names, mut has_changed) = (self.keyed(&window.input)?, NamePreserver::new(step), false);
         for expr in &mut open {
+            crate::stop::check()?;
             let Some(mut call) = call_in(expr).cloned() else { continue };
             let mut keys = input.after(&call.params.order_by);
             let mut added = keys.split_off(call.params.order_by.len());
@@ -125,6 +126,7 @@ impl Ties {
     }
 
     fn keyed(&mut self, plan: &LogicalPlan) -> Result<Keyed> {
+        crate::stop::check()?;
         if let Some(known) = self.settled.iter().find(|known| is_copy(&known.rows, plan)) {
             return Ok(known.clone());
         }
