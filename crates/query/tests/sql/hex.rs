@@ -73,6 +73,12 @@ async fn a_literal_is_read_in_lower_case_only_where_it_meets_hex() {
         "sender like '0Zx%' escape 'Z'".into(),
         format!("'{upper}' in (symbol, sender::text)"),
         format!("sender::text in (symbol, '{upper}')"),
+        format!("'{upper}'::text in (symbol, sender::text) and 'TK1'::text in (symbol, sender::text)"),
+        format!("'{upper}'::varchar(42) = sender::text::varchar"),
+        format!("sender::varchar(42) = '{upper}'"),
+        format!("sender::text like '{upper}'::text"),
+        format!("nullif(sender::text, '{upper}') is null and nullif('{upper}', sender::text) is null"),
+        "nullif('TK1', sender::text) = symbol".into(),
         format!("'{upper}' between sender::text and symbol"),
         format!("case '{upper}' when symbol then false when sender::text then true end"),
     ];

@@ -61,6 +61,7 @@ pub(crate) fn call(function: &ScalarUDF, mut args: Vec<Expr>, schema: &dyn ExprS
                 Unsupported: "a quoted number is a position in substr and a pattern in substring: leave out the quotes"
             );
         }
+        ("nullif", _) if let Some(choice) = super::hex_text::nullif(&args, schema) => choice,
         ("lower", [_]) => Exact::Case(Case::Lower).call(args),
         ("upper", [_]) => Exact::Case(Case::Upper).call(args),
         ("initcap", [_]) => Exact::Case(Case::Initials).call(args),

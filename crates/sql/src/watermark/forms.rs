@@ -14,11 +14,11 @@ pub(super) const PICKERS: [&str; 10] = [
     "sorted_array_agg",
 ];
 pub(super) const TOTALS: [&str; 7] = ["sum", "avg", "percentile_cont", "stddev", "stddev_pop", "var", "var_pop"];
-/// Functions that only round a float, or cut, pad or respell a text. One that searches it could single a period out.
+/// Functions that only cut, pad or respell a text. One that searches it could single a period out.
 #[rustfmt::skip]
-const LABELLERS: [&str; 17] = [
-    "floor", "ceil", "round", "trunc", "left", "right", "substr", "split_part", "replace", "lpad", "rpad", "btrim",
-    "ltrim", "rtrim", "md5", "to_char", "character_length",
+const LABELLERS: [&str; 13] = [
+    "left", "right", "substr", "split_part", "replace", "lpad", "rpad", "btrim", "ltrim", "rtrim", "md5", "to_char",
+    "character_length",
 ];
 
 const RISING_PARTS: [&str; 3] = ["year", "isoyear", "epoch"];
@@ -56,6 +56,7 @@ pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
         }
         (_, Some((Exact::Apply(Op::Remainder), _))) if nth == 0 => Remainder,
         (_, Some((Exact::RoundFloat, _))) => Ordered,
+        (Expr::Negative(_), _) if from.is_floating() => Ordered,
         (_, Some((Exact::Cast(to), _))) => of_cast(from, to),
         (_, Some((Exact::Time(clock), _))) => match clock {
             Clock::ToWall(_) | Clock::FromWall(_) | Clock::Split | Clock::Length { .. } => Ordered,
@@ -74,27 +75,32 @@ pub(super) fn of(call: &Expr, nth: usize, from: &DataType) -> Form {
         (Expr::Cast(Cast { field, .. }), _) => of_cast(from, field.data_type()),
         (Expr::BinaryExpr(binary), _) => match binary.op {
             Operator::Plus | Operator::Minus | Operator::Multiply => Ordered,
-            Operator::Divide => ordered_if(nth == 0),
-            Operator::Modulo | Operator::BitwiseShiftRight | Operator::StringConcat => Label,
+            Operator::Divide | Operator::BitwiseShiftRight => ordered_if(nth == 0),
+            Operator::Modulo | Operator::StringConcat => Label,
             _ => Unlisted,
         },
-        (Expr::ScalarFunction(function), None) => match (function.name(), &function.args[..], nth) {
-            ("date_trunc" | "date_bin", _, 1) | ("least" | "greatest", ..) | ("left" | "make_date", _, 0) => Ordered,
-            ("substr", [_, start, ..], 0) => ordered_if(*start == lit(1i64)),
-            ("date_part", [part, _], 1) => match unit_of(part).unwrap_or_default().trim_end_matches('s') {
-                // A difference of times has no larger part than its days.
-                "day" if !is_moment(from) => Ordered,
-                part if CYCLIC_PARTS.contains(&part) && is_moment(from) => Cyclic,
-                // An interval that was multiplied may have any number of hours.
-                part if CYCLIC_PARTS.contains(&part) => Remainder,
-                part => ordered_if(RISING_PARTS.contains(&part)),
-            },
-            ("to_char", [_, format], 0) if let Some(format) = text_of(format) => of_format(format),
-            ("cardinality" | "array_length", _, 0) => Cyclic,
-            (name, _, 0) if LABELLERS.contains(&name) => Label,
-            _ if joins_parts(call) => Label,
-            _ => Unlisted,
-        },
+        (Expr::ScalarFunction(function), None | Some((Exact::Library(_), _))) => {
+            match (function.name(), &function.args[..], nth) {
+                ("date_trunc" | "date_bin", _, 1) | ("least" | "greatest", ..) | ("left" | "make_date", _, 0) => {
+                    Ordered
+                }
+                ("floor" | "ceil" | "round" | "trunc", _, 0) => Ordered,
+                ("substr", [_, start, ..], 0) => ordered_if(*start == lit(1i64)),
+                ("date_part", [part, _], 1) => match unit_of(part).unwrap_or_default().trim_end_matches('s') {
+                    // A difference of times has no larger part than its days.
+                    "day" if !is_moment(from) => Ordered,
+                    part if CYCLIC_PARTS.contains(&part) && is_moment(from) => Cyclic,
+                    // An interval that was multiplied may have any number of hours.
+                    part if CYCLIC_PARTS.contains(&part) => Remainder,
+                    part => ordered_if(RISING_PARTS.contains(&part)),
+                },
+                ("to_char", [_, format], 0) if let Some(format) = text_of(format) => of_format(format),
+                ("cardinality" | "array_length", _, 0) => Cyclic,
+                (name, _, 0) if LABELLERS.contains(&name) => Label,
+                _ if joins_parts(call) => Label,
+                _ => Unlisted,
+            }
+        }
         _ => Unlisted,
     }
 }

@@ -110,9 +110,10 @@ impl Walk<'_> {
         let Origin::Position(position) = origin else { return false };
         // One of the two is the upper limit, whichever way the form goes.
         let is_past = |operator| matches!(self.reach(position, operator, periods), Ok(Reach::Past));
+        // A period as long as a decade may not change within the probe, and so any other may lie ahead.
+        let is_unknown = || periods.is_written() && self.probe(position).is_none();
         !position.steps.is_empty()
-            && is_past(Operator::Lt)
-            && is_past(Operator::Gt)
+            && (is_past(Operator::Lt) && is_past(Operator::Gt) || is_unknown())
             && !self.may_stand_in(periods, origin)
     }
 

@@ -323,3 +323,9 @@ select count(*) from blocks where extract(year from time) <> 2026
 select count(*) from blocks where date_trunc('month', time) <> '2026-01-01'
 select count(*) from blocks where to_char(time, 'YYYY-MM') <> '2026-01'
 select count(*) from blocks where time::text not like '2026%'
+select count(*) from blocks where floor(block::float8 / 600) <> 1
+select count(*) from blocks where -ceil(block::float8 / 600) <> -2
+select count(*) from blocks where trunc(block::float8 / 600) not in (1, 2)
+select count(*) from blocks where block >> 8 <> 8
+select count(*) from blocks where floor(date_part('epoch', time) / 2e9) <> 1
+select count(*) from blocks where extract(year from time)::int / 10 <> 203
