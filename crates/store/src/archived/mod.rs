@@ -13,6 +13,7 @@ mod read;
 pub(crate) mod room;
 pub(crate) mod scrub;
 mod upload;
+mod window;
 mod write;
 
 use crate::CHUNK_BYTES;
@@ -29,7 +30,7 @@ use net::supervisor::restarting;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 /// Memory for the chunks that short reads have fetched, and for their files' hashes. The second covers 256 GiB of files.
@@ -65,8 +66,7 @@ pub(crate) struct Archived {
     /// The same for reads that no question waits for.
     bulk_reader: OnceCell<Packs>,
     hedges: Hedges,
-    requests: Semaphore,
-    large_requests: Semaphore,
+    windows: read::Windows,
     last_reply: Mutex<Instant>,
     chunks: Cache<(B256, u64), Bytes>,
     sums: Cache<B256, Sums>,
@@ -87,8 +87,7 @@ impl Archived {
             writer: OnceCell::new(),
             bulk_reader: OnceCell::new(),
             hedges: Hedges::after(read::HEDGE_AFTER),
-            requests: Semaphore::new(read::MOST_REQUESTS),
-            large_requests: Semaphore::new(read::MOST_LARGE_REQUESTS),
+            windows: read::Windows::default(),
             last_reply: Instant::now().into(),
             chunks: cache(CHUNK_CACHE_BYTES, |_, chunk| chunk.len()),
             sums: cache(SUMS_CACHE_BYTES, |_, sums| sums.chunks.len()),

@@ -1,15 +1,15 @@
 //! Ranged reads from the archive, checked against the ledger's hash like those from a disk.
 
+use super::window::{Slot, Window};
 use super::{Archived, parts, path};
 use crate::CHUNK_BYTES;
 use crate::blocking;
 use crate::chunks::{Sums, covering, pieces};
-use archive::{Error, Part, Result};
+use archive::{Error, Packs, Part, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{ArchiveCopy, File};
 use std::{ops::Range, sync::Arc, time::Duration};
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep};
 
@@ -26,11 +26,7 @@ const REQUESTS_IN_FLIGHT: usize = 4;
 /// A read of up to this much goes through the cache, since a look-up makes several in the same chunks.
 const SHORT_BYTES: u64 = 2 * CHUNK_BYTES as u64;
 
-/// The requests that one node's questions may have under way. Thousands would only queue in the bucket, ahead of the record's.
-pub(super) const MOST_REQUESTS: usize = 128;
-
-/// The same for a scan's large ones. More would only share the bucket's links.
-pub(super) const MOST_LARGE_REQUESTS: usize = 8;
+/// A request of this size is a scan's, and no look-up waits behind it.
 const LARGE_BYTES: u64 = 512 << 10;
 
 /// An archive that has replied within this time is only busy, however slow some requests are. The second is for large transfers.
@@ -45,6 +41,22 @@ const BULK_PATIENCE: u32 = 20;
 enum Reader {
     Caller,
     Upkeep,
+}
+
+pub(super) struct Windows {
+    small: Window,
+    large: Window,
+    upkeep: Window,
+}
+
+impl Default for Windows {
+    fn default() -> Self {
+        Self {
+            small: Window::new(8..=128, Duration::from_millis(500)),
+            large: Window::new(2..=8, SILENCE),
+            upkeep: Window::new(2..=32, Duration::from_secs(1)),
+        }
+    }
 }
 
 impl Archived {
@@ -132,10 +144,12 @@ impl Archived {
     }
 
     /// No caller queues behind requests that hang. It would keep its place in the node from questions that need no archive.
-    async fn turn<'a>(&self, turns: &'a Semaphore, silence: Duration) -> Result<SemaphorePermit<'a>> {
+    ///
+    /// Those ahead get their time first. Else an old problem would end every read of several requests, and so never be cleared.
+    async fn slot<'a>(&self, window: &'a Window, packs: &Packs, silence: Duration) -> Result<Slot<'a>> {
         let trouble = async {
             loop {
-                match self.reader.problem().filter(|_| !self.has_replied_within(silence)) {
+                match packs.problem().filter(|_| window.standstill() >= SILENCE && !self.has_replied_within(silence)) {
                     Some(problem) => return Error::Unreachable(problem),
                     None => sleep(HEDGE_AFTER).await,
                 }
@@ -143,7 +157,7 @@ impl Archived {
         };
         tokio::select! {
             biased;
-            turn = unconstrained(turns.acquire()) => Ok(turn.expect("it is never closed")),
+            slot = unconstrained(window.slot()) => Ok(slot),
             error = trouble => Err(error),
         }
     }
@@ -151,13 +165,13 @@ impl Archived {
     async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>, reader: Reader) -> Result<Bytes> {
         let (folder, length) = (self.folder(copy.pack)?, range.end - range.start);
         let name = path(&folder, copy.pack);
-        let (packs, patience, _turn) = match reader {
-            Reader::Caller if length < LARGE_BYTES => {
-                (&self.reader, 1, Some(self.turn(&self.requests, SILENCE).await?))
-            }
-            Reader::Caller => (&self.reader, BULK_PATIENCE, Some(self.turn(&self.large_requests, LONG_SILENCE).await?)),
-            Reader::Upkeep => (self.bulk_reader.get().unwrap_or(&self.reader), BULK_PATIENCE, None),
+        let Windows { small, large, upkeep } = &self.windows;
+        let (packs, patience, window, longest_silence) = match reader {
+            Reader::Caller if length < LARGE_BYTES => (&self.reader, 1, small, SILENCE),
+            Reader::Caller => (&self.reader, BULK_PATIENCE, large, LONG_SILENCE),
+            Reader::Upkeep => (self.bulk_reader.get().unwrap_or(&self.reader), BULK_PATIENCE, upkeep, LONG_SILENCE),
         };
+        let slot = self.slot(window, packs, longest_silence).await?;
         let attempt = || async {
             {
                 let traffic = &mut *self.traffic.lock();
@@ -172,11 +186,12 @@ impl Archived {
         let attempts = std::iter::repeat_with(attempt).take(ATTEMPTS).collect();
         let silence = |time: Duration| match patience == BULK_PATIENCE && packs.has_crawled_within(LONG_SILENCE) {
             true => Duration::ZERO,
-            false => time.saturating_sub(transfer) / patience,
+            false => time.saturating_sub(transfer) / if window.has_queue() { BULK_PATIENCE } else { patience },
         };
         let first = self.hedges.race(attempts, 1, silence).await;
         if first.is_ok() {
             *self.last_reply.lock() = Instant::now();
+            slot.note_reply();
         }
         first.map(|mut first| first.remove(0)).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
     }

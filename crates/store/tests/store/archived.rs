@@ -339,6 +339,23 @@ async fn large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record() {
+    let (bucket, bytes) = (Memory::new(), noise(BYTES));
+    let cluster = Cluster::beside(bucket.archive(), Some(0)).await;
+    let id = cluster.store_segment(None, &bytes).await;
+    until("it is evicted", || cluster.file(id).copies.is_empty()).await;
+    bucket.set(Fault::Narrow(2_000_000));
+    let (file, record, read_before) = (cluster.file(id), bucket.archive().log("record"), bucket.bytes_read());
+    let reads = futures::future::try_join_all((0..200).map(|_| cluster.store("n1").read_all(&file)));
+    tokio::select! {
+        reads = reads => panic!("the reads ended first: {:?}", reads.map(drop)),
+        appended = record.append(archive::Position::START, bytes) => assert!(appended.is_ok()),
+    }
+    let begun = (bucket.bytes_read() - read_before) / BYTES;
+    assert!(begun < 64, "the entry shared the link with {begun} reads");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_index_that_no_store_has_takes_the_place_of_old_blocks() {
     let bucket = Memory::new();
     let mut cluster = Cluster::beside(bucket.archive(), Some(4 * BYTES as u64)).await;
