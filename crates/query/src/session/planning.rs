@@ -26,7 +26,7 @@ pub(super) struct Planned {
     pub physical: Arc<dyn ExecutionPlan>,
     pub columns: SchemaRef,
     pub is_explained: bool,
-    /// Whether it came from the cache, and so has no step that computes for long without yielding.
+    /// Whether the cache has it. Its work then follows the rows that it reads, and no step computes for long without yielding.
     pub is_look_up: bool,
     /// Whether it reads the clock or the open gaps.
     pub reads_present: bool,
@@ -144,13 +144,12 @@ impl Session {
         self.check_watermark(&plan, self.state())?;
         let written = look_up.map(|look_up| (look_up, plan.clone()));
         let logical = passes::optimized(ties::broken(plan)?, self.state())?;
+        let mut is_look_up = false;
         if let Some((look_up, written)) = written {
-            self.engine.plans.insert(
-                look_up,
-                Cached { bytes: size::planning_bytes(&written)?, written, optimized: logical.clone() },
-            );
+            let plans = Cached { bytes: size::planning_bytes(&written)?, written, optimized: logical.clone() };
+            is_look_up = self.engine.plans.insert(look_up, plans).is_some();
         }
-        Ok(Planned { is_explained, reads_present, ..Planned::new(logical, self.state(), memory).await? })
+        Ok(Planned { is_explained, is_look_up, reads_present, ..Planned::new(logical, self.state(), memory).await? })
     }
 
     fn check_watermark(&self, plan: &LogicalPlan, state: &SessionState) -> Result<(), QueryError> {

@@ -16,7 +16,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, displayable};
 use futures::{FutureExt, StreamExt, future::Either, stream, stream::BoxStream};
 use sql::bind::names;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc::Sender, watch};
 use tokio::time::{Instant, timeout_at};
 
@@ -46,6 +46,8 @@ impl Session {
             physical = explanation(&*physical)?;
         }
         let (running, threads) = (run.running(class, turn), class.threads.handle.clone());
+        // A late look-up is waiting for a busy node or archive. Beginning it again would add to their load.
+        let quick_time = if is_look_up { engine.config.time_limit } else { engine.config.quick_time };
         let batches = produce_on(&engine.quick.threads.handle, |sender| {
             let threads = threads.clone();
             let work = Box::pin(async move {
@@ -53,7 +55,7 @@ impl Session {
                 match place {
                     Some(place) => run.settled(run.while_wide(place, running, batches, sender).await).await,
                     None if is_explained => running.forward(batches, sender).await,
-                    None => run.settled(run.while_quick(running, batches, sender).await).await,
+                    None => run.settled(run.while_quick(quick_time, running, batches, sender).await).await,
                 }
             });
             supervisor.watch(async move {
@@ -159,12 +161,13 @@ impl Run {
     /// one that lacks room before its first row is refused only if it does so by both.
     async fn while_quick(
         self: &Arc<Self>,
+        quick_time: Duration,
         mut running: Running,
         mut batches: Batches,
         sender: Sender<RecordBatch>,
     ) -> Result<(), QueryError> {
         let (engine, mut has_rows, mut may_fit) = (&self.session.engine, false, true);
-        let deadline = Instant::now() + engine.config.quick_time;
+        let deadline = Instant::now() + quick_time;
         while let Ok(next) = timeout_at(deadline, batches.next()).await {
             let batch = match next {
                 None => return Ok(()),

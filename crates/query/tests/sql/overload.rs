@@ -128,3 +128,15 @@ async fn a_json_answer_is_charged_to_its_user_and_others_keep_their_share() {
     drop(unread);
     assert_eq!(rows(&cluster, &ann, sql).await.as_array().unwrap().len(), bobs.as_array().unwrap().len());
 }
+
+#[tokio::test]
+async fn a_look_up_that_is_late_does_not_begin_again_as_a_wide_query() {
+    let all_late = |config: &mut Config| {
+        (config.quick_time, config.wide_queries, config.queue_limit) = (Duration::ZERO, 0, Duration::ZERO)
+    };
+    let (cluster, ann) = (Cluster::empty(None, all_late).await.filled().await, named("ann"));
+    // The second has the first one's plan.
+    for _ in 0..2 {
+        assert_eq!(rows(&cluster, &ann, "select min(tx_index) from events where data = data").await, json!([[0]]));
+    }
+}
