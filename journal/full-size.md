@@ -97,6 +97,7 @@ A sum over all history then failed for 240 s, since reads that queued behind the
 
 Workers now [propose contracts in turns](backfill-at-size.md), a failed load of the lists of emitters goes on where it ended, [a busy bucket sets the pace](backfill-larger-than-the-disks.md) of
 writes and scans, and [handshakes to a peer are bounded](bugs/retries-bury-a-slow-peer.md). Each cause was read from the logs and the code. None of these has run between machines.
+The overloads were later [repeated on one machine](overload.md), which showed three more causes.
 
 ## The release on one machine
 

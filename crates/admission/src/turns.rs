@@ -23,6 +23,8 @@ const WAITING_PART: f64 = 0.5;
 const FLOOD_WAITING_PART: f64 = 0.125;
 /// A user floods if more are refused than this part of those that end.
 const FLOOD_REFUSED_PART: f64 = 0.5;
+/// Nobody joins a crowd who cannot expect a turn within this time.
+const SOON: Duration = Duration::from_secs(4);
 /// A queue that is younger than a window may be a burst, such as a question for every fund, and may be this long.
 const BURST: usize = 2048;
 
@@ -34,6 +36,8 @@ pub struct Limits {
     pub most: usize,
     /// Those that may wait however slowly turns end, shared equally among the users.
     pub queue: usize,
+    /// The users who may wait in a queue that never empties, however slowly turns end.
+    pub crowd: usize,
     /// How long one may wait.
     pub patience: Duration,
 }
@@ -120,6 +124,12 @@ impl Load {
         ((self.ended.count() * RUNNING_PART) as usize).clamp(limits.least, limits.most)
     }
 
+    /// Whether one of so many `users`, who share `limit` turns and have the load `all`, may take another.
+    fn may_add(&self, all: &Load, limit: usize, users: usize, limits: &Limits) -> bool {
+        let total = if self.running < (limit / users).max(1) { 2 * limit } else { limit };
+        all.running < total && self.running < self.limit(limits)
+    }
+
     fn note_queue(&mut self, is_empty: bool) {
         self.queued_since = (!is_empty).then(|| self.queued_since.unwrap_or_else(Instant::now));
     }
@@ -146,13 +156,10 @@ impl State {
             queue.load.note_queue(true);
             self.idle.extend(self.active.remove_entry(user));
         }
-        let limit = self.all.limit(limits);
-        let equal_share = (limit / self.active.len().max(1)).max(1);
+        let (limit, users) = (self.all.limit(limits), self.active.len());
         loop {
-            let may_start = |queue: &&mut Queue| {
-                let total = if queue.load.running < equal_share { 2 * limit } else { limit };
-                !queue.waiting.is_empty() && self.all.running < total && queue.load.running < queue.load.limit(limits)
-            };
+            let may_start =
+                |queue: &&mut Queue| !queue.waiting.is_empty() && queue.load.may_add(&self.all, limit, users, limits);
             let place = |queue: &&mut Queue| (queue.load.running, queue.waiting.keys().next().copied());
             let Some(queue) = self.active.values_mut().filter(may_start).min_by_key(place) else { break };
             queue.load.running += 1;
@@ -163,18 +170,30 @@ impl State {
         self.all.note_queue(self.active.values().all(|queue| queue.waiting.is_empty()));
     }
 
+    /// Whether `user` would wait behind so many `others` that no turn is to be expected soon.
+    fn is_hopeless(&self, user: &str, others: usize, limits: &Limits) -> bool {
+        let (turns_soon, idle) = (self.all.ended.count() * SOON.div_duration_f64(WINDOW), Load::default());
+        let own = self.active.get(user).map_or(&idle, |queue| &queue.load);
+        self.all.has_standing_queue()
+            && others >= limits.crowd.max(turns_soon as usize)
+            && !own.may_add(&self.all, self.all.limit(limits), self.active.len() + 1, limits)
+    }
+
     /// Whether one more of `user` is refused. One that `has_arrived` is not, for the sake of those that came after it.
     fn refuses(&mut self, user: &str, has_arrived: bool, limits: &Limits) -> bool {
         let others = self.active.iter().filter(|(name, queue)| !queue.waiting.is_empty() && *name != user).count();
         let (all_ended, all_refused) = (self.all.ended.count(), self.all.refused.count());
-        // Many users can keep a queue standing, though each has little in it. Costly work is left to wait out its patience.
+        // Many users can keep a queue standing, though each has little in it. Costly work may wait, unless that is hopeless.
         let is_crowded =
             self.all.has_standing_queue() && 2 * others >= limits.queue && all_ended >= limits.least as f64;
+        let is_hopeless = self.is_hopeless(user, others, limits);
         let free_turns = self.all.limit(limits).saturating_sub(self.all.running);
         let Queue { load, waiting, arriving } = self.queue(user);
         let floods =
             load.refused.count() > load.ended.count() * FLOOD_REFUSED_PART && all_refused > limits.queue as f64;
-        let room = if floods || is_crowded || load.has_standing_queue() {
+        let room = if is_hopeless {
+            0
+        } else if floods || is_crowded || load.has_standing_queue() {
             let part = if floods { FLOOD_WAITING_PART } else { WAITING_PART };
             let share = (all_ended * part) as usize / (others + 1);
             let earned = share.min(((load.ended.count() * part) as usize).max(1));
@@ -285,7 +304,7 @@ mod tests {
     use futures::{FutureExt, future::join_all};
     use tokio::{sync::Semaphore, time::sleep};
 
-    const LIMITS: Limits = Limits { least: 4, most: 64, queue: 16, patience: Duration::from_secs(8) };
+    const LIMITS: Limits = Limits { least: 4, most: 64, queue: 16, crowd: 8, patience: Duration::from_secs(8) };
 
     /// For each question of a steady stream: whether it was answered, and how long that or its refusal took.
     async fn ask(turns: &Turns, cores: &Semaphore, user: &str, rate: u32, cost_ms: u64) -> Vec<(bool, Duration)> {
@@ -348,6 +367,51 @@ mod tests {
         assert!(turns.wait("bob").now_or_never().is_some());
         let (_first, second) = first.give_way_during(async { turns.wait("ann").now_or_never().is_some() }).await;
         assert!(second);
+    }
+
+    /// Each of `users` asks once, for `seconds` of one of two cores. They arrive at `rate` a second.
+    async fn crowd(users: u32, rate: u32, seconds: u64) -> Vec<(bool, Duration)> {
+        let (turns, cores) = (Turns::new("questions", Limits { least: 16, ..LIMITS }), Semaphore::new(2));
+        let one = async |nth: u32| {
+            sleep(Duration::from_secs(1) * nth / rate).await;
+            let asked = Instant::now();
+            let Ok(_turn) = turns.admit(&nth.to_string()).await else { return (false, asked.elapsed()) };
+            let (waited, _core) = (asked.elapsed(), cores.acquire().await);
+            sleep(Duration::from_secs(seconds)).await;
+            (true, waited)
+        };
+        join_all((0..users).map(one)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn costly_questions_of_many_users_are_answered_or_refused_at_once() {
+        let replies = crowd(1200, 20, 1).await;
+        let settled = &replies[replies.len() / 2..];
+        let answers = settled.iter().filter(|(answered, _)| *answered).count();
+        let slow_refusals = settled.iter().filter(|(answered, waited)| !answered && !waited.is_zero()).count();
+        assert!(answers >= 54 && slow_refusals == 0, "{answers} answers and {slow_refusals} slow refusals");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_keeps_nobody_from_a_turn_that_is_free() {
+        let (turns, users) =
+            (Turns::new("questions", Limits { least: 16, ..LIMITS }), ["a", "b", "c", "d", "e", "f", "g", "h"]);
+        let mut crowd = Vec::from_iter(users.iter().cycle().take(40).map(|user| Box::pin(turns.wait(user))));
+        let _held = Vec::from_iter(crowd.iter_mut().map(|waiting| waiting.now_or_never()));
+        sleep(WINDOW).await;
+        assert!(turns.admit("bob").await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn known_issue_the_least_turns_are_given_however_late_that_makes_each_answer() {
+        let began = Instant::now();
+        assert_eq!(crowd(32, 20, 2).await, [(true, Duration::ZERO); 32]);
+        assert_eq!(began.elapsed().as_secs(), 32);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_of_many_users_is_answered_if_turns_come_free_in_time() {
+        assert!(crowd(48, 20, 1).await.iter().all(|(answered, _)| *answered));
     }
 
     #[tokio::test(start_paused = true)]

@@ -33,6 +33,8 @@ const WIDE_NICENESS: i32 = 15;
 const QUICK_QUERIES: (usize, usize) = (4, 64);
 /// Queries of either kind that may wait, however slowly the others end.
 const QUEUE: usize = 64;
+/// Small queries end slowly only on an overloaded node, so few users are left to wait for that.
+const QUICK_CROWD: usize = 8;
 /// What a query that is not being read is charged for each thread that runs it, beside its rows.
 const QUICK_IDLE_BYTES: usize = 1 << 20;
 const WIDE_IDLE_BYTES: usize = 8 << 20;
@@ -63,7 +65,7 @@ pub struct Config {
     pub gathered_bytes: usize,
     /// The small sides of joins go to every node while they fit this many times in `memory_bytes`.
     pub broadcast_share: usize,
-    /// How long any other query may run before it counts as wide after all.
+    /// How long any other query may run before it counts as wide after all, unless it is a look-up.
     pub quick_time: Duration,
     /// The size of a JSON reply, which is held whole. CSV and Parquet stream, and have no limit.
     pub json_bytes: usize,
@@ -147,13 +149,13 @@ impl Engine {
     ) -> io::Result<Arc<Self>> {
         sql::stop::pass_to_datafusion();
         let threads = config.threads.max(2);
-        let class = |name, niceness, what, (least, most), idle_bytes| {
-            let turns = Turns::new(what, Limits { least, most, queue: QUEUE, patience: config.queue_limit });
+        let class = |name, niceness, what, (least, most), crowd, idle_bytes| {
+            let turns = Turns::new(what, Limits { least, most, queue: QUEUE, crowd, patience: config.queue_limit });
             io::Result::Ok(QueryClass { threads: Threads::start(name, threads, niceness)?, turns, idle_bytes })
         };
         let (quick, wide) = ((QUICK_QUERIES.0 * threads, QUICK_QUERIES.1 * threads), config.wide_queries);
-        let quick = class("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_IDLE_BYTES)?;
-        let wide = class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), WIDE_IDLE_BYTES * threads)?;
+        let quick = class("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_CROWD, QUICK_IDLE_BYTES)?;
+        let wide = class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), QUEUE, WIDE_IDLE_BYTES * threads)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
         let disk = Disk::new(&config.dir, config.spill_bytes, config.spill_waits.clone());
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.clone().manager()).build()?;

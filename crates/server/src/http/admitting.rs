@@ -33,9 +33,11 @@ const TURNS: (usize, usize) = (4, 64);
 const LEAST_CORES: usize = 4;
 /// Questions of one kind that may wait, however slowly the others end. More would only wait out their patience.
 const QUEUE: usize = 16;
+const CROWD: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(8);
 /// Reading a body takes a core all the while, and may take many seconds.
 const READING_TURNS: (usize, usize) = (1, 4);
+const READING_CROWD: usize = 64;
 const READING_PATIENCE: Duration = Duration::from_secs(60);
 /// A reply is handed to its connection in parts of this size, so that a slow reader is seen to be reading.
 const PART_BYTES: usize = 256 << 10;
@@ -73,10 +75,15 @@ impl Admission {
     /// One user may have requests open on two thirds of the `connections`.
     pub fn new(cores: usize, connections: usize) -> Self {
         let cores = cores.max(LEAST_CORES);
-        let limits =
-            |(least, most), patience| Limits { least: least * cores, most: most * cores, queue: QUEUE, patience };
-        let turns = |what| Turns::new(what, limits(TURNS, PATIENCE));
-        let reading = |what| Turns::new(what, limits(READING_TURNS, READING_PATIENCE));
+        let limits = |(least, most), crowd, patience| Limits {
+            least: least * cores,
+            most: most * cores,
+            queue: QUEUE,
+            crowd,
+            patience,
+        };
+        let turns = |what| Turns::new(what, limits(TURNS, CROWD, PATIENCE));
+        let reading = |what| Turns::new(what, limits(READING_TURNS, READING_CROWD, READING_PATIENCE));
         Self {
             funds: turns("questions about funds"),
             new_funds: turns("questions about funds that are being imported"),

@@ -1,0 +1,21 @@
+# Costly questions of many users were refused only after the longest wait
+
+**Found by.** A load test on one machine, with 100 users.
+
+**How it showed.** Hundreds of questions were refused only after 8 s, with "other questions have held every turn". Small SQL queries, which may wait 60 s, seemed to get no reply at all.
+
+**Cause.** Each user had at most one question waiting, which always counted as a burst. The rule for crowds applied only while turns ended quickly: costly work was left to wait, on purpose.
+But overload makes all work costly, so the rule went off when it was needed. The test of many users had only cheap questions.
+
+**Fix.** If a queue has stood for 2 s, eight other users wait in it, and fewer turns than that end in 4 s, a question is refused on arrival. One that can have a turn at once still gets it.
+For wide queries and uploads the crowd is 64 users, since those are expected to take long. On virtual time, at ten times the capacity, 540 of 600 questions were refused late before, and none is now.
+
+**What failed.** The first fix also shortened the queue for cheap questions. A flood of 1,000 users then got 2,680 prompt answers where its test wants 2,700, so that part was taken back.
+
+**Cost.** If many slow questions end together, some that were refused would have had a turn in time. [The figures](../overload.md).
+
+**Open.** Many users together get twice the least number of turns, which is 32 of a kind on a small node. If the bucket or the cores suffice for one question a second, each of those takes half a minute, and a client that waits 15 s sees silence.
+Fewer turns would let a few long questions shut everyone else out. Ending late questions would waste their work, and give their turns to others that end the same way. Neither was built.
+The questions of a crowd's first 2 s, and those of the eight users, may also still wait out their patience.
+
+**Test.** `costly_questions_of_many_users_are_answered_or_refused_at_once`. `a_burst_of_many_users…` and `a_crowd_keeps_nobody…` guard what must still be answered, and `known_issue_the_least_turns_are_given…` shows what is open.
