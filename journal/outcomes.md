@@ -58,10 +58,6 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K143 | The secret is fixed: such a restore rotates the key. No fix is possible for edits, since those backups have no checksum | [backup-of-0.3.0-keeps-a-shared-secret](bugs/backup-of-0.3.0-keeps-a-shared-secret.md) | `a_restore_replaces_a_signing_key_only_if_every_node_may_have_had_its_secret` |
 | set-archive-replaces-the-wrapping-key, and a mistyped place | Fixed. A new, empty place needs `--empty` | [set-archive-makes-what-is-missing](bugs/set-archive-makes-what-is-missing.md) | `set_archive_draws_no_key_in_place_of_one_that_was_moved_away` |
 | added-nodes-are-forgotten | Fixed | [added-nodes-are-forgotten](bugs/added-nodes-are-forgotten.md) | `nodes_that_are_added_at_once_are_all_listed` |
-| old-images-run-on-the-left-copy | **Open.** No fix has been tried | [the entry](bugs/old-images-run-on-the-left-copy.md) | None |
-| set-archive-takes-an-outdated-copy | **Open.** No fix has been tried | [the entry](bugs/set-archive-takes-an-outdated-copy.md) | None |
-| emptied-place-clears-the-old-copy | **Open.** No fix has been tried | [the entry](bugs/set-archive-takes-an-outdated-copy.md) | None |
-| restore-passes-a-cut-pack | **Open.** No fix has been tried | [the entry](bugs/restore-passes-a-cut-pack.md) | None |
 
 ### Last copies, disputes and the signer
 
@@ -81,17 +77,12 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | signer-signs-an-orphan, lost-finality-has-no-reason | Fixed, for forks of under 4,096 blocks. The signer makes a call for every block | [the-signer-signed-an-orphan](bugs/the-signer-signed-an-orphan.md) | `an_orphan_from_another_node_behind_one_endpoint_is_not_signed` |
 | named-token-is-not-compared, pruned-state-hides-a-difference | Fixed | [balances-passed-without-comparing](bugs/balances-passed-without-comparing.md) | `a_call_on_state_that_is_gone_does_not_pass_for_one_that_the_contract_refused` |
 | one-endpoint-stops-the-signer, signer-refuses-what-two-agree-on, slow-endpoint-never-gives-w | Fixed | [one-endpoint-stalled-the-signer](bugs/one-endpoint-stalled-the-signer.md) | `a_vote_goes_on_after_its_caller_has_given_up` |
-| lagging-endpoint-hides-a-disagreement | **Open.** No fix has been tried | [the entry](bugs/lagging-endpoint-hides-a-disagreement.md) | None |
-| flaky-endpoint-stops-the-signer | **Open.** No fix has been tried | [the entry](bugs/flaky-endpoint-stops-the-signer.md) | None |
 
 ### The query log, kept plans, and later finds in audits
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-| since-takes-a-certificate-out-of-its-period | Open, and new since 0.5.0. The package refuses it, so make it without `--since` | [the entry](bugs/linked-packages-are-rejected.md) | None |
-| zero-row-hides-a-round-trip | Fixed for a transfer of zero. Open: net rows of one fund vouch for the other funds of its file | [the entry](bugs/a-days-net-amount.md) | `the_row_of_a_transfer_of_zero_does_not_show_that_books_are_netted` |
 | total-is-still-counted-twice, table-with-no-total-is-refused | Fixed | [the entry](bugs/own-table-counts-its-total-twice.md) | `a_total_is_told_by_all_its_columns`, `a_total_is_refused_whatever_its_label` |
-| linked-packages-are-rejected | Open, and new since 0.5.0. It fails closed, and a certificate of `until_block` gets past it. `prove link` should prove that block itself | [the entry](bugs/linked-packages-are-rejected.md) | None |
 | refilled-archive-lacks-the-log, check-passes-a-lost-round, damaged-slots-stop-the-log, log-user-misses-entries-of-0.5.0 | Fixed. An idle cluster lists the last slot once a minute | [the entry](bugs/only-copy-of-the-query-log.md) | `a_lost_archive_is_filled_again_unasked`, `a_check_fails_once_for_any_round_that_it_has_put_back`, `every_slot_may_be_damaged`, `its_spans_may_have_any_user` |
 | kept-plan-answers-for-another | Fixed | [the entry](bugs/kept-plan-answers-for-another.md) | `a_table_in_a_later_branch_is_read_at_each_questions_own_bound` |
 | backup-leaves-the-log-unarchived | Fixed | [the entry](bugs/backup-leaves-the-log-unarchived.md) | `a_backup_fails_while_the_archive_takes_no_entries` |
@@ -111,7 +102,6 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | truncated-books-may-overstate | Fixed. Certificates with a policy or transactions have a third format | [truncated-books-may-overstate](bugs/truncated-books-may-overstate.md) | `truncated_parts_cannot_be_more_than_their_movement`, `each_version_is_replayed_under_its_own_rules` |
 | item-with-no-price-is-immaterial | Fixed, at no cost | [item-with-no-price-is-immaterial](bugs/item-with-no-price-is-immaterial.md) | `nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_parts` |
 | item-ids-go-unread-under-non-fungible | Fixed. Such IDs are refused, also in right books | [item-ids-go-unread-under-non-fungible](bugs/item-ids-go-unread-under-non-fungible.md) | `an_id_that_a_tokens_rule_would_drop_is_refused` |
-| daily-net-rows-get-false-breaks | Fixed. Books with a break are matched up to five times | [a-days-net-amount](bugs/a-days-net-amount.md) | `right_books_of_net_rows_have_no_break_however_few_the_amounts` |
 | K127 | Fixed, unless the file shows that it is netted by day. Other files with a net row need `--netting`. No fix is possible for the rest, nor for equal amounts: the bytes are those of right books | [a-days-net-amount](bugs/a-days-net-amount.md) | `errors_that_cancel_within_a_day_pass_for_netting_only_if_the_books_show_it` |
 | direction-beside-debit-goes-unread | Fixed. A `Dr/Cr` of a running balance must be ignored | [direction-beside-debit-goes-unread](bugs/direction-beside-debit-goes-unread.md) | `a_sign_may_be_written_in_several_ways_but_not_in_two_that_differ` |
 | invented-row-is-immaterial | Fixed. A small slip in a large row is a break until it has its hash | [invented-row-is-immaterial](bugs/invented-row-is-immaterial.md) | `a_pair_with_no_hash_is_immaterial_only_if_both_its_sides_are` |
@@ -173,6 +163,129 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K178 | Fixed for the cause that could be repeated. That of the first failure is unknown | [the entry](bugs/older-disks-fails-now-and-then.md) | `test_one_examination_tests_every_promise_that_needs_no_last_listing` |
 | K186 | Fixed | [the entry](bugs/older-disks-fails-now-and-then.md) | `test_where_losses_are_allowed_one_excuses_only_its_own_time_and_nothing_that_a_backup_found` |
 
+### Moves, restores, the ledger, and finds in later fixes
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| old-images-run-on-the-left-copy | Fixed. It costs one more read in each comparison | [old-images-run-on-the-left-copy](bugs/old-images-run-on-the-left-copy.md) | `most_nodes_do_not_start_on_the_copy_that_a_move_left_behind` |
+| set-archive-takes-an-outdated-copy, emptied-place-clears-the-old-copy | Fixed, for a rehearsal and a damaged note too | [set-archive-takes-an-outdated-copy](bugs/set-archive-takes-an-outdated-copy.md) | `a_move_to_an_outdated_copy_needs_consent`, `a_restore_refuses_an_old_copy_of_the_archive` |
+| move-leaves-no-note | Fixed. A renamed folder now needs `--accept-older-copy` | [move-leaves-no-note](bugs/move-leaves-no-note.md) | `a_move_to_an_outdated_copy_needs_consent` |
+| restore-passes-a-cut-pack | Fixed. A plain restore reads all that the stores held | [restore-passes-a-cut-pack](bugs/restore-passes-a-cut-pack.md) | `a_restore_refuses_to_shut_out_the_only_disks_that_have_certified_blocks` |
+| take-over-never-wins | Fixed | [take-over-never-wins](bugs/take-over-never-wins.md) | `a_take_over_stops_a_busy_cluster_that_is_nearer_to_the_archive` |
+| dispute-returns-and-w-is-lost | Fixed | [dispute-returns-and-w-is-lost](bugs/dispute-returns-and-w-is-lost.md) | `a_restore_finds_the_last_undisputed_checkpoint_within_a_segment` |
+| one-new-node-stops-the-old-cluster | Fixed | [one-new-node-stops-the-old-cluster](bugs/one-new-node-stops-the-old-cluster.md) | `a_node_of_an_earlier_release_cannot_connect` |
+| going-back-drops-the-log | The manual's needless step is gone. 0.5.0's own restore still starts an empty log, and cannot be changed | [one-new-node-stops-the-old-cluster](bugs/one-new-node-stops-the-old-cluster.md#the-way-back-dropped-the-query-log) | None |
+| check-finds-a-hole-that-stays | Fixed | [check-finds-a-hole-that-stays](bugs/check-finds-a-hole-that-stays.md) | `a_record_starts_anew_on_another_nodes_word_that_it_is_flawed` |
+| late-slot-leaves-no-copy | Fixed | [late-slot-leaves-no-copy](bugs/late-slot-leaves-no-copy.md) | `a_round_whose_writer_failed_at_its_slot_gets_its_copies_before_the_spools_let_go` |
+| archived-through-w-before-the-log | Fixed | [archived-through-w-before-the-log](bugs/archived-through-w-before-the-log.md) | `a_mended_archive_is_owed_the_log_until_enough_stores_have_put_it_back` |
+| staggered-start-hides-a-loss, outage-hides-a-rolling-loss | Fixed. More restarts name a possible loss | [staggered-start-hides-a-loss](bugs/staggered-start-hides-a-loss.md) | `the_time_is_named_if_voters_come_back_on_images_in_two_groups`, `the_time_is_named_while_the_archive_is_still_out_of_reach` |
+| restarts-without-archive-lose-the-quorum | Fixed | [restarts-without-archive-lose-the-quorum](bugs/restarts-without-archive-lose-the-quorum.md) | `restarted_voters_get_their_seats_back_while_another_change_of_voters_waits_for_the_archive` |
+| slow-import-is-appended-again, K151 | Fixed. A large request among hundreds of mirrors was not tried | [slow-import-is-appended-again](bugs/slow-import-is-appended-again.md) | `a_request_that_is_repeated_while_it_waits_for_a_sync_is_appended_once` |
+| K166, the Raft log | Fixed | [raft-log-unbounded-in-bytes](bugs/raft-log-unbounded-in-bytes.md) | `a_log_of_few_but_large_requests_is_cut_short` |
+| rolling-restart-names-a-loss | Fixed. It came from the fix of staggered-start-hides-a-loss. A node is ready a few seconds later | [staggered-start-hides-a-loss](bugs/staggered-start-hides-a-loss.md) | `a_rolling_restart_names_no_loss` |
+| K158 | Fixed for a voter that missed starts. Its other waits are needed | [voter-that-missed-two-starts](bugs/voter-that-missed-two-starts.md) | `a_voter_that_missed_two_cold_starts_joins_without_the_archive` |
+| K157, K159 | No safe change was found. Both wait for an operator, and lose nothing | [voter-that-missed-two-starts](bugs/voter-that-missed-two-starts.md#waits-that-stay) | `a_damaged_entry_after_an_open_cut_waits_for_an_operator_since_it_may_hold_more`, `known_issue_a_node_never_takes_the_ledger_role_that_its_zone_lacks` |
+| stale-signer-hides-a-dispute | Fixed. With several signers, each checkpoint costs one more call | [stale-signer-hides-a-dispute](bugs/stale-signer-hides-a-dispute.md) | `a_signer_that_stopped_on_another_history_does_not_hide_the_endpoints` |
+| old-folder-ends-the-successor | Fixed | [old-folder-ends-the-successor](bugs/old-folder-ends-the-successor.md) | `a_restore_refuses_an_old_copy_of_the_archive` |
+| copied-note-ends-the-cluster | Fixed | [copied-note-ends-the-cluster](bugs/copied-note-ends-the-cluster.md) | `a_move_to_an_outdated_copy_needs_consent` |
+| accept-older-begins-empty | Fixed | [accept-older-begins-empty](bugs/accept-older-begins-empty.md) | `a_move_needs_a_copy_and_a_node_that_has_missed_it_ends` |
+| new-key-waits-for-a-false-w | Fixed | [new-key-waits-for-a-false-w](bugs/new-key-waits-for-a-false-w.md) | `a_successor_with_a_new_chain_key_does_not_wait_for_blocks_that_only_the_old_key_signed` |
+| title-of-brackets-cannot-be-stopped | Fixed | [title-of-brackets-cannot-be-stopped](bugs/title-of-brackets-cannot-be-stopped.md) | `a_title_may_have_harmless_words_the_files_funds_and_the_bounds_day` |
+| number-formats-end-a-node | Fixed | [number-formats-end-a-node](bugs/number-formats-end-a-node.md) | `a_long_format_in_many_styles_is_refused_before_it_is_parsed` |
+
+### Endpoints and the signer
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| flaky-endpoint-stops-the-signer | Fixed. An error that stays is reported 0.3 s later | [flaky-endpoint-stops-the-signer](bugs/flaky-endpoint-stops-the-signer.md) | `an_endpoint_that_takes_no_batches_and_fails_now_and_then_is_enough` |
+| lagging-endpoint-hides-a-disagreement | Fixed. `status` reports it even while W follows the lagging endpoint | [lagging-endpoint-hides-a-disagreement](bugs/lagging-endpoint-hides-a-disagreement.md) | `a_disagreement_is_shown_while_an_endpoint_that_lags_makes_a_quorum_below_it` |
+| small-reply-fills-a-node | Fixed, in the signer, `balances` and replays too. A log with a short address now spoils its whole reply | [small-reply-fills-a-node](bugs/small-reply-fills-a-node.md) | `no_list_in_a_block_is_kept_if_its_items_are_empty` |
+| split-history-stops-w | Fixed. Up to 64 more requests for such a window | [split-history-stops-w](bugs/split-history-stops-w.md) | `two_endpoints_whose_histories_meet_inside_a_window_are_enough` |
+| signer-needs-all-history | Fixed. With such a signer, every header is read once more before W starts | [signer-needs-all-history](bugs/signer-needs-all-history.md) | `old_blocks_are_signed_although_the_signers_endpoint_has_pruned_them` |
+| second-signer-is-never-asked | Fixed. Each poll goes to every signer | [second-signer-is-never-asked](bugs/second-signer-is-never-asked.md) | `a_sound_signer_is_heard_beside_one_that_is_stale_and_one_with_another_key` |
+| no-fallback-to-single-receipts | Fixed. One more call for a block whose receipts are absent | [no-fallback-to-single-receipts](bugs/no-fallback-to-single-receipts.md) | `single_receipts_are_enough_however_a_blocks_are_refused` |
+| old-receipts-with-a-status-stop-w | Fixed. Receipts with no root cannot be proved, and the gap says so | [old-receipts-with-a-status-stop-w](bugs/old-receipts-with-a-status-stop-w.md) | `the_header_decides_between_a_receipts_status_and_its_root` |
+| cut-batch-is-never-halved | Fixed. An endpoint that hangs up on everything gets a dozen requests | [cut-batch-is-never-halved](bugs/cut-batch-is-never-halved.md) | `a_batch_on_which_the_endpoint_hangs_up_is_halved` |
+| one-token-fails-all-balances | Fixed for the known nodes' words. An error in other words still fails the question | [one-token-fails-all-balances](bugs/one-token-fails-all-balances.md) | `a_token_that_gives_no_number_does_not_fail_the_others` |
+| replay-ends-at-retry-after | Fixed. A spent quota ends a replay after five minutes | [replay-ends-at-retry-after](bugs/replay-ends-at-retry-after.md) | `a_replay_waits_as_long_as_its_endpoint_asks` |
+| retry-after-as-a-date-is-ignored | Fixed, at no cost | [replay-ends-at-retry-after](bugs/replay-ends-at-retry-after.md) | `retry_after_may_be_a_date_by_the_endpoints_own_clock` |
+| silent-endpoint-delays-balances | Fixed. A question of over 2 s goes to a second endpoint too | [silent-endpoint-delays-balances](bugs/silent-endpoint-delays-balances.md) | `a_silent_endpoint_is_overtaken_and_then_asked_last` |
+| slow-blocks-stop-w | Fixed. A request that timed out is repeated once, to measure it | [slow-blocks-stop-w](bugs/slow-blocks-stop-w.md) | `an_endpoint_that_is_slow_only_for_blocks_is_waited_for` |
+| narrow-source-never-backfills | Fixed. A lone endpoint that trickles is read to the end | [narrow-source-never-backfills](bugs/narrow-source-never-backfills.md) | `a_reply_that_crawls_is_read_to_its_end_if_no_endpoint_is_quicker` |
+| slow-endpoint-never-gives-w | Fixed. The signer has up to eight batches under way for a vote | [flaky-endpoint-stops-the-signer](bugs/flaky-endpoint-stops-the-signer.md) | `a_vote_goes_on_after_its_caller_has_given_up` |
+| K142, a replay's memory | Fixed. A very large replay reads the headers twice | [invented-blocks-fill-a-replay](bugs/invented-blocks-fill-a-replay.md) | `large_sums_are_kept_only_of_blocks_whose_headers_lead_to_the_certified_one` |
+| K156 | Fixed by `restore --chain-key`, which fetches the whole chain again. Provisional answers still wait while no signer answers | [signers-key-cannot-be-replaced](bugs/signers-key-cannot-be-replaced.md) | `a_restore_replaces_a_lost_chain_key_and_earlier_certificates_stay_valid` |
+| K139 | A stolen key is withdrawn in the same way. Open, and not tried: a majority of lying endpoints, which needs validators' signatures, and the port's lack of authentication | [signers-key-cannot-be-replaced](bugs/signers-key-cannot-be-replaced.md) | `known_issue_most_endpoints_can_have_a_false_block_signed` |
+| A replay judges finality by height | Fixed. Up to 4,096 more calls | [replay-judges-finality-by-height](bugs/replay-judges-finality-by-height.md) | `a_block_is_not_called_finalized_if_the_endpoints_finalized_block_is_of_another_history` |
+| The signer links only 4,096 blocks | Fixed if the endpoint shows both histories. Open if it serves only the fork there, which only reading every header at each start would show | [long-fork-misleads-the-signer](bugs/long-fork-misleads-the-signer.md) | `known_issue_a_long_fork_is_signed_if_the_endpoint_serves_nothing_else_there` |
+
+### Leases, the tip and why W stands
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| rate-limit-repeats-the-backfill | Fixed. A holder that hangs while it sends heartbeats may keep its range for 2 minutes, not 20 s | [ranges-taken-from-working-holders](bugs/ranges-taken-from-working-holders.md) | `behind_a_rate_limit_each_range_stays_with_its_first_holder` |
+| slow-endpoint-unseats-the-tip | Fixed. A few owners are still tried, and each has four times as long as the last | [slow-endpoint-unseats-the-tip](bugs/slow-endpoint-unseats-the-tip.md) | `the_tip_soon_stays_with_one_owner_if_the_endpoint_is_slow_for_all` |
+| span-limit-stops-the-tip | Fixed. Each request finds the limit again | [span-limit-stops-the-tip](bugs/span-limit-stops-the-tip.md) | `the_tip_is_followed_although_the_endpoint_limits_spans` |
+| two-full-zones-hide-a-tip-gap | Fixed, at no cost | [two-full-zones-hide-a-tip-gap](bugs/two-full-zones-hide-a-tip-gap.md) | `gaps_in_history_and_at_the_tip_are_listed_while_the_stores_that_take_writes_are_too_few_or_in_one_zone` |
+| K168 | Fixed. Blocks that are checked meanwhile are fetched twice. A gap still clears only once its block is stored | [gaps-in-history-on-full-disks](bugs/gaps-in-history-on-full-disks.md) | `gaps_in_history_and_at_the_tip_are_listed_while_the_stores_that_take_writes_are_too_few_or_in_one_zone` |
+| wait-outlasts-a-fallen-clock | Fixed. `gaps --check` now also exits 1 in a dispute | [one-answer-to-why-w-stands](bugs/one-answer-to-why-w-stands.md) | `a_fall_in_time_between_stored_segments_is_in_the_way_of_the_blocks_from_there_on` |
+| new-abis-restart-decoding | Fixed. More than four ABIs at once may take several passes over history, and decoding takes more of a busy machine | [new-abis-restart-decoding](bugs/new-abis-restart-decoding.md) | `versions_take_over_although_abis_come_faster_than_history_is_decoded` |
+| abi-in-a-dispute-blocks-periods | Fixed. Disputed blocks are decoded too | [abi-in-a-dispute-blocks-periods](bugs/abi-in-a-dispute-blocks-periods.md) | `new_decoder_versions_take_over_during_a_dispute` |
+| frozen-cluster-refetches-nothing | Fixed. A lost segment that reaches into the dispute needs an endpoint with the history that it had | [abi-in-a-dispute-blocks-periods](bugs/abi-in-a-dispute-blocks-periods.md) | `undisputed_blocks_that_are_lost_during_a_dispute_are_fetched_again` |
+| K153 | The flood of proposals is fixed: workers that were listed as down shared one turn. Shown with 189 proposers in one process, and not with real nodes | [contract-proposals-flood-the-ledger](bugs/contract-proposals-flood-the-ledger.md) | `hundreds_of_workers_propose_one_at_a_time_even_if_they_are_listed_as_down` |
+| K162 | Conversions are fixed: two at once, so questions queue for longer. Peak memory was not measured again. Still slow: look-ups scan history until the locator is rebuilt | [look-ups-after-an-upgrade](bugs/look-ups-after-an-upgrade.md) | `few_files_of_format_1_are_read_whole_at_once_and_readers_that_have_stopped_keep_no_other_out` |
+
+### The archive's and the stores' stalls
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| small-cache-empties-other-stores | Fixed. The ledger has one more field for each store | [small-cache-empties-other-stores](bugs/small-cache-empties-other-stores.md) | `balance_moves_nothing_into_a_cache_that_would_evict_it` |
+| narrow-link-never-archives, narrow-link-never-evicts | Fixed. A large write that hangs may be waited for longer | [narrow-link-to-the-archive](bugs/narrow-link-to-the-archive.md) | `packs_that_share_a_narrow_link_are_written_and_read_at_the_first_try` |
+| K148 | Fixed for W with small disks and a slow bucket: the symptom was reproduced on 0.5.0, and is gone. That the first trial had this cause cannot be shown. Its waits after a third restore and for `check` were not tried again | [narrow-link-to-the-archive](bugs/narrow-link-to-the-archive.md) | `a_last_copy_is_read_back_once_over_a_narrow_link_and_then_evicted` |
+| Narrow links between stores | Fixed | [narrow-link-between-stores](bugs/narrow-link-between-stores.md) | `a_write_over_a_narrow_link_takes_as_long_as_it_needs` |
+| K165, stores and links | Fixed for the store that drops large packets. The relay of the second lead no longer exists. The writes that failed for 16 s were not followed | [narrow-link-between-stores](bugs/narrow-link-between-stores.md) | `a_complaint_of_a_store_that_gets_only_short_messages_stands_until_it_gets_all` |
+| lost-reply-fails-a-stored-pack | Fixed. The pack is read back once | [lost-reply-fails-a-stored-pack](bugs/lost-reply-fails-a-stored-pack.md) | `a_pack_that_meets_itself_is_stored_and_one_that_meets_another_is_not` |
+| wrong-clocks-lose-the-bucket | Fixed. TLS certificates and temporary credentials still go by the node's clock | [wrong-clocks-lose-the-bucket](bugs/wrong-clocks-lose-the-bucket.md) | `a_request_that_is_refused_for_its_time_is_signed_again_by_the_buckets_clock` |
+| A refused copy failed a read of the query log | Fixed | [refused-copy-fails-a-read-of-the-log](bugs/refused-copy-fails-a-read-of-the-log.md) | `a_copy_that_the_archive_will_not_take_back_is_read_all_the_same_and_fails_a_check_and_a_backup` |
+| K170, the hanging collector | Fixed. Two nodes may collect at once after a slow request | [hanging-collector-keeps-its-turn](bugs/hanging-collector-keeps-its-turn.md) | `a_collector_whose_archive_is_slow_is_passed_over_by_one_whose_archive_is_not` |
+| K161 | Fixed for the wiped disk, up to 92%, and for a cache that stayed full for good. Open: tiny disks are still marked full for moments, and a merge of over a fifth of one waits | [full-stores-wait-for-room-in-vain](bugs/full-stores-wait-for-room-in-vain.md) | `an_empty_disk_is_filled_as_far_as_the_others_are`, `known_issue_a_write_of_over_a_fifth_of_a_cache_may_never_find_room` |
+| K160 | No fix is possible for the waits: a W that moved would promise a restore that lacks blocks. Unsigned payloads went with K141. Amazon S3 and NFS are untried | [waits-and-packs-that-stay](bugs/waits-and-packs-that-stay.md) | None |
+| K164 | The archive answers for paused holders. No fix is possible for files that it lacks, or for a reader that cannot be told from a dead one | [waits-and-packs-that-stay](bugs/waits-and-packs-that-stay.md) | `a_file_whose_holders_are_all_paused_is_read_from_the_archive` |
+| K166, packs | No safe fix is possible: they look like those of a record whose end may yet be put back | [waits-and-packs-that-stay](bugs/waits-and-packs-that-stay.md) | `known_issue_a_pack_of_a_lease_that_was_never_recorded_stays` |
+
+### Requests' memory
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| many-funds-end-every-node | Fixed. Each list has a limit, and a change makes one more pass over its list. History counts and is never dropped. | [many-funds-end-every-node](bugs/many-funds-end-every-node.md) | `funds_that_wait_for_the_record_count_against_the_limit_and_a_removal_makes_room` |
+| own-tables-end-a-node | Fixed. Each allocation adds to a counter, and files that need over a user's memory get `limit`. | [own-tables-end-a-node](bugs/own-tables-end-a-node.md) | `no_route_makes_more_of_a_body_than_its_sender_may_hold` |
+| prices-end-a-node | Fixed. The smallest node takes about five million prices. | [prices-end-a-node](bugs/prices-end-a-node.md) | `no_route_makes_more_of_a_body_than_its_sender_may_hold` |
+| own-tables-cannot-be-stopped | Fixed, for every file | [own-tables-cannot-be-stopped](bugs/own-tables-cannot-be-stopped.md) | `reading_a_file_stops_at_a_hang_up_and_at_a_revocation` |
+| Leads: a line of 120 million commas, a cell of 60 MB | Fixed. A row may have 2 MiB, and an own table's cell 1 MiB. | [one-row-fills-a-node](bugs/one-row-fills-a-node.md) | `a_row_or_a_cell_that_is_too_long_is_refused_at_its_line` |
+| short-pages-fill-a-node (review 10) | Fixed. Over a million movements in one block get `limit` on the smallest node. | [short-pages-fill-a-node](bugs/short-pages-fill-a-node.md) | `a_short_page_is_charged_for_all_of_its_block_and_not_for_the_next` |
+| Lead: `movements` in SQL never ends | Fixed | [short-pages-fill-a-node](bugs/short-pages-fill-a-node.md) | `a_whole_list_reads_each_block_once` |
+| Lead: a workbook's 23:59:59.9996 | Fixed | [workbook-time-is-rounded-into-the-next-day](bugs/workbook-time-is-rounded-into-the-next-day.md) | `the_last_instant_of_a_day_is_not_rounded_into_the_next` |
+| Lead: `EST` in July | Had been fixed: own tables refuse it | [workbook-duration-becomes-a-date](bugs/workbook-duration-becomes-a-date.md) | `a_time_is_kept_as_it_is_written_or_refused` |
+| K150 | Open in part. Bodies are now measured, and the overload loads passed on two cores under `prlimit --data` of 5 GiB. They have not run in a control group. Memory that a query takes with no charge can still end another user's request first. | [uncharged-memory-ends-a-node](bugs/uncharged-memory-ends-a-node.md) | `known_issue_growth_that_nobody_is_charged_for_ends_another_users_request_first` |
+
+### Long reports, and more on books and packages
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| zero-row-hides-a-round-trip | Fixed. Each fund must show its own netting, and a row of zero shows none. Right books with fewer than two telling rows need `--netting day` | [one-fund-vouched-for-another](bugs/one-fund-vouched-for-another.md) | `one_funds_net_rows_do_not_vouch_for_another_fund` |
+| daily-net-rows-get-false-breaks | Fixed. Its rows are also those of books that omit a round trip, so they are refused until `--netting day` is given. The script is [adapted](patches/daily-net-rows-get-false-breaks.patch) | [one-fund-vouched-for-another](bugs/one-fund-vouched-for-another.md) | `a_days_net_row_stands_for_what_came_and_went` |
+| One fund's amount proves the unit for a file | Fixed. More files need `--unit base` beside a policy | [one-fund-vouched-for-another](bugs/one-fund-vouched-for-another.md) | `nothing_is_immaterial_by_a_guessed_unit_another_rows_price_or_in_small_parts` |
+| The formats `[$TEUR]`, `[$kUSD]` and `\-#,##0` | Fixed. An unknown currency in brackets needs `--ignore-text` | [format-hid-a-scale-or-a-sign](bugs/format-hid-a-scale-or-a-sign.md) | `a_format_that_scales_an_amount_is_refused_until_it_is_named` |
+| An `as_of` with a date alone | Fixed. It is the end of that day | [a-date-agreed-with-any-time-of-its-day](bugs/a-date-agreed-with-any-time-of-its-day.md) | `books_are_read_alike_by_reconcile_certify_and_sql` |
+| `FETCH` and HTTP cursors in a dispute | Fixed, at no cost | [cursors-outlived-a-dispute](bugs/cursors-outlived-a-dispute.md) | `a_dispute_ends_the_cursors_of_its_blocks` |
+| linked-packages-are-rejected | Fixed. Such a link has the third format. Over HTTP the caller gives `until_blocks` | [linked-packages-are-rejected](bugs/linked-packages-are-rejected.md) | `a_package_with_transactions_verifies_with_any_file_that_it_is_linked_to` |
+| since-takes-a-certificate-out-of-its-period | Fixed. Such a certificate has the third format | [linked-packages-are-rejected](bugs/linked-packages-are-rejected.md) | `a_certificate_stays_in_its_period_s_log_though_the_earlier_file_s_is_longer` |
+| matching-holds-up-large-funds | Fixed. A large reconciliation now shares the cores equally with backfill | [matching-ran-on-and-held-others-up](bugs/matching-ran-on-and-held-others-up.md) | `matching_gives_way_to_other_answers_and_stops_when_its_client_has_gone` |
+| matching-cannot-be-stopped | Fixed, for signing and packages too | [matching-ran-on-and-held-others-up](bugs/matching-ran-on-and-held-others-up.md) | `matching_that_is_no_longer_wanted_stops_before_it_has_a_break` |
+| Time grows with funds times rules | Fixed. A package that would list over 30 million rules is refused at once | [funds-times-rules](bugs/funds-times-rules.md) | `a_package_that_would_repeat_the_rules_without_end_is_refused` |
+| K142 (rejecting a certificate) | Fixed. A forgery takes 0.3 to 1.1 GB. verify.py reads a file of over 8 MiB twice. One that the cluster's own key signed is bounded only by 2^24 values | [forged-certificate-took-gigabytes](bugs/forged-certificate-took-gigabytes.md) | `nothing_is_built_from_a_large_file_before_its_shape_and_its_signature_are_checked` |
+| A plain title, and a header that lacks a column | Fixed. A title with a firm's name, or in another language, must still be named | [plain-title-was-refused](bugs/plain-title-was-refused.md) | `a_title_passes_with_the_day_that_ends_at_the_bound_and_no_other` |
+
 ### Open, with no fix tried yet
 
 Those with a K number have the expected failures that [the known issues](../docs/known-issues.md) name. Of the others, only replaced-cluster-writes-the-log has one.
@@ -181,25 +294,18 @@ Those with a K number have the expected failures that [the known issues](../docs
 |---|---|
 | A lost entry of the query log | K107, for a node that dies as a question arrives. Its other two cases should now be [named as a restart](bugs/restart-hides-older-disks.md), but have no test |
 | Wrong answers that may have no fix | K113, K120, K121, K124, K129, K130, K131, K132, K133, K134 |
-| Security beyond the fault model | K137, K138, K139, K140, and the version's number in K144 |
-| A slow link or endpoint stops W | narrow-link-never-archives, narrow-link-never-evicts, rate-limit-repeats-the-backfill, lost-reply-fails-a-stored-pack, slow-blocks-stop-w, narrow-source-never-backfills, span-limit-stops-the-tip, slow-endpoint-unseats-the-tip, K148 |
-| Honest endpoints do not suffice | split-history-stops-w, signer-needs-all-history, second-signer-is-never-asked, no-fallback-to-single-receipts, old-receipts-with-a-status-stop-w, cut-batch-is-never-halved, one-token-fails-all-balances, replay-ends-at-retry-after, silent-endpoint-delays-balances, retry-after-as-a-date-is-ignored, K156 |
-| Other stalls | [new-abis-restart-decoding](bugs/new-abis-restart-decoding.md), restarts-without-archive-lose-the-quorum, small-cache-empties-other-stores, wrong-clocks-lose-the-bucket, wait-outlasts-a-fallen-clock, two-full-zones-hide-a-tip-gap, K157, K158, K159, K160, K161, K164, K165, K168 |
-| Memory | many-funds-end-every-node, own-tables-end-a-node, prices-end-a-node, searched-text-ends-a-node, short-pages-fill-a-node, small-reply-fills-a-node, K142, K150, K162, K166 |
-| Work that runs on | matching-holds-up-large-funds, matching-cannot-be-stopped, own-tables-cannot-be-stopped, one-search-cannot-be-stopped, slow-import-is-appended-again, K151, K154 |
+| Security beyond the fault model | K137, K138, K140, and the version's number in K144 |
+| Growth without bound | K166, for the record's entries and the members' sockets |
 | Overload | K145, K146, K147, K149, K152, K153, K155 |
-| Errors, refusals and false reports | sql-calls-a-limit-unavailable, replaced-cluster-writes-the-log, K135, K163, K167, K169, K170, K171, K172, K173, K175, K176, K177 |
+| Errors, refusals and false reports | sql-calls-a-limit-unavailable, replaced-cluster-writes-the-log, K135, K163, K167, K169, K170's unlogged refusals, K171, K172, K173, K175, K176, K177 |
 | Tests | K182, K183, K185, K188, K189. K180, K181 and K184 were fixed in 0.5.0 |
 
 These leads to wrong answers were read or seen once, and have not been repeated:
 
-- `FETCH` does not look for a dispute, and an HTTP cursor of a disputed block goes on under a CSV heading that says certified.
-- An `as_of` with a date alone agrees with any `--at` time of that day.
-- One fund's amount proves the unit for a whole file. The number formats `[$TEUR]`, `[$kUSD]` and `\-#,##0` go unread.
-- In an own table, `EST` in July is a fixed offset, and a workbook's 23:59:59.9996 is rounded into the next day.
 - If the query log fails between an admin's note and the change's refusal, the note may end with no error.
-- `restore --rehearse` does not look for a later archive, and a damaged `moved-to` counts as none.
 - A batch of refresh tokens that fails for 5 s now counts as damaged, and so as empty, which may sign people out.
+- A collector of the query log that could not read a spool still tells its node that it was collected, so no other may step in.
+- A number format with another token's symbol, or with a currency, passes beside any row.
 - A restore with a backup from before a replaced `wrapping.key` goes back to the old key.
 
 ## Against 0.4.0, and since
