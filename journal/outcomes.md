@@ -286,6 +286,19 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K142 (rejecting a certificate) | Fixed. A forgery takes 0.3 to 1.1 GB. verify.py reads a file of over 8 MiB twice. One that the cluster's own key signed is bounded only by 2^24 values | [forged-certificate-took-gigabytes](bugs/forged-certificate-took-gigabytes.md) | `nothing_is_built_from_a_large_file_before_its_shape_and_its_signature_are_checked` |
 | A plain title, and a header that lacks a column | Fixed. A title with a firm's name, or in another language, must still be named | [plain-title-was-refused](bugs/plain-title-was-refused.md) | `a_title_passes_with_the_day_that_ends_at_the_bound_and_no_other` |
 
+### SQL's memory and hangs, and more wrong rows
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| union-filter-skips-the-cast | Fixed, at no cost that was seen | [union-filter-skips-the-cast](bugs/union-filter-skips-the-cast.md) | `a_filter_above_nested_unions_sees_their_converted_values` |
+| left-out-period-passes-w | Fixed. Leaving out a period as long as a decade needs a limit on the block | [left-out-period-passes-w](bugs/left-out-period-passes-w.md) | `no_spelling_of_a_limit_past_the_watermark_is_answered` |
+| Lead: an upper-case address through a cast or `nullif` | Fixed. A subquery's `text` column still compares as in PostgreSQL, and `coalesce(topic3, data)` is still a hash | [cast-literal-misses-hex](bugs/cast-literal-misses-hex.md) | `a_literal_is_read_in_lower_case_only_where_it_meets_hex` |
+| searched-text-ends-a-node (SQL's part of K150) | Fixed. A call on two very long texts gets `limit`, and a filter on a subquery's value of over 64 KiB runs on one node | [searched-text-ends-a-node](bugs/searched-text-ends-a-node.md) | `nothing_that_is_listed_copies_a_long_value_without_limit_or_works_on_after_its_time` |
+| one-search-cannot-be-stopped (K154) | Fixed. Patterns have limits, and a very large search that returns its match gets `limit` | [one-search-cannot-be-stopped](bugs/one-search-cannot-be-stopped.md) | `one_search_ends_with_its_query` |
+| K154, the planner | Fixed for every shape that was probed, which is no proof. Four new limits on a statement | [planning-cannot-be-stopped](bugs/planning-cannot-be-stopped.md) | `planning_ends_with_its_query` |
+| Lead: `NOT IN` never ends | Fixed, also for `IN` and `EXISTS`. One more hash look-up for each row of the subquery, not measured | [not-in-never-ends](bugs/not-in-never-ends.md) | `a_value_that_a_subquery_repeats_is_compared_once` |
+| K165, nested joins that swap | Fixed, at no cost | [nested-joins-swap-for-ever](bugs/nested-joins-swap-for-ever.md) | `nested_joins_with_no_equality_each_swap_their_sides_once` |
+
 ### Open, with no fix tried yet
 
 Those with a K number have the expected failures that [the known issues](../docs/known-issues.md) name. Of the others, only replaced-cluster-writes-the-log has one.
