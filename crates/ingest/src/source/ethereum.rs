@@ -120,8 +120,7 @@ impl Endpoint for EthereumEndpoint {
                 }
                 Request::Tip { seen } => {
                     let (tip, above) = this.0.tip(seen).await?;
-                    let above = above.map(|error| Err(error.into()));
-                    return Ok(stream::iter([Ok(vec![Frame::Tip(tip)])].into_iter().chain(above)).boxed());
+                    return Ok(stream::iter([Ok(vec![Frame::Tip(tip)])].into_iter().chain(above.map(Err))).boxed());
                 }
             };
             Ok::<_, SourceError>(stream::once(ready(Ok(frames))).boxed())
@@ -196,7 +195,7 @@ impl Shared {
     }
 
     /// The tip, and why a higher checkpoint that is due is not signed.
-    async fn tip(&self, seen: Option<u64>) -> Result<(Tip, Option<SignerError>), SourceError> {
+    async fn tip(&self, seen: Option<u64>) -> Result<(Tip, Option<SourceError>), SourceError> {
         let (chain, deadline) = (&chain_of(&*self.ledger), Instant::now() + LONG_POLL);
         let chain_id = match self.chain_id.load(Relaxed) {
             known if known != 0 && seen.is_some() => known,
@@ -212,11 +211,18 @@ impl Shared {
             if seen != Some(mark) || Instant::now() >= deadline {
                 // An endpoint that lags announces only what it can serve, so that no other block is taken for a gap.
                 let end = head.number.to::<u64>().saturating_add(1);
+                let above = match checkpoint.filter(|newest| newest.end() > end) {
+                    // The signer may have looked later than the call above.
+                    Some(newest) if self.client.head("latest").await?.number.to::<u64>() < newest.height => {
+                        Some(SourceError::BelowFinalized)
+                    }
+                    _ => above.flatten().map(|_| SignerError::NoQuorum.into()),
+                };
                 let checkpoint = match (checkpoint, (end - end % CHECKPOINT_INTERVAL).checked_sub(1)) {
                     (Some(newest), Some(reached)) if reached < newest.height => self.signers.at(chain, reached).await?,
                     (newest, reached) => reached.and(newest),
                 };
-                return Ok((Tip { chain_id, mark, checkpoint }, above.flatten().map(|_| SignerError::NoQuorum)));
+                return Ok((Tip { chain_id, mark, checkpoint }, above));
             }
         }
     }

@@ -80,6 +80,8 @@ pub enum SourceError {
     BadEvents,
     #[error("is behind or pruned: it lacks settled blocks")]
     Behind,
+    #[error("has not reached the newest finalized checkpoint")]
+    BelowFinalized,
     #[error("has a TLS certificate that this machine does not trust")]
     Untrusted,
     #[error("replies with JSON-RPC error {0}")]
@@ -267,8 +269,11 @@ impl Source {
             let first = reply.next().await;
             let second = if let Some(Ok(_)) = first { reply.next().await } else { None };
             Some(match (first, second) {
-                // A signer may have a checkpoint, and no quorum for the next.
-                (Some(Ok(Frame::Tip(tip))), above @ (None | Some(Err(SourceError::Unsigned(_))))) => {
+                // A signer may have a checkpoint, and no quorum for the next. Or it has one that the endpoint lacks.
+                (
+                    Some(Ok(Frame::Tip(tip))),
+                    above @ (None | Some(Err(SourceError::Unsigned(_) | SourceError::BelowFinalized))),
+                ) => {
                     let signed = tip.checkpoint.filter(|checkpoint| self.is_signed(endpoint, checkpoint));
                     match above {
                         Some(Err(error)) => self.complain(endpoint, error),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// How long a problem is shown after it was last seen. Longer than a silent endpoint takes to fail again.
+/// How long a problem is shown after it was last seen.
 const LINGER: Duration = Duration::from_secs(5);
 
 /// How long every endpoint must fail or be behind, with no good reply between, before the status says so.
@@ -30,7 +30,7 @@ pub(super) struct Problems {
 struct Seen {
     /// When each endpoint last had each problem.
     last: BTreeMap<(usize, SourceError), Instant>,
-    /// The first failure of each endpoint that has given no good reply since.
+    /// The latest failure of each endpoint that has given no good reply since, and the time of the first.
     failing: BTreeMap<usize, (SourceError, Instant)>,
     /// What the watcher last heard from each endpoint. Empty on a node without one.
     tips: BTreeMap<usize, Tip>,
@@ -63,7 +63,7 @@ impl Problems {
     pub fn raise(&self, endpoint: usize, error: SourceError) {
         let mut seen = self.seen.lock();
         if !matches!(error, SourceError::BadEvents | SourceError::Behind | SourceError::UnknownFormat) {
-            seen.failing.entry(endpoint).or_insert_with(|| (error, Instant::now()));
+            seen.failing.entry(endpoint).or_insert_with(|| (error, Instant::now())).0 = error;
         }
         if seen.last.insert((endpoint, error), Instant::now()).is_none() {
             let problem = self.describe(endpoint, error);
@@ -138,7 +138,12 @@ impl Problems {
         loop {
             sleep(TENDING_INTERVAL).await;
             let seen = &mut *self.seen.lock();
-            for ((endpoint, error), _) in seen.last.extract_if(.., |_, seen| seen.elapsed() > LINGER) {
+            // A watcher asks all the time, so its endpoint has failed until it replies, however long the next timeout is.
+            let has_ceased = |&(endpoint, error): &(usize, SourceError), last: &mut Instant| {
+                let is_latest = seen.failing.get(&endpoint).is_some_and(|(latest, _)| *latest == error);
+                last.elapsed() > LINGER && !(is_latest && seen.tips.contains_key(&endpoint))
+            };
+            for ((endpoint, error), _) in seen.last.extract_if(.., has_ceased) {
                 vitals.set_problem(&self.describe(endpoint, error), None);
             }
             for (_, (problem, _)) in seen.accounts.extract_if(.., |_, (_, since)| since.elapsed() > ACCOUNT_STANDS) {
@@ -156,6 +161,24 @@ impl Problems {
 mod tests {
     use super::*;
     use ledger::{Command, LocalLedger, NodeInfo, Roles};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_watched_endpoints_latest_failure_stands_until_it_replies() {
+        let ledger =
+            LocalLedger::new(NodeInfo { name: "a".into(), address: String::new(), zone: None, roles: Roles::ALL });
+        let problems = Problems::new(vec!["only".into()], ledger.clone());
+        let a_minute_later = async || {
+            tokio::time::timeout(Duration::from_mins(1), problems.tend()).await.unwrap_err();
+            ledger.vitals().problem("source").unwrap_or_default()
+        };
+        problems.note_tip(0, None);
+        for error in [SourceError::Silent, SourceError::RateLimited] {
+            problems.raise(0, error);
+            assert!(a_minute_later().await.contains(&error.to_string()));
+        }
+        problems.vouch(0);
+        assert!(!a_minute_later().await.contains("source only"));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_restore_with_no_record_waits_for_every_endpoint() {

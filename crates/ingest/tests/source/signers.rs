@@ -94,3 +94,11 @@ async fn an_ethereum_endpoint_that_needs_minutes_for_a_window_is_not_taken_for_a
     endpoint.request(request, Priority::Bulk).next().await.unwrap().unwrap();
     assert!(endpoint.is_narrow());
 }
+
+#[tokio::test]
+async fn an_endpoint_that_stops_below_the_signers_checkpoint_is_named() {
+    let rig = ethereum(2).await;
+    rig.control(1, "behind", json!({"blocks": 400})).await;
+    reaches(&rig, &[rpc(&rig, 1)], &[signer(key(&rig), &[rpc(&rig, 0)]).await], 128).await;
+    rig.until_problem("newest finalized checkpoint").await;
+}
