@@ -191,6 +191,13 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | accept-older-begins-empty | Fixed | [accept-older-begins-empty](bugs/accept-older-begins-empty.md) | `a_move_needs_a_copy_and_a_node_that_has_missed_it_ends` |
 | new-key-waits-for-a-false-w | Fixed | [new-key-waits-for-a-false-w](bugs/new-key-waits-for-a-false-w.md) | `a_successor_with_a_new_chain_key_does_not_wait_for_blocks_that_only_the_old_key_signed` |
 | title-of-brackets-cannot-be-stopped | Fixed | [title-of-brackets-cannot-be-stopped](bugs/title-of-brackets-cannot-be-stopped.md) | `a_title_may_have_harmless_words_the_files_funds_and_the_bounds_day` |
+| formats-are-misjudged | Fixed. An unknown currency must still be named | [formats-are-misjudged](bugs/formats-are-misjudged.md) | `a_format_that_scales_an_amount_is_refused_until_it_is_named` |
+| page-footer-ends-a-node | Fixed | [page-footer-ends-a-node](bugs/page-footer-ends-a-node.md) | `a_comment_a_text_box_or_a_page_header_of_books_is_refused_until_it_is_named` |
+| row-passes-as-a-title | Fixed | [row-passes-as-a-title](bugs/row-passes-as-a-title.md) | `a_row_above_the_header_is_no_title_though_its_amount_is_the_year` |
+| w-stands-with-no-reason | Fixed | [w-stands-with-no-reason](bugs/w-stands-with-no-reason.md) | `a_watched_endpoints_latest_failure_stands_until_it_replies`, `an_endpoint_that_stops_below_the_signers_checkpoint_is_named` |
+| pattern-in-a-cell-ends-a-node | Fixed by the limits on patterns | [one-search-cannot-be-stopped](bugs/one-search-cannot-be-stopped.md) | `what_one_call_would_take_too_much_for_is_refused` |
+| chain-of-links-is-rejected | **Open.** No fix has been tried | [chain-of-links-is-rejected](bugs/chain-of-links-is-rejected.md) | None |
+| silent-spare-signer-slows-backfill | **Open.** No fix has been tried | [silent-spare-signer-slows-backfill](bugs/silent-spare-signer-slows-backfill.md) | None |
 | number-formats-end-a-node | Fixed | [number-formats-end-a-node](bugs/number-formats-end-a-node.md) | `a_long_format_in_many_styles_is_refused_before_it_is_parsed` |
 
 ### Endpoints and the signer
@@ -318,6 +325,7 @@ These leads to wrong answers were read or seen once, and have not been repeated:
 - If the query log fails between an admin's note and the change's refusal, the note may end with no error.
 - A batch of refresh tokens that fails for 5 s now counts as damaged, and so as empty, which may sign people out.
 - A collector of the query log that could not read a spool still tells its node that it was collected, so no other may step in.
+- These titles pass: both `01/12/2025` and `12/01/2025` at 1 December, `Year-end books` at 30 June, and `Oak‰`.
 - A number format with another token's symbol, or with a currency, passes beside any row.
 - A restore with a backup from before a replaced `wrapping.key` goes back to the old key.
 

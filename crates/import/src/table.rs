@@ -47,7 +47,7 @@ impl Row {
         self.values().collect::<Vec<_>>().join(" ")
     }
 
-    fn values(&self) -> impl Iterator<Item = &str> {
+    pub fn values(&self) -> impl Iterator<Item = &str> {
         self.cells.iter().map(str::trim).filter(|cell| !cell.is_empty())
     }
 }

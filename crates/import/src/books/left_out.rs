@@ -115,14 +115,16 @@ pub(super) fn check_outside_text<const N: usize>(
     labels: impl Iterator<Item = (u64, String)>,
     lists: Lists,
 ) -> Result<(), ImportError> {
-    let titles = header.titles.iter().map(|title| (title.line, title.joined()));
-    let titles = titles.filter(|(line, text)| says_something(text) && !is_harmless(*line, text));
+    let tokens = TokenNames::new(lists);
+    let titles = header.titles.iter().filter_map(|title| {
+        let (text, may_be_row) = (title.joined(), title.values().any(|cell| tokens.knows(cell)));
+        (says_something(&text) && (may_be_row || !is_harmless(title.line, &text))).then_some((title.line, text))
+    });
     let doubt = "could change what the books mean, as \"in thousands\" or a row above the header would";
     Ignored::by(options).check(titles.chain(labels), doubt)?;
     let remarks = header.remarks.iter().map(|it| (header.row.line, it.clone()));
     let doubt = "could change what the books mean. It stands in a comment, a text box, or the page's header or footer";
     Ignored::by(options).check(remarks, doubt)?;
-    let tokens = TokenNames::new(lists);
     let formats = header.formats.iter().filter(|format| !format.only_adds_a_unit(|word| tokens.knows(word)));
     let doubt = "may show another amount than its cell holds, as one in thousands or with another sign does";
     Ignored::by(options).check(formats.map(|format| (format.line, format.name())), doubt)

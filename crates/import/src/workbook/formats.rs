@@ -32,11 +32,17 @@ impl NumberFormat {
     pub fn parse(code: &str, line: u64) -> Option<Self> {
         let mut sections = Section::all(code);
         // Unless conditions say otherwise, they are for positive numbers, negative ones, zero and text.
-        let has_conditions = sections.iter().any(|it| it.has_condition);
+        let has_conditions = sections.iter().any(|it| it.condition.is_some());
         sections.truncate(if has_conditions { 3 } else { 2 });
-        let has_wrong_sign = |(nth, it): (usize, &Section)| match nth == 1 && !has_conditions {
-            true => !it.shown.contains(MINUSES) && !it.is_coloured && !it.shown.contains('@'),
-            false => it.shown.contains(MINUSES),
+        let is_all_red = sections.iter().all(|it| it.is_red);
+        let has_wrong_sign = |(nth, it): (usize, &Section)| match it
+            .condition
+            .as_deref()
+            .or((nth == 1 && !has_conditions).then_some("<0"))
+        {
+            Some("<0") => !(it.shown.contains(MINUSES) || it.shown.contains('@') || (it.is_red && !is_all_red)),
+            Some("=0") => false,
+            _ => it.shown.contains(MINUSES),
         };
         let alters = sections.iter().any(Section::scales) || sections.iter().enumerate().any(has_wrong_sign);
         let words = sections.iter().flat_map(|it| it.shown.split([DIGIT, ' ', '(', ')', '\u{a0}']));
@@ -60,7 +66,9 @@ fn is_only_a_currency(word: &str) -> bool {
     match word.trim_matches(header::is_unit) {
         _ if word.contains('%') => false,
         "" => true,
-        country if word.contains(header::is_unit) => COUNTRIES.split(' ').any(|it| it == country),
+        country if word.contains(header::is_unit) => {
+            is_currency(country) || COUNTRIES.split(' ').any(|it| it == country)
+        }
         _ => is_currency(word) || LOCAL_CURRENCIES.split(' ').any(|it| it == word),
     }
 }
@@ -71,14 +79,16 @@ struct Section {
     /// With a space for the decimal mark, and nothing for the separator of thousands.
     shown: String,
     is_scaled: bool,
-    is_coloured: bool,
-    has_condition: bool,
+    is_red: bool,
+    condition: Option<String>,
 }
 
 impl Section {
     fn all(code: &str) -> Vec<Self> {
         let (mut all, mut section) = (Vec::new(), Self::default());
-        let (plain, mut follows_digit) = (code.replace("General", "0").replace("GENERAL", "0"), false);
+        // Dashes after the decimal mark stand for no cents, as in `Fr. 5.--`.
+        let digits = ["General", "GENERAL", r"0.\-\-", r"0.\-", "0.--", "0.-"];
+        let (plain, mut follows_digit) = (digits.iter().fold(code.to_owned(), |code, it| code.replace(it, "0")), false);
         let (mut rest, is_digit) = (plain.chars().peekable(), |c: &char| "0#?".contains(*c));
         while let Some(c) = rest.next().filter(|_| all.len() < 3) {
             match c {
@@ -104,8 +114,8 @@ impl Section {
     fn add_bracketed(&mut self, text: &str) {
         match text.strip_prefix('$') {
             Some(currency) => self.shown.extend(currency.split('-').next()),
-            None if text.starts_with(['<', '>', '=']) => self.has_condition = true,
-            None => self.is_coloured = true,
+            None if text.starts_with(['<', '>', '=']) => self.condition = Some(text.into()),
+            None => self.is_red |= text.eq_ignore_ascii_case("red"),
         }
     }
 

@@ -4,6 +4,9 @@ use crate::unread::says_something;
 use quick_xml::{escape::resolve_predefined_entity, events::Event};
 use std::collections::BTreeSet;
 
+/// In bytes. Excel allows 255 characters. A longer one is not taken apart, which would need many times its size.
+const LONGEST_PAGE_HEADER: usize = 4096;
+
 /// Follows one part of a workbook.
 #[derive(Default)]
 pub struct Remarks {
@@ -44,7 +47,8 @@ impl Remarks {
             },
             (Event::End(element), Some(text)) => match Kind::of(element.local_name().as_ref()) {
                 Some(kind) => {
-                    let text = if kind == Kind::OfPage { without_fields(text) } else { text.trim().into() };
+                    let has_fields = kind == Kind::OfPage && text.len() <= LONGEST_PAGE_HEADER;
+                    let text = if has_fields { without_fields(text) } else { text.trim().into() };
                     self.found.extend(says_something(&text).then_some(text));
                     self.open = None;
                 }

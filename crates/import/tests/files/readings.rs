@@ -60,6 +60,11 @@ fn a_title_may_have_harmless_words_the_files_funds_and_the_bounds_day() {
 }
 
 #[test]
+fn a_row_above_the_header_is_no_title_though_its_amount_is_the_year() {
+    assert_refused(books("Oak;GOLD;2025\nFund;Token;Amount\nOak;GOLD;7\nGold;GOLD;7").map(drop), 1, "--ignore-text");
+}
+
+#[test]
 fn a_header_that_lacks_a_column_is_refused_for_just_that() {
     let refusal = books("Fund;Yew\n\nFund;Token;Balance (EOD)\nYew;GOLD;7").unwrap_err().to_string();
     let [lacks_amount, lacks_token] = ["amount", "token"].map(|it| refusal.contains(&format!("the column {it}")));

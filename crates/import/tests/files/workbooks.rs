@@ -306,6 +306,8 @@ fn a_comment_a_text_box_or_a_page_header_of_books_is_refused_until_it_is_named()
     let comment = r#"<comments><authors><author>Al</author></authors><commentList><comment ref="C1"><text><r><t>in thou</t></r><r><t>sands</t></r></text></comment></commentList></comments>"#;
     let text_box =
         "<xdr:wsDr><xdr:col>4</xdr:col><xdr:txBody><a:p><a:t>in thousands</a:t></a:p></xdr:txBody></xdr:wsDr>";
+    // One so long is not taken apart, which would need many times its size.
+    assert_refused(read(&printed(&"Page ".repeat(1000)), "Draft"), 1, "is not read");
     for file in [
         linked(1, comment),
         linked(1, text_box),
@@ -352,6 +354,12 @@ fn a_format_that_scales_an_amount_is_refused_until_it_is_named() {
     let in_brackets = ["#,##0 [$TEUR]", "[$kUSD] #,##0", "0 [$T€-407]", "0 [$Mio€]", "[<10]0;[<1000]0;0,"];
     for code in in_brackets.into_iter().chain([r"\-#,##0", "(0);0", "0-", "0;0", "0;;", r"0\.00", r"0\,00"]) {
         assert_refused(books(of_amount(code)).map(|_| code), 2, "may show another amount");
+    }
+    for code in ["[Blue]0;[Blue]0", "0;[Black]0", "[Red]0;[Red]0", "0 -", r"[>0]\-0;0"] {
+        assert_refused(books(of_amount(code)).map(|_| code), 2, "may show another amount");
+    }
+    for code in [r"0.--;[RED]\-0.--", r"0.\-", r#"[=0]"-";0.00"#, r"[Red][<0]\-0;0", r#""USD$"0"#] {
+        assert_eq!(amounts(books(of_amount(code))), ["5000"], "{code}");
     }
     let currencies = ["[$-409]0", "[$USD] 0", "0 [$zł-415]", "[$NT$-404]0", "0 [$kr.-406];-0 [$kr.-406]", "0 \"Kč\""];
     let lakhs = r"[>=10000000]##\,##\,##\,##0;[>=100000]##\,##\,##0;##,##0";
