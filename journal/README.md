@@ -156,6 +156,7 @@ found it, its cause, the fix and the wrong guesses.
 - [eleven-billion-with-indexes](eleven-billion-with-indexes.md): the full chain again, with the locator and a million contracts, and why the speed goal is missed
 - [eleven-billion-again](eleven-billion-again.md): the whole test of the full chain, what is still missed, and imports that overloaded it
 - [full-size](full-size.md): 11 billion events with a bucket, a zone lost at peak, and why 100 billion did not run
+- [overload](overload.md): a lost zone, a restart and a restore behind a throttled bucket, before and after
 - [backfill-at-size](backfill-at-size.md): a flood of proposals for the dictionary, loops without AVX-512, and 240 ns that were not found
 - [backfill-larger-than-the-disks](backfill-larger-than-the-disks.md): one copy, waiting for room, and turns at a busy bucket
 - [questions-in-a-long-history](questions-in-a-long-history.md): funds of millions of items, and unmerged runs

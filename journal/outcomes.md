@@ -198,6 +198,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | pattern-in-a-cell-ends-a-node | Fixed by the limits on patterns | [one-search-cannot-be-stopped](bugs/one-search-cannot-be-stopped.md) | `what_one_call_would_take_too_much_for_is_refused` |
 | chain-of-links-is-rejected | **Open.** No fix has been tried | [chain-of-links-is-rejected](bugs/chain-of-links-is-rejected.md) | None |
 | silent-spare-signer-slows-backfill | **Open.** No fix has been tried | [silent-spare-signer-slows-backfill](bugs/silent-spare-signer-slows-backfill.md) | None |
+| late-mark-names-a-loss-for-good | Fixed. It made a test fail now and then | [late-mark-names-a-loss-for-good](bugs/late-mark-names-a-loss-for-good.md) | `a_mark_that_outlives_a_lost_round_names_no_loss_once_that_is_back` |
 | number-formats-end-a-node | Fixed | [number-formats-end-a-node](bugs/number-formats-end-a-node.md) | `a_long_format_in_many_styles_is_refused_before_it_is_parsed` |
 
 ### Endpoints and the signer
@@ -306,6 +307,18 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Lead: `NOT IN` never ends | Fixed, also for `IN` and `EXISTS`. One more hash look-up for each row of the subquery, not measured | [not-in-never-ends](bugs/not-in-never-ends.md) | `a_value_that_a_subquery_repeats_is_compared_once` |
 | K165, nested joins that swap | Fixed, at no cost | [nested-joins-swap-for-ever](bugs/nested-joins-swap-for-ever.md) | `nested_joins_with_no_equality_each_swap_their_sides_once` |
 
+### Overload
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| K145 | Partly fixed. Reads of a busy bucket no longer stop W and all answers: with a zone lost on one machine, 47% of questions were answered, where 3% had been. After a pause, a node needs four round trips to reach its full number of reads. Open: 25% still waited over 15 s for the bucket | [reads-crowd-out-the-record](bugs/reads-crowd-out-the-record.md), [overload](overload.md) | `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record` |
+| K146 | Partly fixed by the same change. After a restart under load, W stood for 4 s and not 23. Open: 19% of questions waited over 15 s. Not tried with 46 nodes, or with the bucket stopped | [overload](overload.md) | `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record` |
+| K147 | Not shown to be fixed. A sum failed once on one machine because reads crowded the bucket, which is fixed. That run was not repeated, and a smaller one passed both before and after | [overload](overload.md) | `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record` |
+| K149 | Partly fixed. Just after a backfill, 19% of questions had no reply in 15 s, where 45% had none, in one noisy run each. A crowd may now be refused a turn that would have come in time. The locator's merge is unchanged | [late-look-ups-began-again](bugs/late-look-ups-began-again.md), [crowds-were-refused-late](bugs/crowds-were-refused-late.md) | `a_look_up_that_is_late_does_not_begin_again_as_a_wide_query`, `costly_questions_of_many_users_are_answered_or_refused_at_once` |
+| Questions that have a turn are slow in an overload | Open. Fewer turns would let long questions shut others out, and ending late ones would waste their work. Neither was built | [crowds-were-refused-late](bugs/crowds-were-refused-late.md) | `known_issue_the_least_turns_are_given_however_late_that_makes_each_answer` |
+| K152 | Open, not attempted | [overload](overload.md) | None |
+| K155 | Open at tens of thousands of requests a second, which was not tried. At 500 a second on a debug build, 6% had no reply in 15 s, where 30% had none, in one noisy run each | [overload](overload.md) | None at that rate |
+
 ### Open, with no fix tried yet
 
 Those with a K number have the expected failures that [the known issues](../docs/known-issues.md) name. Of the others, only replaced-cluster-writes-the-log has one.
@@ -316,7 +329,6 @@ Those with a K number have the expected failures that [the known issues](../docs
 | Wrong answers that may have no fix | K113, K120, K121, K124, K129, K130, K131, K132, K133, K134 |
 | Security beyond the fault model | K137, K138, K140, and the version's number in K144 |
 | Growth without bound | K166, for the record's entries and the members' sockets |
-| Overload | K145, K146, K147, K149, K152, K153, K155 |
 | Errors, refusals and false reports | sql-calls-a-limit-unavailable, replaced-cluster-writes-the-log, K135, K163, K167, K169, K170's unlogged refusals, K171, K172, K173, K175, K176, K177 |
 | Tests | K182, K183, K185, K188, K189. K180, K181 and K184 were fixed in 0.5.0 |
 

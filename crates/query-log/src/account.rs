@@ -103,6 +103,21 @@ impl Accounts {
         true
     }
 
+    pub fn are_whole(&self) -> bool {
+        self.open.values().all(Account::is_whole)
+    }
+
+    /// Drops its doubts of the streams that `other` rounds have archived whole.
+    pub fn settle_by(&mut self, other: &Self) {
+        let has_had = |stream: &StreamId| {
+            other.newest.iter().any(|last| last.writer == stream.writer && stream.number <= last.number)
+                && !other.skipped.iter().any(|streams| streams.contains(stream))
+        };
+        self.open.retain(|stream, account| {
+            account.is_whole() || !other.open.get(stream).map_or_else(|| has_had(stream), Account::is_whole)
+        });
+    }
+
     /// Whether the archive need not be told the difference.
     pub fn says_as_much_as(&self, other: &Self) -> bool {
         let doubted = |accounts: &Self| Vec::from_iter(accounts.open.clone().into_iter().filter(|it| !it.1.is_whole()));

@@ -170,6 +170,7 @@ impl<'a> Pass<'a> {
                 pass.take(stream).await?;
             }
         }
+        head.settle_by_branches(&Objects::of(&log.links), &mut pass.books.accounts).await?;
         Ok(pass)
     }
 

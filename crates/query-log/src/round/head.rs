@@ -5,6 +5,7 @@
 
 use super::{Books, Branch, FORMAT, Round, RoundId, SLOTS};
 use crate::Loss;
+use crate::account::Accounts;
 use crate::archived::Objects;
 use crate::piece::Piece;
 use crate::spool::LastRound;
@@ -91,6 +92,19 @@ impl Head {
         }
         let loss = Loss { since: ancestor.whole_until(), until: time, node: None, error: GONE_BACK.into() };
         self.branches.push(Branch { round: id, time: Some(time), loss });
+        Ok(())
+    }
+
+    /// A mark that outlived a lost round names its stream as lost. That ends when the round is back, as a branch.
+    pub async fn settle_by_branches(&self, objects: &Objects, accounts: &mut Accounts) -> Result<()> {
+        for branch in self.round.branches.iter().chain(&self.branches) {
+            if !accounts.are_whole()
+                && let Some(round) = Round::read(objects, branch.round).await?
+                && branch.time.is_none_or(|time| time == round.time)
+            {
+                accounts.settle_by(&round.books.accounts);
+            }
+        }
         Ok(())
     }
 

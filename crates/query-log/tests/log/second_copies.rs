@@ -207,3 +207,20 @@ async fn a_mended_archive_is_owed_the_log_until_enough_stores_have_put_it_back()
     assert!(in_the_archive_alone(&cluster).await? == asked);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mark_that_outlives_a_lost_round_names_no_loss_once_that_is_back() -> Result<()> {
+    let cluster = Cluster::of(3).await?;
+    cluster.ask_and_mark(0, "asked").await?;
+    let with_the_mark = cluster.archive.image();
+    cluster.archive_all().await;
+    let saved = Vec::from_iter(cluster.objects().await?.into_iter().map(|name| (cluster.archive.raw(&name), name)));
+    cluster.archive.roll_back(&with_the_mark);
+    cluster.lose_second_copies()?;
+    assert_eq!(cluster.summary().await?, of(&[], &["any", "n0"]));
+    for (bytes, name) in saved.into_iter().filter(|(_, name)| !cluster.archive.contains(name)) {
+        cluster.archive.replace(&name, bytes);
+    }
+    assert_eq!(cluster.summary().await?, of(&["asked"], &[]));
+    Ok(())
+}
