@@ -22,6 +22,7 @@ impl IngestLog {
     /// Whether its first block is earlier than the stored parent. Sealing refuses a fall within a segment.
     pub(crate) fn time_falls_before(&self, segment: &Segment) -> bool {
         let below = segment.span().start.checked_sub(1).and_then(|parent| self.segment_at(parent));
+        let below = below.filter(|below| below.summary.last_hash == segment.summary.parent);
         below.is_some_and(|below| segment.summary.first_time < below.summary.last_time)
     }
 }

@@ -56,3 +56,16 @@ fn a_fall_in_time_between_stored_segments_is_in_the_way_of_the_blocks_from_there
     ledger.commit(&lowest, lowest.whole_range(&ledger.branch)).unwrap();
     assert_eq!(ledger.state.obstacle(None), fall);
 }
+
+#[test]
+fn the_times_of_two_histories_make_no_fall() {
+    let mut ledger = Fixture::with_ranges(&[64, 128]);
+    let (lowest, holder) = (ledger.next_range(), ledger.next_range());
+    let mut work = holder.whole_range(&ledger.branch);
+    let summary = &mut segments_of(&mut work)[0].summary;
+    (summary.parent, summary.first_time) = ([9; 32].into(), ledger.branch.0[63].time - 1);
+    ledger.commit(&holder, work).unwrap();
+    ledger.commit(&lowest, lowest.whole_range(&ledger.branch)).unwrap();
+    ledger.state.log.conflict.take().expect("they do not link");
+    assert_eq!(ledger.state.obstacle(Some(127)), None);
+}
