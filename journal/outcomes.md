@@ -197,7 +197,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | w-stands-with-no-reason | Fixed | [w-stands-with-no-reason](bugs/w-stands-with-no-reason.md) | `a_watched_endpoints_latest_failure_stands_until_it_replies`, `an_endpoint_that_stops_below_the_signers_checkpoint_is_named` |
 | pattern-in-a-cell-ends-a-node | Fixed by the limits on patterns | [one-search-cannot-be-stopped](bugs/one-search-cannot-be-stopped.md) | `what_one_call_would_take_too_much_for_is_refused` |
 | chain-of-links-is-rejected | **Open.** No fix has been tried | [chain-of-links-is-rejected](bugs/chain-of-links-is-rejected.md) | None |
-| silent-spare-signer-slows-backfill | **Open.** No fix has been tried | [silent-spare-signer-slows-backfill](bugs/silent-spare-signer-slows-backfill.md) | None |
+| dispute-invents-a-fall-in-time | Fixed | [dispute-invents-a-fall-in-time](bugs/dispute-invents-a-fall-in-time.md) | `the_times_of_two_histories_make_no_fall` |
+| replay-never-gives-up | Fixed | [replay-never-gives-up](bugs/replay-never-gives-up.md) | `a_rate_limit_that_outlasted_the_patience_is_not_waited_for_again` |
+| bare-limit-on-receipts-stops-w | **Open.** No fix has been tried | [bare-limit-on-receipts-stops-w](bugs/bare-limit-on-receipts-stops-w.md) | `known_issue_a_bare_limit_on_a_blocks_receipts_passes_for_a_rate_limit` |
+| silent-spare-signer-slows-backfill | **Open**, as is its delay of the tip. No fix has been tried | [silent-spare-signer-slows-backfill](bugs/silent-spare-signer-slows-backfill.md) | `known_issue_a_silent_spare_signer_is_waited_for` |
 | late-mark-names-a-loss-for-good | Fixed. It made a test fail now and then | [late-mark-names-a-loss-for-good](bugs/late-mark-names-a-loss-for-good.md) | `a_mark_that_outlives_a_lost_round_names_no_loss_once_that_is_back` |
 | number-formats-end-a-node | Fixed | [number-formats-end-a-node](bugs/number-formats-end-a-node.md) | `a_long_format_in_many_styles_is_refused_before_it_is_parsed` |
 

@@ -189,10 +189,13 @@ async fn read_corvid(
 
 async fn repeated<T, F: Future<Output = Result<T, Trouble>>>(attempt: impl Fn() -> F) -> Result<T, Trouble> {
     for nth in 0..ATTEMPTS - 1 {
-        if let Ok(done) = attempt().await {
-            return Ok(done);
+        match attempt().await {
+            // The client has waited out a rate limit for long enough.
+            Err(error) if error.downcast_ref() != Some(&ethereum_rpc::Error::RateLimited) => {
+                sleep(FIRST_PAUSE * (1 << nth)).await
+            }
+            result => return result,
         }
-        sleep(FIRST_PAUSE * (1 << nth)).await;
     }
     attempt().await
 }
@@ -395,5 +398,16 @@ mod tests {
                 assert_eq!(check(&report, vec![1], &body).ok(), (rows.is_empty() == omits_ether_logs).then_some(0));
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_rate_limit_that_outlasted_the_patience_is_not_waited_for_again() {
+        let attempts = std::cell::Cell::new(0);
+        let limited = || async {
+            attempts.set(attempts.get() + 1);
+            Err::<(), Trouble>(ethereum_rpc::Error::RateLimited.into())
+        };
+        assert!(repeated(limited).await.is_err());
+        assert_eq!(attempts.get(), 1);
     }
 }

@@ -127,11 +127,12 @@ impl Server {
     }
 
     /// The problems of the endpoints that fail, if they would make a quorum with those that are well past `height`.
+    /// Half of all being past it is enough, since the rest are no quorum either.
     fn missed_above(&self, height: Height, heard: &[Result<Height, String>]) -> Option<NoQuorum> {
         let ahead = heard.iter().flatten().filter(|&&end| end.saturating_sub(height) > 2 * CHECKPOINT_INTERVAL).count();
         let (quorum, mut account) =
             (&self.signer.quorum, Vec::from_iter(heard.iter().cloned().filter_map(Result::err)));
-        (ahead + account.len() >= quorum.needed).then(|| {
+        (ahead + account.len() >= quorum.needed || 2 * ahead >= quorum.endpoints.len()).then(|| {
             account.push("too many others lag".into());
             quorum.missed(account)
         })

@@ -38,6 +38,17 @@ async fn verify(url: Url) -> Result<(), String> {
 }
 
 #[tokio::test]
+#[should_panic(expected = "is rate-limiting requests")]
+async fn known_issue_a_bare_limit_on_a_blocks_receipts_passes_for_a_rate_limit() {
+    let (block, receipt) = block(true.into());
+    let url = serve(move |call| match call["method"] == "eth_getBlockReceipts" {
+        true => Json(refusal(&call["id"], -32005, "limit exceeded")).into_response(),
+        false => Json(answer(&call, &|method, _| result(method, &block, &receipt))).into_response(),
+    });
+    assert_eq!(verify(url.await).await, Ok(()));
+}
+
+#[tokio::test]
 async fn single_receipts_are_enough_however_a_blocks_are_refused() {
     for (status, code, message) in [
         (StatusCode::FORBIDDEN, -32001, "that method is not on the list"),

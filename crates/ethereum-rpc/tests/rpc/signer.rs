@@ -196,7 +196,16 @@ async fn headers_that_are_brought_count_only_if_they_lead_from_the_finalized_blo
 
 #[tokio::test]
 async fn an_endpoint_that_is_stuck_does_not_hide_that_another_fails() {
-    let signers = signer(&[witness((5, 300, 1)).await, witness((6, 300, 1)).await, witness((5, 70, 1)).await]).await;
+    await_missed_quorum(&[witness((5, 300, 1)).await, witness((6, 300, 1)).await, witness((5, 70, 1)).await]).await;
+}
+
+#[tokio::test]
+async fn one_of_two_endpoints_that_is_stuck_is_reported() {
+    await_missed_quorum(&[witness((5, 300, 1)).await, witness((5, 70, 1)).await]).await;
+}
+
+async fn await_missed_quorum(endpoints: &[Url]) {
+    let signers = signer(endpoints).await;
     for _ in 0..600 {
         if signers.newest(&KEY.chain()).await.unwrap().unwrap().no_quorum_above.is_some() {
             return;
@@ -238,4 +247,13 @@ async fn a_signer_that_stopped_on_another_history_does_not_hide_the_endpoints() 
     }
     let signed = signers.at_with_headers(chain, 127, &Client::new(live)).await.unwrap().unwrap();
     assert_eq!((signed.hash, histories), (hash(127, 2), [1, 2].into()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "it waits for the silent one")]
+async fn known_issue_a_silent_spare_signer_is_waited_for() {
+    let [(listener, sound), (_silent, spare)] = [listen().await, listen().await];
+    tokio::spawn(Signer::new(KEY, &[witness((5, 300, 1)).await]).unwrap().serve(listener));
+    let newest = timeout(Duration::from_secs(2), Signers::new([sound, spare]).newest(&KEY.chain())).await;
+    newest.expect("it waits for the silent one").unwrap();
 }
