@@ -51,8 +51,10 @@ def later_page(record: History, kind: str) -> Entry | None:
 
 
 def long_later_page(record: History) -> Entry | None:
+    """Its first row is of an earlier block than its last. Rows of one block may have no order, and so may yet come."""
     pages = (e for e in reversed(record.answers("movements")) if "cursor" in e.ask and e.reply["certified"])
-    return next((e for e in pages if len(e.reply["movements"]) > 20), None)
+    long = (e for e in pages if len(e.reply["movements"]) > 20)
+    return next((e for e in long if e.reply["movements"][0]["block"] < e.reply["movements"][-1]["block"]), None)
 
 
 def add_one(row: Json, *keys: str | int) -> None:
