@@ -158,6 +158,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 |---|---|---|---|
 | K187, `a_faulty_new_version…` | Fixed: compaction starved decoding on a busy node. A worker may run one job more | [compaction-starves-decoding](bugs/compaction-starves-decoding.md) | `a_new_version_does_not_wait_for_compaction_to_catch_up` |
 | K187, `sealed_keys_become_runs…` | Open. It did not fail in 3 starved runs, nor did a shorter copy in 348 crowded or paused ones | [tests-on-a-starved-machine](bugs/tests-on-a-starved-machine.md) | None |
+| checker-test-drops-a-row-that-may-yet-come | The test was wrong, by reading, and picks another page | [checker-test-drops-a-row-that-may-yet-come](bugs/checker-test-drops-a-row-that-may-yet-come.md) | `test_a_row_lost_or_repeated_between_pages` |
 | K187, the outside scripts | Open, and not tried | None | None |
 | K179 | Open. The causes of two of the five failures are still only likely, though an experiment confirmed the mechanism of one. Both were closed in 0.5.0 | [tests-on-a-starved-machine](bugs/tests-on-a-starved-machine.md) | None |
 | K178 | Fixed for the cause that could be repeated. That of the first failure is unknown | [the entry](bugs/older-disks-fails-now-and-then.md) | `test_one_examination_tests_every_promise_that_needs_no_last_listing` |
@@ -308,6 +309,10 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | one-search-cannot-be-stopped (K154) | Fixed. Patterns have limits, and a very large search that returns its match gets `limit` | [one-search-cannot-be-stopped](bugs/one-search-cannot-be-stopped.md) | `one_search_ends_with_its_query` |
 | K154, the planner | Fixed for every shape that was probed, which is no proof. Four new limits on a statement | [planning-cannot-be-stopped](bugs/planning-cannot-be-stopped.md) | `planning_ends_with_its_query` |
 | Lead: `NOT IN` never ends | Fixed, also for `IN` and `EXISTS`. One more hash look-up for each row of the subquery, not measured | [not-in-never-ends](bugs/not-in-never-ends.md) | `a_value_that_a_subquery_repeats_is_compared_once` |
+| window-planning-runs-on | Fixed by a limit of 100 calls | [window-planning-runs-on](bugs/window-planning-runs-on.md) | `what_a_pass_that_cannot_be_stopped_would_take_long_for_is_refused` |
+| sliced-arrays-refused | Fixed | [sliced-arrays-refused](bugs/sliced-arrays-refused.md) | `lists_that_are_built_in_slices_are_charged_for_their_own_bytes` |
+| nested-nullif-doubles | Fixed | [nested-nullif-doubles](bugs/nested-nullif-doubles.md) | `nested_nullif_of_hex_does_not_double_the_plan` |
+| nested-calls-copy-a-literal | **Open.** No fix has been tried | [nested-calls-copy-a-literal](bugs/nested-calls-copy-a-literal.md) | None |
 | K165, nested joins that swap | Fixed, at no cost | [nested-joins-swap-for-ever](bugs/nested-joins-swap-for-ever.md) | `nested_joins_with_no_equality_each_swap_their_sides_once` |
 
 ### Overload

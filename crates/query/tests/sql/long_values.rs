@@ -38,6 +38,13 @@ async fn a_subquerys_text_may_fill_a_column_up_to_its_limit() {
 }
 
 #[tokio::test]
+async fn lists_that_are_built_in_slices_are_charged_for_their_own_bytes() {
+    let lists =
+        "select sum(cardinality(array[lpad(g::text, 1200, 'a'), md5(g::text)])) from generate_series(1, 9000) g(g)";
+    Cluster::empty(None, |_| {}).await.expect(&[(lists.to_owned(), "18000")]).await;
+}
+
+#[tokio::test]
 async fn what_one_call_would_take_too_much_for_is_refused() {
     process::alone(async {
         let wide = "(select lpad(n::text, 4000) t from generate_series(1, 8192) s(n)) w";

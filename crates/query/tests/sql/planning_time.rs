@@ -32,6 +32,7 @@ async fn what_a_pass_that_cannot_be_stopped_would_take_long_for_is_refused() {
     let steps = many(300, "c# as (select distinct n from c@)", ", ");
     let cases = [
         (format!("select rank() over (partition by {}) from {ROWS}", many(65, "n + #", ", ")), "!64 keys"),
+        (format!("select {} from {ROWS}", many(101, "sum(n + #) over (partition by n)", ", ")), "!100 calls"),
         (
             format!("select 1 from {ROWS} group by {}, cube({})", many(30, "n + #", ", "), many(8, "n - #", ", ")),
             "!keys in all",
@@ -40,4 +41,11 @@ async fn what_a_pass_that_cannot_be_stopped_would_take_long_for_is_refused() {
         (format!("with c0 as (select 1 n), {steps} select * from c300"), "!256 joins"),
     ];
     Cluster::empty(None, |_| {}).await.expect(&cases).await;
+}
+
+#[tokio::test]
+async fn nested_nullif_of_hex_does_not_double_the_plan() {
+    let nest = |inner, _| format!("length(nullif(left(token::text, {inner}), '0xA'))");
+    let query = format!("select count({}) from tokens where decimals < 0", (0..14).fold("decimals".to_owned(), nest));
+    Cluster::empty(None, |_| {}).await.expect(&[(query, "0")]).await;
 }

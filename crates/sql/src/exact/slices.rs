@@ -4,7 +4,7 @@
 //! memory, and a call cannot be stopped. So none is given more than it can take in a moment.
 
 use super::sizes::{self, MAX_BATCH_BYTES, longest};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use datafusion::arrow::compute::concat;
 use datafusion::common::Result;
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs};
@@ -101,6 +101,10 @@ fn sliced(call: &ScalarFunctionArgs, rows: &Range<usize>) -> ScalarFunctionArgs 
 fn compacted(mut result: ArrayRef) -> ArrayRef {
     if let Some(views) = result.as_string_view_opt() {
         return Arc::new(views.gc());
+    }
+    if let Some(lists) = result.as_list_opt::<i32>() {
+        let (item, offsets, values, nulls) = lists.clone().into_parts();
+        return Arc::new(ListArray::new(item, offsets, compacted(values), nulls));
     }
     result.shrink_to_fit();
     result

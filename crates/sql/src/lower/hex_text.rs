@@ -36,8 +36,9 @@ fn lowered(text: &Expr) -> Option<Expr> {
 pub(super) fn nullif(args: &[Expr], schema: &dyn ExprSchema) -> Option<Expr> {
     let [mut value, mut unwanted] = <&[Expr; 2]>::try_from(args).ok()?.clone();
     lower_literals(&mut [&mut value, &mut unwanted], schema);
-    if value == args[0] && unwanted == args[1] {
-        return None;
+    if value == args[0] {
+        // A copy of the value would double the plan at each level of nesting.
+        return (unwanted != args[1]).then(|| datafusion::prelude::nullif(value, unwanted));
     }
     when(value.eq(unwanted).is_not_true(), args[0].clone()).end().ok()
 }

@@ -28,6 +28,7 @@ const MAX_COLUMN_SEARCHES: usize = 50_000_000;
 const MAX_WINDOW_STEPS: usize = 32;
 /// Planning one window grows with the cube of these too.
 const MAX_PARTITION_KEYS: usize = 64;
+const MAX_PARTITIONED_CALLS: usize = 100;
 /// About what an expression's node, or a step's column, takes in all the forms of a plan together.
 const TERM_BYTES: usize = 2 << 10;
 /// A plan with fewer is charged nothing: its turn bounds it.
@@ -141,6 +142,13 @@ fn check_windows(step: &LogicalPlan, above: usize) -> Walk {
         && step.window_expr.iter().any(|call| partition_keys(call) > MAX_PARTITION_KEYS)
     {
         return Err(QueryError::Limit(format!("PARTITION BY may have {MAX_PARTITION_KEYS} keys")).into());
+    }
+    if let LogicalPlan::Window(step) = step
+        && step.window_expr.iter().filter(|call| partition_keys(call) > 0).count() > MAX_PARTITIONED_CALLS
+    {
+        return Err(
+            QueryError::Limit(format!("a window with PARTITION BY may have {MAX_PARTITIONED_CALLS} calls")).into()
+        );
     }
     step.apply_subqueries(|subquery| check_windows(subquery, 0))?;
     step.apply_children(|input| check_windows(input, windows))
