@@ -61,7 +61,9 @@ class Case:
     def walks(self, kind: str, rows: str) -> Iterator[Entry]:
         """The canonical answers of a kind. Pages are joined: their `rows` in turn, and their warnings added."""
         answers = self.history.answers(kind)
-        page_at = {_page_key(entry, entry.ask["cursor"]): entry for entry in answers if "cursor" in entry.ask}
+        # Of several replies for one page, the last that is certified is judged.
+        pages = sorted((e for e in answers if "cursor" in e.ask), key=lambda e: bool(e.reply.get("certified")))
+        page_at = {_page_key(entry, entry.ask["cursor"]): entry for entry in pages}
         for first in answers:
             if "cursor" in first.ask or not self.is_canonical(first):
                 continue
