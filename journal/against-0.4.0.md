@@ -1,0 +1,25 @@
+# Where 0.5.0 was slower than 0.4.0
+
+These figures stood in the known issues, which now have only open bugs. They were not measured again, and the page did not give their commands.
+
+| What | 0.4.0 | 0.5.0 | Why |
+|---|---|---|---|
+| The largest fund's holdings, at 20M events | 34 ms | 197 ms | They list items, which on the simulated chain makes five times the rows. `--no-items` leaves them out |
+| A node's first question about a very large fund in each rollup | 177 to 196 CPU-ms | 142 to 303 | It merges up to 31 segments' files |
+| The slowest ordinary import while a giant fund is imported, at 20M events | 0.28 s | 0.58 s | |
+| Other funds' p99 meanwhile | 51 ms | 174 ms | |
+
+After an upgrade with 24M events on four busy cores, look-ups scanned history for 13 s, until the locator had been built again. Finding a transaction took 5 to 9 s meanwhile,
+and a node peaked at 1.9 GB for 0.6. That time grows with history.
+
+## The runs behind other limits
+
+| Limit | What was seen |
+|---|---|
+| A busy query log writes often | 5,400 writes an hour on three nodes, and 18,800 on six that stalled |
+| The members' sockets grow with the cluster | 270 among 30 nodes |
+| A large certificate of transactions | A million rows took 17 s and 2 GB |
+| A fund that often takes a busy wallet gets `limit` | It had 500 rows for a wallet of 400,000 transfers |
+| A silent spare signer slows a backfill | 86 s, where it took 6 |
+| A lost zone overloads the bucket | At 2,000 questions a second MinIO was saturated, and about 40% failed |
+| A restart under that load | 46 nodes took 50 s, and holdings then got `not_ready` for a minute. After a restore, a sum over all history kept failing. [Their likely causes are fixed](overload.md), but neither has been repeated at size |
