@@ -23,7 +23,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use store::{Store, blocking};
 
-/// Checks the patches of one sound segment, and the sums that start in it. Whatever has a lost file is passed over.
+/// Checks the patches of one sound segment, and the sums that start in it. It goes on past a lost file, which then fails a full audit.
 ///
 /// `transfers` are all of the segment's, and come from `decoder`. If its own file counts under another version, which
 /// [`audit_segment`] could not check from those, that is checked here.
@@ -34,7 +34,7 @@ pub async fn audit_above(
     (decoder, transfers): (DecoderVersion, Arc<Transfers>),
     depth: Depth,
 ) -> Result<Result<(), IndexMismatch>, HoldingsError> {
-    let (auditor, mut sums) = (Auditor { store, view, depth }, Vec::new());
+    let (auditor, mut sums) = (Auditor::new(store, view, depth), Vec::new());
     let segment = view.log.segment_at(span.start).expect("the view has the segment");
     let own_counts_agree = async {
         let Some(index) = segment.index.clone().filter(|index| index.decoder != decoder) else { return Ok(true) };
@@ -61,7 +61,7 @@ pub async fn audit_above(
             return Ok(Err(IndexMismatch(sum.span)));
         }
     }
-    Ok(Ok(()))
+    auditor.finish().map(Ok)
 }
 
 /// A rollup, or a sum of a patch's tiles.

@@ -40,13 +40,13 @@ impl Listed {
         let due = blocking_unless_small(events * size_of::<Fact>(), move || {
             marks::facts(&transfers, decoder, None).into_iter().partition::<Vec<_>, _>(|fact| fact.is_undecoded())
         });
-        let (auditor, (undecoded, others)) = (Auditor { store, view, depth }, due.await);
+        let (auditor, (undecoded, others)) = (Auditor::new(store, view, depth), due.await);
         for (list, due) in [(None, others), (Some(decoder), undecoded)] {
             if !verdict(self.has_all(&auditor, list, span, due).await)? {
                 return Ok(Err(IndexMismatch(span)));
             }
         }
-        Ok(Ok(()))
+        auditor.finish().map(Ok)
     }
 
     async fn has_all(

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use ledger::{DecoderVersion, File, FileId, Segment, State};
 use segment::Transfers;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use store::{Store, StoreError, blocking};
 
 #[derive(Debug, thiserror::Error)]
@@ -58,11 +58,24 @@ pub(crate) struct Auditor<'a> {
     pub store: &'a dyn Store,
     pub view: &'a State,
     pub depth: Depth,
+    /// The first file that was needed and is lost.
+    lost: OnceLock<StoreError>,
 }
 
-impl Auditor<'_> {
+impl<'a> Auditor<'a> {
+    pub fn new(store: &'a dyn Store, view: &'a State, depth: Depth) -> Self {
+        Self { store, view, depth, lost: OnceLock::new() }
+    }
+
+    /// Ends an audit that has found no mismatch. A full one does not pass if a lost file kept it from checking something.
+    pub fn finish(self) -> Result<(), HoldingsError> {
+        self.lost.into_inner().filter(|_| self.depth == Depth::Full).map_or(Ok(()), |error| Err(error.into()))
+    }
+
     fn file(&self, id: FileId) -> Result<&File, Unchecked> {
-        self.view.files.get(id).filter(|_| self.view.file_loss(id).is_none()).ok_or(Unchecked::Lost)
+        let Some(loss) = self.view.file_loss(id) else { return self.view.files.get(id).ok_or(Unchecked::Lost) };
+        self.lost.get_or_init(|| StoreError::Unreadable { file: id, cause: loss.to_string() });
+        Err(Unchecked::Lost)
     }
 
     pub async fn read(&self, id: FileId) -> Result<Head, Unchecked> {

@@ -164,6 +164,18 @@ async fn check_first_rollup_fails(trial: &Trial) {
     assert_eq!(trial.world.audit_above().await, [trial.world.view().index.levels[0][&0].span]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sum_whose_input_is_lost_does_not_pass_the_audit() {
+    let world = rolled_up(122, 13).await.world;
+    assert_eq!(world.audit(None).await, (vec![], vec![]));
+    let view = world.view();
+    let [first, second] = [0, 64].map(|start| &view.log.segments[&start]);
+    // Without its events, the index cannot be made again meanwhile.
+    world.lose(second.events);
+    world.lose(second.index.as_ref().unwrap().file);
+    assert_eq!(world.audit(None).await, (vec![], vec![first.span()]));
+}
+
 /// A page of movements skips the blocks before that one.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_finds_a_sum_whose_first_block_is_wrong() {

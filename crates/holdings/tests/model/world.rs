@@ -418,42 +418,36 @@ impl World {
 
     /// The spans whose rollups or patches fail the audit.
     pub async fn audit_above(&self) -> Vec<Span> {
-        let (view, mut failed) = (self.view(), Vec::new());
-        let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
-        for segment in view.log.segments.values().filter(|it| view.file_loss(it.events).is_none()) {
-            let transfers = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
-            let transfers = (decoder.version(), Arc::new(transfers.unwrap()));
-            let verdict = holdings_index::audit_above(
-                &*self.store,
-                &view,
-                segment.span(),
-                transfers,
-                holdings_index::Depth::Full,
-            )
-            .await
-            .unwrap();
-            failed.extend(verdict.err().map(|mismatch| mismatch.0));
-        }
-        failed
+        self.audit(None).await.0
     }
 
     /// The segments that have an emitter which no list has in time.
     pub async fn audit_lists(&self) -> Vec<Span> {
-        let (view, listed, mut failed) = (self.view(), holdings_index::Listed::default(), Vec::new());
-        let decoder = Decoder::of(&view.decoders, view.decoders.active).unwrap();
+        self.audit(Some(Default::default())).await.0
+    }
+
+    /// Audits the lists, or else the rollups and patches. Gives the spans that fail, and the segments that need a lost file.
+    pub async fn audit(&self, lists: Option<holdings_index::Listed>) -> (Vec<Span>, Vec<Span>) {
+        let (view, mut failed, mut unchecked) = (self.view(), Vec::new(), Vec::new());
+        let (decoder, depth) =
+            (Decoder::of(&view.decoders, view.decoders.active).unwrap(), holdings_index::Depth::Full);
         for segment in view.log.segments.values().filter(|it| view.file_loss(it.events).is_none()) {
             let transfers = Reader::new(&*self.store, &view, segment).transfers(&decoder, segment.span(), None).await;
             let transfers = (decoder.version(), Arc::new(transfers.unwrap()));
-            failed.extend(
-                listed
-                    .audit(&*self.store, &view, segment.span(), transfers, holdings_index::Depth::Full)
-                    .await
-                    .unwrap()
-                    .err()
-                    .map(|it| it.0),
-            );
+            let verdict = match &lists {
+                Some(lists) => lists.audit(&*self.store, &view, segment.span(), transfers, depth).await,
+                None => holdings_index::audit_above(&*self.store, &view, segment.span(), transfers, depth).await,
+            };
+            match verdict {
+                Ok(verdict) => failed.extend(verdict.err().map(|mismatch| mismatch.0)),
+                Err(error) => {
+                    let mut lost = view.files.all().keys().filter(|&&file| view.file_loss(file).is_some());
+                    assert!(lost.any(|file| error.to_string().contains(&file.to_string())), "{error}");
+                    unchecked.push(segment.span());
+                }
+            }
         }
-        failed
+        (failed, unchecked)
     }
 
     /// It waits for the locator too, unless a range is missing: the locator waits for that.

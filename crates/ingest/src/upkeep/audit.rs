@@ -263,7 +263,12 @@ impl Ingest {
             (Some(locator), Depth::Full) => locator.audit_fully(&view, &stored, keys).await?,
             (None, _) => {}
         }
-        listed.audit(&*self.store, &view, span, (decoder, transfers.clone()), depth).await??;
-        Ok(holdings_index::audit_above(&*self.store, &view, span, (decoder, transfers), depth).await??)
+        // Lists that cannot be checked must not hide a wrong sum.
+        let lists = match listed.audit(&*self.store, &view, span, (decoder, transfers.clone()), depth).await {
+            Ok(verdict) => Ok(verdict?),
+            Err(unchecked) => Err(unchecked.into()),
+        };
+        holdings_index::audit_above(&*self.store, &view, span, (decoder, transfers), depth).await??;
+        lists
     }
 }
