@@ -3,14 +3,23 @@
 //! They count up from 1, and the record gives each one meaning for good. Only where the record is lost too does nobody
 //! know how many versions were: in a restore from a backup alone, or after an operator's choice in a conflict. The next
 //! number is then that moment in milliseconds since 1970, which is above all that a ledger can have given out.
+//! If the clock is behind an earlier such number, it is added to that instead.
 
 use crate::State;
+use crate::stored::Rules;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 /// The number of each version that does not follow from the one before, under its place. The first version has place 1.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Numbering(OrdMap<usize, u64>);
+
+impl Rules {
+    /// Versions skip even if the clock is behind their numbers.
+    fn skips_with_a_slow_clock(self) -> bool {
+        self > Self::V0_5
+    }
+}
 
 impl Numbering {
     pub fn number(&self, place: usize) -> u64 {
@@ -24,9 +33,12 @@ impl Numbering {
         (place <= count && self.number(place) == number).then_some(place)
     }
 
-    fn skip(&mut self, count: usize, to: u64) {
-        if self.number(count + 1) < to {
+    fn skip(&mut self, count: usize, to: u64, rules: Rules) {
+        let next = self.number(count + 1);
+        if next < to {
             self.0.insert(count + 1, to);
+        } else if (1..next).contains(&to) && rules.skips_with_a_slow_clock() {
+            self.0.insert(count + 1, next + to);
         }
     }
 }
@@ -42,9 +54,9 @@ pub struct Numberings {
 impl State {
     /// Gives each registry's next version at least the number `to`.
     pub(crate) fn skip_versions(&mut self, to: u64) {
-        self.numberings.funds.skip(self.funds.count(), to);
-        self.numberings.tokens.skip(self.tokens.count(), to);
-        self.numberings.decoders.skip(self.decoders.count(), to);
+        self.numberings.funds.skip(self.funds.count(), to, self.rules);
+        self.numberings.tokens.skip(self.tokens.count(), to, self.rules);
+        self.numberings.decoders.skip(self.decoders.count(), to, self.rules);
         self.hand_out_numberings();
     }
 

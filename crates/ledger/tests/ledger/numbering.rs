@@ -87,3 +87,18 @@ fn a_restore_from_the_record_keeps_every_version_and_skips_none_whatever_its_clo
         given.iter().for_each(|&(number, content)| assert_eq!(digests(&second.state, number), content));
     }
 }
+
+#[test]
+fn no_lost_versions_number_is_used_again_if_the_clock_is_behind_an_earlier_restores() {
+    const HOUR: u64 = 3_600_000;
+    let mut first = restored(&Fixture::new().state.genesis().unwrap(), NOON);
+    let (oak, content) = change_all(&mut first, "oak");
+    let (backup, mut kept) = (first.state.genesis().unwrap(), first.clone());
+    kept.run(Command::AcceptLoss(NOON - 3 * HOUR)).unwrap();
+    let ledgers = [first, restored(&backup, NOON - HOUR), restored(&backup, NOON - 2 * HOUR), kept];
+    let numbers = ledgers.map(|mut ledger| {
+        assert_eq!(digests(&ledger.state, oak), content);
+        change_all(&mut ledger, "ash").0
+    });
+    assert_eq!(std::collections::BTreeSet::from(numbers).len(), numbers.len(), "{numbers:?}");
+}
