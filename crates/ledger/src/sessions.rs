@@ -44,6 +44,9 @@ pub struct Session {
     /// Whether a node has found `confirmed` too old. No change of this person's is then committed.
     #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
     pub has_lapsed: bool,
+    /// For a provider's access token, the hash of its signed part. The same claims can have several valid signatures.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
+    pub claims_hash: Option<B256>,
 }
 
 impl Rules {
@@ -111,11 +114,14 @@ pub struct ShortLived {
     pub expires: Timestamp,
 }
 
-/// Both are by the hash of their token.
+/// The first two are by the hash of their token.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sessions {
     pub people: OrdMap<B256, Arc<Session>>,
     pub short_lived: OrdMap<B256, ShortLived>,
+    /// When each access token expires that was signed out, by [`Session::claims_hash`]. It would otherwise open a new session.
+    #[serde(default, deserialize_with = "crate::stored::added_since_0_5")]
+    pub signed_out: OrdMap<B256, Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -200,6 +206,8 @@ impl Access {
         let Some(settings) = self.sign_in.as_ref().filter(|it| it.identity() == identity) else {
             return Err(Refusal::Invalid("the settings of sign-in have changed: sign in again".into()));
         };
+        let is_signed_out = session.claims_hash.is_some_and(|hash| self.sessions.signed_out.contains_key(&hash));
+        require!(!is_signed_out, "the token has been signed out: get a new one");
         let name = &session.name;
         let is_taken = self.users.keys().any(|user| rules.is_one_name(user, name));
         require!(!is_taken, "{name} is a user with a token: an admin must remove it first");
@@ -234,6 +242,9 @@ impl Access {
             let lapses = |session: &Session| self.sign_in.as_ref().is_some_and(|it| session.lapses(it, now));
             if let Some(session) = self.sessions.people.get_mut(hash).filter(|it| lapses(it)) {
                 Arc::make_mut(session).has_lapsed = true;
+            }
+            if self.sessions.signed_out.get(hash).is_some_and(|&expires| expires <= now) {
+                self.sessions.signed_out.remove(hash);
             }
         }
         token_hashes.retain(|hash| self.sessions.expiry(hash).is_some_and(|expires| expires <= now));
@@ -273,8 +284,10 @@ impl State {
                 sessions.end(surplus(own.map(|(&hash, it)| (it.expires, hash)), MOST_EACH));
                 sessions.short_lived.insert(token_hash, token);
             }
-            SessionChange::Close(token_hash) => sessions.end([token_hash]),
-            SessionChange::SignOut(name) => sessions.end_where(|session| rules.is_one_name(&session.name, &name)),
+            SessionChange::Close(token_hash) => sessions.sign_out(vec![token_hash]),
+            SessionChange::SignOut(name) => {
+                sessions.sign_out(sessions.tokens_where(|it| rules.is_one_name(&it.name, &name)))
+            }
             SessionChange::Conclude(renewals) => renewals.into_iter().for_each(|renewal| self.access.conclude(renewal)),
             SessionChange::Expire(token_hashes, now) => self.access.expire(token_hashes, now),
         }
@@ -300,7 +313,22 @@ impl Sessions {
     }
 
     pub(crate) fn end_where(&mut self, is_ended: impl Fn(&Session) -> bool) {
-        self.end(Vec::from_iter(self.people.iter().filter(|(_, session)| is_ended(session)).map(|(hash, _)| *hash)));
+        self.end(self.tokens_where(is_ended));
+    }
+
+    /// What a restore keeps.
+    pub(crate) fn all_ended(&self) -> Self {
+        Self { signed_out: self.signed_out.clone(), ..Self::default() }
+    }
+
+    fn tokens_where(&self, is_wanted: impl Fn(&Session) -> bool) -> Vec<B256> {
+        self.people.iter().filter(|(_, session)| is_wanted(session)).map(|(hash, _)| *hash).collect()
+    }
+
+    fn sign_out(&mut self, token_hashes: Vec<B256>) {
+        let ended = token_hashes.iter().filter_map(|hash| self.people.get(hash));
+        self.signed_out.extend(ended.filter_map(|session| Some((session.claims_hash?, session.expires))));
+        self.end(token_hashes);
     }
 
     /// Forgets these tokens, and those that they made.

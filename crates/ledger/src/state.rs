@@ -179,7 +179,7 @@ impl State {
         let last_undisputed = || self.log.checkpoints.range(..undisputed_end).next_back().map(|(_, last)| *last);
         Some(Genesis {
             chain: self.chain?,
-            access: Access { sessions: Default::default(), ..self.access.clone() },
+            access: Access { sessions: self.access.sessions.all_ended(), ..self.access.clone() },
             funds: self.funds.clone(),
             tokens: self.tokens.clone(),
             decoders: self.decoders.clone(),

@@ -41,6 +41,7 @@ fn of_ann(groups: &[&str], confirmed: i64, expires: i64) -> Arc<Session> {
         claimed: None,
         opened: Some(confirmed),
         has_lapsed: false,
+        claims_hash: None,
     }
     .into()
 }
@@ -289,4 +290,26 @@ fn a_renewal_in_a_log_of_0_5_keeps_the_refresh_token_and_brings_no_session_back(
     change(&mut ledger, SessionChange::Renew(vec![(hash, None)]));
     change(&mut ledger, renew(None));
     assert_eq!(ledger.state.access.sessions, Default::default());
+}
+
+#[test]
+fn an_access_token_that_was_signed_out_opens_no_session_again() {
+    let send = |ledger: &mut Fixture, claims: &str, signature: &str| {
+        let claims_hash = Some(User::hash_token(claims));
+        let session = Session { refresh_token: None, claims_hash, ..Session::clone(&of_ann(&["north"], 0, 1)) };
+        ledger.run(Command::Sessions(open(&format!("{claims}.{signature}"), session.into()))).is_ok()
+    };
+    for end in [SessionChange::Close(User::hash_token("old.a")), SessionChange::SignOut("Ann".into())] {
+        let mut ledger = signed_in(&["north"]);
+        assert!(send(&mut ledger, "old", "a"));
+        change(&mut ledger, end);
+        let expire = |hours| SessionChange::Expire(vec![User::hash_token("old")], hours_from_now(hours));
+        change(&mut ledger, expire(0));
+        for mut ledger in [Fixture::founded(ledger.state.genesis().unwrap()), ledger] {
+            let taken = [("old", "a"), ("old", "b"), ("new", "a")].map(|(claims, by)| send(&mut ledger, claims, by));
+            assert_eq!(taken, [false, false, true]);
+            change(&mut ledger, expire(2));
+            assert!(ledger.state.access.sessions.signed_out.is_empty());
+        }
+    }
 }

@@ -140,6 +140,17 @@ test("a program's access token is taken over HTTP, also after the provider has r
   assert.match(await psql(await ask(token, "password", "POST")).end("select current_user"), /^nightly$/m);
 });
 
+test("an access token that was signed out is refused, and the program's next is taken", async () => {
+  for (const isByAdmin of [false, true]) {
+    const token = await firm.accessToken();
+    const headers = { authorization: `Bearer ${token}` };
+    assert.equal((await ask(token)).name, "nightly");
+    if (isByAdmin) await demo.run("sign-in", "end", "nightly");
+    else await fetch(`${demo.url}/v1/logout`, { method: "POST", headers });
+    assert.ok(await isRefused(token));
+  }
+});
+
 test("an access token is refused unless it is the provider's, for this cluster, and recent", async () => {
   const now = Math.floor(Date.now() / 1000);
   const good = { iss: firm.issuer, aud: AUDIENCE, sub: "job", groups: ["north"], iat: now, exp: now + 3600 };

@@ -187,7 +187,9 @@ impl<'a> RelyingParty<'a> {
             let seconds = limit.as_secs();
             return Err(refused(&format!("the token is older than revocation_seconds, {seconds}: get a new one")));
         }
-        self.open(token, Person::of(&claims, &self.settings)?.session(issued, expires.min(issued + limit), None)).await
+        let session = Person::of(&claims, &self.settings)?.session(issued, expires.min(issued + limit), None);
+        let claims_hash = token.rsplit_once('.').map(|(signed, _)| User::hash_token(signed));
+        self.open(token, Session { claims_hash, ..session }).await
     }
 
     fn key(&self) -> Result<WrappingKey> {

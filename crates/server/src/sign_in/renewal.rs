@@ -45,6 +45,7 @@ fn ended(node: &Node, now: Timestamp) -> Vec<B256> {
     let (sessions, is_own) = (&view.access.sessions, share(node, &view));
     let people = sessions.people.iter().map(|(hash, it)| (hash, it.expires));
     let all = people.chain(sessions.short_lived.iter().map(|(hash, it)| (hash, it.expires)));
+    let all = all.chain(sessions.signed_out.iter().map(|(hash, expires)| (hash, *expires)));
     let expired = all.filter(|(hash, expires)| *expires <= now && is_own(hash)).map(|(hash, _)| *hash);
     let answers = view.nodes.get(node.ledger.vitals().node()).is_some_and(|it| it.info.roles.query);
     let lapses = |session: &Session| {
