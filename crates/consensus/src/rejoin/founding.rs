@@ -30,6 +30,8 @@ const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 pub enum Start {
     Join(Generation),
+    /// The same, where an operator has chosen another ledger over this member's.
+    GiveWay(Generation),
     Founded(Box<Founded>),
 }
 
@@ -100,8 +102,11 @@ impl LocalNode {
             surveyor.ask_members(self, member).await;
             let has_waited = ready_since.is_some_and(|since| since.elapsed() >= LATECOMERS);
             let own = self.standing(member);
+            let is_overruled =
+                own.last.is_some() && surveyor.last_header().is_some_and(|last| own.generation.number < last.overrules);
             let problem = match surveyor.decide(&own, has_waited) {
                 Decision::Join(generation) => match self.check_joining(&surveyor, member, machine).await {
+                    Ok(()) if is_overruled => return Start::GiveWay(generation),
                     Ok(()) => return Start::Join(generation),
                     Err(error) => Some(cannot_start(&error)),
                 },

@@ -124,14 +124,14 @@ impl LocalNode {
         let (mut member, mut machine) = self.open(folder, new_member_id(), None).await?;
         *self.phase.lock() = Phase::Open(member.clone());
         self.vitals.set_problem(PROBLEM_KEY, Some(JOINING.into()));
-        let (generation, founded) = match self.await_generation(folder, &member, &machine).await {
-            Start::Join(generation) => (generation, None),
-            Start::Founded(founded) => (founded.state.record.generation, Some(*founded)),
+        let start = self.await_generation(folder, &member, &machine).await;
+        let (generation, is_founder) = match &start {
+            Start::Join(generation) | Start::GiveWay(generation) => (*generation, false),
+            Start::Founded(founded) => (founded.state.record.generation, true),
         };
-        let is_founder = founded.is_some();
         waiting(|| folder.unmark_trusted())?;
         if generation != member.generation {
-            self.replace_files(folder, founded).await?;
+            self.replace_files(folder, start).await?;
             (member, machine) = self.open(folder, member.id, Some(generation)).await?;
         }
         self.last_run.store(generation.number, Ordering::Relaxed);
@@ -155,9 +155,16 @@ impl LocalNode {
     }
 
     /// Leaves a founder with its generation's first snapshot, and any other member with nothing.
-    async fn replace_files(&self, folder: &Folder, founded: Option<Founded>) -> io::Result<()> {
+    async fn replace_files(&self, folder: &Folder, start: Start) -> io::Result<()> {
+        if matches!(start, Start::GiveWay(_)) {
+            // They may have the only copy of acknowledged changes.
+            let kept = waiting(|| folder.set_aside("discarded"))?;
+            tracing::warn!(kept = %kept.display(), "this node has given up its ledger for the one that was chosen");
+            return Ok(());
+        }
         waiting(|| folder.clear())?;
-        let Some(Founded { state, membership, bridge, not_before }) = founded else { return Ok(()) };
+        let Start::Founded(founded) = start else { return Ok(()) };
+        let Founded { state, membership, bridge, not_before } = *founded;
         tracing::info!(generation = state.record.generation.number, "this node has founded a generation of the ledger");
         self.replica.bridge(bridge, state.revision, feed::MAX_MISSED_BYTES);
         let dir = folder.data();

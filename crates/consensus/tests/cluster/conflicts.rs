@@ -61,6 +61,21 @@ fn a_member_that_remembers_more_than_the_record_stops_every_node_until_either_le
 }
 
 #[test]
+fn a_ledger_that_is_given_up_stays_on_its_disk() {
+    let (mut cluster, [lost, _]) = two_histories();
+    cluster.stopped(0, async |member| member.keep("first", false).await.unwrap());
+    cluster.start_all(0..3);
+    (0..3).for_each(|n| cluster.await_voters(n, &[0, 1, 2]));
+    cluster.await_own_vote(2);
+    cluster.kill_all();
+    assert!(!cluster.stopped(2, async |member| has(&member.state, lost)));
+    let dir = cluster.dir(2);
+    std::fs::rename(dir.join("raft"), dir.join("chosen")).unwrap();
+    std::fs::rename(dir.join("raft.discarded.1"), dir.join("raft")).unwrap();
+    assert!(cluster.stopped(2, async |member| has(&member.state, lost)));
+}
+
+#[test]
 fn a_member_that_remembers_entries_past_the_end_of_the_record_stops_every_node_too() {
     let mut cluster = Cluster::running(3);
     let (images, archive) = (take_images::<3>(&mut cluster), cluster.archive.image());
