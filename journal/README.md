@@ -164,3 +164,5 @@ found it, its cause, the fix and the wrong guesses.
 - [questions-in-a-long-history](questions-in-a-long-history.md): funds of millions of items, and unmerged runs
 - [independent-check-of-0.5.0](independent-check-of-0.5.0.md): what clients saw while nodes, zones and the archive failed
 - [peers](peers.md): against cryo and Envio
+- [figures-of-0.3.0](figures-of-0.3.0.md): 400 machines, a flood, and ClickHouse
+- [contradictions-in-the-manual](contradictions-in-the-manual.md): where two pages disagreed or a promise had shrunk, and whether the product or the words were wrong

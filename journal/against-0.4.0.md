@@ -21,5 +21,6 @@ and a node peaked at 1.9 GB for 0.6. That time grows with history.
 | A large certificate of transactions | A million rows took 17 s and 2 GB |
 | A fund that often takes a busy wallet gets `limit` | It had 500 rows for a wallet of 400,000 transfers |
 | A silent spare signer slows a backfill | 86 s, where it took 6 |
+| A restore from a bucket 30 ms away, on four busy cores | Every node answered 5 to 8 s after the listening, and 12 s after it with as many files as 37 billion events have |
 | A lost zone overloads the bucket | At 2,000 questions a second MinIO was saturated, and about 40% failed |
 | A restart under that load | 46 nodes took 50 s, and holdings then got `not_ready` for a minute. After a restore, a sum over all history kept failing. [Their likely causes are fixed](overload.md), but neither has been repeated at size |

@@ -65,6 +65,16 @@ DuckDB reads any `numeric` of a `postgres_query` as a float. The text that we se
 So these cannot be noticed, but other types might prevent them. A case-blind type for addresses would have to be installed on that server. DuckDB is already [given a table's amounts as text](bi-tools.md). To do so for
 a query's results, each of its connections would have to be recognised, and it sends no name. Neither was tried.
 
+## Faults that a check can miss
+
+These too were listed as perhaps having no fix. None is impossible.
+
+| Check | State |
+|---|---|
+| The audit passes over a lost file | [Fixed](bugs/audit-passes-over-a-lost-file.md) |
+| The background audit samples the locator, and skips sums that only other segments' events could confirm | It stays so, to keep to 1% of a core. `check` does both in full |
+| A replay of transactions uses the cluster's matcher, and `verify.py` has none | Open. It would take a second matcher, written from [the specification](../docs/internals/matching.md) |
+
 ## Keys and rights
 
 These are no wrong answers, but were listed beside them as having no fix.
@@ -76,5 +86,6 @@ These are no wrong answers, but were listed beside them as having no fix.
 | A removed node's keys stay valid | Yes, and it is open. Nodes could refuse the certificate of a removed name. `archive.key` cannot be changed without encrypting the archive again |
 | A rehearsal has the real users and signing key, and a backup has the archive's keys | They are meant to: a backup must be enough to restore, and a rehearsal tests just that. A passphrase on the file would be a new feature |
 | Someone who is disabled at the provider keeps access for `revocation_seconds` | Not to zero, unless the provider is asked before each answer. It tells the cluster nothing, and `sign-in end` works at once |
+| A provider's access token works again after it is signed out | [Fixed](bugs/signed-out-access-token-works-again.md) |
 | Tokens that a departed admin gave out stay | Ending them would lock out every analyst whom that admin added. Whether the admin kept a copy cannot be seen |
 | The fund list's version shows a limited analyst that something changed | Yes, and it is open. Each user would need numbers of their own. A version in a certificate, a closed period or a colleague's query would then mean nothing to another user. The number shows no name or wallet |

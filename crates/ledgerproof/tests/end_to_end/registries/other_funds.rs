@@ -105,3 +105,13 @@ async fn nothing_that_a_limited_user_gets_depends_on_the_wallets_of_other_funds(
     assert!(digests(&ann).await? != own && pinned(&own).await?["funds_digest"] == own);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn known_issue_the_versions_number_shows_that_another_fund_has_changed() -> Result<()> {
+    let (world, _, ann) = firm().await?;
+    let ask = || until("an answer", || cli_as(&world.cluster.manifest, &ann, &["holdings", "Oak"]));
+    let before = ask().await?;
+    import(&world, &format!("Secret,{},0,", address(3))).await?;
+    assert_ne!(ask().await?["funds_version"], before["funds_version"]);
+    Ok(())
+}
