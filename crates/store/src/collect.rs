@@ -152,11 +152,7 @@ impl Collector {
     fn step(&mut self, state: &State) -> io::Result<()> {
         self.follow(state);
         self.note_on_disk(self.disk.take_created());
-        let damaged = self.disk.take_damaged();
-        if let Some((_, due)) = self.swept.as_mut().filter(|_| !damaged.is_empty()) {
-            *due = (Instant::now() + SWEEP_AFTER_DAMAGE).min(*due);
-        }
-        self.lost.extend(damaged);
+        self.note_damaged();
         self.lost.retain(|(_, name)| self.listed.contains_key(name));
         self.offered.retain(|_, file| state.files.get(*file).is_some());
         self.review_spares(state);
@@ -177,6 +173,18 @@ impl Collector {
             self.refill.end_if_repaired(&self.node, state, Instant::now().into());
         }
         self.collect(state)
+    }
+
+    /// A reader with an earlier view may have looked for a copy that was since evicted. That is no damage.
+    fn note_damaged(&mut self) {
+        for ((file, name), cause) in self.disk.take_damaged() {
+            if self.listed.contains_key(&name) {
+                tracing::warn!(copy = %name, cause, "a copy is absent, unreadable or damaged");
+                self.lost.insert((file, name));
+                self.swept =
+                    self.swept.map(|(incarnation, due)| (incarnation, due.min(Instant::now() + SWEEP_AFTER_DAMAGE)));
+            }
+        }
     }
 
     /// A copy here that is about to be reported lost does not stand in for a spare.
@@ -289,6 +297,22 @@ mod tests {
         sleep(GRACE + TICK).await;
         assert!(collector.sweep(&state).is_err());
         assert_eq!(collector.lost, Losses::from([(name, name)]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_of_an_absent_copy_is_taken_for_damage_only_while_the_copy_is_listed() {
+        for is_listed in [true, false] {
+            let (dir, node, state) = (tempfile::tempdir().unwrap(), NodeName::from("n1"), State::default());
+            let disk = Arc::new(Disk::open(dir.path(), &node, &state).unwrap());
+            let (mut collector, name) = (Collector::new(node, disk.clone()), CopyName { epoch: Epoch(1), seq: 0 });
+            let copy = Stored { file: name, name, hash: Default::default(), bytes: 1 };
+            let usual = Some((Incarnation(1), Instant::now() + SWEEP_INTERVAL));
+            collector.listed.extend(is_listed.then_some((name, copy)));
+            collector.swept = usual;
+            assert!(disk.read(copy, 0..1).await.is_err());
+            collector.step(&state).unwrap();
+            assert_eq!([!collector.lost.is_empty(), collector.swept != usual], [is_listed; 2]);
+        }
     }
 
     #[tokio::test]

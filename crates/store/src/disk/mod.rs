@@ -24,7 +24,7 @@ use health::Health;
 use ledger::{CopyName, Epoch, File, FileId, NodeName, State};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc};
@@ -82,7 +82,7 @@ pub(crate) struct Disk {
     readers: Arc<Semaphore>,
     bulk_writers: Arc<Semaphore>,
     created: Mutex<Vec<CopyName>>,
-    damaged: Mutex<BTreeSet<(FileId, CopyName)>>,
+    damaged: Mutex<BTreeMap<(FileId, CopyName), String>>,
 }
 
 impl Disk {
@@ -163,8 +163,8 @@ impl Disk {
         std::mem::take(&mut self.created.lock())
     }
 
-    /// The copies that reads have found absent or damaged since the last call.
-    pub fn take_damaged(&self) -> BTreeSet<(FileId, CopyName)> {
+    /// The copies that reads have found absent or damaged since the last call, each with the cause.
+    pub fn take_damaged(&self) -> BTreeMap<(FileId, CopyName), String> {
         std::mem::take(&mut self.damaged.lock())
     }
 

@@ -133,10 +133,8 @@ impl Disk {
         admitted(Some(&self.readers), move || {
             let attempt = || work(&disk, &fs::File::open(disk.path(copy.name))?);
             let result = attempt().or_else(|_| attempt());
-            if let Err(ReadError::Damaged(cause)) = &result
-                && disk.damaged.lock().insert((copy.file, copy.name))
-            {
-                tracing::warn!(copy = %copy.name, cause, "a copy is absent, unreadable or damaged");
+            if let Err(ReadError::Damaged(cause)) = &result {
+                disk.damaged.lock().insert((copy.file, copy.name), cause.clone());
             }
             result
         })
