@@ -52,8 +52,10 @@ fn summary(status: &Status) -> Vec<String> {
     lines.extend(status.restoring.iter().map(|goal| format!("Restore      {goal}")));
     lines.extend(status.stalled.iter().map(|reason| format!("STALLED      {reason}")));
     let lag = status.lag_blocks.map_or("unknown: the chain's tip cannot be confirmed".into(), |lag| {
-        format!("{} blocks behind the settled tip", HumanCount(lag))
+        format!("{} blocks behind the endpoints' settled tip", HumanCount(lag))
     });
+    // The settled tip is the endpoints' word, so only a clock can show that all of them are late.
+    let age = status.watermark.as_ref().and_then(age).map(|age| format!(". W is {} old", HumanDuration(age)));
     let (ranges, stored) = (status.ranges_left, HumanCount(status.stored_events));
     let archive_wait = if status.archive.wait.is_some() { ": changes and W wait for it" } else { "" };
     let history = match status.archive.missing_blocks {
@@ -62,7 +64,7 @@ fn summary(status: &Status) -> Vec<String> {
         blocks => format!("{} blocks through W are not archived yet", HumanCount(blocks)),
     };
     lines.extend([
-        format!("Lag          {lag}, {ranges} ranges left to backfill"),
+        format!("Lag          {lag}, {ranges} ranges left to backfill{}", age.unwrap_or_default()),
         format!(
             "Stored       {stored} events in {} segments, {} a copy",
             status.segments,
@@ -79,6 +81,11 @@ fn summary(status: &Status) -> Vec<String> {
     lines.extend(building.map(|next| format!("Building     decoder {}, at block {}", next.version, next.decoded_to)));
     lines.extend(status.problems.iter().map(|problem| format!("Problem      {problem}")));
     lines
+}
+
+/// By this machine's clock.
+fn age(watermark: &Watermark) -> Option<Duration> {
+    jiff::Timestamp::now().duration_since(watermark.time.as_ref()?.parse().ok()?).try_into().ok()
 }
 
 /// Shows the rate, W and the time left, until the future is dropped.

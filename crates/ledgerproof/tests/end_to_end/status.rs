@@ -82,6 +82,15 @@ async fn a_node_that_is_no_member_says_whom_the_members_wait_for() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_age_of_w_shows_that_every_endpoint_is_late() -> Result<()> {
+    // The simulated history ends as 2026 begins.
+    let words = printed(&World::certified(SMALL_CHAIN).await?)?;
+    let is_old = |line: &str| ["year", "week"].iter().any(|unit| line.contains(unit)) && line.ends_with(" old");
+    assert!(words.lines().any(|line| line.starts_with("Lag") && is_old(line)), "{words}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_lag_is_unknown_while_the_source_is_behind_or_down() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     for (fault, body, words) in [("behind", json!({"blocks": 1_000_000}), "behind"), ("down", json!({}), "fails")] {

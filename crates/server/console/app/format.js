@@ -32,6 +32,7 @@ export const moment = (time) => `${day(time)}, ${clock(time)}`;
 /** @type {(seconds: number) => string} */
 export function duration(seconds) {
   if (seconds < 90) return plural(Math.ceil(seconds), "second");
+  if (seconds >= 172800) return plural(Math.round(seconds / 86400), "day");
   return seconds < 5400 ? plural(Math.round(seconds / 60), "minute") : plural(Math.round(seconds / 3600), "hour");
 }
 

@@ -103,13 +103,15 @@ function keyFigures(status, { rate, secondsLeft }) {
   const [settled, disputed] = [watermark?.settled_tip, watermark?.disputed_from];
   const timeLeft = secondsLeft !== undefined ? `${duration(secondsLeft)} left` : stalled ? "Stalled" : "Estimating…";
   const copies = short ? `${plural(short, "file")} short of copies` : "Every file has three copies";
+  // The settled tip is the endpoints’ word, so only a clock can show that all of them are late.
+  const age = watermark?.time ? (Date.now() - Date.parse(watermark.time)) / 1000 : 0;
   return figures(
     settled == null || lag === null
       ? ["Lag", "Unknown", settled != null && `no source confirms the settled tip, ${count(settled)}`]
       : [
           "Lag",
           plural(disputed === undefined ? lag : settled + 1 - disputed, "block"),
-          `behind the settled tip, ${count(settled)}`,
+          `behind the endpoints’ settled tip, ${count(settled)}${age > 0 ? `. W is ${duration(age)} old` : ""}`,
         ],
     [
       "Backfill",
