@@ -28,8 +28,8 @@ changes. Registries with no wallet in more than four rows pay nothing.
 **One fund alone.** A fund that takes and gives up the same busy wallet hundreds of times is left out too. At first a question about it was not counted, and we only
 reasoned that it might end a node. It did: with 500 rows for a wallet of 400,000 transfers, one question took all three nodes past 4.3 GiB, and one past its 5.
 Such a question is now counted too, with eight times the allowance. It gets `limit` within about a second, and the nodes stay under 0.7 GiB. To answer it, a scan would have to leave out the
-rows that the question's blocks do not touch, and its cached sections would then serve no other question.
+rows that the question's blocks do not touch, and its cached sections would then serve no other question. [That was done later](fund-that-often-takes-a-wallet.md).
 
-**Tests.** `a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_refused`, `a_busy_wallet_in_many_funds_is_indexed_within_the_workers_memory`,
+**Tests.** `a_busy_wallet_in_many_funds_is_indexed_within_the_workers_memory`,
 `a_busy_wallet_that_is_imported_into_many_funds_fits_the_workers_memory` and
 `only_the_funds_that_share_a_busy_wallet_are_left_out_and_all_are_answered`.

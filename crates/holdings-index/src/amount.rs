@@ -48,6 +48,15 @@ impl Amount {
         Self(self.0.wrapping_add(other.0))
     }
 
+    #[inline]
+    pub(crate) fn times(self, count: u32) -> Self {
+        if count == 1 {
+            self
+        } else {
+            Self(self.0.checked_mul(Self::from_small(count.into()).0).expect("it is one transfer's"))
+        }
+    }
+
     /// The amount of one transfer. That of a sum may not fit.
     pub fn as_word(&self) -> U256 {
         let [a, b, c, d, _] = self.0.into_limbs();

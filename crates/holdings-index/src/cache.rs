@@ -41,7 +41,7 @@ impl Definitions {
     pub fn new(cache_bytes: u64) -> Self {
         Self {
             newest: RwLock::default(),
-            others: cache(cache_bytes, |_, it: &Arc<Definition>| size_of_val(&*it.stakes)),
+            others: cache(cache_bytes, |_, it: &Arc<Definition>| size_of_val(&*it.stakes) + size_of_val(&*it.inner)),
         }
     }
 

@@ -26,6 +26,15 @@ const REPLACED: u32 = u32::MAX;
 pub struct Claim {
     pub definition: u32,
     pub blocks: Span,
+    /// The stakes that it stands for. Only a narrowed fund's claim has several.
+    pub times: u32,
+}
+
+impl Claim {
+    #[inline]
+    pub fn new(definition: u32, stake: &Ownership) -> Self {
+        Self { definition, blocks: Span::new(stake.from_block, end_of(stake)), times: 1 }
+    }
 }
 
 /// Few of the addresses looked up are claimed, and a filter turns the others away.
@@ -149,10 +158,7 @@ impl Claims {
             }
             for same in matches.chunk_by(|a, b| a.0 == b.0) {
                 claims.clear();
-                claims.extend(same.iter().map(|&(_, definition, stake)| Claim {
-                    definition,
-                    blocks: Span::new(stake.from_block, end_of(stake)),
-                }));
+                claims.extend(same.iter().map(|&(_, definition, stake)| Claim::new(definition, stake)));
                 each(passed[same[0].0].0, &claims);
             }
         }
@@ -244,7 +250,7 @@ mod tests {
             claims.on_each(sought.iter(), |nth, claims| found.extend(claims.iter().sorted().map(|&it| (nth, it))));
             for (definition, owner) in (0..).zip(&definitions) {
                 let blocks = owner.stakes.iter().map(|stake| Span::new(stake.from_block, u64::MAX));
-                expected.extend(blocks.map(|blocks| (blocks.start as usize, Claim { definition, blocks })));
+                expected.extend(blocks.map(|blocks| (blocks.start as usize, Claim { definition, blocks, times: 1 })));
             }
             assert!(found.into_iter().eq(expected.into_iter().sorted()), "after {name}");
         }

@@ -19,7 +19,7 @@ pub const FREE_CLAIMS: usize = 4;
 /// takes up to about 150 MiB.
 pub const MOST_EXCESS: usize = 1 << 19;
 
-/// The same for a question about one fund, which cannot be taken in parts and so is refused.
+/// The same for a question about one fund, which is then [narrowed](crate::narrowing).
 pub const MOST_EXCESS_OF_ONE: usize = 8 * MOST_EXCESS;
 
 /// The wallets with more than [`FREE_CLAIMS`] that some events name, each with how many do and the claims that they count for.

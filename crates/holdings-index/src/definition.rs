@@ -2,8 +2,8 @@
 
 use crate::HoldingsError;
 use crate::posting::Share;
-use corvid::{Address, Height};
-use ledger::{Funds, FundsVersion, Ownership, State, index::Cohort};
+use corvid::{Address, Height, Span};
+use ledger::{DecoderVersion, Funds, FundsVersion, Ownership, State, index::Cohort};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range, sync::Arc};
 
@@ -36,6 +36,12 @@ pub enum Name {
     Emitters(u8),
     /// The same for undecoded events. Unlike the other list, it depends on the decoder.
     UndecodedEmitters(u8),
+    /// See [`Definition::narrowed`]. No file has it.
+    Narrowed {
+        name: String,
+        since: FundsVersion,
+        period: Span,
+    },
 }
 
 /// The lists of emitters are cut by contract into this many parts, since one node cannot merge them as fast as a
@@ -75,7 +81,7 @@ impl Name {
     /// The postings that it can have.
     pub fn share(&self) -> Share {
         match self {
-            Name::Fund { .. } | Name::Wallet(_) => Share::All,
+            Name::Fund { .. } | Name::Narrowed { .. } | Name::Wallet(_) => Share::All,
             Name::Emitters(_) => Share::Balances,
             Name::UndecodedEmitters(_) => Share::Counts,
         }
@@ -85,19 +91,24 @@ impl Name {
     pub fn since(&self) -> Option<FundsVersion> {
         match self {
             Name::Fund { since, .. } => Some(*since),
-            Name::Wallet(_) => None,
+            Name::Wallet(_) | Name::Narrowed { .. } => None,
             Name::Emitters(_) | Name::UndecodedEmitters(_) => Some(FundsVersion(0)),
         }
     }
 
     /// Whether a registry is new enough to have it.
     pub fn is_known(&self, funds: &Funds) -> bool {
-        !matches!(self, Name::Fund { since, .. } if *since > funds.version)
+        !matches!(self, Name::Fund { since, .. } | Name::Narrowed { since, .. } if *since > funds.version)
     }
 
     /// Whether the index keeps it up to date.
     pub fn is_current(&self, view: &State) -> bool {
         self.is_in(&whole_registry(view.funds.version), view)
+    }
+
+    /// Whether files are kept for it under that decoder.
+    pub fn is_indexed(&self, view: &State, decoder: DecoderVersion) -> bool {
+        decoder == view.decoders.active && self.is_current(view)
     }
 
     pub fn is_in(&self, cohort: &Cohort, view: &State) -> bool {
@@ -107,7 +118,7 @@ impl Name {
                     && view.funds.since(name, cohort.at) == Some(*since)
                     && !view.left_out.has(name, *since)
             }
-            Name::Wallet(_) => false,
+            Name::Wallet(_) | Name::Narrowed { .. } => false,
             Name::Emitters(_) | Name::UndecodedEmitters(_) => cohort.since.contains(&FundsVersion(0)),
         }
     }
@@ -116,7 +127,7 @@ impl Name {
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Name::Fund { name, .. } => write!(f, "fund {name}"),
+            Name::Fund { name, .. } | Name::Narrowed { name, .. } => write!(f, "fund {name}"),
             Name::Wallet(wallet) => write!(f, "wallet {wallet:#x}"),
             Name::Emitters(_) | Name::UndecodedEmitters(_) => f.write_str("the list of tokens' marks"),
         }
@@ -134,6 +145,8 @@ pub struct Definition {
     pub key: Key,
     /// Sorted. Those of one wallet neither overlap nor touch, so no balance is counted twice.
     pub stakes: Arc<[Ownership]>,
+    /// The further stakes of a [narrowed](Definition::narrowed) fund, likewise.
+    pub(crate) inner: Vec<Ownership>,
 }
 
 impl Definition {
@@ -147,6 +160,13 @@ impl Definition {
                 let are_apart = rows.array_windows().all(|[a, b]| !runs_into(a, b)) && rows.iter().all(has_blocks);
                 (key_of(&funds.digest_of([name], *since).0), if are_apart { rows } else { united(&rows).into() })
             }
+            Name::Narrowed { name: fund, since, period } => {
+                let whole = Self::new(Name::Fund { name: fund.clone(), since: *since }, funds)?;
+                let parts = [whole.key, period.start.into(), period.end.into()].map(Key::to_le_bytes);
+                let key = key_of(blake3::hash(parts.as_flattened()).as_bytes());
+                let (stakes, inner) = crate::narrowing::split(&whole.stakes, *period);
+                return Some(Self { name, key, stakes: stakes.into(), inner });
+            }
             &Name::Wallet(wallet) => {
                 let key = key_of(blake3::hash(wallet.as_slice()).as_bytes());
                 (key, [Ownership { wallet, from_block: 0, to_block: None }].into())
@@ -154,7 +174,7 @@ impl Definition {
             &Name::Emitters(shard) => (shard.into(), Arc::default()),
             &Name::UndecodedEmitters(shard) => ((EMITTER_SHARDS + shard).into(), Arc::default()),
         };
-        Some(Self { name, key, stakes })
+        Some(Self { name, key, stakes, inner: Vec::new() })
     }
 
     /// Whether its stakes are the very rows that the registry has for its fund now, and so take no memory of their own.

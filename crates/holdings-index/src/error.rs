@@ -23,24 +23,9 @@ pub enum HoldingsError {
     /// Nothing is wrong but the load. Ask again in a moment.
     #[error("{0}")]
     Busy(String),
-    /// Order fewer blocks or definitions at once. A client gets it only if one fund alone is too much.
-    #[error(
-        "the fund takes and gives up a busy wallet too often: join its rows for that wallet, or ask about the wallet itself"
-    )]
+    /// Order fewer blocks or definitions at once, or narrowed ones.
+    #[error("too many rows of the fund list own one busy wallet")]
     Crowded,
-}
-
-impl HoldingsError {
-    /// A stable name for programs.
-    pub fn code(&self) -> &'static str {
-        match self {
-            HoldingsError::UnknownFund { .. } => "unknown_fund",
-            HoldingsError::Invalid(_) => "invalid",
-            HoldingsError::Limit(_) | HoldingsError::Crowded => "limit",
-            HoldingsError::NotReady(_) => "not_ready",
-            HoldingsError::Unavailable(_) | HoldingsError::Busy(_) => "unavailable",
-        }
-    }
 }
 
 impl From<store::StoreError> for HoldingsError {

@@ -116,7 +116,7 @@ pub struct Order {
 impl Order {
     /// Whether the background work is to index what the order lacks of `definition`.
     pub(crate) fn will_be_patched(&self, definition: &Definition) -> bool {
-        self.decoder == self.view.decoders.active && definition.name.is_current(&self.view)
+        definition.name.is_indexed(&self.view, self.decoder)
     }
 
     fn whole(&self) -> Option<Whole> {
@@ -270,7 +270,8 @@ impl Gatherer {
         }
         let steps = self.steps_in_time(&mut order).await?;
         if steps.pages == 0 || steps.pages <= self.long_pages(&order.view) {
-            let is_fund = order.definitions.iter().any(|it| matches!(it.name, Name::Fund { .. }));
+            let is_fund =
+                order.definitions.iter().any(|it| matches!(it.name, Name::Fund { .. } | Name::Narrowed { .. }));
             let class = if steps.pages <= if is_fund { FUND_LOOK_UP_PAGES } else { LOOK_UP_PAGES } {
                 ScanClass::LookUp
             } else {

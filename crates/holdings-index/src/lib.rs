@@ -25,6 +25,7 @@ pub mod gather;
 pub mod holders;
 mod indexing;
 mod marks;
+mod narrowing;
 mod patcher;
 mod patching;
 pub mod plan;

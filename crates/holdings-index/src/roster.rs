@@ -20,6 +20,8 @@ use std::sync::Arc;
 pub struct Roster {
     pub definitions: Vec<Arc<Definition>>,
     pub claims: Claims,
+    /// Whether any has inner stakes, which `claims` lacks.
+    has_inner: bool,
 }
 
 /// The transfers that touch a claimed wallet.
@@ -51,6 +53,16 @@ impl Touches<'_> {
         (start, self.claims.len() as u32)
     }
 
+    /// A side with what the inner stakes of its narrowed funds add to it.
+    #[cold]
+    fn with_inner(&mut self, side: Side, definitions: &[Arc<Definition>], wallet: &Address, block: Height) -> Side {
+        let (start, own) = (self.claims.len() as u32, self.claims(side).to_vec());
+        let owners = own.iter().map(|claim| claim.definition).sorted_unstable().dedup();
+        self.claims.extend(owners.flat_map(|nth| definitions[nth as usize].inner_claims(nth, wallet, block)));
+        self.claims.extend(own);
+        (start, self.claims.len() as u32)
+    }
+
     /// Gives each leg's postings, with the number of their definition, their token and their item.
     fn each_leg(&self, mut take: impl FnMut(u32, &Address, Option<&U256>, &Posting)) {
         self.all.iter().for_each(|touch| touch.draft(self, &mut take));
@@ -62,7 +74,9 @@ impl Touches<'_> {
             let (block, size) = (touch.block, changes::size(((*touch.amount).into(), 1)));
             let asset = changes::asset(touch.token, touch.item, touch.form);
             for (side, size) in [(touch.recipient, size), (touch.sender, size.wrapping_neg())] {
-                for &Claim { definition, blocks } in self.claims(side).iter().filter(|claim| block < claim.blocks.end) {
+                for &Claim { definition, blocks, .. } in
+                    self.claims(side).iter().filter(|claim| block < claim.blocks.end)
+                {
                     changes.add(definition, asset, block, block.max(blocks.start), size);
                     if blocks.end != Height::MAX {
                         changes.add(definition, asset, block, blocks.end, size.wrapping_neg());
@@ -85,7 +99,8 @@ impl Roster {
 
     /// The same, at a cost that follows the wallets of the definitions that `self` lacks.
     pub fn successor(&self, definitions: Vec<Arc<Definition>>) -> Self {
-        Self { claims: self.claims.successor(&definitions), definitions }
+        let has_inner = definitions.iter().any(|definition| !definition.inner.is_empty());
+        Self { claims: self.claims.successor(&definitions), definitions, has_inner }
     }
 
     /// The wallets whose events it needs, or `None` if it needs every event.
@@ -104,11 +119,18 @@ impl Roster {
         touches.claims.reserve(transfers.accounts.len().min(1 << 10));
         self.claims.on_each(transfers.accounts.iter(), |account, claims| sides[account] = touches.keep(claims, 0));
         touches.all.reserve(touches.claims.len() * 2);
+        let complete = |touches: &mut Touches<'_>, sides: [Side; 2], wallets: [&Address; 2], block| match self.has_inner
+        {
+            true => [0, 1].map(|nth| touches.with_inner(sides[nth], &self.definitions, wallets[nth], block)),
+            false => sides,
+        };
         for row in &transfers.rows {
             let [sender, recipient] = [row.sender, row.recipient].map(|id| sides[id as usize]);
             if sender.1 | recipient.1 != 0 {
                 let (token, block) = (&transfers.contracts[row.token as usize], row.position.block);
                 let (form, amount) = (Form::Transfer, &row.amount);
+                let wallets = [row.sender, row.recipient].map(|id| &transfers.accounts[id as usize]);
+                let [sender, recipient] = complete(&mut touches, [sender, recipient], wallets, block);
                 touches.all.push(Touch { token, item: None, form, block, amount, sender, recipient });
             }
         }
@@ -119,9 +141,10 @@ impl Roster {
         self.claims.on_each(parties.into_iter(), |nth, claims| {
             sides[nth / 2][nth % 2] = touches.keep(claims, movements[nth / 2].0.position.block);
         });
-        for ((event, (.., amount)), [sender, recipient]) in movements.into_iter().zip(sides) {
+        for ((event, (from, to, amount)), [sender, recipient]) in movements.into_iter().zip(sides) {
             if sender.1 | recipient.1 != 0 {
                 let (token, form, block) = (&event.contract, event.form, event.position.block);
+                let [sender, recipient] = complete(&mut touches, [sender, recipient], [from, to], block);
                 let touch = |item, amount| Touch { token, item, form, block, amount, sender, recipient };
                 touches.all.extend((form != Form::MultiToken).then(|| touch(None, amount)));
                 touches
@@ -232,9 +255,10 @@ impl Touch<'_> {
         let (form, block, [sender, recipient]) =
             (*form, *block, [self.sender, self.recipient].map(|side| touches.claims(side)));
         for (is_sender, claims, opposite) in [(true, sender, recipient), (false, recipient, sender)] {
-            for &Claim { definition, blocks } in claims.iter().filter(|claim| block < claim.blocks.end) {
+            for &Claim { definition, blocks, times } in claims.iter().filter(|claim| block < claim.blocks.end) {
+                let (amount, count) = (amount.times(times), i64::from(times));
                 let mut draft = |kind, effective, is_negated: bool| {
-                    let (amount, count) = if is_negated { (-amount, -1) } else { (amount, 1) };
+                    let (amount, count) = if is_negated { (-amount, -count) } else { (amount, count) };
                     take(definition, token, *item, &Posting { kind, form, source: block, effective, amount, count })
                 };
                 let is_internal =

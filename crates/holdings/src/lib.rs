@@ -5,6 +5,7 @@
 mod answer;
 mod books;
 mod by_wallet;
+mod crowded;
 mod cursor;
 mod emitters;
 mod keepers;

@@ -15,7 +15,6 @@ use corvid::{Address, Asset, Height, Position, Span, TokenId, U256};
 use foldhash::{HashMap, HashSet};
 use futures::{Stream, TryStreamExt, stream};
 use holdings_index::definition::Definition;
-use holdings_index::plan::Detail;
 use holdings_index::posting::{Kind, Posting};
 use holdings_index::section::Excerpt;
 use itertools::Itertools;
@@ -162,7 +161,7 @@ fn charge(meter: Option<&Meter>, bytes: usize) -> Result<(), HoldingsError> {
         Halt::TooLarge(_) => HoldingsError::Limit(format!(
             "one block has so many movements that {halt}: ask for one token or wallet, or ask a larger node"
         )),
-        other => HoldingsError::Busy(other.to_string()),
+        Halt::Busy(_) | Halt::Abandoned | Halt::Revoked => HoldingsError::Busy(halt.to_string()),
     })
 }
 
@@ -257,7 +256,22 @@ impl Holdings {
     }
 }
 
+/// It may end before the bound although it has fewer than `limit` transfers.
 async fn outline(
+    asked: &Asked,
+    tokens: &Tokens,
+    cursor: &Cursor,
+    limit: usize,
+    meter: Option<Meter>,
+) -> Result<Outline, HoldingsError> {
+    let (start, meter) = (cursor.from_block, &meter);
+    let period = || Span::new(start, asked.definition.exact_end(start).min(asked.as_of.block + 1));
+    asked
+        .or_narrowed(period, |asked| async move { outline_of(&asked, tokens, cursor, limit, meter.clone()).await })
+        .await
+}
+
+async fn outline_of(
     asked: &Asked,
     tokens: &Tokens,
     cursor: &Cursor,
@@ -296,9 +310,7 @@ async fn unmoved(
     }
     let mut carried = HashMap::<(Asset, Kind), Amount>::default();
     for shard in marked.keys().sorted_unstable().map(|token| asked.shard_of(token)).dedup().collect_vec() {
-        let (mut excerpts, period) =
-            futures::try_join!(asked.below(shard, earlier.start), asked.gather(shard, earlier, Detail::SUMS))?;
-        excerpts.extend(period);
+        let excerpts = asked.sums_through(shard, earlier).await?;
         let tokens = tokens.clone();
         let sifting = merging(excerpts, move |excerpts| {
             let merged = tokens.merge(excerpts, |asset, rule, postings| {
@@ -320,8 +332,14 @@ async fn unmoved(
         let has_row = async || {
             let mut first = cursor.clone();
             (first.only, first.from_block) = (Some(token.into()), earlier.start);
-            let rows = outline(asked, tokens, &first, 1, Some(meter.clone())).await?.carried;
-            Ok::<_, HoldingsError>(rows.iter().any(|((block, ..), it)| earlier.contains(*block) && !it.is_zero()))
+            while first.from_block < earlier.end {
+                let outline = outline(asked, tokens, &first, 1, Some(meter.clone())).await?;
+                if outline.carried_blocks().any(|block| block < earlier.end) {
+                    return Ok(true);
+                }
+                first.from_block = outline.span.end;
+            }
+            Ok::<_, HoldingsError>(false)
         };
         if marked.contains_key(&token) && (!is_zero || has_row().await?) {
             marked.remove(&token);

@@ -62,7 +62,7 @@ impl Cut {
 
     /// Whether files are kept for it. What has none is read from the events, whose holders do the remembering.
     fn is_indexed(self, view: &State, name: &Name) -> bool {
-        self.decoder == view.decoders.active && name.is_current(view)
+        name.is_indexed(view, self.decoder)
     }
 
     fn shards_per_keeper(self, view: &State) -> usize {

@@ -176,6 +176,15 @@ impl Asked {
         Ok(self.service.gatherer.for_question(self.order(shard, span, detail)).boxed().await?.remove(0))
     }
 
+    /// Excerpts that give the balances before `period`, and the sum of each kind of posting within it.
+    pub async fn sums_through(&self, shard: Shard, period: Span) -> Result<Vec<Excerpt>, HoldingsError> {
+        let read = |asked: Self| async move {
+            futures::try_join!(asked.below(shard, period.start), asked.gather(shard, period, Detail::SUMS))
+        };
+        let (before, within) = self.or_narrowed(|| period, read).await?;
+        Ok([before, within].concat())
+    }
+
     fn order(&self, shard: Shard, span: Span, detail: Detail) -> Order {
         let AsOf { view, decoder, .. } = self.as_of.clone();
         Order { view, definitions: vec![self.definition.clone()], decoder, span, detail, shard, share: Share::All }
@@ -189,14 +198,17 @@ impl Asked {
     }
 
     async fn sheet(&self, shard: Shard) -> Result<(Sheet, Tokens), HoldingsError> {
-        let (Self { service, as_of, .. }, definitions) = (self, std::slice::from_ref(&self.definition));
-        let (mut sheets, tokens) = service.openings.sheets(as_of, definitions, shard, service.tokens(as_of)).await?;
+        let read = |Self { service, as_of, definition, .. }| async move {
+            service.openings.sheets(&as_of, &[definition], shard, service.tokens(&as_of)).await
+        };
+        let (mut sheets, tokens) = self.or_narrowed(|| self.as_of.close(), read).await?;
         Ok((sheets.remove(0), tokens))
     }
 
     async fn balances(&self, shard: Shard, wanted: Wanted) -> Result<Page<Holding>, HoldingsError> {
         let block = self.as_of.block;
-        let (excerpts, tokens) = futures::try_join!(self.below(shard, block + 1), self.service.tokens(&self.as_of))?;
+        let below = self.or_narrowed(|| self.as_of.close(), |asked| async move { asked.below(shard, block + 1).await });
+        let (excerpts, tokens) = futures::try_join!(below, self.service.tokens(&self.as_of))?;
         let page = move |excerpts: &[Excerpt]| totals::balances(&tokens, excerpts, block, wanted);
         Ok(section::combine_each(vec![excerpts], shard, page).await?.remove(0))
     }
@@ -214,12 +226,8 @@ impl Asked {
         render: impl Fn(Page<StatementLine>) -> T + Send + 'static,
     ) -> Result<T, HoldingsError> {
         let block = self.as_of.block;
-        let (mut excerpts, period, tokens) = futures::try_join!(
-            self.below(shard, from_block),
-            self.gather(shard, Span::new(from_block, block + 1), Detail::SUMS),
-            self.service.tokens(&self.as_of),
-        )?;
-        excerpts.extend(period);
+        let sums = self.sums_through(shard, Span::new(from_block, block + 1));
+        let (excerpts, tokens) = futures::try_join!(sums, self.service.tokens(&self.as_of))?;
         let part = move |excerpts: &[Excerpt]| {
             totals::roll_forward(&tokens, excerpts, (from_block, block), wanted).map(&render)
         };
@@ -340,6 +348,6 @@ mod tests {
         );
         assert_eq!(whole(parts(3), &oak, 240).await.unwrap().0.len(), 30);
         let refusal = whole(parts(4), &oak, 240).await.unwrap_err();
-        assert!(refusal.code() == "limit" && refusal.to_string().contains("\"oak\" has over 30 assets"));
+        assert!(matches!(refusal, HoldingsError::Limit(why) if why.contains("\"oak\" has over 30 assets")));
     }
 }

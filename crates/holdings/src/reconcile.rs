@@ -111,7 +111,13 @@ impl Holdings {
             let (definitions, block) =
                 (batch.iter().map(|(definition, _)| definition.clone()).collect_vec(), as_of.block);
             async move {
-                let (sheets, tokens) = self.openings.sheets(as_of, &definitions, shard, tokens).await?;
+                let (sheets, tokens) = match self.openings.sheets(as_of, &definitions, shard, tokens.clone()).await {
+                    Err(HoldingsError::Crowded) => {
+                        let narrowed = self.narrowed(as_of, &definitions, as_of.close()).await?;
+                        self.openings.sheets(as_of, &narrowed, shard, tokens).await?
+                    }
+                    sheets => sheets?,
+                };
                 let compare = move |(sheet, (definition, (fund, books))): (Sheet, (Arc<Definition>, Booked))| {
                     let holds = &definition.stakes;
                     let booked = (books.owned(shard, holds, block), books.not_owned(shard, holds, block));

@@ -7,7 +7,7 @@ use crate::pick::Pick;
 use crate::tokens::Tokens;
 use crate::{AsOf, HoldingsError, Subject};
 use holdings_index::agenda::Agenda;
-use holdings_index::definition::{Definition, Name};
+use holdings_index::definition::{Definition, Key, Name};
 use holdings_index::gather::{Gatherer, Limits};
 use holdings_index::holders::Read;
 use holdings_index::rollup_worker::RollupWorker;
@@ -17,7 +17,10 @@ use locator::Locator;
 use net::supervisor::restarting;
 use std::{sync::Arc, time::Duration};
 use store::Remote;
-use store::{RemoteTask, Store, blocking};
+use store::{Cache, RemoteTask, Store, blocking, cache};
+
+/// Room for thousands of funds.
+const CROWDED_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -64,6 +67,8 @@ pub struct Holdings {
     pub(crate) emitters: Emitters,
     pub(crate) openings: Openings,
     pub(crate) whole_bytes: usize,
+    /// The definitions that were lately too much to scan whole.
+    pub(crate) crowded: Cache<Key, ()>,
     agenda: Arc<Agenda>,
 }
 
@@ -93,6 +98,7 @@ impl Holdings {
             emitters: Emitters::new(gatherer.clone()),
             openings: Openings::new(gatherer.clone(), config.cache_bytes / 2),
             whole_bytes: config.whole_bytes,
+            crowded: cache(CROWDED_BYTES, |_, ()| size_of::<Key>()),
             gatherer,
             agenda,
         });

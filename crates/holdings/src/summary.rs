@@ -99,6 +99,7 @@ impl Holdings {
         lists: Vec<Cursor>,
         memory: &Account,
     ) -> Result<Summary, HoldingsError> {
+        lists.iter().try_for_each(|list| as_of.check_start(list.from_block))?;
         let (tokens, bound) = (self.tokens(as_of).await?, as_of.block);
         let (definitions, places) = self.all_places(as_of, &tokens, &lists, memory).await?;
         let wallets =

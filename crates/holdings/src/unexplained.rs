@@ -63,7 +63,8 @@ impl Holdings {
         let (definition, (places, end)) = match (&cursor.subject, cursor.only.map(|only| only.token)) {
             (Some(subject), _) => {
                 let asked = self.asked(as_of, subject).await?;
-                let places = self.places_naming(&asked, tokens, cursor, wanted).await?;
+                let read = |asked| async move { self.places_naming(&asked, tokens, cursor, wanted).await };
+                let places = asked.or_narrowed(|| as_of.close(), read).await?;
                 (Some(asked.definition), places)
             }
             (None, Some(token)) => (None, self.places_of(as_of, tokens, token, cursor.from_block).await),

@@ -51,10 +51,11 @@ impl From<QueryError> for Error {
             QueryError::PastWatermark(_) => "55000",
             QueryError::ReadOnly => "25006",
             QueryError::Forbidden(_) => "42501",
-            QueryError::Unavailable(_) | QueryError::Busy(_) => "57P03",
+            QueryError::Unavailable(_) | QueryError::Busy(_) | QueryError::NotReady(_) => "57P03",
+            QueryError::Unauthorized => "28P01",
             QueryError::Limit(_) => "54000",
             QueryError::Internal(_) => "XX000",
-            QueryError::Invalid(_) => "22000",
+            QueryError::Invalid(_) | QueryError::UnknownFund(_) => "22000",
             QueryError::Mistaken(mistake, _) => match mistake {
                 Mistake::Syntax => "42601",
                 Mistake::Unsupported => "0A000",

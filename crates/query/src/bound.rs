@@ -66,6 +66,7 @@ impl Bound {
             (at, _) => at,
         };
         let block = match (at, end.checked_sub(1)) {
+            (None, None) if view.is_frozen() => return Err(past_the_end(&view, At::Block(0), None, ask.provisional)),
             (None, None) => return Err(QueryError::Unavailable("no block is certified yet".into())),
             (None, Some(last)) => last,
             (Some(At::Block(block)), _) if block < end => block,
@@ -76,13 +77,17 @@ impl Bound {
             {
                 last_block_by(&view, store, end, time).await?
             }
-            (Some(at), last) => return Err(with_obstacle(past_the_end(at, last, ask.provisional), &view, at.block())),
+            (Some(at), _)
+                if let Some(last) = period.map(|period| period.terms.block)
+                    && at.block().map_or(end > last + 1, |block| block > last) =>
+            {
+                return past_the_period(at, last);
+            }
+            (Some(at), last) => return Err(past_the_end(&view, at, last, ask.provisional)),
         };
         let (block_hash, time) = hash_and_time(&view, store, block).await?;
         match period.map(|period| (period.terms.block, period.terms.block_hash)) {
-            Some((last, _)) if block > last => {
-                return invalid!("block {block} is past the period's last, block {last}");
-            }
+            Some((last, _)) if block > last => return past_the_period(At::Block(block), last),
             Some((last, hash)) if block == last && hash != block_hash => {
                 return invalid!("the period was closed on another history, in which block {last} has the hash {hash}");
             }
@@ -186,16 +191,24 @@ fn check_digest(registry: &str, version: u64, named: Option<DigestPrefix>, diges
     }
 }
 
-fn past_the_end(at: At, last: Option<Height>, provisional: bool) -> QueryError {
+fn past_the_period<T>(at: At, last: Height) -> Result<T, QueryError> {
+    match at {
+        At::Block(block) => invalid!("block {block} is past the period's last, block {last}"),
+        At::Time(time) => invalid!("{time} is past the period's last block, {last}"),
+    }
+}
+
+fn past_the_end(view: &State, at: At, last: Option<Height>, provisional: bool) -> QueryError {
     let asked = match at {
         At::Block(block) => format!("block {block} is past"),
         At::Time(time) => format!("a block after {time} would be past"),
     };
-    QueryError::PastWatermark(match (last, provisional) {
-        (None, _) => format!("{asked} the watermark: no block is certified yet"),
-        (Some(last), false) => format!("{asked} the watermark, block {last}: ask later, or for provisional data"),
-        (Some(last), true) => format!("{asked} block {last}, the last that links unbroken to the watermark"),
-    })
+    let (end, advice) = match (last, provisional) {
+        (None, _) => ("the watermark: no block is certified yet".into(), ""),
+        (Some(last), false) => (format!("the watermark, block {last}"), ": ask later, or for provisional data"),
+        (Some(last), true) => (format!("block {last}, the last that links unbroken to the watermark"), ""),
+    };
+    with_outlook(QueryError::PastWatermark(format!("{asked} {end}")), view, at.block(), advice)
 }
 
 fn why_no_time(view: &State) -> Option<String> {
@@ -203,17 +216,18 @@ fn why_no_time(view: &State) -> Option<String> {
     Some(format!("block {block} has an earlier time than its parent, so no time is known to be over: ask by block"))
 }
 
-/// Adds to a refusal as past W why asking later may not help.
-pub(crate) fn with_obstacle(error: QueryError, view: &State, block: Option<Height>) -> QueryError {
-    match error {
-        QueryError::PastWatermark(why) if let Some(fall) = why_no_time(view) => {
-            QueryError::PastWatermark(format!("{why}. On this chain, {fall}"))
-        }
-        QueryError::PastWatermark(why) if let Some(obstacle) = view.obstacle(block) => {
-            QueryError::PastWatermark(format!("{why}. W is held up, since {obstacle}: see `gaps`"))
-        }
-        other => other,
-    }
+/// Adds to a refusal as past W why asking later may not help, or else `advice`.
+pub(crate) fn with_outlook(error: QueryError, view: &State, block: Option<Height>, advice: &str) -> QueryError {
+    let QueryError::PastWatermark(why) = error else { return error };
+    QueryError::PastWatermark(if let Some(dispute) = view.describe_dispute() {
+        format!("{why}. Nothing later is certified until an operator resolves a dispute, since {dispute}: see `gaps`")
+    } else if let Some(fall) = why_no_time(view) {
+        format!("{why}. On this chain, {fall}")
+    } else if let Some(obstacle) = view.obstacle(block) {
+        format!("{why}. W is held up, since {obstacle}: see `gaps`")
+    } else {
+        why + advice
+    })
 }
 
 /// A moment through a period's end names one of its blocks, whatever becomes of later ones. Any other is left as it is.

@@ -1,11 +1,11 @@
-//! Ends a statement at its time limit, when its user's token is revoked or when the node needs its memory, and takes
+//! Ends a statement at its time limit, when its user loses a right or when the node needs its memory, and takes
 //! back the turn of one that is not being read.
 
 use crate::QueryError;
 use admission::{Account, Turn};
 use datafusion::arrow::array::RecordBatch;
-use futures::{Stream, TryStreamExt};
-use ledger::{Ledger, User};
+use futures::{FutureExt, Stream, TryStreamExt};
+use ledger::{Ledger, State, User};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc::Sender;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -14,6 +14,14 @@ use tokio::time::{Instant, timeout, timeout_at};
 const IDLE_AFTER: Duration = Duration::from_millis(100);
 /// The batches that an idle statement has made: one with its reader, two in the channel, one in hand and one in its scan.
 const IDLE_BATCHES: usize = 5;
+
+/// How any question ends whose user has lost a right, or the token. The console takes the latter for the end of its session.
+pub fn revocation(view: &State, user: &User) -> QueryError {
+    match view.access.holder(user.token_hash) {
+        Some(_) => QueryError::unavailable("the user's rights changed during the question: ask again"),
+        None => QueryError::Unauthorized,
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Supervisor {
@@ -35,7 +43,7 @@ impl Supervisor {
     pub async fn watch<T>(self, work: impl Future<Output = Result<T, QueryError>>) -> Result<T, QueryError> {
         let revoked = async {
             match &self.user {
-                Some(user) => user.revocation(&*self.ledger).await,
+                Some(user) => user.revocation(&*self.ledger).map(|()| revocation(&self.ledger.view(), user)).await,
                 None => std::future::pending().await,
             }
         };
@@ -43,7 +51,7 @@ impl Supervisor {
         tokio::select! {
             biased;
             outcome = timeout_at(self.deadline, work) => outcome.map_err(late)?,
-            () = revoked => Err(QueryError::Forbidden("the token has been revoked".into())),
+            error = revoked => Err(error),
             busy = self.memory.ended() => Err(busy.into()),
         }
     }

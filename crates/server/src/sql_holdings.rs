@@ -1,4 +1,4 @@
-//! Joins the query engine's bounds to the holdings index, which know nothing of each other.
+//! Joins the query engine's bounds and errors to the holdings index, which know nothing of each other.
 
 use admission::Account;
 use futures::stream::{self, BoxStream};
@@ -12,6 +12,19 @@ pub fn as_of(bound: &Bound) -> AsOf {
     let Bound { block, block_hash, funds_version: funds, tokens_version: tokens, decoder_version: decoder, .. } =
         *bound;
     AsOf { view: bound.view.clone(), block, block_hash, funds, tokens, decoder }
+}
+
+/// For every interface.
+pub fn classify(error: HoldingsError) -> QueryError {
+    let class = match error {
+        HoldingsError::UnknownFund { .. } => QueryError::UnknownFund,
+        HoldingsError::Invalid(_) => QueryError::Invalid,
+        HoldingsError::Limit(_) | HoldingsError::Crowded => QueryError::Limit,
+        HoldingsError::NotReady(_) => QueryError::NotReady,
+        HoldingsError::Unavailable(_) => QueryError::Unavailable,
+        HoldingsError::Busy(_) => QueryError::Busy,
+    };
+    class(error.to_string())
 }
 
 /// Answers SQL's functions of the holdings index.
@@ -32,13 +45,7 @@ impl HoldingsSource for SqlHoldings {
             Owner::Wallet(wallet) => Subject::Wallet(wallet),
         };
         let parts = stream::once(parts(self.0.clone(), as_of(&bound), subject, list, memory)).try_flatten();
-        let refusal = |error: HoldingsError| match error {
-            HoldingsError::UnknownFund { .. } | HoldingsError::Invalid(_) => QueryError::Invalid(error.to_string()),
-            HoldingsError::Limit(_) | HoldingsError::Crowded => QueryError::Limit(error.to_string()),
-            HoldingsError::Busy(why) => QueryError::Busy(why),
-            _ => QueryError::Unavailable(error.to_string()),
-        };
-        parts.map_err(refusal).boxed()
+        parts.map_err(classify).boxed()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Why a question got no answer.
+//! Why a question got no answer. Every interface takes its code and status from here.
 
 use crate::bind::names::without_numbers;
 use datafusion::arrow::error::ArrowError;
@@ -13,7 +13,7 @@ const TYPE_NAMES: [(&str, &str); 3] =
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum QueryError {
-    /// Ask again later, or for provisional data.
+    /// The message says whether to ask again later.
     #[error("{0}")]
     PastWatermark(String),
     /// Correct the question.
@@ -39,6 +39,14 @@ pub enum QueryError {
     /// A panic. To ask again would not help.
     #[error("the query met a fault in LedgerProof, and will fail again until it is written another way: {0}")]
     Internal(String),
+    /// Name another fund.
+    #[error("{0}")]
+    UnknownFund(String),
+    /// Ask again shortly. The work goes on in the background.
+    #[error("{0}")]
+    NotReady(String),
+    #[error("the token has been revoked, or has expired")]
+    Unauthorized,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +97,9 @@ impl QueryError {
             Self::Unavailable(_) | Self::Busy(_) => "unavailable",
             Self::Limit(_) => "limit",
             Self::Internal(_) => "internal",
+            Self::UnknownFund(_) => "unknown_fund",
+            Self::NotReady(_) => "not_ready",
+            Self::Unauthorized => "unauthorized",
         }
     }
 
@@ -97,9 +108,11 @@ impl QueryError {
             Self::PastWatermark(_) => 409,
             Self::Invalid(_) | Self::Mistaken(..) => 400,
             Self::Forbidden(_) | Self::ReadOnly => 403,
-            Self::Unavailable(_) | Self::Busy(_) => 503,
+            Self::Unavailable(_) | Self::Busy(_) | Self::NotReady(_) => 503,
             Self::Limit(_) => 422,
             Self::Internal(_) => 500,
+            Self::UnknownFund(_) => 404,
+            Self::Unauthorized => 401,
         }
     }
 }

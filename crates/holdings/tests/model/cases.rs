@@ -15,7 +15,7 @@ pub const TWO: Address = Address::repeat_byte(2);
 pub const STRANGER: Address = Address::repeat_byte(3);
 pub const TWICE_THE_LARGEST: &str = "231584178474632390847141970017375815706539969331281128078915168015826259279870";
 
-fn event(block: Height, token: Address, sender: Address, recipient: Address, data: String) -> String {
+pub fn event(block: Height, token: Address, sender: Address, recipient: Address, data: String) -> String {
     let topics = [keccak256("Transfer(address,address,uint256)"), sender.into_word(), recipient.into_word()];
     format!("{}\n", json!({"block": block, "address": token, "topics": topics, "data": data}))
 }
@@ -210,9 +210,9 @@ async fn bad_questions_are_refused() {
         node.holdings(&world.as_of(45, FundsVersion(2)), &fund("oak")).await.unwrap_err(),
         cursor.to_string().replacen("01", "02", 2).parse::<Cursor>().unwrap_err(),
     ];
-    assert_eq!(refusals.map(|error| error.code()), ["invalid"; 5]);
+    assert!(refusals.iter().all(|error| matches!(error, HoldingsError::Invalid(_))), "{refusals:?}");
     let before_it_existed = node.holdings(&world.as_of(45, FundsVersion(0)), &fund("oak")).await;
-    assert_eq!(before_it_existed.unwrap_err().code(), "unknown_fund");
+    assert!(matches!(before_it_existed, Err(HoldingsError::UnknownFund { .. })));
 }
 
 #[tokio::test]
@@ -238,7 +238,7 @@ async fn lost_events_fail_an_answer_that_needs_them_and_never_shorten_it() {
     let world = oak().await;
     world.lose(world.view().log.segments[&0].events);
     let answer = world.nodes[0].holdings(&at(&world, 600), &Subject::Wallet(ONE)).await;
-    assert_eq!(answer.unwrap_err().code(), "unavailable");
+    assert!(matches!(answer, Err(HoldingsError::Unavailable(_))));
 }
 
 #[tokio::test]
@@ -260,7 +260,7 @@ async fn blocks_that_cannot_be_read_fail_only_the_questions_that_reach_them() {
                 (U256::from(9).into(), undecoded)
             );
         }
-        assert_eq!(node.holdings(&at(&world, 128), &fund("oak")).await.unwrap_err().code(), "unavailable");
+        assert!(matches!(node.holdings(&at(&world, 128), &fund("oak")).await, Err(HoldingsError::Unavailable(_))));
     }
 }
 

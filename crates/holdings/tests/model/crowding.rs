@@ -1,11 +1,13 @@
-//! Wallets that count for very many funds.
+//! Wallets that count for very many funds, or very many times for one.
 
-use crate::cases::{owns, transfer};
+use crate::cases::{OTHER_TOKEN, STRANGER, TOKEN, event, owns, transfer};
 use crate::naive::{self, Naive};
 use crate::{Trial, ready, world::World};
 use alloy_primitives::{Address, U256};
-use holdings::{AsOf, Books, Subject};
+use corvid::token::TRANSFER;
+use holdings::{AsOf, Books, Cursor, Subject};
 use ledger::{Command, DecoderVersion, FundsVersion, Ownership};
+use serde_json::json;
 
 const BUSY: Address = Address::repeat_byte(1);
 const QUIET: Address = Address::repeat_byte(2);
@@ -107,29 +109,57 @@ async fn books_under_an_earlier_decoder_at_a_later_block_build_on_the_long_scan_
     check(905).await;
 }
 
-/// The error's code for the holdings of a fund that takes a busy wallet a thousand times.
-async fn error_of_a_fickle_fund() -> Option<&'static str> {
-    let events: String = (1..51).map(|block| pay(block, BUSY, 200)).collect();
-    let mut trial = Trial::of_world(World::new(2, &events, true).await, 2);
+/// `BUSY` has 10,000 transfers before `events`, and the fund "often" has `stakes`.
+async fn trial_of_a_fickle_fund(events: &str, stakes: &[Ownership]) -> Trial {
+    let early: String = (1..51).map(|block| pay(block, BUSY, 200)).collect();
+    let mut trial = Trial::of_world(World::new(2, &(early + events), true).await, 2);
     trial.world.backfill(16).await;
-    let stake = |nth: u64| owns(BUSY, 100 + 2 * nth, Some(101 + 2 * nth));
-    trial.world.ledger.apply(Command::ImportFunds([("often".into(), (0..1000).map(stake).collect())].into())).unwrap();
-    let (as_of, fund) = (trial.world.as_of(1016, FundsVersion(1)), Subject::Fund("often".into()));
-    let code = async || match trial.world.nodes[0].holdings(&as_of, &fund).await {
-        Err(error) if error.code() != "limit" => Err(error),
-        outcome => Ok(outcome.err().map(|error| error.code())),
+    trial.world.ledger.apply(Command::ImportFunds([("often".into(), stakes.to_vec())].into())).unwrap();
+    trial
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_answered() {
+    let stakes = Vec::from_iter((0..1000).map(|nth| owns(BUSY, 100 + 2 * nth, Some(101 + 2 * nth))));
+    let mut trial = trial_of_a_fickle_fund("", &stakes).await;
+    let (transfers, as_of) = (naive::transfers(&trial.world.blocks), trial.world.as_of(1016, FundsVersion(1)));
+    let (naive, node) = (Naive::new(&stakes, &transfers), trial.world.nodes[0].clone());
+    assert_eq!(naive.holdings(as_of.block).len(), 4);
+    trial.check_period(&node, &as_of, &Subject::Fund("often".into()), &naive, 980).await;
+}
+
+/// Transfers of every direction between two wallets and a stranger, with items, and with events that nothing explains.
+fn dealings(block: u64) -> String {
+    let parties = [BUSY, QUIET, STRANGER];
+    let (sender, recipient) = (parties[block as usize % 3], parties[block as usize / 3 % 3]);
+    let topics = [TRANSFER.into(), sender.into_word(), recipient.into_word(), U256::from(block % 4).into()];
+    let item = json!({"block": block, "address": OTHER_TOKEN, "topics": topics, "data": "0x"});
+    // The second token has no transfer after block 50, and so only joins and leaves.
+    let malformed = [TOKEN, Address::repeat_byte(0xa0)].map(|it| event(block, it, sender, recipient, "0x01".into()));
+    format!(
+        "{}{item}\n{}",
+        transfer(block, TOKEN, sender, recipient, U256::MAX - U256::from(block)),
+        malformed.concat()
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_answer_about_a_fund_that_takes_wallets_often_agrees_with_the_model() {
+    let often = |wallet, every: u64, owned: u64| {
+        (0..1000).map(move |nth| owns(wallet, 100 + every * nth, Some(100 + every * nth + owned)))
     };
-    ready(code).await
-}
+    let stakes = Vec::from_iter(often(BUSY, 10, 4).chain(often(QUIET, 14, 8).take(12)).chain([owns(QUIET, 290, None)]));
+    let mut trial = trial_of_a_fickle_fund(&String::from_iter((90..330).map(dealings)), &stakes).await;
+    let (transfers, fund) = (naive::transfers(&trial.world.blocks), Subject::Fund("often".into()));
+    let (naive, node) = (Naive::new(&stakes, &transfers), trial.world.nodes[0].clone());
+    for (first, last) in [(60, 99), (60, 340), (100, 200), (101, 199), (144, 214), (145, 213), (250, 250), (251, 300)] {
+        let as_of = trial.world.as_of(last, FundsVersion(1));
+        trial.check_period(&node, &as_of, &fund, &naive, first).await;
+        trial.check_reconciliation(&as_of, &transfers).await;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_refused() {
-    assert_eq!(error_of_a_fickle_fund().await, Some("limit"));
-}
-
-/// A scan has a posting for each leg and row, even for rows that the leg's block is not in.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "Some(\"limit\")")]
-async fn known_issue_a_fund_that_takes_a_busy_wallet_often_gets_no_answer() {
-    assert_eq!(error_of_a_fickle_fund().await, None);
+        let cursor = Cursor::first(&as_of, Some(fund.clone()), 0, None);
+        let listed = ready(async || node.unexplained(&as_of, &cursor, 1000).await).await.events.len() as u64;
+        let counted = ready(async || node.holdings(&as_of, &fund).await).await.warnings.unexplained.wallet_events;
+        assert_eq!([listed, counted], [trial.skipped(&as_of).naming(&stakes); 2], "through block {last}");
+    }
 }

@@ -1,5 +1,6 @@
 //! Real node processes against a simulated chain, judged by the harness's oracle.
 
+mod agreement;
 mod archives;
 mod backups;
 mod benchmarks;

@@ -154,7 +154,8 @@ impl Session {
 
     fn check_watermark(&self, plan: &LogicalPlan, state: &SessionState) -> Result<(), QueryError> {
         let checked = self.snapshot().horizon.map_or(Ok(()), |horizon| watermark::check(plan, horizon, state));
-        checked.map_err(|error| crate::bound::with_obstacle(error.into(), &self.snapshot().view, None))
+        let advice = ". To go past W, ask later, or for provisional data";
+        checked.map_err(|error| crate::bound::with_outlook(error.into(), &self.snapshot().view, None, advice))
     }
 }
 

@@ -456,7 +456,8 @@ impl Call {
 /// Those that the fund owns at the bound.
 fn wallets_of(bound: &Bound, fund: &str) -> Result<Vec<Owner>, QueryError> {
     let Some((_, stakes)) = bound.view.funds.get(fund, bound.funds_version) else {
-        return invalid!("there is no fund named {fund:?} in version {} of the fund list", bound.funds_version);
+        let why = format!("there is no fund named {fund:?} in version {} of the fund list", bound.funds_version);
+        return Err(QueryError::UnknownFund(why));
     };
     let owned = stakes.iter().filter(|stake| stake.covers(bound.block)).map(|stake| stake.wallet);
     Ok(owned.collect::<std::collections::BTreeSet<_>>().into_iter().map(Owner::Wallet).collect())

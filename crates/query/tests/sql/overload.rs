@@ -69,14 +69,24 @@ async fn a_slow_scan_ends_with_its_time_and_with_its_token() {
     let short = all_wide(|config| config.time_limit = Duration::from_secs(1)).await;
     let late = tokio::time::timeout(PATIENCE, short.outcome(SLOW_SCAN, Ask::default())).await;
     assert_eq!(late.unwrap(), "limit");
+    assert_eq!(end_of_a_slow_scan(Command::RemoveUser("ann".into())).await.code(), "unauthorized");
+}
 
+/// The error that Ann's query gets from a change that is made while it runs.
+async fn end_of_a_slow_scan(change: Command) -> QueryError {
     let (cluster, ann) = (all_wide(|_| {}).await, named("ann"));
-    for user in [User { role: Role::Admin, ..named("admin") }, ann.clone()] {
+    for user in [User { role: Role::Admin, token_hash: User::hash_token("admin"), ..named("admin") }, ann.clone()] {
         cluster.ledger.submit(Command::PutUser(user)).await.unwrap();
     }
     let answer = start(&cluster, &ann, SLOW_SCAN).await.unwrap();
-    cluster.ledger.submit(Command::RemoveUser("ann".into())).await.unwrap();
-    assert_eq!(tokio::time::timeout(PATIENCE, to_json(answer)).await.unwrap().unwrap_err().code(), "forbidden");
+    cluster.ledger.submit(change).await.unwrap();
+    tokio::time::timeout(PATIENCE, to_json(answer)).await.unwrap().unwrap_err()
+}
+
+#[tokio::test]
+async fn a_user_who_loses_a_fund_during_a_query_is_told_to_ask_again() {
+    let error = end_of_a_slow_scan(Command::PutUser(User { funds: Some(["oak".into()].into()), ..named("ann") })).await;
+    assert!(error.code() == "unavailable" && error.to_string().contains("rights changed"), "{error:?}");
 }
 
 #[tokio::test]

@@ -48,8 +48,6 @@ const LARGE_BYTES: u64 = 64 << 10;
 /// How long a large reply keeps its turn while it is sent. A slower reader is the client's own affair.
 const SENDING_TIME: Duration = Duration::from_secs(1);
 
-const REVOKED: &str = "the token has been revoked";
-
 /// Kinds of question whose costs differ by orders of magnitude are measured apart.
 pub struct Admission {
     funds: Turns,
@@ -224,14 +222,6 @@ pub fn turns_to_read(node: &Node, request: &Parts, sender: &User) -> Option<Turn
     }
 }
 
-/// How a request ends whose user has lost a right, or the token. The console takes a 401 for the end of its session.
-pub fn revocation(node: &Node, user: &User) -> ApiError {
-    match node.ledger.view().access.holder(user.token_hash) {
-        Some(_) => ApiError::unavailable("the user's rights changed during the question: ask again"),
-        None => ApiError::unauthorized(REVOKED),
-    }
-}
-
 pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     let ((mut parts, body), pass) = (request.into_parts(), Pass::default());
     let kind = node.admission.kind(&node.ledger.view(), &parts.uri);
@@ -253,7 +243,7 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     };
     let revoked = async {
         match user.filter(|_| is_question) {
-            Some(user) => user.revocation(&*node.ledger).map(|()| revocation(&node, &user)).await,
+            Some(user) => user.revocation(&*node.ledger).map(|()| query::revocation(&node.ledger.view(), &user)).await,
             None => std::future::pending().await,
         }
     };
@@ -261,7 +251,7 @@ pub async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) 
     let mut response = tokio::select! {
         biased;
         response = next.run(Request::from_parts(parts, body)) => response,
-        error = revoked => error.into_response(),
+        error = revoked => ApiError::from(error).into_response(),
         busy = ended => ApiError::from(busy).into_response(),
     };
     let sending = match entry.record(&mut response, PART_BYTES).await {
@@ -312,8 +302,10 @@ type Polled = Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>>;
 
 impl Reply {
     fn poll_part(&mut self, context: &mut Context<'_>) -> Polled {
-        if self.revocable.as_ref().is_some_and(|(node, user)| !node.ledger.view().access.is_current(user)) {
-            return Poll::Ready(Some(Err(axum::Error::new(REVOKED))));
+        if let Some((node, user)) = &self.revocable
+            && !node.ledger.view().access.is_current(user)
+        {
+            return Poll::Ready(Some(Err(axum::Error::new(query::revocation(&node.ledger.view(), user)))));
         }
         if self.rest.is_empty() {
             match ready!(Pin::new(&mut self.body).poll_frame(context)).map(|frame| frame.map(Frame::into_data)) {

@@ -12,7 +12,7 @@ use axum::{extract::State, response::Response};
 use corvid::{Address, U256};
 use ethereum::Header;
 use ethereum_rpc::{Client, StateError};
-use holdings::Subject;
+use holdings::{HoldingsError, Subject};
 use query::{Bound, Stamp};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -97,8 +97,8 @@ impl Asked {
         let wallets = match &subject {
             Subject::Wallet(wallet) => BTreeSet::from([*wallet]),
             Subject::Fund(name) => {
-                let fund = bound.view.funds.get(name, bound.funds_version);
-                let (_, holds) = fund.ok_or_else(|| ApiError::not_found(format!("there is no fund named {name:?}")))?;
+                let unknown = || HoldingsError::UnknownFund { name: name.clone(), version: bound.funds_version };
+                let (_, holds) = bound.view.funds.get(name, bound.funds_version).ok_or_else(unknown)?;
                 let holds = holds
                     .iter()
                     .filter(|it| it.from_block <= bound.block && it.to_block.is_none_or(|to| bound.block < to));
@@ -110,9 +110,8 @@ impl Asked {
 }
 
 fn check_size(calls: usize, advice: &str) -> Result<()> {
-    let refusal = || {
-        ApiError::invalid(format!("that takes {calls} calls to an endpoint, and {MOST_CALLS} are allowed: {advice}"))
-    };
+    let refusal =
+        || ApiError::limit(format!("that takes {calls} calls to an endpoint, and {MOST_CALLS} are allowed: {advice}"));
     (calls <= MOST_CALLS).then_some(()).ok_or_else(refusal)
 }
 
@@ -130,4 +129,14 @@ where
 
 fn total(amounts: &[U256]) -> String {
     amounts.iter().map(|&amount| U512::from(amount)).sum::<U512>().to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn known_issue_the_balances_of_20_000_wallets_are_refused() {
+        assert_eq!([10_000, 20_000].map(|calls| check_size(calls, "").map_err(|it| it.code)), [Ok(()), Err("limit")]);
+    }
 }

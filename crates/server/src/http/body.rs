@@ -14,7 +14,7 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use corvid::B256;
 use futures::TryStreamExt;
-use ledger::User;
+use ledger::{Ledger, User};
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 use std::{io::BufReader, sync::Arc, time::Duration};
@@ -66,8 +66,8 @@ impl Reader {
         // The handler's own task notices nothing while it blocks.
         let _watcher = JoinSet::from_iter([self.watch()]);
         block_in_place(|| self.meter.run(work)).map_err(|halt| match halt {
-            Halt::Revoked => admitting::revocation(&self.node, &self.sender),
-            other => other.into(),
+            Halt::Revoked => query::revocation(&self.node.ledger.view(), &self.sender).into(),
+            other => ApiError::from(other),
         })?
     }
 

@@ -7,6 +7,7 @@ use axum::http::{StatusCode, header::RETRY_AFTER};
 use axum::response::{IntoResponse, Response};
 use holdings::HoldingsError;
 use ledger::{LedgerError, Refusal};
+use query::QueryError;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -53,7 +54,7 @@ impl ApiError {
     }
 
     pub fn invalid(message: impl Display) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, "invalid", message)
+        QueryError::Invalid(format!("{message:#}")).into()
     }
 
     pub fn unauthorized(message: impl Display) -> Self {
@@ -61,7 +62,7 @@ impl ApiError {
     }
 
     pub fn forbidden(message: impl Display) -> Self {
-        Self::new(StatusCode::FORBIDDEN, "forbidden", message)
+        QueryError::Forbidden(format!("{message:#}")).into()
     }
 
     pub fn not_found(message: impl Display) -> Self {
@@ -78,7 +79,7 @@ impl ApiError {
 
     /// Nothing was done, and work that goes on in the background will let the same request pass.
     pub fn not_ready(message: impl Display) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message)
+        QueryError::NotReady(format!("{message:#}")).into()
     }
 
     pub fn wrong_method() -> Self {
@@ -90,7 +91,7 @@ impl ApiError {
     }
 
     pub fn limit(message: impl Display) -> Self {
-        Self::new(StatusCode::UNPROCESSABLE_ENTITY, "limit", message)
+        QueryError::Limit(format!("{message:#}")).into()
     }
 
     pub fn revision_required() -> Self {
@@ -100,7 +101,7 @@ impl ApiError {
     }
 
     pub fn unavailable(message: impl Display) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+        QueryError::Unavailable(format!("{message:#}")).into()
     }
 
     /// Nothing was done, and this node can do nothing until its operator has acted.
@@ -134,15 +135,23 @@ impl From<LedgerError> for ApiError {
             }
             LedgerError::Refused(Refusal::TooLarge { most, .. }) => Self::too_large("a change, as it is stored,", most),
             LedgerError::Refused(refusal @ Refusal::Full(_)) => Self::limit(refusal),
-            LedgerError::Refused(refusal) => Self::invalid(refusal),
-            LedgerError::Unavailable(_) => Self::unavailable(error),
+            LedgerError::Refused(refusal @ Refusal::Invalid(_)) => Self::invalid(refusal),
+            LedgerError::Unavailable(_)
+            | LedgerError::Refused(
+                Refusal::Fenced(_)
+                | Refusal::Taken
+                | Refusal::StaleIncarnation(_)
+                | Refusal::TooFewCopies { .. }
+                | Refusal::InOneZone(_)
+                | Refusal::NotArchived(_),
+            ) => Self::unavailable(error),
         }
     }
 }
 
-impl From<query::QueryError> for ApiError {
-    fn from(error: query::QueryError) -> Self {
-        let (status, is_busy) = (error.http_status(), matches!(error, query::QueryError::Busy(_)));
+impl From<QueryError> for ApiError {
+    fn from(error: QueryError) -> Self {
+        let (status, is_busy) = (error.http_status(), matches!(error, QueryError::Busy(_)));
         let retry_after = is_busy.then_some(BUSY_SECONDS);
         Self { retry_after, ..Self::new(StatusCode::from_u16(status).expect("a status code"), error.code(), error) }
     }
@@ -150,7 +159,7 @@ impl From<query::QueryError> for ApiError {
 
 impl From<admission::Busy> for ApiError {
     fn from(busy: admission::Busy) -> Self {
-        query::QueryError::from(busy).into()
+        QueryError::from(busy).into()
     }
 }
 
@@ -166,14 +175,7 @@ impl From<Halt> for ApiError {
 
 impl From<HoldingsError> for ApiError {
     fn from(error: HoldingsError) -> Self {
-        let status = match error {
-            HoldingsError::UnknownFund { .. } => StatusCode::NOT_FOUND,
-            HoldingsError::Invalid(_) => StatusCode::BAD_REQUEST,
-            HoldingsError::Busy(message) => return query::QueryError::Busy(message).into(),
-            HoldingsError::Limit(_) | HoldingsError::Crowded => StatusCode::UNPROCESSABLE_ENTITY,
-            HoldingsError::NotReady(_) | HoldingsError::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        Self::new(status, error.code(), error)
+        crate::sql_holdings::classify(error).into()
     }
 }
 
@@ -198,5 +200,10 @@ mod tests {
         let error = ApiError::from(LedgerError::from(Refusal::TooLarge { bytes: 65 << 20, most: 64 << 20 }));
         assert_eq!((error.status, error.code), (StatusCode::PAYLOAD_TOO_LARGE, "limit"));
         assert!(error.message.contains("64 MiB"), "{}", error.message);
+    }
+
+    #[test]
+    fn a_certificate_that_is_too_large_has_met_a_limit() {
+        assert_eq!(ApiError::from(evidence::IssueError::TooLarge).code, "limit");
     }
 }

@@ -187,9 +187,6 @@ impl Walk<'_> {
     }
 
     fn past(&self) -> QueryError {
-        QueryError::PastWatermark(format!(
-            "the query sets a limit past {}: lower it, ask later, or ask for provisional data",
-            self.watermark()
-        ))
+        QueryError::PastWatermark(format!("the query sets a limit past {}: lower it", self.watermark()))
     }
 }

@@ -293,7 +293,7 @@ impl Walk<'_> {
         }
         Err(QueryError::PastWatermark(format!(
             "the query computes with a block or a time, and so may ask about a period that ends past {}. If its period \
-             is over, add {} (or to the ON of its left join). If not, ask later, or ask for provisional data",
+             is over, add {} (or to the ON of its left join)",
             self.watermark(),
             missing.join(", and "),
         ))

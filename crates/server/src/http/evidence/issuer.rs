@@ -272,7 +272,7 @@ impl From<ProofError> for ApiError {
 impl From<IssueError> for ApiError {
     fn from(error: IssueError) -> Self {
         match error {
-            IssueError::TooLarge => Self::invalid(error),
+            IssueError::TooLarge => Self::limit(error),
             IssueError::Unsound(_) => Self::unavailable(error),
         }
     }

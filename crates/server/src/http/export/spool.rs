@@ -100,7 +100,7 @@ impl Spool {
         let failure = stream::once(sending).filter_map(async |ended| match ended {
             Ok(Ok(read)) => read.err().map(|error| Err(disk_failure(error))),
             Ok(Err(_)) => Some(Err(ApiError::limit(format!("the file was not read within {SENDING_TIME:?}")))),
-            Err(panic) => Some(Err(ApiError::unavailable(panic))),
+            Err(panic) => Some(Err(query::QueryError::from(&panic).into())),
         });
         Ok((stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(failure).boxed(), length))
     }
