@@ -1,6 +1,7 @@
 //! What a statement holds while nobody reads its answer.
 
 use crate::fixture::{Cluster, to_json, user};
+use crate::process::{alone, in_time};
 use corvid::Address;
 use futures::stream::{self, BoxStream, StreamExt};
 use ledger::{Command, Ledger, Ownership, User};
@@ -8,7 +9,7 @@ use query::{Ask, Bound, Cells, Config, HoldingsSource, List, Listed, Owner, Quer
 use serde_json::json;
 use std::{iter::repeat_n, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// So that a slow machine does not turn a small query into a wide one.
 fn always_quick(config: &mut Config) {
@@ -45,23 +46,29 @@ impl HoldingsSource for OneSlot {
 
 #[tokio::test]
 async fn an_idle_cursor_over_many_wallets_keeps_no_slot_of_the_index() {
-    let source = Arc::new(OneSlot(Arc::new(Semaphore::new(1))));
-    let configure = |config: &mut Config| (config.holdings = Some(source.clone()), always_quick(config)).1;
-    let cluster = Cluster::empty(None, configure).await.filled().await;
-    let own =
-        |nth: u16| Ownership { wallet: Address::left_padding_from(&nth.to_be_bytes()), from_block: 0, to_block: None };
-    cluster.ledger.apply(Command::ImportFunds([("wide".into(), (1..=900).map(own).collect())].into())).unwrap();
-    let bob = User { name: "bob".into(), ..user(None) };
-    let ask = async || {
-        let sql = "select count(*) from holdings('alpha')";
-        let answer = cluster.engine().sql(cluster.ledger.view(), sql, Ask::default(), &bob, Vec::new()).await;
-        assert_eq!(to_json(answer.unwrap()).await.unwrap()["rows"], json!([[ROWS_IN_LIST]]));
-    };
-    ask().await;
-    let mut cursor = cluster.answer("select * from wallet_balances('wide')", Ask::default()).await.unwrap();
-    cursor.batches.next().await.unwrap().unwrap();
-    // The slot goes round in order, so the cursor reads ahead as far as it may within these.
-    for _ in 0..50 {
-        timeout(Duration::from_secs(120), ask()).await.expect("another user is answered beside an idle cursor");
-    }
+    alone(async {
+        let source = Arc::new(OneSlot(Arc::new(Semaphore::new(1))));
+        let configure = |config: &mut Config| (config.holdings = Some(source.clone()), always_quick(config)).1;
+        let cluster = Cluster::empty(None, configure).await.filled().await;
+        let own = |nth: u16| Ownership {
+            wallet: Address::left_padding_from(&nth.to_be_bytes()),
+            from_block: 0,
+            to_block: None,
+        };
+        cluster.ledger.apply(Command::ImportFunds([("wide".into(), (1..=900).map(own).collect())].into())).unwrap();
+        let bob = User { name: "bob".into(), ..user(None) };
+        let ask = async || {
+            let sql = "select count(*) from holdings('alpha')";
+            let answer = cluster.engine().sql(cluster.ledger.view(), sql, Ask::default(), &bob, Vec::new()).await;
+            assert_eq!(to_json(answer.unwrap()).await.unwrap()["rows"], json!([[ROWS_IN_LIST]]));
+        };
+        ask().await;
+        let mut cursor = cluster.answer("select * from wallet_balances('wide')", Ask::default()).await.unwrap();
+        cursor.batches.next().await.unwrap().unwrap();
+        // The slot goes round in order, so the cursor reads ahead as far as it may within these.
+        for _ in 0..50 {
+            in_time("another user is answered beside an idle cursor", ask()).await;
+        }
+    })
+    .await
 }

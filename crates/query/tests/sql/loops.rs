@@ -1,6 +1,6 @@
 //! Joins that could run for ever: with no equality and a side that is larger than memory, or with few distinct keys.
 
-use crate::fixture::*;
+use crate::{fixture::*, process};
 use query::Config;
 use std::time::Duration;
 
@@ -44,12 +44,15 @@ async fn a_range_join_keeps_the_side_that_fits_whichever_was_guessed_to() {
 
 #[tokio::test]
 async fn nested_joins_with_no_equality_each_swap_their_sides_once() {
-    let limits = |it: &mut Config| (it.memory_bytes, it.time_limit) = (32 << 20, Duration::from_secs(200));
     let large = "(select n, lpad('', 100, 'x') t from generate_series(1, 400000) s(n))".to_string();
     let small = "(select unnest(array[1]) m)";
     let join = |rows, _| format!("(select coalesce(m, n) n, t from {rows} a left join {small} b on n + m < 0)");
     let sql = format!("select count(t), max(n) from {} r", (0..16).fold(large, join));
-    Cluster::empty(None, limits).await.expect(&[(sql, "400000 400000")]).await;
+    process::alone(async {
+        let cluster = Cluster::empty(None, |config| config.memory_bytes = 32 << 20).await;
+        process::within(Duration::from_secs(200), cluster.expect(&[(sql, "400000 400000")])).await.expect("an answer");
+    })
+    .await
 }
 
 #[tokio::test]
@@ -65,8 +68,13 @@ async fn a_value_that_a_subquery_repeats_is_compared_once() {
         (count(format!("not exists (select from {few} b where b.v = a.v)")), "300000"),
         (count(format!("exists (select from {few} b where b.v % 2 = a.v % 2 and b.v < a.v)")), "150000"),
     ];
-    for wide_rows in [0, u64::MAX] {
-        let limits = |it: &mut Config| (it.wide_rows, it.time_limit) = (wide_rows, Duration::from_secs(60));
-        Cluster::empty(None, limits).await.expect(&cases).await;
-    }
+    process::alone(async {
+        for wide_rows in [0, u64::MAX] {
+            let cluster = Cluster::empty(None, |config| config.wide_rows = wide_rows).await;
+            for (sql, count) in &cases {
+                process::in_time(sql, cluster.expect(&[(sql, count)])).await;
+            }
+        }
+    })
+    .await
 }

@@ -56,7 +56,7 @@ async fn a_kept_plan_keeps_no_view() {
             tokio::time::sleep(std::time::Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(std::time::Duration::from_secs(300), released).await.expect("the view is let go");
+    crate::process::within(std::time::Duration::from_secs(300), released).await.expect("the view is let go");
 }
 
 #[tokio::test]

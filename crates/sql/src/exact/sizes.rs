@@ -2,7 +2,7 @@
 
 use super::{convert::strict_cast, function::Exact};
 use crate::QueryError;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::arrow::{compute::max, error::ArrowError};
 use datafusion::{common::ScalarValue, logical_expr::Expr};
@@ -82,15 +82,17 @@ pub(crate) fn of_constant(value: &ScalarValue) -> usize {
     }
 }
 
+/// The items of these lists alone, if they are a slice of more.
+pub(super) fn items(lists: &ListArray) -> ArrayRef {
+    let [first, end] = [0, lists.len()].map(|row| lists.offsets()[row] as usize);
+    lists.values().slice(first, end - first)
+}
+
 /// About the bytes of a copy of `values` that shares nothing.
 pub(super) fn total(values: &dyn Array) -> Result<usize, ArrowError> {
     let with_views = |bytes: usize| bytes + values.len() * size_of::<u128>();
     Ok(match values.data_type() {
-        DataType::List(_) => {
-            let lists = values.as_list::<i32>();
-            let [first, end] = [0, lists.len()].map(|row| lists.offsets()[row] as usize);
-            total(&lists.values().slice(first, end - first))?
-        }
+        DataType::List(_) => total(&items(values.as_list()))?,
         DataType::Struct(_) => values.as_struct().columns().iter().map(|it| total(it)).sum::<Result<_, _>>()?,
         DataType::Utf8View => with_views(values.as_string_view().total_buffer_bytes_used()),
         DataType::BinaryView => with_views(values.as_binary_view().total_buffer_bytes_used()),

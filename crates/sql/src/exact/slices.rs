@@ -4,8 +4,9 @@
 //! memory, and a call cannot be stopped. So none is given more than it can take in a moment.
 
 use super::sizes::{self, MAX_BATCH_BYTES, longest};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray};
-use datafusion::arrow::compute::concat;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, StructArray, UInt32Array};
+use datafusion::arrow::compute::{concat, take};
+use datafusion::arrow::{buffer::OffsetBuffer, datatypes::DataType};
 use datafusion::common::Result;
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs};
 use std::{ops::Range, sync::Arc};
@@ -50,7 +51,7 @@ pub(super) fn invoke(
         while let Some(rows) = open.pop() {
             crate::stop::check()?;
             if fits(&call.args, &rows, cost)? {
-                let result = compacted(function(sliced(&call, &rows))?.into_array(rows.len())?);
+                let result = compacted(&function(sliced(&call, &rows))?.into_array(rows.len())?)?;
                 room = room.checked_sub(sizes::total(&result)?).ok_or_else(sizes::too_long)?;
                 results.push(result);
             } else {
@@ -97,15 +98,21 @@ fn sliced(call: &ScalarFunctionArgs, rows: &Range<usize>) -> ScalarFunctionArgs 
     }
 }
 
-/// A short result must not keep the copies that it was cut from.
-fn compacted(mut result: ArrayRef) -> ArrayRef {
-    if let Some(views) = result.as_string_view_opt() {
-        return Arc::new(views.gc());
-    }
-    if let Some(lists) = result.as_list_opt::<i32>() {
-        let (item, offsets, values, nulls) = lists.clone().into_parts();
-        return Arc::new(ListArray::new(item, offsets, compacted(values), nulls));
-    }
-    result.shrink_to_fit();
-    result
+/// A copy of `result` that holds only its own values. A function may leave room for as much as it was given, or keep the
+/// copies that it cut a short result from, and [`sizes::total`] sees neither.
+fn compacted(result: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match result.data_type() {
+        DataType::Utf8View => Arc::new(result.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(result.as_binary_view().gc()),
+        DataType::List(item) => {
+            let (lists, nulls) = (result.as_list::<i32>(), result.nulls().cloned());
+            let offsets = OffsetBuffer::from_lengths(lists.offsets().lengths());
+            Arc::new(ListArray::try_new(item.clone(), offsets, compacted(&sizes::items(lists))?, nulls)?)
+        }
+        DataType::Struct(fields) => {
+            let columns = result.as_struct().columns().iter().map(compacted).collect::<Result<_>>()?;
+            Arc::new(StructArray::try_new(fields.clone(), columns, result.nulls().cloned())?)
+        }
+        _ => take(result, &UInt32Array::from_iter_values(0..result.len() as u32), None)?,
+    })
 }

@@ -3,7 +3,7 @@
 use super::calls::{Call, Source};
 use crate::{fixture::Cluster, process};
 use query::supported::{Form, Kind, TABLE};
-use query::{Ask, Config};
+use query::{Ask, QueryError};
 use std::time::Duration;
 
 /// Copies of it for a batch take 1 GB.
@@ -14,7 +14,7 @@ fn long_value(kind: Kind) -> Option<String> {
         Kind::Text => (LONG.into(), 30),
         Kind::Bytea => (format!("decode({LONG}, 'hex')"), 60),
         Kind::TextArray => ("array_agg(lpad('', 4000, 'ab') order by n)".into(), 30),
-        Kind::IntegerArray => ("array_agg(n order by n)".into(), 15_000),
+        Kind::IntegerArray => ("array_agg(n order by n)".into(), 30_000),
         _ => return None,
     };
     Some(format!("(select {value} from generate_series(1, {rows}) s(n))"))
@@ -33,24 +33,36 @@ fn queries(call: &Call) -> Vec<String> {
     call.kinds.iter().copied().enumerate().filter_map(with_long).collect()
 }
 
+/// Runs a query for as long as its memory grows, so that a slow machine sees as much of that as a fast one.
+async fn while_it_grows(cluster: &Cluster, sql: &str) -> Result<(), QueryError> {
+    let mut asking = std::pin::pin!(cluster.ask(sql, Ask::default()));
+    loop {
+        let before = process::peak_mib();
+        match process::within(Duration::from_millis(400), &mut asking).await {
+            Some(outcome) => return outcome.map(drop),
+            None if process::peak_mib() == before => return Ok(()),
+            None => {}
+        }
+    }
+}
+
 #[tokio::test]
 async fn nothing_that_is_listed_copies_a_long_value_without_limit_or_works_on_after_its_time() {
     process::alone(async {
-        let limits = |it: &mut Config| (it.time_limit, it.memory_bytes) = (Duration::from_millis(400), 4 << 30);
-        let cluster = Cluster::empty(None, limits).await;
+        let cluster = process::roomy_cluster().await;
         let rows = TABLE.iter().filter(|row| row.form != Form::Rows);
         let calls = rows.flat_map(|row| row.names.iter().flat_map(move |name| Call::all(row, name)));
-        let mut tried = 0;
+        let (mut tried, mut wrong) = (0, Vec::new());
         for sql in calls.flat_map(|call| queries(&call)) {
-            let outcome = cluster.ask(&sql, Ask::default()).await.map(drop);
+            let outcome = while_it_grows(&cluster, &sql).await;
             let code = outcome.as_ref().map_or_else(|error| error.code(), |()| "ok");
             assert!(["ok", "limit", "invalid"].contains(&code), "{sql}: {outcome:?}");
             tried += usize::from(code != "invalid");
-            if outcome.is_err_and(|error| error.to_string().contains("ran for longer")) {
-                assert!(process::comes_to_rest().await, "{sql} goes on");
-            }
-            assert!(process::peak_mib() < 800, "{sql} took {} MiB", process::peak_mib());
+            assert!(process::comes_to_rest().await, "{sql} goes on");
+            let peak = process::take_peak_mib();
+            wrong.extend((peak >= 400).then(|| format!("{sql} took {peak} MiB")));
         }
+        assert!(wrong.is_empty(), "{}", wrong.join("\n"));
         assert!(tried > 150, "only {tried} were valid");
     })
     .await
