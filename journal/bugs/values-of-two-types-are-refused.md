@@ -12,7 +12,6 @@ rewrite of a total beside a subquery refused any result that used a total twice,
 are gone. A total may be used four times, and past that the subquery is left to DataFusion, as it was in 0.4.0.
 
 **Left.** A guard around a correlated subquery does not cover a division inside it, since the subquery becomes a join of all rows.
-The query fails, and `nullif` is the way out. 0.4.0 answered it where the guard was a `CASE` in `WHERE`.
+The query fails, and `nullif` is the way out. 0.4.0 answered it where the guard was a `CASE` in `WHERE`. It was [fixed later](guard-does-not-reach-into-a-subquery.md).
 
-**Tests.** `a_column_of_values_has_the_type_in_which_its_cells_meet`, `a_correlated_total_may_stand_beside_a_subquery_and_have_a_condition`,
-`known_issue_a_guard_does_not_reach_into_a_subquery`.
+**Tests.** `a_column_of_values_has_the_type_in_which_its_cells_meet`, `a_correlated_total_may_stand_beside_a_subquery_and_have_a_condition`.

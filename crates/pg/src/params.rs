@@ -1,6 +1,5 @@
 //! A statement's parameters: their types, and their values in text or binary.
 
-use crate::cells::EPOCH_MICROS;
 use crate::error::{Error, Result};
 use crate::wire::{self, Formats};
 use crate::{numeric, settings};
@@ -301,8 +300,6 @@ fn from_text(text: &str, kind: &Type) -> Result<Param> {
 
 fn from_binary(mut bytes: &[u8], kind: &Type) -> Result<Param> {
     let wrong = || Error::invalid("22P03", format_args!("a binary parameter is not a value of type {kind}"));
-    let time =
-        |micros: i64| jiff::Timestamp::from_microsecond(micros.saturating_add(EPOCH_MICROS)).map_err(|_| wrong());
     let text = match (kind, kind.kind()) {
         (_, Kind::Array(element)) => return binary_array(bytes, element).ok_or_else(wrong)?,
         (&Type::NUMERIC, _) => numeric::decode(std::mem::take(&mut bytes))?,
@@ -317,10 +314,10 @@ fn from_binary(mut bytes: &[u8], kind: &Type) -> Result<Param> {
         (&Type::OID, _) => bytes.try_get_u32()?.to_string(),
         (&Type::FLOAT4, _) => bytes.try_get_f32()?.to_string(),
         (&Type::FLOAT8, _) => bytes.try_get_f64()?.to_string(),
-        (&Type::TIMESTAMPTZ, _) => time(bytes.try_get_i64()?)?.to_string(),
-        (&Type::TIMESTAMP, _) => query::postgres_time(time(bytes.try_get_i64()?)?, None),
+        (&Type::TIMESTAMPTZ, _) => format!("{}Z", wall_time(bytes.try_get_i64()?)?),
+        (&Type::TIMESTAMP, _) => wall_time(bytes.try_get_i64()?)?.strftime("%F %T%.f").to_string(),
         (&Type::DATE, _) => {
-            time(i64::from(bytes.try_get_i32()?).saturating_mul(86_400_000_000))?.strftime("%F").to_string()
+            wall_time(i64::from(bytes.try_get_i32()?).saturating_mul(86_400_000_000))?.strftime("%F").to_string()
         }
         (&Type::TIME, _) => {
             let since_midnight = jiff::SignedDuration::from_micros(bytes.try_get_i64()?);
@@ -335,6 +332,12 @@ fn from_binary(mut bytes: &[u8], kind: &Type) -> Result<Param> {
     if bytes.is_empty() { from_text(&text, kind) } else { Err(wrong()) }
 }
 
+/// PostgreSQL counts from the year 2000. Some drivers send their greatest and least times as its infinities.
+fn wall_time(micros: i64) -> Result<jiff::civil::DateTime> {
+    let time = jiff::civil::date(2000, 1, 1).at(0, 0, 0, 0).checked_add(jiff::SignedDuration::from_micros(micros));
+    time.map_err(|_| Error::unsupported("a date or time that is infinite, or past the year 9999,"))
+}
+
 /// Gives `None` unless it is an array of `element`s in one dimension.
 fn binary_array(bytes: &[u8], element: &Type) -> Option<Result<Param>> {
     let array = postgres_protocol::types::array_from_sql(bytes).ok()?;
@@ -345,4 +348,24 @@ fn binary_array(bytes: &[u8], element: &Type) -> Option<Result<Param>> {
     let items: Vec<_> = array.values().iterator().collect::<Result<_, _>>().ok()?;
     let item = |item: Option<&[u8]>| item.map_or(Ok(Param::Null), |item| from_binary(item, element));
     Some(items.into_iter().map(item).collect::<Result<_>>().map(Param::List))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_binary_time_may_be_as_late_as_a_written_one() {
+        const LAST_DAY: i32 = 2_921_939;
+        let last = ((i64::from(LAST_DAY) + 1) * 86_400_000_000 - 1).to_be_bytes();
+        for (bytes, kind, text) in [
+            (&LAST_DAY.to_be_bytes()[..], Type::DATE, "9999-12-31"),
+            (&last, Type::TIMESTAMP, "9999-12-31 23:59:59.999999"),
+            (&last, Type::TIMESTAMPTZ, "9999-12-31T23:59:59.999999Z"),
+        ] {
+            assert_eq!(from_binary(bytes, &kind).ok(), Some(Param::Text(text.into())));
+        }
+        let infinity = from_binary(&i64::MAX.to_be_bytes(), &Type::TIMESTAMP);
+        assert!(format!("{infinity:?}").contains("infinite"), "{infinity:?}");
+    }
 }

@@ -14,7 +14,7 @@ use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, displayable};
-use futures::{FutureExt, StreamExt, future::Either, stream, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::Either, stream, stream::BoxStream};
 use sql::bind::names;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc::Sender, watch};
@@ -27,9 +27,16 @@ type Place = Either<Member, Alone>;
 
 impl Session {
     pub async fn run(&self, sql: impl Into<Sql>, params: Vec<Param>) -> Result<Answer, QueryError> {
+        let (held, limit) = (self.memory.used(), self.memory.limit());
+        let explained = move |error| with_held_memory(error, held, limit);
+        let answer = self.start(sql.into(), params).await.map_err(explained)?;
+        Ok(Answer { batches: answer.batches.map_err(explained).boxed(), ..answer })
+    }
+
+    async fn start(&self, sql: Sql, params: Vec<Param>) -> Result<Answer, QueryError> {
         self.memory.check_node()?;
         let (engine, supervisor) = (&self.engine, self.supervisor());
-        let (mut turn, planned) = supervisor.clone().watch(self.clone().plan(sql.into(), params)).await?;
+        let (mut turn, planned) = supervisor.clone().watch(self.clone().plan(sql, params)).await?;
         let Planned { logical, mut physical, columns, is_explained, is_look_up, reads_present, memory } = planned;
         let columns = if is_explained { LogicalPlan::explain_schema() } else { columns };
         let (session, parts) = (self.clone(), watch::Sender::new(()));
@@ -67,6 +74,19 @@ impl Session {
         let bound = Stamp { certified: self.snapshot().stamp.certified && !reads_present, ..self.snapshot().stamp };
         Ok(Answer { bound, columns, batches, threads, json_bytes, memory })
     }
+}
+
+/// Names the cause of a lack of room, if other work `held` much of the user's memory when the statement began. That is not
+/// waited for, since whoever has a cursor open may be waiting for this statement.
+fn with_held_memory(error: QueryError, held: usize, limit: usize) -> QueryError {
+    if !error.lacks_room() || held < limit / 8 {
+        return error;
+    }
+    QueryError::Limit(format!(
+        "{error}. Your other statements held {} of your {} MiB on this node: close their cursors, or let them end",
+        held >> 20,
+        limit >> 20
+    ))
 }
 
 /// One run of a statement.

@@ -189,3 +189,11 @@ async fn for_postgres_fdw_an_address_is_still_looked_up() {
         assert_eq!(as_text(&cluster, &sql).await, Ok(cluster.rows(&sql).await), "{rows}");
     }
 }
+
+#[tokio::test]
+async fn for_postgres_fdw_an_array_that_it_could_not_read_is_refused() {
+    let cluster = Cluster::new().await;
+    let of_funds = async |result| as_text(&cluster, &format!("select {result} from funds")).await;
+    assert!(of_funds("array_agg(wallet order by wallet)").await.unwrap_err().to_string().contains("OFFSET 0"));
+    assert_eq!(of_funds("cardinality(array_agg(wallet order by wallet))").await, Ok(serde_json::json!([[2]])));
+}

@@ -7,6 +7,7 @@ mod corners;
 mod differences;
 mod exports;
 mod fixture;
+mod forms;
 mod gaps;
 mod generated;
 mod grammar;

@@ -1,6 +1,7 @@
 //! What statements are charged, and what ends them when charges are not enough.
 
 use crate::fixture::Cluster;
+use crate::process::{alone, within};
 use admission::{Account, Backstop, Gauge, Usage};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Command, Ownership};
@@ -8,7 +9,7 @@ use query::{Ask, Bound, Cells, Config, HoldingsSource, List, Listed, Owner, Quer
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 const MIB: usize = 1 << 20;
 /// A batch of it has 8 MB.
@@ -25,7 +26,7 @@ async fn charged(memory: &Account, bytes: usize) {
             sleep(Duration::from_millis(10)).await;
         }
     };
-    timeout(Duration::from_secs(120), reached).await.expect("it is charged");
+    within(Duration::from_secs(120), reached).await.expect("it is charged");
 }
 
 #[tokio::test]
@@ -166,33 +167,35 @@ async fn with_a_hungry_query() -> (Cluster, &'static str) {
     (Cluster::empty(None, small).await.filled().await, hungry)
 }
 
-/// It waits only for work that will end by itself, which a cursor need not.
 #[tokio::test]
-#[should_panic(expected = "refused for another's memory")]
-async fn known_issue_a_query_gets_limit_for_memory_that_its_user_holds_elsewhere() {
+async fn a_refusal_for_memory_that_its_user_holds_elsewhere_says_so() {
     let (cluster, hungry) = with_a_hungry_query().await;
-    assert_eq!(cluster.outcome(hungry, Ask::default()).await, "ok");
-    let _cursor = cluster.engine().memory("analyst").hold(60 * MIB);
-    assert_ne!(cluster.outcome(hungry, Ask::default()).await, "limit", "refused for another's memory");
+    let cursor = cluster.engine().memory("analyst").hold(60 * MIB);
+    cluster.expect(&[(hungry, "!Your other statements held 60 of your 64 MiB")]).await;
+    drop(cursor);
+    cluster.expect(&[(hungry, "6000000")]).await;
 }
 
 #[tokio::test]
 async fn a_wide_query_that_lacks_memory_beside_another_is_run_again_after_it() {
-    let (cluster, hungry) = with_a_hungry_query().await;
-    let (answer, disks) = (cluster.rows(hungry).await, || cluster.nodes.iter().map(|node| &node.disk));
-    let taken = cluster.engine().memory("analyst").hold(60 * MIB);
-    assert_eq!(cluster.outcome(hungry, Ask::default()).await, "limit");
-    let reads = || disks().map(|disk| disk.reads.load(Relaxed)).sum::<usize>();
-    let (stalled, before) = (futures::future::join_all(disks().map(|disk| disk.stall.write())).await, reads());
-    let second = async {
-        while reads() == before {
-            sleep(Duration::from_millis(10)).await;
-        }
-        let mut asking = std::pin::pin!(cluster.rows(hungry));
-        // It can get no answer yet, and a refusal would panic.
-        timeout(Duration::from_secs(1), &mut asking).await.unwrap_err();
-        drop((taken, stalled));
-        asking.await
-    };
-    assert_eq!(tokio::join!(cluster.rows("select sum(amount) from transfers"), second).1, answer);
+    alone(async {
+        let (cluster, hungry) = with_a_hungry_query().await;
+        let (answer, disks) = (cluster.rows(hungry).await, || cluster.nodes.iter().map(|node| &node.disk));
+        let taken = cluster.engine().memory("analyst").hold(60 * MIB);
+        assert_eq!(cluster.outcome(hungry, Ask::default()).await, "limit");
+        let reads = || disks().map(|disk| disk.reads.load(Relaxed)).sum::<usize>();
+        let (stalled, before) = (futures::future::join_all(disks().map(|disk| disk.stall.write())).await, reads());
+        let second = async {
+            while reads() == before {
+                sleep(Duration::from_millis(10)).await;
+            }
+            let mut asking = std::pin::pin!(cluster.rows(hungry));
+            // It can get no answer yet, and a refusal would panic.
+            assert_eq!(within(Duration::from_secs(1), &mut asking).await, None);
+            drop((taken, stalled));
+            asking.await
+        };
+        assert_eq!(tokio::join!(cluster.rows("select sum(amount) from transfers"), second).1, answer);
+    })
+    .await
 }

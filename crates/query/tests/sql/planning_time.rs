@@ -49,3 +49,17 @@ async fn nested_nullif_of_hex_does_not_double_the_plan() {
     let query = format!("select count({}) from tokens where decimals < 0", (0..14).fold("decimals".to_owned(), nest));
     Cluster::empty(None, |_| {}).await.expect(&[(query, "0")]).await;
 }
+
+#[tokio::test]
+async fn nested_calls_take_memory_by_their_number() {
+    process::alone(async {
+        let cluster = process::roomy_cluster().await;
+        let innermost = format!("strpos(n::text, '{}')", "a".repeat(6000));
+        for form in ["length((@)::text)", "length(left(n::text, @))", "length(nullif(lpad(n::text, @), 'a'))"] {
+            let nested = (0..14).fold(innermost.clone(), |inner, _| form.replace('@', &inner));
+            cluster.expect(&[(format!("select count({nested}) from {ROWS}"), "2")]).await;
+            assert!(process::peak_mib() < 50, "{form} took {} MiB", process::peak_mib());
+        }
+    })
+    .await
+}

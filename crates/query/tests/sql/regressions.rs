@@ -214,10 +214,3 @@ async fn a_correlated_total_may_stand_beside_a_subquery_and_have_a_condition() {
     let spread = "select max(block) - min(block) + (select 10) from blocks where block / 4 = k and block < 99";
     expect(&[(of_each(total), "-1,14"), (of_each(spread), "-1,13")]).await;
 }
-
-#[tokio::test]
-#[should_panic(expected = "division by zero")]
-async fn known_issue_a_guard_does_not_reach_into_a_subquery() {
-    let found = "exists (select 1 from (values (2)) q(n) where n = 4 / k)";
-    expect(&[(format!("select count(*) from (values (0), (2)) p(k) where k = 0 or {found}"), "2")]).await;
-}

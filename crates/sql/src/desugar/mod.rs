@@ -1,6 +1,8 @@
 //! The rewrites that must come before DataFusion reads a statement.
 
 mod conditions;
+mod constants;
+mod frames;
 pub mod lists;
 pub(crate) mod refusals;
 pub(crate) mod spellings;
@@ -12,8 +14,8 @@ use crate::optimise::keys;
 use crate::parse::walk::{Node, Step, Step::*, Tree};
 use crate::{QueryError, error::invalid};
 use datafusion::sql::sqlparser::ast::{
-    CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Interval, LimitClause, Query, Statement, TableFactor,
-    UnaryOperator, Value,
+    CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, Function, Ident, Interval, LimitClause,
+    NamedWindowDefinition, NamedWindowExpr, Query, Statement, TableFactor, UnaryOperator, Value, WindowType,
 };
 use std::collections::HashMap;
 
@@ -63,7 +65,20 @@ impl Preparer<'_> {
                 }
                 keys::mark(relation);
             }
-            Leave(Node::Expr(expr)) => rewrite(expr, self.params)?,
+            Leave(Node::Select(select)) => {
+                for NamedWindowDefinition(_, window) in &mut select.named_window {
+                    if let NamedWindowExpr::WindowSpec(window) = window {
+                        frames::with_bare_offsets(window)?;
+                    }
+                }
+            }
+            Leave(Node::Expr(expr)) => {
+                if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
+                    frames::with_bare_offsets(window)?;
+                }
+                constants::make_literal(expr);
+                rewrite(expr, self.params)?
+            }
             _ => {}
         }
         Ok(())
@@ -116,6 +131,9 @@ fn rewritten(expr: Expr, params: Option<&[Param]>) -> Result<Expr, QueryError> {
         // Unlike `extract`, it gives a float.
         Expr::Function(_) if names::name_of(&expr).is_some_and(|name| name == "date_part") => {
             cast(expr, DataType::DoublePrecision)
+        }
+        Expr::Function(call) if let Some(name) = names::name_of(&expr).and_then(|it| functions::main_name(&it)) => {
+            Expr::Function(Function { name: Ident::new(name).into(), ..call })
         }
         Expr::Cast { kind, expr, data_type, format } => {
             let fitting = fitting(&data_type);

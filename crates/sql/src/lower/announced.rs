@@ -30,12 +30,23 @@ impl ExprPlanner for HexAsText {
 
 /// `plan` must come straight from the SQL planner.
 pub fn with_hex_as_text(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let gives_array = plan.schema().fields().iter().any(|result| matches!(result.data_type(), DataType::List(_)));
     let in_step = |step: LogicalPlan| {
+        if gives_array && matches!(&step, LogicalPlan::Aggregate(totals) if totals.aggr_expr.iter().any(is_array_agg)) {
+            return invalid!(
+                Unsupported: "array_agg gives json here, which a PostgreSQL server cannot read as an array: \
+                put OFFSET 0 in a subquery below it, so that the server collects the rows itself"
+            );
+        }
         step.expressions().into_iter().try_for_each(|result| refuse_bytea(&result.unalias()))?;
         rewrite_step(step, &mut |expr, schema| expr.transform_up(|part| with_text_operands(part, schema)))?
             .map_data(LogicalPlan::recompute_schema)
     };
     Ok(plan.transform_up_with_subqueries(in_step)?.data)
+}
+
+fn is_array_agg(total: &Expr) -> bool {
+    matches!(total, Expr::AggregateFunction(call) if call.func.name() == "array_agg")
 }
 
 fn with_text_operands(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {

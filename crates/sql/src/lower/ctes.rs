@@ -5,7 +5,7 @@ use crate::bind::names::{all_of, normalized, table_alias};
 use crate::exact::{NUMERIC, WHOLE, function::Exact, is_whole};
 use crate::parse::walk::{Node, Step::*, Tree};
 use crate::{QueryError, error::invalid, type_name};
-use datafusion::arrow::datatypes::DataType::{Date32, Timestamp};
+use datafusion::arrow::datatypes::DataType::{Date32, Duration, Interval, Timestamp};
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::{DFSchema, Result, TableReference, tree_node::Transformed};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
@@ -87,6 +87,7 @@ pub(super) fn with_first_types(mut query: RecursiveQuery) -> Result<LogicalPlan>
             (from, to) if from.is_string() => !to.is_numeric() || to.is_floating(),
             (&NUMERIC, to) => to.is_floating(),
             (Date32 | Timestamp(_, None), Timestamp(..)) => true,
+            (Interval(_), Duration(_)) => return misfit(&query, ["interval", "a difference of times"]),
             (from, to) => type_name(from) == type_name(to),
         };
         if !fits {

@@ -20,7 +20,7 @@ use crate::{error::invalid, supported};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ExprSchema, Result};
-use datafusion::logical_expr::expr::{InSubquery, SetComparison, WindowFunction};
+use datafusion::logical_expr::expr::{InSubquery, Placeholder, SetComparison, WindowFunction};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, SortExpr, Subquery, Union,
@@ -66,7 +66,7 @@ fn exact_plan(plan: LogicalPlan, outer: &Scope) -> Result<Transformed<LogicalPla
     let has_results = matches!(plan, LogicalPlan::Projection(_));
     let exact_part = |part| {
         crate::stop::check()?;
-        let mut part = retyped(part, outer);
+        let mut part = named_by_type(retyped(part, outer));
         lists::check_searched(&part, &schema)?;
         supported::types::check(&part, &schema)?;
         widths::settle(&mut part, &scope, &schema)?;
@@ -135,6 +135,13 @@ fn retyped(expr: Expr, outer: &Scope) -> Expr {
     let is_text = *field.data_type() == DataType::Utf8;
     let reference = Expr::OuterReferenceColumn(field, column);
     if is_text { datafusion::logical_expr::cast(reference, DataType::Utf8View) } else { reference }
+}
+
+/// DataFusion gives each use of a parameter with no value the type of what it meets, and refuses two types under one name,
+/// even two of text. The parameter's true type has been settled before.
+fn named_by_type(expr: Expr) -> Expr {
+    let Expr::Placeholder(parameter) = &expr else { return expr };
+    Expr::Placeholder(Placeholder { id: crate::bind::names::own_name_of(&expr), ..parameter.clone() })
 }
 
 pub fn check(plan: &LogicalPlan) -> Result<()> {

@@ -11,6 +11,7 @@ use crate::exact::{ADDRESS, HASH, NUMERIC, arithmetic::Operation, function::Exac
 use crate::supported::{Form, find, types::check_call};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue, internal_err};
+use datafusion::execution::SessionStateDefaults;
 use datafusion::functions::{datetime, math, unicode};
 use datafusion::functions_nested::expr_fn::array_element;
 use datafusion::logical_expr::planner::{
@@ -52,6 +53,14 @@ pub fn deferred(functions: Vec<Arc<ScalarUDF>>) -> Vec<Arc<ScalarUDF>> {
     let ours = [Operation::Div, Operation::Fit, Operation::Remainder, Operation::Sign].map(Deferred::Operation);
     let all = offered.map(Deferred::Function).chain(ours).chain([Deferred::Negate, Deferred::Zone, Deferred::Numbered]);
     all.map(|function| Arc::new(function.into())).collect()
+}
+
+/// The name that DataFusion has for a function, if `name` is another for it. It would give a call by that name an alias that
+/// spells out the arguments with their own aliases, and so doubles at each level of nesting.
+pub(crate) fn main_name(name: &str) -> Option<&'static str> {
+    static ALL: LazyLock<Vec<Arc<ScalarUDF>>> =
+        LazyLock::new(|| deferred(SessionStateDefaults::default_scalar_functions()));
+    ALL.iter().find(|function| function.aliases().iter().any(|alias| alias == name)).map(|function| function.name())
 }
 
 /// A call whose final form waits for the final types of its arguments.

@@ -5,18 +5,25 @@
 
 use super::coercion::choose_among;
 use crate::bind::names::{all_of, table_alias};
+use crate::parse::walk::Tree;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::LogicalPlanBuilder;
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
-use datafusion::sql::sqlparser::ast::{Ident, Query, SetExpr, TableFactor};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
+use datafusion::sql::sqlparser::ast::{self, Ident, Query, SetExpr, TableFactor};
 
 /// The alias of such a relation.
 const MARK: &str = "\u{1f}values";
 
 pub(crate) fn mark(body: &mut SetExpr) {
+    let mut has_case = false;
+    if let SetExpr::Values(list) = body {
+        let cells = list.rows.iter_mut().take(1).flat_map(|row| row.iter_mut());
+        cells.for_each(|cell| cell.each_expr(|part| has_case |= matches!(part, ast::Expr::Case { .. })));
+    }
     match body {
         SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|side| mark(side)),
-        SetExpr::Values(list) if list.rows.len() > 1 => {
+        SetExpr::Values(list) if list.rows.len() > 1 || has_case => {
             let list = std::mem::replace(body, *all_of(None).body);
             let subquery = Box::new(Query { body: list.into(), ..*all_of(None) });
             let alias = Some(table_alias(Ident::with_quote('"', MARK), []));
@@ -48,7 +55,11 @@ impl RelationPlanner for TypedValues {
         let (none, mut rows) = (DFSchema::empty(), Vec::new());
         for row in &list.rows {
             crate::stop::check()?;
-            rows.push(row.iter().map(|cell| context.sql_to_expr(cell.clone(), &none)).collect::<Result<Vec<_>>>()?);
+            rows.push(
+                row.iter()
+                    .map(|cell| with_settled_cases(context.sql_to_expr(cell.clone(), &none)?))
+                    .collect::<Result<Vec<_>>>()?,
+            );
         }
         for nth in 0..rows.first().map_or(0, Vec::len) {
             choose_among(rows.iter_mut().filter_map(|row| row.get_mut(nth)).collect(), &none)?;
@@ -56,4 +67,15 @@ impl RelationPlanner for TypedValues {
         let rows = LogicalPlanBuilder::values(rows)?.build()?;
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(rows, None))))
     }
+}
+
+/// The planner gives a `CASE` the type of its first result, and a column of `VALUES` keeps the type that it is planned with.
+fn with_settled_cases(cell: Expr) -> Result<Expr> {
+    let settle = |mut part| {
+        let Expr::Case(case) = &mut part else { return Ok(Transformed::no(part)) };
+        let results = case.when_then_expr.iter_mut().map(|(_, result)| result).chain(&mut case.else_expr);
+        choose_among(results.map(|result| &mut **result).collect(), &DFSchema::empty())?;
+        Ok(Transformed::yes(part))
+    };
+    Ok(cell.transform_up(settle)?.data)
 }

@@ -43,8 +43,18 @@ pub(super) fn widen_range(call: &mut WindowFunction, schema: &DFSchema) -> Resul
     if frame.units != WindowFrameUnits::Range || !(is_offset(&frame.start_bound) || is_offset(&frame.end_bound)) {
         return Ok(());
     }
+    // The planner gives each offset as text. DataFusion would round a fraction for a key that is an integer.
+    let offsets = || [&frame.start_bound, &frame.end_bound].into_iter().filter_map(|it| offset_of(it)?.try_as_str()?);
+    let has_fraction = offsets().any(|text| text.parse::<f64>().is_ok() && text.parse::<i128>().is_err());
+    let has_interval = offsets().any(|text| text.parse::<f64>().is_err());
     for key in &mut call.params.order_by {
         match key.expr.get_type(schema)? {
+            from if has_fraction && !from.is_floating() => {
+                return invalid!(Unsupported: "a RANGE whose offset is not an integer needs a float to order by");
+            }
+            from if has_interval && from.is_numeric() => {
+                return invalid!(Unsupported: "the offset of a RANGE over numbers must be a number with no quotes");
+            }
             from if from.is_integer() => key.expr = cast(std::mem::take(&mut key.expr), DataType::Decimal128(38, 0)),
             from if from.is_numeric() || matches!(from, DataType::Date32 | DataType::Timestamp(..)) => {}
             _ => {
@@ -70,7 +80,10 @@ pub(super) fn by_order(step: Window) -> Result<LogicalPlan> {
 
 /// DataFusion would drop them when it adds them to a date.
 fn has_hours(bound: &WindowFrameBound) -> bool {
+    matches!(offset_of(bound), Some(ScalarValue::IntervalMonthDayNano(Some(offset))) if offset.nanoseconds != 0)
+}
+
+fn offset_of(bound: &WindowFrameBound) -> Option<&ScalarValue> {
     use WindowFrameBound::{Following, Preceding};
-    let (Preceding(offset) | Following(offset)) = bound else { return false };
-    matches!(offset, ScalarValue::IntervalMonthDayNano(Some(offset)) if offset.nanoseconds != 0)
+    if let Preceding(offset) | Following(offset) = bound { Some(offset) } else { None }
 }

@@ -4,6 +4,7 @@
 //! columns to any grouping on the way. That is right only through certain steps, so all others are refused.
 
 use super::opaque::HiddenParts;
+use super::subquery_guards::{self, has_subquery};
 use crate::bind::names::{hidden, own_name_of};
 use crate::error::{invalid, unsupported_subquery};
 use crate::exact::function::Exact;
@@ -30,7 +31,7 @@ struct Above {
     is_test: bool,
     /// More than a list of results.
     has_steps: bool,
-    /// A result that names no column, which would be NULL where a grand total has no rows.
+    /// A result that names no column, or has a subquery. Neither is worked out where a grand total has no rows.
     has_constant: bool,
     has_grouping: bool,
 }
@@ -135,7 +136,7 @@ fn pass(plan: &LogicalPlan, above: Above) -> Result<Result<Above, &'static str>>
     Ok(match plan {
         LogicalPlan::SubqueryAlias(_) => Ok(above),
         LogicalPlan::Projection(results) => {
-            let has_constant = results.expr.iter().any(|result| !result.any_column_refs());
+            let has_constant = results.expr.iter().any(|result| !result.any_column_refs() || has_subquery(result));
             Ok(Above { has_constant: above.has_constant || has_constant, ..above })
         }
         LogicalPlan::Filter(filter) => {
@@ -149,7 +150,9 @@ fn pass(plan: &LogicalPlan, above: Above) -> Result<Result<Above, &'static str>>
         LogicalPlan::Aggregate(rows) => match rows.group_expr[..] {
             [Expr::GroupingSet(_)] => Err("grouping sets"),
             [] if above.is_test => Err("an aggregate without GROUP BY"),
-            [] if above.has_steps || above.has_constant => Err("HAVING, a constant or a further step after a total"),
+            [] if above.has_steps || above.has_constant => {
+                Err("HAVING, a constant, a subquery or a further step after a total")
+            }
             _ => Ok(grouped),
         },
         LogicalPlan::Distinct(Distinct::All(_)) => Ok(if above.is_test { stepped } else { grouped }),
@@ -349,7 +352,7 @@ impl OptimizerRule for Decorrelate {
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let plan = match as_joins(check_simplified(plan)?, config) {
+        let plan = match as_joins(check_simplified(subquery_guards::taken_inside(plan)?)?, config) {
             Err(error) if matches!(error.find_root(), DataFusionError::SchemaError(..)) => {
                 return unsupported_subquery();
             }

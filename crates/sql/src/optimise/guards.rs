@@ -6,22 +6,21 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, case, lit, utils::split_binary_owned, when};
 
 /// So small a condition may stand twice, whatever it guards.
-const FEW_TERMS: usize = 32;
+pub(super) const FEW_TERMS: usize = 32;
 
-/// Whether `expr` divides by a value of the row, converts one to a type that may not hold it, or computes a float.
-pub(super) fn may_fail(expr: &Expr) -> bool {
+/// Whether `call` itself divides by a value of the row, converts one to a type that may not hold it, or computes a float.
+pub(super) fn is_risky(call: &Expr) -> bool {
     use Operation::{Div, Divide, Remainder};
-    let fails = |expr: &Expr| {
-        Ok(match (expr, Exact::of(expr)) {
-            (_, Some((Exact::Apply(Divide | Div | Remainder), [_, divisor]))) => {
-                !crate::lower::coercion::is_constant(divisor)
-            }
-            (_, Some((Exact::Cast(to), _))) => [ADDRESS, NUMERIC].contains(to) || to.is_numeric(),
-            (_, Some((Exact::Finite | Exact::Time(Clock::Read(_)), _))) => true,
-            _ => false,
-        })
-    };
-    expr.exists(fails).unwrap_or(false)
+    match Exact::of(call) {
+        Some((Exact::Apply(Divide | Div | Remainder), [_, divisor])) => !crate::lower::coercion::is_constant(divisor),
+        Some((Exact::Cast(to), _)) => [ADDRESS, NUMERIC].contains(to) || to.is_numeric(),
+        Some((Exact::Finite | Exact::Time(Clock::Read(_)), _)) => true,
+        _ => false,
+    }
+}
+
+pub(super) fn may_fail(expr: &Expr) -> bool {
+    expr.exists(|part| Ok(is_risky(part))).unwrap_or(false)
 }
 
 /// The simplifier turns a `CASE` of truth values into `AND` and `OR`, which evaluate every branch. It leaves
@@ -85,7 +84,7 @@ fn in_order(first: Expr, operator: Operator, rest: Expr) -> Result<Expr> {
     case(first).when(lit(deciding), lit(deciding)).when(lit(!deciding), rest).otherwise(unknown)
 }
 
-fn terms(expr: &Expr) -> Result<usize> {
+pub(super) fn terms(expr: &Expr) -> Result<usize> {
     let mut terms = 0;
     expr.apply(|_| {
         terms += 1;

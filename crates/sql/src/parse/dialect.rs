@@ -3,6 +3,7 @@
 //! The parser goes back after a mistake and reads the same tokens another way, at each level of nesting. Its own limit
 //! on depth also misses a run such as `interval interval ...`.
 
+use super::subqueries::{self, follows_bracket};
 use datafusion::sql::sqlparser::ast::{
     Expr, FetchDirection, FetchPosition, Ident, Reset, ResetStatement, Statement, TrimWhereField,
 };
@@ -131,7 +132,11 @@ impl Dialect for Bounded {
                 self.is_counted.set(false);
                 trim(parser)
             }
-            _ => parser.parse_prefix(),
+            [Token::Word(first), Token::LParen] if first.keyword == Keyword::VALUES && follows_bracket(parser) => {
+                self.is_counted.set(false);
+                parser.parse_query().map(Expr::Subquery)
+            }
+            _ => subqueries::operand(parser),
         };
         self.depth.set(depth);
         Some(operand)

@@ -3,6 +3,7 @@
 mod dialect;
 pub(crate) mod expansion;
 pub mod size;
+mod subqueries;
 pub mod walk;
 
 use crate::{Mistake, QueryError};
@@ -120,6 +121,7 @@ fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> 
     if has_move(&tokens) {
         return Err(Mistake::Unsupported.of("MOVE is not supported"));
     }
+    let tokens = subqueries::with_lists_marked(tokens);
     let (dialect, has_inner_join) = (Bounded::new(tokens.len()), has_inner_join(&tokens));
     // The type in a cast counts as one level more.
     let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING + 1).with_tokens_with_locations(tokens);

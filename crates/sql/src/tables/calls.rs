@@ -3,10 +3,10 @@
 use super::{is_index_function, series};
 use crate::lower::{exactness::exact_constant, zones::localize_expr};
 use crate::{Zone, error::invalid};
-use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, placeholder};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit, placeholder};
 use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor, TableFunctionArgs};
 
 /// It has the session's zone.
@@ -36,9 +36,7 @@ impl RelationPlanner for CallPlanner {
         };
         let args = args.into_iter().map(planned).collect::<Result<Vec<_>>>()?;
         let (args, shown_as) = match &*name {
-            series::NAME => {
-                series::with_one_type(args.into_iter().map(exact_constant).collect::<Result<_>>()?, &self.0)?
-            }
+            series::NAME => series::with_one_type(args.into_iter().map(for_series).collect::<Result<_>>()?, &self.0)?,
             _ => (args.into_iter().map(|arg| self.for_index(arg)).collect::<Result<_>>()?, None),
         };
         let source = context.context_provider().get_table_function_source(&name, args)?;
@@ -50,6 +48,15 @@ impl RelationPlanner for CallPlanner {
         }
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(rows.build()?, alias))))
     }
+}
+
+/// While a statement is only described, NULL stands for each parameter, under the cast that gives its type.
+fn for_series(arg: Expr) -> Result<Expr> {
+    let filled = |part| match part {
+        Expr::Placeholder(_) => Ok(Transformed::yes(lit(ScalarValue::Null))),
+        other => Ok(Transformed::no(other)),
+    };
+    exact_constant(arg.transform_up(filled)?.data)
 }
 
 impl CallPlanner {

@@ -38,6 +38,11 @@ impl TableFunctionImpl for SeriesFunction {
                 Unsupported: "the parts of a series' step must have one sign: subtract from its values instead"
             );
         }
+        // DataFusion takes no NULL that has the type of an integer.
+        written
+            .iter_mut()
+            .filter(|arg| **arg == lit(ScalarValue::Int64(None)))
+            .for_each(|arg| *arg = lit(ScalarValue::Null));
         let rows = self.0.function().call_with_args(TableFunctionArgs::new(&written, args.session()))?;
         let zone = zone.as_ref().and_then(text_of);
         let times = match zone {

@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, tree_node::TreeNode};
 use datafusion::logical_expr::{Expr, Operator, Volatility, lit, simplify::SimplifyContext};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use std::{cmp::Ordering, rc::Rc, slice, sync::Arc};
+use std::{cmp::Ordering, iter::successors, rc::Rc, slice, sync::Arc};
 
 const YEAR_MS: i64 = 366 * 86_400_000;
 /// Far enough to show which way a form goes, and near enough for a cast to 32 bits.
@@ -185,7 +185,11 @@ impl Walk<'_> {
     fn probe(&self, Position { axis, steps, .. }: &Position) -> Option<Probe> {
         let (block, time) = (self.horizon.block as i64, self.horizon.time as i64);
         let at = match axis {
-            Axis::Block => vec![block, block + 1, block + FAR_BLOCKS],
+            Axis::Block => {
+                // A narrow cast fails for a far block, as it would for a row.
+                let mut far = successors(Some(FAR_BLOCKS), |far| (*far > 2).then_some(far / 4)).map(|far| block + far);
+                vec![block, block + 1, far.find(|&far| self.apply(steps, points(*axis, vec![far])).is_some())?]
+            }
             Axis::Time => {
                 let time = if self.horizon.time_falls { 0 } else { time };
                 let turns = if steps.is_empty() { 0 } else { QUARTER_HOURS };

@@ -148,12 +148,27 @@ async fn a_named_bound_does_not_close_a_table() {
 
 /// Each has the form of a usual query: a page, a count, and "the rows that have an earlier one within 3,000 blocks".
 #[tokio::test]
-#[should_panic(expected = "3 were judged wrongly")]
 async fn known_issue_an_end_that_is_a_count_of_rows_or_a_look_back_to_one_row_is_answered() {
     let queries = [
         "select sum(committed_events) from (select * from blocks order by block limit 600) b",
         "select 600 - count(*) from blocks",
         "select count(*) from transfers t where exists (select 1 from (select min(block) as first from blocks) b where t.block - 3000 <= first)",
     ];
-    assert_verdicts(queries.map(|sql| (sql, Verdict::Refused))).await;
+    assert_verdicts(queries.map(|sql| (sql, Verdict::Answered))).await;
+}
+
+#[tokio::test]
+async fn a_narrow_cast_of_a_block_is_judged_as_the_block_is() {
+    for cast in ["smallint", "numeric(8, 0)", "numeric(3, 0)"] {
+        let cases = [
+            ("<> 0", Verdict::Answered),
+            ("<= 511", Verdict::Answered),
+            ("<= 600", Verdict::Refused),
+            ("/ 300 <> 2", Verdict::Refused),
+        ];
+        assert_verdicts(
+            cases.map(|(test, verdict)| (format!("select count(*) from blocks where block::{cast} {test}"), verdict)),
+        )
+        .await;
+    }
 }
