@@ -6,9 +6,12 @@
 
 **Cause.** A rollback takes whole segments. The tip's owner found the first orphan within one from the branch that it had last followed, and a new owner has none.
 
-**Options.** The ledger could keep the hash of each unsettled block. But the segment has them, and the owner reads it anyway, to store its true blocks again.
+**Options.** The ledger could keep the hash of each unsettled block. But the segment has them.
+The first try used the read that salvages its true blocks, and the test still failed: that read passes over holders that have just restarted, and still count as down.
 
-**Fix.** Every owner compares the stored blocks with its branch, and remembers none. **Cost.** If no copy of the segment can be read, all of it is listed.
+**Fix.** Every owner compares the segment's records with its branch, and remembers none.
+
+**Cost.** A rollback waits for that read, for 1 s at most. If it fails, the whole segment is listed.
 
 **Test.** `a_fork_that_outlasts_the_tips_owner_is_listed_with_only_its_orphans`.
 

@@ -93,7 +93,7 @@ impl Branch {
         header.height.checked_add(1).and_then(|end| self.hash_before(end)) == Some(header.hash())
     }
 
-    fn contradicts(&self, end: Height, hash: B256) -> bool {
+    pub fn contradicts(&self, end: Height, hash: B256) -> bool {
         self.hash_before(end).is_some_and(|ours| ours != hash)
     }
 
@@ -110,14 +110,6 @@ impl Branch {
         let mut gaps = log.gaps.range(log.frontier..).flat_map(|(_, gaps)| gaps);
         let gap = gaps.find(|gap| gap.block_hash.is_some_and(|hash| self.contradicts(gap.blocks.end, hash)));
         segment.map(|(span, _)| span.start).into_iter().chain(gap.map(|gap| gap.blocks.start)).min()
-    }
-
-    /// The first orphan, if that is known to lie within the segment at `start`: its blocks were those of `earlier`.
-    pub fn fork_within(&self, log: &IngestLog, start: Height, earlier: &Self) -> Option<Height> {
-        let segment =
-            log.segment_at(start).filter(|it| earlier.hash_before(it.span().end) == Some(it.summary.last_hash))?;
-        let first = earlier.blocks().find(|block| self.contradicts(block.height + 1, block.hash))?.height;
-        segment.span().contains(first).then_some(first)
     }
 }
 

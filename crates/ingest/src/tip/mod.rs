@@ -85,7 +85,6 @@ pub(crate) async fn run(ingest: Arc<Ingest>) {
             first_patience: FIRST_PATIENCE * 4u32.pow(if is_fallback { MOST_EARLIER_OWNERS } else { earlier_owners }),
             can_store,
             checked: Mutex::default(),
-            followed: Mutex::default(),
             awaited: Awaited::default(),
             announced_end: AtomicU64::new(0),
         };
@@ -114,8 +113,6 @@ struct Owner {
     can_store: bool,
     /// The hashes of the blocks that it has found whole, and could not store.
     checked: Mutex<BTreeSet<B256>>,
-    /// The branch of its last step.
-    followed: Mutex<Option<Branch>>,
     awaited: Awaited,
     /// The end of the newest checkpoint that any of this node's endpoints has announced.
     announced_end: AtomicU64,

@@ -19,6 +19,9 @@ use tokio::time::{Instant, timeout};
 /// How long blocks that have arrived wait for the next, and the owner for blocks that are not served.
 const LATE: Duration = Duration::from_secs(2);
 
+/// How long a rollback waits to learn where its fork began, which only the list of forks needs.
+const RECORDS_PATIENCE: Duration = Duration::from_secs(1);
+
 /// The blocks of one commit.
 struct Fetched {
     /// None crosses a checkpoint, or the place of a fork.
@@ -32,13 +35,12 @@ impl Owner {
     /// If the blocks take several commits, those of the next are fetched while one is sealed and stored.
     pub(super) async fn step(&self, log: &IngestLog, branch: &Branch, retries: bool) -> Result<bool, Unpublished> {
         let rollback_from = branch.rollback_from(log);
-        let earlier = self.followed.lock().replace(branch.clone());
-        let fork = rollback_from.map(|from| earlier.and_then(|it| branch.fork_within(log, from, &it)).unwrap_or(from));
+        let earlier = &Saved::new(&self.ingest);
+        let fork = OptionFuture::from(rollback_from.map(|from| self.first_orphan(log, branch, from))).await;
         let step = Step { log, branch, rollback_from, began: Instant::now() };
         let is_wanted = |it: &Named| !step.is_stored(it.height) && (retries || step.listed(it.height).is_none());
         let wanted =
             Vec::from_iter(branch.blocks().filter(|it| is_wanted(it) && !self.checked.lock().contains(&it.hash)));
-        let earlier = &Saved::new(&self.ingest);
         let obtaining = stream::iter(wanted).map(|block| async move {
             match earlier.find(block).await {
                 Some(saved) => Ok(saved),
@@ -56,6 +58,16 @@ impl Owner {
             has_stored |= is_stored;
         }
         Ok(has_stored)
+    }
+
+    /// The segment at `from` may begin with blocks of `branch`. If its records cannot be read, all count as orphans.
+    async fn first_orphan(&self, log: &IngestLog, branch: &Branch, from: Height) -> Height {
+        let Some(segment) = log.segment_at(from).filter(|it| it.span().len() > 1) else { return from };
+        let view = self.ingest.ledger.view();
+        let reading = segment::Reader::new(&*self.ingest.store, &view, segment).records(segment.span());
+        let Ok(Ok(records)) = timeout(RECORDS_PATIENCE, reading).await else { return from };
+        let orphan = records.iter().find(|record| branch.contradicts(record.header.height + 1, record.hash));
+        orphan.map_or(from, |record| record.header.height)
     }
 
     /// Tells whether it stored any block.

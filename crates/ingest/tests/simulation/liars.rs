@@ -137,8 +137,7 @@ fn saved_blocks_below_a_fork_within_their_segment_need_no_endpoint() {
 
 /// The new owner has not seen the branch that it rolls back.
 #[test]
-#[should_panic(expected = "blocks below the fork are listed")]
-fn known_issue_a_fork_that_outlasts_the_tips_owner_is_listed_from_its_segments_start() {
+fn a_fork_that_outlasts_the_tips_owner_is_listed_with_only_its_orphans() {
     on_seeds(async |seed| {
         let (world, replicas) = world(seed);
         let start = world.canon.end() - 10;
