@@ -29,9 +29,6 @@ const BATCHES_AT_ONCE: RangeInclusive<usize> = 8..=64;
 
 pub const MAX_BREAKS: usize = 2_000_000;
 
-/// Each break is held twice by the time that it is sent: its JSON is about as large as it is.
-const BREAK_COPIES: usize = 2;
-
 /// What a price and a value add to a break, with their JSON.
 const VALUE_BYTES: usize = 256;
 
@@ -65,16 +62,29 @@ impl Marked {
 /// Charges for each break before it is kept.
 struct BreakBudget {
     memory: Account,
+    /// What the request is charged for its books.
+    books_bytes: usize,
     /// The breaks and their bytes, or why there may be no more.
     kept: Mutex<Result<(usize, usize), HoldingsError>>,
     block: Height,
 }
 
 impl BreakBudget {
+    fn new(memory: &Account, block: Height) -> Self {
+        Self { memory: memory.clone(), books_bytes: memory.used_by_request(), kept: Mutex::new(Ok((0, 0))), block }
+    }
+
+    /// Their JSON is about as large as the breaks are, and takes the room of the books first.
+    fn charge_for(&self, bytes: usize) -> usize {
+        bytes + bytes.saturating_sub(self.books_bytes)
+    }
+
     fn add(&self, fund: &str, label: &Label) -> Result<(), HoldingsError> {
-        let more = BREAK_COPIES * (size_of::<Break>() + fund.len() + label.symbol.as_ref().map_or(0, String::len));
+        let size = size_of::<Break>() + fund.len() + label.symbol.as_ref().map_or(0, String::len);
         let mut kept = self.kept.lock();
         let (breaks, bytes) = kept.clone()?;
+        let charged = self.charge_for(bytes);
+        let more = self.charge_for(bytes + size) - charged;
         let too_many = |most| {
             let advice = format!("check that the books are of block {}, or compare fewer funds", self.block);
             HoldingsError::Limit(format!("there are over {most} breaks: {advice}"))
@@ -84,13 +94,14 @@ impl BreakBudget {
             false => self.memory.try_grow(more).map_err(|busy| HoldingsError::Busy(busy.to_string())),
         };
         // At once, so that of several reconciliations that fill the memory together, the last is answered.
-        *kept = taken.clone().inspect_err(|_| self.memory.give_back(bytes)).map(|()| (breaks + 1, bytes + more));
+        *kept = taken.clone().inspect_err(|_| self.memory.give_back(charged)).map(|()| (breaks + 1, bytes + size));
         taken
     }
 }
 
 impl Holdings {
     /// Compares every fund in the books with the chain. The breaks stay charged to `memory`, which must be a request's.
+    /// The books must be dropped before the breaks are written out.
     pub async fn reconcile(
         self: &Arc<Self>,
         as_of: &AsOf,
@@ -105,7 +116,7 @@ impl Holdings {
         let tokens = self.tokens(as_of).await?;
 
         let (funds, marked) = (books.funds.len() as u64, Arc::new(Marked(std::array::from_fn(|_| Mutex::default()))));
-        let budget = Arc::new(BreakBudget { memory: memory.clone(), kept: Mutex::new(Ok((0, 0))), block: as_of.block });
+        let budget = Arc::new(BreakBudget::new(memory, as_of.block));
         let compare_batch = |(shard, batch): Batch| {
             let (tokens, marked, budget) = (future::ok(tokens.clone()), marked.clone(), budget.clone());
             let (definitions, block) =

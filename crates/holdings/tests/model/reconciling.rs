@@ -74,4 +74,13 @@ async fn breaks_are_charged_as_they_are_found() {
     assert_eq!(second.used(), 0);
     assert!(matches!(reconcile(10_000, &second).await, Err(HoldingsError::Limit(_))));
     assert_eq!(reconcile(2000, &second).await.unwrap().breaks, breaks);
+    drop(second);
+
+    // Books are gone before the JSON is made, so only the larger of the two counts.
+    let with_books = budget.account("ann").for_request();
+    with_books.take(400 << 10);
+    assert_eq!(reconcile(2000, &with_books).await.unwrap().breaks, breaks);
+    with_books.give_back(with_books.used() - (700 << 10));
+    assert!(matches!(reconcile(2000, &with_books).await, Err(HoldingsError::Limit(_))));
+    assert_eq!(with_books.used(), 700 << 10);
 }

@@ -134,6 +134,7 @@ async fn reconcile(
     let Reconciliation { matched, breaks, materiality, not_in_books, warnings, .. } = result;
     let (funds, own) = (books.funds.len(), serde_json::json!({"matched": matched}));
     let reply = Reply { funds, own, breaks, materiality, not_in_books, warnings, shared_wallets };
+    block_in_place(|| drop(books));
     Ok(unread.noted_on(reply.send(&bound, |row| &row.assessment).await))
 }
 
