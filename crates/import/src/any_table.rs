@@ -331,10 +331,10 @@ fn looks(text: &str) -> ColumnType {
         _ => type_of_time(text)
             .or_else(|| {
                 let written = dates::Written::parse(text).ok()?;
-                match (written.time(), written.zone().ok()?) {
-                    (None, zone) => zone.is_none().then_some(ColumnType::Date),
-                    (Some(_), None) => Some(ColumnType::Timestamp),
-                    (Some(_), Some(_)) => Some(ColumnType::TimestampTz),
+                match (written.time(), written.zone()) {
+                    (None, zone) => matches!(zone, Ok(None)).then_some(ColumnType::Date),
+                    (Some(_), Ok(None)) => Some(ColumnType::Timestamp),
+                    (Some(_), zone) => (zone.is_ok() || written.may_have_zone()).then_some(ColumnType::TimestampTz),
                 }
             })
             .unwrap_or(ColumnType::Text),
@@ -362,7 +362,10 @@ fn in_any_form<T: ToString>(
         if written.is_century_in_doubt(date) {
             return Err("could be of either century: write its year with four digits");
         }
-        read(&match (written.time(), written.zone()?) {
+        let unknown =
+            "has a zone that is unknown or has several meanings: give its offset, or a name such as Europe/Paris";
+        let zone = written.zone().map_err(|cause| if written.may_have_zone() { unknown } else { cause })?;
+        read(&match (written.time(), zone) {
             (None, None) => date.to_string(),
             (None, Some(_)) => return Err("is more than a date"),
             (Some(time), None) => date.to_datetime(time).to_string(),

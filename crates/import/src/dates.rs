@@ -66,6 +66,11 @@ impl<'a> Written<'a> {
         }
     }
 
+    /// Whether the other order makes it another date.
+    pub fn is_ambiguous(&self) -> bool {
+        matches!(self.dates, [Some(date), Some(other)] if date != other)
+    }
+
     /// `of_file` is asked only if the order matters.
     pub fn date(&self, of_file: impl FnOnce() -> Option<DateOrder>) -> Parsed<Date> {
         match self.dates {
@@ -82,6 +87,11 @@ impl<'a> Written<'a> {
     pub fn zone(&self) -> Parsed<Option<TimeZone>> {
         // Beside an offset, a name adds nothing.
         self.zone.split('[').find(|part| !part.is_empty()).map(api::parse_zone).transpose().or(Err(NO_DATE))
+    }
+
+    /// Whether it ends in what people write for a zone, as `EDT`, `GMT+2` and `Pacific Time` are, and not in a remark.
+    pub fn may_have_zone(&self) -> bool {
+        self.zone.split_whitespace().count() == 1 || self.zone.trim_end_matches(')').ends_with(" Time")
     }
 
     /// Whether its year has two digits that a spreadsheet takes for the last century, and SQL for this one.

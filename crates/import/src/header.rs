@@ -64,9 +64,14 @@ pub fn words(text: &str) -> impl Iterator<Item = char> {
     text.chars().filter(|&c| c.is_alphanumeric() || is_unit(c)).flat_map(char::to_lowercase)
 }
 
-/// A per cent sign, or that of a currency.
+/// The sign of a rate or of a currency, also in the full width of East Asian scripts.
 pub fn is_unit(c: char) -> bool {
-    matches!(c, '%' | '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}')
+    is_rate(c)
+        || matches!(c, '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}' | '฿' | '＄' | '￠' | '￡' | '￥' | '￦')
+}
+
+pub fn is_rate(c: char) -> bool {
+    matches!(c, '%' | '‰' | '‱' | '％' | '\u{66a}')
 }
 
 pub struct Header<const N: usize> {

@@ -17,6 +17,9 @@ const WORDS: &str = "sum summe summa suma soma somme razem toplam result ergebni
 /// A sum with so many significant digits is no coincidence.
 const TELLING_DIGITS: usize = 4;
 
+/// A mark is one of totals if one in so many of the rows that have it adds up. In a long table, some row does by chance.
+const ONE_IN: usize = 3;
+
 pub fn is_label(text: &str) -> bool {
     LABELS.iter().any(|label| same_words(label, text))
 }
@@ -53,22 +56,40 @@ pub fn find(columns: &[TypedColumn]) -> Option<(usize, &str)> {
     };
     // A fund whose name looks like a label parts the rows of a total, so the rows are parted in several ways.
     let is_marked = |row: usize| first.values[row].is_empty() || has_label(row);
+    // A total has no date or address of its own.
+    let is_like_a_neighbour = |row: usize| {
+        let repeats = |it: &csv::StringRecord| {
+            it[row].is_empty() || [row.wrapping_sub(1), row + 1].iter().any(|&next| it.get(next) == Some(&it[row]))
+        };
+        others.iter().all(|it| it.kind == ColumnType::Text || repeats(&it.values))
+    };
     let markings: [&dyn Fn(usize) -> bool; 4] = [
         &is_marked,
         &|row| texts.iter().any(|it| has_stem(&it.values[row])),
-        &|row| texts.first().is_some_and(|it| it.values[row].is_empty()),
+        &|row| texts.first().is_some_and(|it| it.values[row].is_empty()) && is_like_a_neighbour(row),
         &|row| (row == 0 || row + 1 == count) && is_marked(row),
     ];
     let of_marked = markings.into_iter().find_map(|is_marked| {
         let marked = Vec::from_iter(Metered(0..count).filter(|&row| is_marked(row)));
-        Metered(marked.iter()).enumerate().find_map(|(nth, &row)| {
+        let parts = Metered(marked.iter()).enumerate().map(|(nth, &row)| {
             let above = nth.checked_sub(1).map_or(0, |before| marked[before] + 1)..row;
-            adds_up(row, above, row + 1..marked.get(nth + 1).copied().unwrap_or(count))
-        })
+            (row, [above, row + 1..marked.get(nth + 1).copied().unwrap_or(count)])
+        });
+        let figures = |row| numeric.iter().map(move |&column| Figure { column, row });
+        let fitting = parts.clone().filter(|(row, sides)| {
+            figures(*row).any(|figure| sides.iter().any(|rows| figure.adds_up(rows.clone(), true).is_some()))
+        });
+        let marks_totals = fitting.count() * ONE_IN >= marked.len();
+        let is_telling = |row| has_label(row) && figures(row).all(|it| it.text().is_empty() || it.is_telling());
+        let mut likely = parts.filter(|(row, _)| marks_totals || is_telling(*row));
+        likely.find_map(|(row, [above, below])| adds_up(row, above, below))
     });
     let of_all_others = |(row, rest): (usize, Range<usize>)| {
-        let figures = || numeric.iter().filter(|it| !it.values[row].is_empty()).map(|&column| Figure { column, row });
-        let is_bare = others.iter().all(|it| it.kind == ColumnType::Text || it.values[row].is_empty());
+        // A date or a year that every row has says nothing of this one.
+        let is_blank =
+            |it: &TypedColumn| it.values[row].is_empty() || it.values.iter().all(|value| *value == it.values[row]);
+        let figures = || numeric.iter().filter(|it| !is_blank(it)).map(|&column| Figure { column, row });
+        let is_bare = others.iter().all(|it| it.kind == ColumnType::Text || is_blank(it));
         let is_total = is_bare && figures().all(|it| it.adds_up(rest.clone(), false) > Some(1));
         figures().find(|it| is_total && it.is_telling()).map(|it| (row, &*it.column.name))
     };

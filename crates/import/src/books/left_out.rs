@@ -5,6 +5,7 @@ use super::lists::TokenNames;
 use super::titles::Titles;
 use super::{File, Lists, labels, totals};
 use crate::cell::quoted;
+use crate::dates::Written;
 use crate::header::Header;
 use crate::names::plain;
 use crate::unread::{Ignored, says_something};
@@ -84,10 +85,12 @@ impl LeftOut {
 
     /// Refuses a title with another date than the `day` that ends at the bound, if one does.
     pub fn check_dated_titles(&self, day: Option<Date>) -> Result<(), ImportError> {
-        let is_the_day = |text: &String| day.is_some_and(|day| may_be_day(text, day));
+        let is_ambiguous = |text: &String| Written::parse(text).is_ok_and(|it| it.is_ambiguous());
+        let is_the_day = |text: &String| day.is_some_and(|day| may_be_day(text, day)) && !is_ambiguous(text);
         let other = self.dated_titles.iter().find(|it| !it.days.iter().all(is_the_day));
-        let Some(DatedTitle { line, text, advice, .. }) = other else { return Ok(()) };
+        let Some(DatedTitle { line, days, text, advice }) = other else { return Ok(()) };
         let doubt = match day {
+            _ if days.iter().any(is_ambiguous) => "has a date whose day and month could be in either order".into(),
             Some(day) => format!("has a date or a number that is not the bound's day, {day}"),
             None => "has a date or a number, while the bound (--at) is not the end of a day".into(),
         };

@@ -6,7 +6,7 @@ use crate::quantities::{is_currency, is_scale};
 use crate::unread::says_something;
 
 /// Currencies as the formats of their own countries write them.
-const LOCAL_CURRENCIES: &str = "zł Kč Ft lei лв грн руб р R RM Rp TL SFr ISK BGN 元 円 원 ฿";
+const LOCAL_CURRENCIES: &str = "zł Kč Ft lei лв грн руб р R RM Rp TL SFr ISK BGN 元 円 원";
 
 /// What may stand with a currency's sign, as in `US$`. Any other letters could be a scale, as in `T€`.
 const COUNTRIES: &str = "A AU C CA CN GB HK JP MX NT NZ R S SG US";
@@ -64,7 +64,7 @@ impl NumberFormat {
 
 fn is_only_a_currency(word: &str) -> bool {
     match word.trim_matches(header::is_unit) {
-        _ if word.contains('%') => false,
+        _ if word.contains(header::is_rate) => false,
         "" => true,
         country if word.contains(header::is_unit) => {
             is_currency(country) || COUNTRIES.split(' ').any(|it| it == country)

@@ -160,9 +160,24 @@ fn a_total_is_refused_whatever_its_label() {
 fn a_total_is_told_by_all_its_columns() {
     for (file, line) in [
         ("Date,Fund,Value\n2025-12-31,Oak,100.50\n2025-12-31,Elm,200.25\n2025-12-31,,300.75", Some(4)),
+        ("Fund,Day,Value\nOak,2025-12-31,100.50\nElm,2025-12-31,200.25\nGroup,2025-12-31,300.75", Some(4)),
+        ("Fund,Year,Value\nOak,2025,100.50\nElm,2025,200.25\nGroup,2025,300.75", Some(4)),
+        ("Fund,Year,Value\nOak,2023,100.50\nElm,2024,200.25\nYew,2025,300.75", None),
         ("Fund,Year,Value\nOak,2025,100.50\nTotal Return,2025,7\nElm,2025,200.25", None),
     ] {
         assert_eq!(import::any_table(file.as_bytes(), None).err().and_then(|it| it.line), line, "{file}");
+    }
+}
+
+#[test]
+fn a_ledger_is_not_refused_for_a_row_that_adds_up_by_chance() {
+    let refused_line =
+        |rows: &str| import::any_table(format!("date,amount,memo\n{rows}").as_bytes(), None).err().map(|it| it.line);
+    assert_eq!(refused_line("2025-01-01,100,Fee\n2025-01-02,200,Fee\n2025-01-03,300,\n2025-01-04,50,Rent"), None);
+    for memo in ["", "Net fee", "Total Return"] {
+        let day = |third: u32| format!("2025-01-01,100,Fee\n2025-01-01,200,Fee\n2025-01-01,{third}00,{memo}\n");
+        assert_eq!(refused_line(&String::from_iter((1..40).map(day))), None, "{memo}");
+        assert_eq!(refused_line(&String::from_iter([3, 3, 7].map(day))), Some(Some(4)), "{memo}");
     }
 }
 
@@ -177,6 +192,10 @@ fn a_time_is_kept_as_it_is_written_or_refused() {
         ("31-Dec-25", "date: 2025-12-31"),
         ("31-Dec-2045", "date: 2045-12-31"),
         ("2025-07-01 17:00 EST", "summer time"),
+        ("9 Jun 2025 17:00 EDT", "give its offset"),
+        ("9 Jun 2025 17:00 GMT+2", "give its offset"),
+        ("9 Jun 2025 17:00 Pacific Daylight Time", "give its offset"),
+        ("9 Jun 2025 17:00 called the client", "text: 9 Jun"),
         ("31-Dec-45", "either century"),
         ("2025-10-26 01:30 Europe/London", "when the clocks change"),
         ("2025-09-07 00:00 America/Santiago", "when the clocks change"),

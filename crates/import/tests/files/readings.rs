@@ -60,6 +60,27 @@ fn a_title_may_have_harmless_words_the_files_funds_and_the_bounds_day() {
 }
 
 #[test]
+fn a_title_whose_date_could_be_another_day_is_refused() {
+    let read = |title: &str| {
+        let file = books(format!("{title}\nFund;Token;Amount\nOak I;GOLD;7"))?;
+        file.left_out.check_dated_titles("2025-12-01".parse().ok())
+    };
+    assert_eq!(read("Books at 1 Dec 2025"), Ok(()));
+    for title in ["Books at 01/12/2025", "Books at 12/01/2025"] {
+        assert_refused(read(title), 1, "either order");
+    }
+}
+
+#[test]
+fn a_rate_or_a_currency_counts_under_each_of_its_signs() {
+    for sign in ["‰", "‱", "％", "￥", "＄", "฿"] {
+        assert_refused(books(format!("Oak I{sign}\nFund;Token;Amount\nOak I;GOLD;7")).map(drop), 1, "--ignore-text");
+        assert_refused(books(format!("({sign})\nFund;Token;Amount\nOak I;GOLD;7")).map(drop), 1, "--ignore-text");
+        assert_refused(books(format!("Fund;Token;Amount ({sign})\nOak I;GOLD;7")).map(drop), 1, "the column amount");
+    }
+}
+
+#[test]
 fn a_row_above_the_header_is_no_title_though_its_amount_is_the_year() {
     assert_refused(books("Oak;GOLD;2025\nFund;Token;Amount\nOak;GOLD;7\nGold;GOLD;7").map(drop), 1, "--ignore-text");
 }

@@ -355,7 +355,7 @@ fn a_format_that_scales_an_amount_is_refused_until_it_is_named() {
     for code in in_brackets.into_iter().chain([r"\-#,##0", "(0);0", "0-", "0;0", "0;;", r"0\.00", r"0\,00"]) {
         assert_refused(books(of_amount(code)).map(|_| code), 2, "may show another amount");
     }
-    for code in ["[Blue]0;[Blue]0", "0;[Black]0", "[Red]0;[Red]0", "0 -", r"[>0]\-0;0"] {
+    for code in ["[Blue]0;[Blue]0", "0;[Black]0", "[Red]0;[Red]0", "0 -", r"[>0]\-0;0", "0‰", "0\"％\""] {
         assert_refused(books(of_amount(code)).map(|_| code), 2, "may show another amount");
     }
     for code in [r"0.--;[RED]\-0.--", r"0.\-", r#"[=0]"-";0.00"#, r"[Red][<0]\-0;0", r#""USD$"0"#] {

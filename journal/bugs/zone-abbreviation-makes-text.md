@@ -1,0 +1,11 @@
+# Times in EDT were read as text
+
+**Found by** an independent test of the clients, run by a model.
+
+**How it showed.** In an own table, `9 Jun 2025 17:00 EDT` sorted after `30 Jun 2025 17:00 EDT`, so a query for the latest price gave the wrong one.
+
+**Cause.** `EST` is in the database of zones, and was refused as doubtful. `EDT`, `BST` and `GMT+2` are not, so those cells did not look like times at all.
+
+**Fix.** A date and a time with one more word, or a name that ends in `Time`, looks like a moment, and is refused for its zone. A longer remark stays text.
+
+**Test.** `a_time_is_kept_as_it_is_written_or_refused`.
