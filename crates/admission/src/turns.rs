@@ -6,10 +6,13 @@
 //!
 //! A burst and a flood begin alike, so both are queued at first. A flood shows by going on when it is refused. Its backlog
 //! is then dropped, oldest first: answering that would make every answer late.
+//!
+//! Turns that share too few cores, or too narrow a link, all end late. So while a crowd is being refused, brief
+//! work gets only the turns that are likely to end soon.
 
 use crate::Busy;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
@@ -27,6 +30,10 @@ const FLOOD_REFUSED_PART: f64 = 0.5;
 const SOON: Duration = Duration::from_secs(4);
 /// A queue that is younger than a window may be a burst, such as a question for every fund, and may be this long.
 const BURST: usize = 2048;
+/// A turn that has run for longer is costly by itself, and keeps nobody of a crowd waiting.
+const LONG: Duration = Duration::from_secs(60);
+/// However slowly its turns end, a crowd gets this part of the least.
+const CROWD_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -40,6 +47,8 @@ pub struct Limits {
     pub crowd: usize,
     /// How long one may wait.
     pub patience: Duration,
+    /// Whether its work should take a few seconds at most.
+    pub is_brief: bool,
 }
 
 #[derive(Clone)]
@@ -58,6 +67,12 @@ struct State {
     active: BTreeMap<String, Queue>,
     idle: HashMap<String, Queue>,
     tickets: u64,
+    /// When each running turn began, by ticket.
+    began: BTreeMap<u64, Instant>,
+    /// The turns of a crowd. One that ends late leaves one fewer than were running, and one that is prompt adds one.
+    width: Option<usize>,
+    /// The last few users who were refused because of a crowd, each once, the latest first.
+    crowded_out: VecDeque<(String, Instant)>,
 }
 
 #[derive(Default)]
@@ -164,10 +179,22 @@ impl State {
             let Some(queue) = self.active.values_mut().filter(may_start).min_by_key(place) else { break };
             queue.load.running += 1;
             self.all.running += 1;
-            queue.waiting.pop_first().into_iter().for_each(|(_, waiter)| _ = waiter.start.send(()));
+            let (ticket, waiter) = queue.waiting.pop_first().expect("it may start");
+            self.began.insert(ticket, Instant::now());
+            waiter.start.send(()).ok();
         }
         self.active.values_mut().for_each(|queue| queue.load.note_queue(queue.waiting.is_empty()));
         self.all.note_queue(self.active.values().all(|queue| queue.waiting.is_empty()));
+    }
+
+    /// Whether a crowd is being refused, and has as many turns as can be expected to end soon.
+    fn is_saturated(&self, limits: &Limits) -> bool {
+        let lately = self.crowded_out.iter().filter(|(_, at)| at.elapsed() < SOON);
+        let is_overloaded = limits.is_brief && lately.count() >= limits.crowd;
+        let room = limits.least.div_ceil(CROWD_DIVISOR).max(self.width.unwrap_or(usize::MAX));
+        is_overloaded
+            && self.all.running >= room
+            && self.began.values().filter(|it| it.elapsed() < LONG).count() >= room
     }
 
     /// Whether `user` would wait behind so many `others` that no turn is to be expected soon.
@@ -186,7 +213,12 @@ impl State {
         // Many users can keep a queue standing, though each has little in it. Costly work may wait, unless that is hopeless.
         let is_crowded =
             self.all.has_standing_queue() && 2 * others >= limits.queue && all_ended >= limits.least as f64;
-        let is_hopeless = self.is_hopeless(user, others, limits);
+        let is_hopeless = self.is_hopeless(user, others, limits) || self.is_saturated(limits);
+        if is_hopeless {
+            self.crowded_out.retain(|(name, _)| name != user);
+            self.crowded_out.push_front((user.into(), Instant::now()));
+            self.crowded_out.truncate(limits.crowd);
+        }
         let free_turns = self.all.limit(limits).saturating_sub(self.all.running);
         let Queue { load, waiting, arriving } = self.queue(user);
         let floods =
@@ -294,6 +326,10 @@ impl Drop for Turn {
             queue.load.end_one();
             state.all.end_one();
         }
+        if let Some(began) = state.began.remove(&self.ticket) {
+            let narrower = state.width.map_or(usize::MAX, |width| width.saturating_sub(1)).min(state.all.running);
+            state.width = if began.elapsed() > SOON { Some(narrower) } else { state.width.map(|width| width + 1) };
+        }
         state.dispatch(&self.user, &self.turns.0.limits);
     }
 }
@@ -304,7 +340,8 @@ mod tests {
     use futures::{FutureExt, future::join_all};
     use tokio::{sync::Semaphore, time::sleep};
 
-    const LIMITS: Limits = Limits { least: 4, most: 64, queue: 16, crowd: 8, patience: Duration::from_secs(8) };
+    const LIMITS: Limits =
+        Limits { least: 4, most: 64, queue: 16, crowd: 8, patience: Duration::from_secs(8), is_brief: true };
 
     /// For each question of a steady stream: whether it was answered, and how long that or its refusal took.
     async fn ask(turns: &Turns, cores: &Semaphore, user: &str, rate: u32, cost_ms: u64) -> Vec<(bool, Duration)> {
@@ -390,6 +427,24 @@ mod tests {
         let answers = settled.iter().filter(|(answered, _)| *answered).count();
         let slow_refusals = settled.iter().filter(|(answered, waited)| !answered && !waited.is_zero()).count();
         assert!(answers >= 54 && slow_refusals == 0, "{answers} answers and {slow_refusals} slow refusals");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers() {
+        let (turns, cores) = (Turns::new("questions", Limits { least: 16, ..LIMITS }), Semaphore::new(2));
+        let one = async |nth: u32| {
+            sleep(Duration::from_millis(100) * nth).await;
+            let asked = Instant::now();
+            let _turn = turns.admit(&nth.to_string()).await.ok()?;
+            for _ in 0..20 {
+                let _core = cores.acquire().await;
+                sleep(Duration::from_millis(100)).await;
+            }
+            Some(asked.elapsed())
+        };
+        // The second minute has cores for 60.
+        let answers = Vec::from_iter(join_all((0..1200).map(one)).await.into_iter().skip(600).flatten());
+        assert!(answers.len() >= 54 && answers.iter().all(|took| took.as_secs() < 15), "{answers:?}");
     }
 
     #[tokio::test(start_paused = true)]

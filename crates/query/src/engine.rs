@@ -149,13 +149,15 @@ impl Engine {
     ) -> io::Result<Arc<Self>> {
         sql::stop::pass_to_datafusion();
         let threads = config.threads.max(2);
-        let class = |name, niceness, what, (least, most), crowd, idle_bytes| {
-            let turns = Turns::new(what, Limits { least, most, queue: QUEUE, crowd, patience: config.queue_limit });
+        let class = |name, niceness, what, (least, most), (crowd, is_brief), idle_bytes| {
+            let turns =
+                Turns::new(what, Limits { least, most, queue: QUEUE, crowd, patience: config.queue_limit, is_brief });
             io::Result::Ok(QueryClass { threads: Threads::start(name, threads, niceness)?, turns, idle_bytes })
         };
         let (quick, wide) = ((QUICK_QUERIES.0 * threads, QUICK_QUERIES.1 * threads), config.wide_queries);
-        let quick = class("sql-quick", QUICK_NICENESS, "queries", quick, QUICK_CROWD, QUICK_IDLE_BYTES)?;
-        let wide = class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), QUEUE, WIDE_IDLE_BYTES * threads)?;
+        let quick = class("sql-quick", QUICK_NICENESS, "queries", quick, (QUICK_CROWD, true), QUICK_IDLE_BYTES)?;
+        let wide =
+            class("sql-wide", WIDE_NICENESS, "wide queries", (wide, wide), (QUEUE, false), WIDE_IDLE_BYTES * threads)?;
         let store: Arc<dyn Store> = Arc::new(HomeStore { store, home: Handle::current() });
         let disk = Disk::new(&config.dir, config.spill_bytes, config.spill_waits.clone());
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.clone().manager()).build()?;

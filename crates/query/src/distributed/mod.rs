@@ -149,8 +149,10 @@ impl Node {
         routes: &mut net::Routes,
     ) -> Self {
         let (threads, tasks) = (workers.count, TASKS_PER_THREAD * workers.count);
-        let turns =
-            Turns::new("tasks", Limits { least: tasks, most: tasks, queue: 0, crowd: 0, patience: Duration::MAX });
+        let turns = Turns::new(
+            "tasks",
+            Limits { least: tasks, most: tasks, queue: 0, crowd: 0, patience: Duration::MAX, is_brief: false },
+        );
         let (home, workers, outputs) = (Handle::current(), workers.handle.clone(), shuffle::Outputs::default());
         let serving = outputs.clone();
         routes.handle_stream(move |call: shuffle::Fetch| serving.serve(call));

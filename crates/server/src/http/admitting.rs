@@ -79,13 +79,15 @@ impl Admission {
             queue: QUEUE,
             crowd,
             patience,
+            is_brief: false,
         };
         let turns = |what| Turns::new(what, limits(TURNS, CROWD, PATIENCE));
+        let brief = |what| Turns::new(what, Limits { is_brief: true, ..limits(TURNS, CROWD, PATIENCE) });
         let reading = |what| Turns::new(what, limits(READING_TURNS, READING_CROWD, READING_PATIENCE));
         Self {
-            funds: turns("questions about funds"),
+            funds: brief("questions about funds"),
             new_funds: turns("questions about funds that are being imported"),
-            wallets: turns("questions about wallets"),
+            wallets: brief("questions about wallets"),
             reports: turns("requests for reports and proofs"),
             state: turns("questions about the chain's state"),
             bodies: reading("files and long statements"),
