@@ -18,7 +18,7 @@ It now reads every place that it knows of: the backup's, and any that the archiv
 |---|---|
 | Another place has entries that this one lacks, or the archive has moved to a place that cannot be read | It refuses, unless given `--accept-older-copy` |
 | A cluster runs on another place | It refuses, since it could not stop that |
-| The backup's place cannot be read | It goes on with a note, since that is what a finished move looks like |
+| The backup's place [answers, and stays empty](restore-passes-an-absent-original.md) | It goes on with a note, since that is what a finished move looks like |
 | The backup names no archive | It needs `--accept-loss` |
 
 After a restore, the other copies name the new owner and the place in use. So the old machines cannot start on one of those either.

@@ -121,6 +121,11 @@ impl Memory {
         Image(self.objects.lock().clone())
     }
 
+    /// Leaves it as if it had just been established.
+    pub fn clear(&self) {
+        self.roll_back(&Self::with_key(self.key.clone()).image());
+    }
+
     pub fn roll_back(&self, image: &Image) {
         self.objects.lock().clone_from(&image.0);
     }

@@ -36,6 +36,11 @@ pub trait Ledger: Send + Sync {
 
     /// This node's name, incarnation and contributions to its heartbeat.
     fn vitals(&self) -> &Vitals;
+
+    /// Whether this node has learnt that a restored cluster has taken over its archive.
+    fn is_replaced(&self) -> bool {
+        false
+    }
 }
 
 /// A lease in this node's hands. Heartbeats keep it alive until it is dropped.

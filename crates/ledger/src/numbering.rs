@@ -1,7 +1,7 @@
 //! The numbers of a registry's versions.
 //!
 //! They count up from 1, and the record gives each one meaning for good. Only where the record is lost too does nobody
-//! know how many versions were: in a restore from a backup alone, or after an operator's choice in a conflict. The next
+//! know how many versions were: in a restore from a backup or a copy, or after an operator's choice in a conflict. The next
 //! number is then that moment in milliseconds since 1970, which is above all that a ledger can have given out.
 //! If the clock is behind an earlier such number, it is added to that instead.
 
@@ -53,7 +53,7 @@ pub struct Numberings {
 
 impl State {
     /// Gives each registry's next version at least the number `to`.
-    pub(crate) fn skip_versions(&mut self, to: u64) {
+    pub fn skip_versions(&mut self, to: u64) {
         self.numberings.funds.skip(self.funds.count(), to, self.rules);
         self.numberings.tokens.skip(self.tokens.count(), to, self.rules);
         self.numberings.decoders.skip(self.decoders.count(), to, self.rules);

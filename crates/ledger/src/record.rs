@@ -130,7 +130,14 @@ impl Command {
         let is_of_nodes = matches!(self, Self::SetDraining { .. } | Self::RemoveNode { .. });
         let is_of_users =
             matches!(self, Self::PutUser(_) | Self::RemoveUser(_) | Self::Sessions(crate::SessionChange::Close(_)));
-        matches!(self, Self::Admin(_)) || is_founding || is_of_nodes || is_of_users || self.is_held_back()
+        // A restore is refused until the record has this.
+        let ends_mending = matches!(self, Self::ReportArchive(crate::ArchiveReport::QueryLogPutBack(_)));
+        matches!(self, Self::Admin(_))
+            || ends_mending
+            || is_founding
+            || is_of_nodes
+            || is_of_users
+            || self.is_held_back()
     }
 }
 

@@ -30,6 +30,11 @@ impl Rules {
     fn doubts_a_mended_archive(self) -> bool {
         self > Self::V0_5
     }
+
+    /// A store that joins is not taken for a former holder of a piece that was lost before.
+    fn tells_new_stores_apart(self) -> bool {
+        self > Self::V0_5
+    }
 }
 
 impl State {
@@ -43,6 +48,18 @@ impl State {
         }
         for id in files.filter(|id| pieces.contains_key(id)) {
             holders.entry(id).or_default().insert(node.clone());
+        }
+    }
+
+    /// Before a node joins, notes today's stores for each lost piece whose former holders are unknown.
+    pub(crate) fn note_possible_holders(&mut self) {
+        if !self.rules.tells_new_stores_apart() {
+            return;
+        }
+        let stores = || self.nodes.iter().filter(|it| it.info.roles.store).map(|it| it.info.name.clone()).collect();
+        let is_lost = |id: &&FileId| self.files.get(**id).is_some_and(|file| file.copies.is_empty());
+        for &id in self.query_log.pieces.keys().filter(is_lost) {
+            self.former_holders.0.entry(id).or_insert_with(stores);
         }
     }
 

@@ -376,6 +376,7 @@ impl State {
     fn register(&mut self, info: NodeInfo) -> Result<Outcome, Refusal> {
         require!(!self.nodes.is_removed(&info.name), "{} was removed: join under a new name", info.name);
         self.revoke_all_of(&info.name);
+        self.note_possible_holders();
         Ok(Outcome::Registered(self.nodes.register(info)))
     }
 

@@ -236,7 +236,7 @@ async fn run(dir: &Directory, settings: Settings, children: &mut Children) -> Re
     }
     // Whoever waits for cluster.json may run a client command at once.
     announce_demo(dir);
-    dir.write_cluster("cluster.json", &cluster)?;
+    dir.write_cluster(&cluster)?;
     introduce(&cluster, &source)?;
 
     let client = Client::new(cluster.nodes.iter().map(|node| node.http.clone()).collect(), cluster.token, None)?;

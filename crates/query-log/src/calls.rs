@@ -91,6 +91,8 @@ impl Call for Read {
 pub(crate) struct Release {
     /// `None` if the round could not list its spool.
     pub round: Option<LastRound>,
+    /// Otherwise the node makes a round of its own when that is due.
+    pub was_read: bool,
     /// Each with the length that was listed.
     pub copies: Vec<(StreamId, u64)>,
     /// The streams whose marks the round has taken over.
@@ -125,9 +127,9 @@ impl QueryLog {
         let log = self.clone();
         routes.handle(move |Read(stream, range)| log.on_disk(move |spool| spool.read(stream, range)));
         let log = self.clone();
-        routes.handle(move |Release { round, copies, marks }| {
+        routes.handle(move |Release { round, was_read, copies, marks }| {
             log.writers.iter().for_each(|writer| writer.marks.forget(&marks));
-            log.was_collected.store(true, Relaxed);
+            log.was_collected.fetch_or(was_read, Relaxed);
             log.unnoted_start.lock().take_if(|_| round.is_some());
             log.on_disk(move |spool| round.map_or(Ok(()), |round| spool.release(&copies, &marks, round)))
         });

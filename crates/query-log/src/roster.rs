@@ -57,6 +57,11 @@ impl Roster {
         self.disks.get(node).is_some_and(|known| *known != made)
     }
 
+    /// Whether it has disks, and none of those that were `found`.
+    pub fn is_foreign_to(&self, found: &Disks) -> bool {
+        !self.disks.is_empty() && self.disks.iter().all(|(node, &made)| found.get(node) != Some(&Some(made)))
+    }
+
     /// It lasts until enough voters are back.
     pub fn loss(&self, now: Timestamp) -> Option<Loss> {
         self.doubt.map(|Doubt { since }| Loss { since, until: now, node: None, error: SILENT.into() })

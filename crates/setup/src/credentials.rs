@@ -17,7 +17,7 @@ pub fn reissue(dir: &Directory, name: &str) -> Result<()> {
     let config = Config::load(&dir.config_file(name))?;
     dir.issue(&dir.authority(CURRENT)?, &config)?;
     *entry = dir.entry(&config, &cluster.user, &cluster.token)?;
-    dir.write_cluster("cluster.json", &cluster)
+    dir.write_cluster(&cluster)
 }
 
 /// Takes the step that is due, and prints what the operator does next. After each, nodes that took it and nodes that have

@@ -1,6 +1,7 @@
 //! The folder that `init` writes, from which an operator hands each node its files.
 
 use super::config::Role;
+use super::founding::UNFINISHED;
 use super::wrapping::WrappingKey;
 use super::{Config, archiving};
 use anyhow::{Context, Result};
@@ -112,8 +113,13 @@ impl Directory {
         Ok(())
     }
 
-    pub fn write_cluster(&self, name: &str, cluster: &ClusterFile) -> Result<()> {
-        self.write(name, serde_json::to_vec_pretty(cluster)?)
+    /// It is the last step of a founding.
+    pub fn write_cluster(&self, cluster: &ClusterFile) -> Result<()> {
+        self.write("cluster.json", serde_json::to_vec_pretty(cluster)?)?;
+        if self.join(UNFINISHED).try_exists()? {
+            std::fs::remove_dir_all(self.join(UNFINISHED))?;
+        }
+        Ok(())
     }
 
     pub fn entry(&self, config: &Config, user: &str, token: &str) -> Result<NodeEntry> {

@@ -12,8 +12,8 @@ use ledger::User;
 use net::{Authority, durable};
 use std::path::PathBuf;
 
-/// Holds the data folders while they are written, and a new archive's secret.
-const UNFINISHED: &str = ".unfinished";
+/// Holds the data folders while they are written, and a new archive's secret. It stays until `cluster.json` is written.
+pub(crate) const UNFINISHED: &str = ".unfinished";
 
 /// The two secrets that a cluster hands on to the one that takes over its archive.
 pub struct Keys {
@@ -69,11 +69,17 @@ impl Admin {
 impl Founding {
     pub fn plan(layout: &Layout, archive: &Choice, chain: (Chain, ChainKind)) -> Result<Self> {
         let dir = Directory::new(&layout.dir)?;
-        let is_used = ["cluster.json", "authority.pem", wrapping::FILE].iter().any(|name| dir.join(name).exists());
+        let has = |name| dir.join(name).exists();
+        let is_used = has("cluster.json") || (!has(UNFINISHED) && (has("authority.pem") || has(wrapping::FILE)));
         ensure!(!is_used, "{} holds a cluster already", layout.dir.display());
         let mut configs = plan(layout, chain)?;
         for config in &configs {
-            ensure!(!dir.join(&config.data).exists(), "{} exists already", dir.join(&config.data).display());
+            let data = dir.join(&config.data);
+            ensure!(
+                !data.exists() || (has(UNFINISHED) && is_unused(&dir, config)?),
+                "{} exists already",
+                data.display()
+            );
         }
         let location = archive.settle(&dir, &configs)?;
         configs.iter_mut().for_each(|config| config.archive = Some(location.clone()));
@@ -116,7 +122,6 @@ impl Founding {
         dir.write("ca.pem", authority.certificate())?;
         keys.wrapping.save(&dir.join(""))?;
         archiving::save_key(&keys.archive, &dir.join(""))?;
-        std::fs::remove_dir_all(dir.join(UNFINISHED))?;
         self.configs.iter().try_for_each(|config| write_node(dir, &authority, config))?;
         Ok(ClusterFile {
             corvid: match &self.configs[0] {
@@ -137,6 +142,9 @@ impl Founding {
     fn write_data(&self, genesis: &[u8]) -> Result<()> {
         let unfinished = self.begin()?;
         for config in &self.configs {
+            if self.dir.join(&config.data).try_exists()? && is_unused(&self.dir, config)? {
+                std::fs::remove_dir_all(self.dir.join(&config.data))?;
+            }
             let config = Config { data: unfinished.join(&config.data), ..config.clone() };
             if config.data.try_exists()? {
                 std::fs::remove_dir_all(&config.data)?;
@@ -151,4 +159,11 @@ impl Founding {
         self.configs.iter().try_for_each(publish)?;
         Ok(durable::sync_dir(&self.dir.join(""))?)
     }
+}
+
+/// Whether a node's data folder has only what a founding writes.
+fn is_unused(dir: &Directory, config: &Config) -> Result<bool> {
+    let written = [config.genesis_file(), config.ledger_dir()].map(|path| dir.join(path));
+    let mut entries = std::fs::read_dir(dir.join(&config.data))?;
+    Ok(entries.all(|entry| entry.is_ok_and(|it| written.contains(&it.path()))) && !consensus::holds_ledger(&written[1]))
 }

@@ -104,7 +104,7 @@ pub fn add_node(dir: &Directory, node: NodeSpec) -> Result<()> {
     config.archive = Some(archive.settle(dir, &configs)?);
     write_node(dir, &dir.authority("authority.pem")?, &config)?;
     cluster.nodes.push(dir.entry(&config, &cluster.user, &cluster.token)?);
-    dir.write_cluster("cluster.json", &cluster)
+    dir.write_cluster(&cluster)
 }
 
 pub fn plan(layout: &Layout, (chain, kind): (Chain, ChainKind)) -> Result<Vec<Config>> {

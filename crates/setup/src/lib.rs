@@ -128,7 +128,7 @@ impl Setup {
                 let (location, names) =
                     runtime::block_on(1, archiving::set(&Directory::new(&dir)?, &archive, consent))?;
                 println!("The archive of {} is {location}.", names.join(", "));
-                println!("Stop every node, give each its NAME.toml and NAME.keys, and start them.");
+                println!("Give each node its NAME.toml and NAME.keys, and start it anew.");
                 Ok(())
             }
             Setup::Reissue { dir, name } => {
@@ -153,7 +153,7 @@ impl Setup {
 
 /// The last step of `init` and `restore`.
 fn finish(dir: &Path, cluster: &ClusterFile) -> Result<()> {
-    Directory::new(dir)?.write_cluster("cluster.json", cluster)?;
+    Directory::new(dir)?.write_cluster(cluster)?;
     println!("Wrote {} nodes to {}. For each node NAME:", cluster.nodes.len(), dir.display());
     println!("  copy NAME.toml, NAME.keys and NAME to its machine, and run `ledgerproof node --config NAME.toml`.");
     println!("cluster.json has the addresses and an admin's token. Keep it, authority.pem and both .key files secret.");

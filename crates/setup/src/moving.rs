@@ -7,6 +7,9 @@ use futures::TryFutureExt;
 
 const WAY_ON: &str = "If it is lost or damaged, --accept-older-copy gives up its later changes, revocations included";
 
+const UNHEARD: &str = "So the cluster may still be running there. Try again once that place takes writes. If it never will, \
+    stop every node, and give --accept-older-copy";
+
 /// What the operator lets a new place lack.
 #[derive(clap::Args, Clone, Copy, Default)]
 pub struct Consent {
@@ -47,7 +50,10 @@ pub async fn arrive(
         }
     }
     new.establish().await?;
-    let copies = other_copies(new, key, earlier, accepts_older).await?;
+    if is_empty {
+        Record::reserve(new, cluster).await?;
+    }
+    let copies = other_copies(new, key, earlier.clone(), accepts_older).await?;
     for copy in &copies {
         ensure!(
             !Record::is_taken_from(copy, cluster).await?,
@@ -55,10 +61,31 @@ pub async fn arrive(
             copy.location()
         );
     }
+    if !copies.is_empty() {
+        check_unused(&copies, accepts_older).await?;
+        // A cluster that was stopped just now may have recorded more.
+        other_copies(new, key, earlier, accepts_older).await?;
+    }
     for copy in &copies {
         copy.note_move(new).await.or_else(|error| if accepts_older { Ok(()) } else { Err(error) })?;
     }
     Ok(new.note_arrival().await?)
+}
+
+/// Refuses to leave `copies` behind while a cluster runs on one. What it went on to acknowledge would be only there.
+pub async fn check_unused(copies: &[Archive], accepts_older: bool) -> Result<()> {
+    for copy in copies {
+        match copy.call_roll().await {
+            Ok(Some(node)) => bail!(
+                "the old cluster is alive: {node} is running on {}. Stop every node, and then copy the archive again",
+                copy.location()
+            ),
+            // The cluster may be able to write where this machine cannot.
+            Err(error) if !accepts_older => bail!("{error}. {UNHEARD}"),
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 async fn has_record(archive: &Archive) -> archive::Result<bool> {
@@ -102,6 +129,10 @@ pub async fn other_copies(
                     || (is_later && Record::lacks_part_of(&other, here).await?);
                 copies.push(other);
                 is_ahead
+            }
+            // Only a place that answers can show that the archive has left it.
+            Ok(other) if !accepts_older && let Err(error) = other.is_established().await => {
+                bail!("{error}, and may have later changes than {}. {WAY_ON}", here.location())
             }
             _ => {
                 eprintln!("note: {place} cannot be read. If it had later changes, {} lacks them", here.location());

@@ -19,6 +19,10 @@ const ADMIN: &str = "recovery";
 const WAYS_ON: &str =
     "Stop every node first, or give --take-over, which stops them for good, or --rehearse, which leaves them alone";
 
+const LACKS_THE_LOG: &str = "the archive was being mended, and may lack parts of the query log that the old cluster's disks have. A restore \
+    shuts those out. Start the old cluster, and wait until `status` says `archived through W`. If the disks are lost, give \
+    --accept-missing-blocks";
+
 const NAMES_NO_ARCHIVE: &str = "this backup names no archive, so --take-over cannot stop its cluster. If that has been \
     upgraded since, add its --archive and --wrapping-key. Otherwise stop every node, and leave the option out";
 
@@ -59,7 +63,7 @@ pub struct Restore {
     /// Even if the archive is an old copy. The changes that only a later one has are given up
     #[arg(long, conflicts_with = "accept_loss")]
     accept_older_copy: bool,
-    /// Even if only the old cluster's disks have some certified blocks. Those must then be fetched from the chain
+    /// Even if only the old cluster's disks have some certified blocks, or parts of the query log. The blocks are then fetched from the chain, and those parts are lost
     #[arg(long, conflicts_with = "accept_loss")]
     accept_missing_blocks: bool,
     /// The chain's operator has settled the dispute of checkpoints, and every source serves the branch that stands
@@ -131,9 +135,9 @@ impl Restore {
         // A new chain key is checked while the old cluster still runs.
         let planned = self.revive(Backup::new(record.state.genesis().context(UNFOUNDED)?)).await?.genesis;
         let founding = Founding::plan(&self.layout, &archive, (planned.chain, planned.chain_kind))?;
-        let copies = self.check_other_copies(old).await?;
-        self.check_disks_are_needless(old, &record).await?;
         self.check_record(old, &record).await?;
+        let mut copies = self.check_other_copies(old).await?;
+        self.check_disks_are_needless(old, &record).await?;
         if self.take_over {
             founding.begin()?;
             Record::stop(&old.archive, founding.cluster()).await?;
@@ -143,7 +147,17 @@ impl Restore {
         } else if let Some(node) = old.archive.call_roll().await? {
             bail!("the old cluster is alive: {node} is running on {}. {WAYS_ON}", old.location);
         }
-        let mut backup = self.revive(old.backup_of(&record).await?).await?;
+        if copies.is_empty() {
+            // A place that seemed gone may only have been away.
+            copies = self.check_other_copies(old).await?;
+        }
+        // What is lost may have given out later versions, and a higher W.
+        if (self.accept_older_copy || old.has_left_its_place().await) {
+            record.state.skip_versions(Timestamp::now().as_millisecond().try_into()?);
+        }
+        let mut backup = old.backup_of(&record).await?;
+        backup.genesis.awaits_settled_tip |= self.accept_older_copy;
+        let mut backup = self.revive(backup).await?;
         let admin = Admin::add(&mut backup, ADMIN, &old.keys.wrapping)?;
         founding.begin()?;
         let has_unmoved_log = !record.state.query_log.pieces.is_empty();
@@ -168,15 +182,9 @@ impl Restore {
     ///
     /// Gives the other copies that can be read.
     async fn check_other_copies(&self, old: &Predecessor) -> Result<Vec<Archive>> {
-        let named = old.backup.as_ref().and_then(|backup| Some(backup.archive.as_ref()?.location.clone()));
+        let named = old.named_place().cloned();
         let copies = moving::other_copies(&old.archive, &old.keys.archive, named, self.accept_older_copy).await?;
-        for copy in &copies {
-            // No cluster records in a place that takes no writes.
-            if let Ok(Some(node)) = copy.call_roll().await {
-                let (there, here) = (copy.location(), &old.location);
-                bail!("the old cluster is alive: {node} is running on {there}, and {here} is only a copy of that");
-            }
-        }
+        moving::check_unused(&copies, self.accept_older_copy).await?;
         Ok(copies)
     }
 
@@ -197,6 +205,7 @@ impl Restore {
         if self.accept_missing_blocks {
             return Ok(());
         }
+        ensure!(state.record.query_log_owed.is_none(), LACKS_THE_LOG);
         let damage = Damage::find(&old.archive, state).await?;
         let mut on_disks = damage.blocks_only_on_disks(state);
         if on_disks > 0 {

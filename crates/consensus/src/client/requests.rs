@@ -103,6 +103,10 @@ impl Ledger for Consensus {
         self.local.replica.reach(seen.next()).await
     }
 
+    fn is_replaced(&self) -> bool {
+        self.halt() == Some(&crate::Halt::TakenOver)
+    }
+
     fn vitals(&self) -> &Vitals {
         &self.local.vitals
     }

@@ -49,6 +49,17 @@ impl LocalNode {
         Ok(())
     }
 
+    /// An empty archive has lost its owner, and a replaced cluster could begin a record there. This stops no node for good,
+    /// since the operator may have named the wrong folder.
+    pub async fn check_reservation(&self) -> archive::Result<()> {
+        if self.record.made_for().await?.is_some_and(|cluster| cluster != self.cluster) {
+            return Err(refused(
+                "was made anew for another cluster. If that has not replaced this one, run `set-archive` on this one's folder",
+            ));
+        }
+        Ok(())
+    }
+
     fn stop_for(&self, halt: Halt) -> archive::Error {
         self.alarm.raise(halt);
         refused("is written by another cluster")

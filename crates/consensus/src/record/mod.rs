@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 const ENTRIES: &str = "record";
 const SNAPSHOTS: &str = "snapshots";
 const OWNER: &str = "owner";
+const MADE_FOR: &str = "made-for";
 
 /// The first byte of an entry. Requests and snapshots say their own.
 const FORMAT: u8 = 1;
@@ -91,7 +92,16 @@ impl RecordLog {
 
     /// The cluster for which `restore` ran last, if it ever has.
     pub async fn owner(&self) -> Result<Option<String>> {
-        Ok(unless_damaged(self.0.archive().get(OWNER).await)?.map(|id| String::from_utf8_lossy(&id).into()))
+        self.cluster_in(OWNER).await
+    }
+
+    /// The cluster for which `set-archive` made this archive anew, if it has.
+    pub async fn made_for(&self) -> Result<Option<String>> {
+        self.cluster_in(MADE_FOR).await
+    }
+
+    async fn cluster_in(&self, object: &str) -> Result<Option<String>> {
+        Ok(unless_damaged(self.0.archive().get(object).await)?.map(|id| String::from_utf8_lossy(&id).into()))
     }
 
     async fn set_owner(&self, cluster: &str) -> Result<()> {

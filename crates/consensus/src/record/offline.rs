@@ -70,9 +70,16 @@ impl Record {
         archive.begin_roll_call().await
     }
 
-    /// Whether `restore` has given `archive` to another cluster.
+    /// Lets only `cluster` begin a record in an archive that has none.
+    pub async fn reserve(archive: &Archive, cluster: &str) -> Result<()> {
+        archive.put(super::MADE_FOR, cluster.to_owned().into()).await
+    }
+
+    /// Whether `restore` has given `archive` to another cluster. That of 0.5.0 named no owner, and left only its entries.
     pub async fn is_taken_from(archive: &Archive, cluster: &str) -> Result<bool> {
-        Ok(RecordLog::new(archive).owner().await?.is_some_and(|owner| owner != cluster))
+        let log = RecordLog::new(archive);
+        let last_writer = log.end().await?.entry.map(|entry| entry.header.cluster);
+        Ok(log.owner().await?.or(last_writer).is_some_and(|owner| owner != cluster))
     }
 
     /// The same state as the start of a rehearsal's record, which [`Self::take_over`] then writes in an empty archive.

@@ -179,6 +179,9 @@ impl LocalNode {
         machine: &Machine,
     ) -> archive::Result<Option<Founded>> {
         let Some(Ok((end, _))) = &surveyor.record else { return Ok(None) };
+        if end.last == 0 {
+            self.check_reservation().await?;
+        }
         let at_hand = Vec::from_iter(surveyor.others.iter().map(|(_, callee)| callee.clone()));
         let (verdict, owned, own) =
             tokio::join!(self.compare_archives(&voters, at_hand), self.check_owner(), OwnLog::replay(member, machine));

@@ -111,6 +111,26 @@ fn await_halt(cluster: &Cluster) -> Halt {
 }
 
 #[test]
+fn a_replaced_cluster_begins_no_record_in_an_archive_that_was_made_anew_for_its_successor() {
+    let mut old = founded();
+    old.kill_all();
+    let mut new = restore(&old);
+    let mark = new.write(0);
+    new.kill_all();
+    old.archive.clear();
+    block_on(consensus::Record::reserve(&old.archive.archive(), "second")).unwrap();
+    old.start_all(0..3);
+    eventually("a refusal", || {
+        assert!(old.try_read(0).is_none(), "it answers");
+        let problems = |nth| old.node(nth).ledger.vitals().heartbeat(Default::default());
+        (0..3).any(|nth| format!("{:?}", problems(nth)).contains("made anew for another")).then_some(())
+    });
+    new.start(0);
+    new.write(0);
+    assert!(has(&read(&new).unwrap().state, mark));
+}
+
+#[test]
 fn a_replaced_cluster_that_remembers_more_than_its_successor_has_recorded_stays_down() {
     let (mut old, image) = far_past_an_image();
     old.kill_all();

@@ -99,14 +99,14 @@ fn a_piece_that_was_given_up_by_force_holds_up_no_later_removal() {
 }
 
 #[test]
-#[should_panic(expected = "the disk of d may have the last bytes")]
-fn known_issue_a_piece_that_0_3_lost_holds_up_the_removal_of_a_store_that_never_had_it() {
+fn a_piece_that_0_3_lost_holds_up_the_removal_of_no_store_that_joined_later() {
     let (mut old, mut upgraded) = (Fixture::new(), Fixture::new());
     let id = archive_a_piece(&mut old);
     lose_everywhere(&mut old, id);
     // 0.3.0 listed the same, and noted no former holders.
     (upgraded.state.files, upgraded.state.query_log) = (old.state.files, old.state.query_log);
     add(&mut upgraded, &["d"], Roles::ALL);
+    assert_invalid(remove(&mut upgraded, "a", false), "may have the last bytes");
     remove(&mut upgraded, "d", false).unwrap();
 }
 

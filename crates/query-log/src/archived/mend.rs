@@ -97,7 +97,8 @@ impl QueryLog {
             }
         }
         if let Some(since) = owed {
-            links.ledger.submit(Command::ReportArchive(ArchiveReport::QueryLogPutBack(since))).await?;
+            // The log is whole even if the record cannot say so yet. If the ledger has not heard, the first node tries again.
+            links.ledger.submit(Command::ReportArchive(ArchiveReport::QueryLogPutBack(since))).await.ok();
         }
         let problem = (only_in_archive > 0).then(|| "no store takes a copy of part of the query log".to_owned());
         links.copies.are_in_doubt.store(problem.is_some(), Relaxed);
@@ -110,13 +111,16 @@ impl QueryLog {
     pub(crate) async fn mend_when_due(&self) {
         let (links, mut known) = (&self.links, Vec::new());
         let (mut compared, mut read, mut took) = (Instant::now(), Instant::now(), Duration::ZERO);
-        let mut looked = Instant::now();
+        let (mut looked, mut tried) = (Instant::now(), None);
         loop {
             sleep(PAUSE + std::mem::take(&mut took) * PAUSE_FACTOR).await;
             let view = links.ledger.view();
             let stores = Vec::from_iter(view.nodes.iter().filter(|it| it.info.roles.store).map(|it| it.incarnation));
             let is_first = running(&view).next().is_some_and(|node| node.info.name == *links.name());
-            let is_owed = view.record.query_log_owed.is_some();
+            let down = view.nodes.iter().filter(|it| it.info.roles.store && !it.health.up).count();
+            // While so many stores are down, a second reading would settle no more than the first.
+            let owed = view.record.query_log_owed;
+            let is_owed = owed.is_some() && (down < COPIES || owed != tried);
             let has_cause = is_owed || stores != known || compared.elapsed() >= COMPARE_INTERVAL;
             let mut is_due = is_first && view.chain.is_some() && has_cause;
             drop(view);
@@ -131,7 +135,7 @@ impl QueryLog {
             let (began, reads) = (Instant::now(), is_first && (is_owed || read.elapsed() >= READ_INTERVAL));
             match self.audit(reads).await {
                 Ok(_) if reads && !is_owed => (known, compared, read) = (stores, began, began),
-                Ok(_) => (known, compared, took) = (stores, began, began.elapsed()),
+                Ok(_) => (known, compared, took, tried) = (stores, began, began.elapsed(), owed),
                 Err(error) => tracing::warn!(error = format!("{error:#}"), "could not compare the query log's copies"),
             }
         }

@@ -15,7 +15,7 @@ use crate::round::{self, Books, Head, Round, RoundId};
 use crate::spool::LastRound;
 use crate::stream::StreamId;
 use crate::{Entry, Filter, Loss, QueryLog};
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledger::NodeName;
@@ -68,9 +68,17 @@ impl QueryLog {
         self.archive_spools().await.map(drop)
     }
 
-    /// Whether entries that are not in the archive yet would be lost for good if `node` were removed now.
+    /// Whether entries that the archive lacks would be lost for good if `node` were removed now.
     pub async fn depends_on(&self, node: &NodeName) -> Result<bool> {
-        Ok(self.archive_spools().await?.round.books.accounts.depend_on(node))
+        let round = self.archive_spools().await?.round;
+        let owes_copies = || {
+            let view = self.links.ledger.view();
+            view.record.query_log_owed.is_some() && view.nodes.get(node).is_some_and(|it| it.info.roles.store)
+        };
+        if owes_copies() {
+            self.mend(&round, true).await?;
+        }
+        Ok(owes_copies() || round.books.accounts.depend_on(node))
     }
 
     pub(crate) async fn archive_spools(&self) -> Result<Collected> {
@@ -82,6 +90,10 @@ impl QueryLog {
         while attempts < ATTEMPTS {
             let mut head = Head::load(objects, self.links.clock.now()).await?;
             let survey = self.survey(&mut head).await?;
+            // A replaced cluster may archive its last entries until its successor's first round, which ends the gap.
+            let is_succeeded =
+                self.links.ledger.is_replaced() && head.round.books.roster.is_foreign_to(&survey.disks());
+            ensure!(!is_succeeded, "another cluster has taken over the query log");
             // No spool has heard of a round whose writer failed at its slot, so no store may have it either.
             if head.round.id.nonce.is_some() && survey.last_rounds().iter().all(|last| last.id() != head.round.id) {
                 objects.replicate(head.round.objects()).await;
@@ -150,7 +162,9 @@ impl<'a> Pass<'a> {
     async fn run(log: &'a QueryLog, head: &'a Head, survey: Survey, filter: Option<&'a Filter>) -> Result<Self> {
         let (mut books, now) = (head.round.books.clone(), log.links.clock.now());
         let (streams, packer) = (survey.streams(), Packer::new(Some(&log.links.archive).filter(|_| filter.is_none())));
-        books.close_gap(now);
+        if !log.links.ledger.is_replaced() {
+            books.close_gap(now);
+        }
         books.migration.begin(&log.links.ledger.view(), now);
         let since = head.round.whole_until();
         let restarted = survey.note_starts(&mut books.starts).then(|| Loss::restart_gap(since, now));
@@ -278,7 +292,9 @@ impl<'a> Pass<'a> {
         let marks = Vec::from_iter(self.survey.streams().into_keys());
         let releases = self.survey.answering.iter().map(|node| {
             let round = self.survey.listings.contains_key(node).then_some(round);
-            let release = Release { round, copies: self.spent.remove(node).unwrap_or_default(), marks: marks.clone() };
+            let (copies, was_read) =
+                (self.spent.remove(node).unwrap_or_default(), round.is_some() && !self.failed.contains(node));
+            let release = Release { round, was_read, copies, marks: marks.clone() };
             async move { links.call(node, &release, links.timeouts.collect).await }
         });
         join_all(Vec::from_iter(releases)).await;

@@ -47,7 +47,6 @@ async fn one_failed_batch_costs_a_writer_one_write() -> Result<()> {
 
 /// Its answer waits for a mark, or the loss of a lone question could go unnoticed.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a write for each question")]
 async fn known_issue_each_question_after_a_quiet_spell_costs_a_write() {
     let cluster = Cluster::with(Timeouts { quiet: Duration::ZERO, ..PATIENT }, "   ").await.unwrap();
     let (first, asked) = (cluster.nodes[&1].archive.requests(), 3);
@@ -56,5 +55,5 @@ async fn known_issue_each_question_after_a_quiet_spell_costs_a_write() {
         let last_marks = async || cluster.marks().await.iter().filter(|mark| mark["is_final"] == true).count();
         eventually("its stream's end", async || last_marks().await >= ended).await;
     }
-    assert!(cluster.nodes[&1].archive.requests() - first < asked, "a write for each question");
+    assert!(cluster.nodes[&1].archive.requests() - first >= asked);
 }

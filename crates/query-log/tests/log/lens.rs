@@ -12,11 +12,12 @@ pub struct Lens {
     pub cut_from: Mutex<Vec<NodeInfo>>,
     /// Whatever needs a leader then waits for ever.
     pub has_no_leader: AtomicBool,
+    pub is_replaced: AtomicBool,
 }
 
 impl Lens {
     pub fn new(ledger: Arc<LocalLedger>) -> Arc<Self> {
-        Arc::new(Self { ledger, cut_from: Mutex::default(), has_no_leader: false.into() })
+        Arc::new(Self { ledger, cut_from: Mutex::default(), has_no_leader: false.into(), is_replaced: false.into() })
     }
 
     async fn await_leader(&self) {
@@ -51,6 +52,10 @@ impl Ledger for Lens {
     async fn view_after(&self, seen: Revision) -> View {
         self.ledger.view_after(seen).await;
         self.view()
+    }
+
+    fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Relaxed)
     }
 
     fn vitals(&self) -> &Vitals {

@@ -226,26 +226,24 @@ async fn a_damaged_mark_of_a_writer_that_is_gone_is_a_named_loss() -> Result<()>
     Ok(())
 }
 
-async fn assert_no_false_alarm(cluster: Result<Cluster>) {
+async fn assert_false_alarm(cluster: Result<Cluster>) {
     let (requests, losses) = cluster.unwrap().summary().await.unwrap();
     assert_eq!(requests, ["kept"]);
-    assert!(losses.is_empty(), "named and not lost");
+    assert!(!losses.is_empty(), "no loss is named any more");
 }
 
 /// Voters that had answered while they were cut off from the archive would have left the same.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "named and not lost")]
 async fn known_issue_most_voters_lose_their_disks_while_idle() {
     let wiped = async {
         let mut cluster = Cluster::of(3).await?;
         cluster.ask_and_archive("kept").await?;
         cluster.restart(0..2, WIPE).await.map(|()| cluster)
     };
-    assert_no_false_alarm(wiped.await).await;
+    assert_false_alarm(wiped.await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "named and not lost")]
 async fn known_issue_a_restore_names_a_loss_though_all_was_archived() {
     let restored = async {
         let old = Cluster::of(3).await?;
@@ -253,28 +251,30 @@ async fn known_issue_a_restore_names_a_loss_though_all_was_archived() {
         query_log::take_over(&old.archive.archive()).await?;
         Cluster::on(old.archive, "   ").await
     };
-    assert_no_false_alarm(restored.await).await;
+    assert_false_alarm(restored.await).await;
 }
 
 /// Those two could have answered once more without the third.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "named and not lost")]
 async fn known_issue_a_writer_and_one_holder_are_lost_and_the_third_has_all() {
     let wiped = async {
         let mut cluster = Cluster::new().await?;
         cluster.ask_and_mark(0, "kept").await?;
         cluster.restart(0..2, WIPE).await.map(|()| cluster)
     };
-    assert_no_false_alarm(wiped.await).await;
+    assert_false_alarm(wiped.await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn known_issue_a_round_of_a_replaced_cluster_gives_its_successor_a_false_loss() -> Result<()> {
+async fn a_replaced_cluster_archives_its_last_entries_and_gives_its_successor_no_false_loss() -> Result<()> {
     let old = Cluster::of(3).await?;
     old.ask(0, "kept").await?;
     query_log::take_over(&old.archive.archive()).await?;
+    old.nodes.values().for_each(|node| node.ledger.is_replaced.store(true, std::sync::atomic::Ordering::SeqCst));
     old.archive_all().await;
     let new = Cluster::on(old.archive.clone(), "   ").await?;
-    assert_eq!(new.summary_of(|loss| !loss.is_routine()).await?, of(&["kept"], &["any"]));
+    assert_eq!(new.summary_of(|loss| !loss.is_routine()).await?, of(&["kept"], &[]));
+    assert!(old.log(0).collect().await.is_err_and(|error| error.to_string().contains("taken over")));
+    assert_eq!(new.summary_of(|loss| !loss.is_routine()).await?, of(&["kept"], &[]));
     Ok(())
 }

@@ -199,6 +199,7 @@ async fn a_mended_archive_is_owed_the_log_until_enough_stores_have_put_it_back()
     }
     cluster.log(0).check().await;
     assert!(is_owed(&cluster));
+    assert!(cluster.log(0).depends_on(&crate::rig::name(1)).await?);
     for nth in 1..3 {
         cluster.start(nth).await?;
     }

@@ -123,3 +123,26 @@ async fn a_collector_whose_archive_is_slow_is_passed_over_by_one_whose_archive_i
     }
     Ok(())
 }
+
+/// What a collector says to a node whose spool it could not list: no round, not read, no copies and no marks.
+#[derive(Default, Serialize, Deserialize)]
+struct Release(Option<()>, bool, Vec<()>, Vec<()>);
+
+impl Call for Release {
+    const NAME: &'static str = "query-log/release";
+    type Reply = Result<(), String>;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_collectors_cannot_read_makes_its_own_round() -> Result<()> {
+    let mut cluster = with_turns_of(FOR_EVER).await?;
+    cluster.maintain(1);
+    let (peers, view) = (net::Peers::new(&cluster.credentials)?, ledger::Ledger::view(&*cluster.ledger));
+    let address = view.nodes.get(&crate::rig::name(1)).unwrap().info.callee();
+    let has_made_one = async || {
+        peers.call(&address, &Release::default(), LONG).await.unwrap().unwrap();
+        cluster.rounds().await > 1
+    };
+    eventually("its round", has_made_one).await;
+    Ok(())
+}

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 const TALLY_PERIOD: Duration = Duration::from_secs(1);
 const IN_DOUBT: &str = "the client left before the reply: the change may or may not have been made";
+const UNRECORDED: &str = "no outcome is recorded: the change may or may not have been made";
 
 /// A reply that the query log records with this bound.
 pub fn bounded(stamp: Stamp, reply: impl IntoResponse) -> Response {
@@ -59,8 +60,7 @@ impl Drop for State {
             Some(request) if !self.is_question => request.discard(),
             abandoned => drop(abandoned),
         }
-        // Last, since a finished note with no second entry says that the change was made.
-        self.note.take().into_iter().for_each(|note| note.end(Ok(())));
+        self.note.take().into_iter().for_each(|note| note.end(Err(UNRECORDED.into())));
     }
 }
 
@@ -112,6 +112,13 @@ impl Entry {
 
     /// Must succeed before any of `response` is sent. A body of up to `whole_bytes` counts as given with its head.
     pub async fn record(self, response: &mut Response, whole_bytes: usize) -> Result<Sending> {
+        let sending = self.record_outcome(response, whole_bytes).await?;
+        // Only now, since a note with no error and no second entry says that the change was made.
+        self.0.lock().note.take().into_iter().for_each(|note| note.end(Ok(())));
+        Ok(sending)
+    }
+
+    async fn record_outcome(&self, response: &mut Response, whole_bytes: usize) -> Result<Sending> {
         let status = response.status();
         let (request, is_confirmed_question) = {
             let mut state = self.0.lock();
@@ -129,6 +136,7 @@ impl Entry {
             let is_unavailable =
                 status == StatusCode::SERVICE_UNAVAILABLE && !response.headers().contains_key(RETRY_AFTER);
             if is_unavailable && !is_confirmed_question {
+                self.0.lock().note.take().into_iter().for_each(|note| note.end(Err(reason.clone())));
                 request.end(Err(reason));
             } else {
                 request.record(Err(reason)).await.map_err(ApiError::unavailable)?;

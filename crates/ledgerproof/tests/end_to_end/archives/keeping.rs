@@ -270,3 +270,35 @@ async fn nothing_is_in_the_archive_in_the_clear(it: Archived) -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_note_of_a_change_says_no_success_unless_the_log_has_its_outcome() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let client = it.world.client();
+    // On a busy machine the node may give up before the client does.
+    let hang_up = || async {
+        let name = format!("user-{}", rand::random::<u32>());
+        let is_committed = || async {
+            let users = client.get("/v1/users", &[]).await?.ok()?.to_string();
+            require(users.contains(&name), users)
+        };
+        it.set_gone(true)?;
+        tokio::select! {
+            _ = client.add_analyst(&name) => {}
+            committed = until("the commit", is_committed) => committed?,
+        }
+        it.set_gone(false)?;
+        let both_entries = || async {
+            let log = client.get("/v1/log", &[]).await?.ok()?;
+            let own =
+                log["entries"].as_array().into_iter().flatten().filter(|it| it["request"].to_string().contains(&name));
+            let errors = Vec::from_iter(own.filter(|it| it["unfinished"] != true).map(|it| it["error"].to_string()));
+            require(errors.len() == 2, format!("{errors:?}")).map(|()| errors)
+        };
+        let errors = until("both entries", both_entries).await?;
+        require(errors.iter().any(|it| it.contains("the client left")), format!("{errors:?}")).map(|()| errors)
+    };
+    let errors = until("a hang-up", hang_up).await?;
+    assert!(errors.iter().all(|it| it.contains("may or may not")), "{errors:?}");
+    Ok(())
+}

@@ -197,6 +197,33 @@ async fn a_restore_refuses_an_old_copy_of_the_archive(it: Archived) -> Result<()
     assert_taken_over(&it).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_roll_call_that_cannot_be_made_does_not_pass_for_silence() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (backup, second) = (it.back_up().await?, it.stored().with_extension("second"));
+    it.world.cluster.kill()?;
+    copy(&it.stored(), &second)?;
+    fs::create_dir_all(it.stored().join("roll-call/in-the-way"))?;
+    let from = [text(&backup), "--archive", text(&second), "--accept-older-copy"];
+    assert_not_restored(it.restore("refused", &from[..3]), "may still be running there");
+    it.restore("accepted", &from).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_cluster_cannot_move_an_archive_that_names_no_owner() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let backup = it.back_up().await?;
+    it.world.cluster.kill()?;
+    it.restore("heir", &[text(&backup)])?;
+    // As 0.5.0 left it.
+    fs::remove_file(it.stored().join("owner"))?;
+    copy(&it.stored(), &it.dir().join("moved"))?;
+    let set = ["set-archive", "--dir=cluster", "--archive=moved"];
+    let moved = run(Command::new(&it.world.turn.site.binary).args(set).current_dir(it.dir()));
+    assert!(format!("{moved:?}").contains("has replaced this one"), "{moved:?}");
+    Ok(())
+}
+
 fn flip_middle_byte(file: &PathBuf) -> Result<()> {
     let mut bytes = fs::read(file)?;
     let middle = bytes.len() / 2;
@@ -315,4 +342,95 @@ async fn in_a_bucket_that_is_slow_answers_and_changes_go_on_and_a_restore_still_
     assert_refused(cli(it.admin(), &["users", "add", "unsure"]).await, "archive");
     proxy.set(Link::SOUND);
     verdict(it.admin(), &["users", "add", "sure"]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_fails_at_its_last_files_can_be_run_again_and_one_that_has_ended_cannot() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (backup, dir) = (it.back_up().await?, it.dir().join("copy"));
+    let restore = || it.restore("copy", &[text(&backup), "--rehearse"]);
+    fs::create_dir_all(dir.join("r3.toml/in-the-way"))?;
+    assert!(restore().is_err() && dir.join("r2.toml").exists());
+    fs::remove_dir_all(dir.join("r3.toml"))?;
+    fs::write(dir.join("r1/kept"), "")?;
+    assert_not_restored(restore(), "exists already");
+    fs::remove_file(dir.join("r1/kept"))?;
+    let restored = restore()?;
+
+    fs::rename(dir.join("cluster.json"), it.dir().join("aside.json"))?;
+    assert_not_restored(restore(), "holds a cluster already");
+    let _running = it.start(&restored)?;
+    until("an answer", || cli(&restored, &["sql", "select count(*) from events"])).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_is_not_restored_while_the_archive_is_only_away() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (backup, second, aside) = (it.back_up().await?, it.stored().with_extension("second"), it.dir().join("aside"));
+    it.tamper(|stored| copy(stored, &second)).await?;
+    verdict(it.admin(), &["users", "add", "late"]).await?;
+    it.world.cluster.kill()?;
+    let restore = || it.restore("refused", &[text(&backup), "--archive", text(&second)]);
+    fs::rename(it.stored(), &aside)?;
+    // Every read of a link to itself fails, as on a broken mount.
+    std::os::unix::fs::symlink(it.stored(), it.stored())?;
+    assert_not_restored(restore(), "may have later changes");
+    fs::remove_file(it.stored())?;
+
+    let (call, stored) = (second.join("roll-call"), it.stored());
+    let mount = tokio::spawn(async move {
+        until("the roll call", || std::future::ready(require(call.exists(), "none yet"))).await?;
+        anyhow::Ok(fs::rename(aside, stored)?)
+    });
+    assert_not_restored(restore(), "is an old copy");
+    mount.await?
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_waits_until_a_lost_archive_has_the_query_log_again() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (backup, cluster) = (it.back_up().await?, &it.world.cluster);
+    cluster.kill()?;
+    fs::remove_dir_all(it.stored())?;
+    run(Command::new(&it.world.turn.site.binary).args(["set-archive", "--dir=cluster"]).current_dir(it.dir()))?;
+    let refill = async |lacks_log: bool| {
+        cluster.start()?;
+        verdict(it.admin(), &["users", "add", &format!("before-{lacks_log}")]).await?;
+        let has_all_else = || async {
+            let archive = cli(it.admin(), &["status"]).await?["archive"].take();
+            require(
+                archive["missing_blocks"] == 0 && (archive["lacks_query_log"] == true) == lacks_log,
+                archive.to_string(),
+            )
+        };
+        until("the archive to fill", has_all_else).await?;
+        verdict(it.admin(), &["users", "add", &format!("after-{lacks_log}")]).await?;
+        cluster.kill()
+    };
+    fs::write(it.stored().join("query-log"), "in the way")?;
+    refill(true).await?;
+    fs::remove_file(it.stored().join("query-log"))?;
+    assert_not_restored(it.restore("heir", &[text(&backup)]), "parts of the query log");
+    refill(false).await?;
+    it.restore("heir", &[text(&backup)]).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_from_a_copy_gives_no_version_a_number_that_the_lost_archive_may_have_had() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let backup = it.back_up().await?;
+    it.world.cluster.kill()?;
+    copy(&it.stored(), &it.dir().join("older"))?;
+    fs::rename(it.stored(), it.dir().join("moved"))?;
+    for (place, consent) in [("older", &["--accept-older-copy"][..]), ("moved", &[])] {
+        let archive = it.dir().join(place);
+        let from = [&[text(&backup), "--archive", text(&archive)], consent].concat();
+        let config =
+            setup::Config::load(&it.restore(&format!("of-{place}"), &from)?.nodes[0].dir.with_extension("toml"))?;
+        let mut state = consensus::Record::read(&config.open_archive()?).await?.context("a record")?.state;
+        assert_eq!(state.awaits_settled_tip(), !consent.is_empty());
+        let next = state.decoders.add(ledger::Abi { name: "new".into(), json: "[]".into() });
+        assert!(next.0 > 1 << 40, "{place}: {next}");
+    }
+    Ok(())
 }

@@ -177,6 +177,15 @@ async fn most_nodes_do_not_start_on_the_copy_that_a_move_left_behind() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_archive_of_a_running_cluster_is_not_left_behind() -> Result<()> {
+    let world = World::certified(SMALL_CHAIN).await?;
+    let site = &world.turn.site;
+    assert_fails(set_archive(site, "moved").arg("--empty"), "is running on");
+    assert!(!site.dir.join("cluster/archive/moved-to").exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_move_to_an_outdated_copy_needs_consent() -> Result<()> {
     let world = World::certified(SMALL_CHAIN).await?;
     let (site, cluster) = (&world.turn.site, &world.cluster);
