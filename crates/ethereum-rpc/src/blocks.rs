@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// Transactions and logs to ask for in one batch. Each takes about a kilobyte, so the reply stays in the cache.
 const BATCH_ITEMS: u64 = 2000;
 
-/// An endpoint that keeps giving receipts only one by one is asked for a block's again once in so many times.
+/// An endpoint that keeps giving receipts only one by one is asked for a block's again after so many times, twice as many, and so on.
 const BLOCK_RECEIPTS_TRIAL: u64 = 16;
 
 /// What an endpoint says of a block, unchecked.
@@ -92,13 +92,16 @@ impl Client {
             return Ok(Vec::new());
         }
         // One refusal may be for one block's size.
-        if singles.load(Relaxed) == 1 || singles.load(Relaxed).is_multiple_of(BLOCK_RECEIPTS_TRIAL) {
+        let times = singles.load(Relaxed);
+        if times <= 1 || (times >= BLOCK_RECEIPTS_TRIAL && times.is_power_of_two()) {
             match self.call_all(&calls).await {
                 Ok(all) if !self.has_more_singly(blocks, &all).await => {
                     singles.store(0, Relaxed);
                     return Ok(all);
                 }
-                Err(error) if error.is_outage() || error == Error::RateLimited => return Err(error),
+                Err(error) if error.is_outage() => return Err(error),
+                // A limit on this method alone has the same code and words as one on the rate.
+                Err(error @ Error::RateLimited) if !self.gives_a_receipt_of(blocks[0]).await => return Err(error),
                 other => refusal = other.err().filter(|error| !error.is_unknown_method()),
             }
         }
@@ -115,7 +118,11 @@ impl Client {
         let Some(absent) = served.iter().position(|it| it.as_ref().is_none_or(Receipts::is_empty)) else {
             return false;
         };
-        let (method, params) = receipt_call(&blocks[absent].tx_hashes()[0]);
+        self.gives_a_receipt_of(blocks[absent]).await
+    }
+
+    async fn gives_a_receipt_of(&self, block: &Served) -> bool {
+        let (method, params) = receipt_call(&block.tx_hashes()[0]);
         matches!(self.call(method, params).await, Ok(Some(IgnoredAny)))
     }
 

@@ -54,27 +54,6 @@ impl<T> Choice<T> {
         }
     }
 
-    /// Each one's reply. Once there is an answer, slow ones are not waited for.
-    pub(crate) async fn each<'a, A, E, F>(&'a self, ask: impl Fn(&'a T) -> F) -> Vec<Result<A, E>>
-    where
-        F: Future<Output = Result<A, E>>,
-    {
-        let (everyone, began, mut heard) = (0..self.all.len(), Instant::now(), Vec::new());
-        let mut awaited = Vec::from_iter(everyone.clone().filter(|&nth| !self.is_slow(nth)));
-        let mut replies = FuturesUnordered::from_iter(everyone.map(|nth| numbered(nth, ask(&self.all[nth]))));
-        while let Some((nth, reply)) = replies.next().await {
-            if reply.is_err() && began.elapsed() > HEAD_START {
-                self.note_slow(nth);
-            }
-            heard.push(reply);
-            awaited.retain(|&other| other != nth);
-            if awaited.is_empty() && heard.iter().any(Result::is_ok) {
-                break;
-            }
-        }
-        heard
-    }
-
     fn is_slow(&self, nth: usize) -> bool {
         self.found_slow.lock()[nth].is_some_and(|found| found.elapsed() < SLOWNESS_STANDS)
     }

@@ -4,6 +4,7 @@
 //! the new one too, and the two signatures prove the dispute to the cluster and to anyone who holds a certificate.
 
 mod lineage;
+mod link;
 mod remote;
 mod server;
 mod witness;

@@ -2,19 +2,12 @@
 
 use super::Newest;
 use super::lineage::Progress;
+use super::link::{LONG_WAIT, Link, NEWEST, SHORT_WAIT};
 use crate::{Choice, Client, Http};
 use corvid::{Chain, Checkpoint, FinalityRule, Height};
 use futures::future::join_all;
-use reqwest::StatusCode;
-use serde::de::DeserializeOwned;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
-
-/// How long a signer may take over what it knows, and over what it must ask its endpoints.
-const SHORT_WAIT: Duration = Duration::from_secs(3);
-const LONG_WAIT: Duration = Duration::from_secs(20);
-
-const LONGEST_REPLY: usize = 64 << 10;
 
 /// Batches of headers that a signer is brought at once, and the pause while another worker brings them.
 const BATCHES_BROUGHT: usize = 4;
@@ -38,22 +31,22 @@ pub enum SignerError {
 }
 
 /// Signers that should share a key. Any one that is sound is enough.
-pub struct Signers(Choice<Http>);
+pub struct Signers(Choice<Link>);
 
 impl Signers {
     pub fn new(all: impl IntoIterator<Item: Into<Http>>) -> Self {
-        Self(all.into_iter().map(Into::into).collect())
+        Self(all.into_iter().map(|http| Link::new(http.into())).collect())
     }
 
     pub async fn rule(&self) -> Result<FinalityRule, SignerError> {
-        let rule = self.0.first(|signer| ask(signer, "rule", None, LONG_WAIT)).await;
+        let rule = self.0.first(|signer| signer.ask("rule", None, LONG_WAIT)).await;
         rule.map(|(_, rule)| rule).map_err(|all| all.into_iter().map(|it| it.1).max().unwrap_or_default())
     }
 
     /// The highest that any of them has, since one whose node has stopped following the chain goes on answering.
     /// Among equally high ones each has its chance, so that a second history shows.
     pub async fn newest(&self, chain: &Chain) -> Result<Option<Newest>, SignerError> {
-        let replies = self.0.each(|signer| newest_of(signer, chain)).await;
+        let replies = join_all(self.0.all().iter().map(|signer| newest_of(signer, chain))).await;
         let worst = replies.iter().filter_map(|it| it.as_ref().err().copied()).max().unwrap_or_default();
         let rank = |it: &Newest| (it.checkpoint.height, it.no_quorum_above.is_some(), rand::random::<u64>());
         replies.into_iter().flatten().max_by_key(|newest| newest.as_ref().map(rank)).ok_or(worst)
@@ -112,7 +105,7 @@ impl Signers {
 
     async fn bring_headers(
         &self,
-        signer: &Http,
+        signer: &Link,
         chain: &Chain,
         height: Height,
         endpoint: &Client,
@@ -121,7 +114,7 @@ impl Signers {
         let (path, mut headers) = (format!("checkpoints/{height}"), Vec::new());
         let (mut needed, mut voted) = (None, Instant::now());
         loop {
-            match ask(signer, &path, Some(std::mem::take(&mut headers)), LONG_WAIT).await? {
+            match signer.ask(&path, Some(std::mem::take(&mut headers)), LONG_WAIT).await? {
                 None => return Err(SignerError::NoQuorum),
                 Some(Progress::Signed(signed)) => return checked(signed, chain),
                 Some(Progress::Wait) => sleep(BRINGING_PAUSE).await,
@@ -155,31 +148,12 @@ fn checked(checkpoint: Checkpoint, chain: &Chain) -> Result<Checkpoint, SignerEr
     checkpoint.is_signed_by(chain).then_some(checkpoint).ok_or(SignerError::OtherKey)
 }
 
-async fn checkpoint_of(signer: &Http, chain: &Chain, height: Height) -> Result<Option<Checkpoint>, SignerError> {
-    let signed: Option<_> = ask(signer, &format!("checkpoints/{height}"), None, LONG_WAIT).await?;
+async fn checkpoint_of(signer: &Link, chain: &Chain, height: Height) -> Result<Option<Checkpoint>, SignerError> {
+    let signed: Option<_> = signer.ask(&format!("checkpoints/{height}"), None, LONG_WAIT).await?;
     signed.map(|signed| checked(signed, chain)).transpose()
 }
 
-async fn newest_of(signer: &Http, chain: &Chain) -> Result<Option<Newest>, SignerError> {
-    let newest: Option<Newest> = ask(signer, "checkpoints/newest", None, SHORT_WAIT).await?;
+async fn newest_of(signer: &Link, chain: &Chain) -> Result<Option<Newest>, SignerError> {
+    let newest: Option<Newest> = signer.ask(NEWEST, None, SHORT_WAIT).await?;
     newest.map(|it| checked(it.checkpoint, chain).map(|_| it)).transpose()
-}
-
-async fn ask<T: DeserializeOwned>(
-    signer: &Http,
-    path: &str,
-    body: Option<Vec<u8>>,
-    wait: Duration,
-) -> Result<T, SignerError> {
-    let url = format!("{}/v1/{path}", signer.url().as_str().trim_end_matches('/'));
-    let request = match body {
-        Some(body) => signer.client().post(url).body(body),
-        None => signer.client().get(url),
-    };
-    let response = signer.send(request, wait).await.or(Err(SignerError::Unreachable))?;
-    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-        return Err(SignerError::NoQuorum);
-    }
-    let text = signer.read(response, wait).await.ok().filter(|text| text.len() <= LONGEST_REPLY);
-    text.and_then(|text| serde_json::from_str(&text).ok()).ok_or(SignerError::Unreachable)
 }

@@ -38,8 +38,7 @@ async fn verify(url: Url) -> Result<(), String> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "is rate-limiting requests")]
-async fn known_issue_a_bare_limit_on_a_blocks_receipts_passes_for_a_rate_limit() {
+async fn single_receipts_are_enough_if_only_a_blocks_meet_a_bare_limit() {
     let (block, receipt) = block(true.into());
     let url = serve(move |call| match call["method"] == "eth_getBlockReceipts" {
         true => Json(refusal(&call["id"], -32005, "limit exceeded")).into_response(),

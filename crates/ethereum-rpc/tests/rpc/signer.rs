@@ -206,13 +206,8 @@ async fn one_of_two_endpoints_that_is_stuck_is_reported() {
 
 async fn await_missed_quorum(endpoints: &[Url]) {
     let signers = signer(endpoints).await;
-    for _ in 0..600 {
-        if signers.newest(&KEY.chain()).await.unwrap().unwrap().no_quorum_above.is_some() {
-            return;
-        }
-        sleep(Duration::from_millis(100)).await;
-    }
-    panic!("block 63 passes for the newest that is finalized");
+    let is_missed = || async { signers.newest(&KEY.chain()).await.unwrap().unwrap().no_quorum_above.is_some() };
+    assert!(comes_true(is_missed).await, "block 63 passes for the newest that is finalized");
 }
 
 /// The balancer sends every call for an old block to a node that has followed an abandoned fork for 4,900 blocks.
@@ -250,10 +245,39 @@ async fn a_signer_that_stopped_on_another_history_does_not_hide_the_endpoints() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "it waits for the silent one")]
-async fn known_issue_a_silent_spare_signer_is_waited_for() {
-    let [(listener, sound), (_silent, spare)] = [listen().await, listen().await];
-    tokio::spawn(Signer::new(KEY, &[witness((5, 300, 1)).await]).unwrap().serve(listener));
-    let newest = timeout(Duration::from_secs(2), Signers::new([sound, spare]).newest(&KEY.chain())).await;
-    newest.expect("it waits for the silent one").unwrap();
+async fn a_silent_spare_signer_is_only_probed() {
+    let ([(listener, sound), (hanging, spare)], chain) = ([listen().await, listen().await], &KEY.chain());
+    tokio::spawn(Signer::new(KEY, &[history(1, 150).await]).unwrap().serve(listener));
+    let (note, paths) = std::sync::mpsc::channel();
+    let hang = move |uri: axum::http::Uri| {
+        note.send(uri.path().to_owned()).ok();
+        std::future::pending::<()>()
+    };
+    tokio::spawn(axum::serve(hanging, Router::new().fallback(hang)).into_future());
+    let (signers, whole) = (Signers::new([sound, spare]), Client::new(history(1, 0).await));
+    signers.newest(chain).await.ok();
+    let signed = || async { signers.at_with_headers(chain, 63, &whole).await.is_ok_and(|it| it.is_some()) };
+    assert!(comes_true(signed).await, "block 63 is not signed");
+    assert_eq!(paths.try_iter().find(|path| path != "/v1/checkpoints/newest"), None);
+}
+
+#[tokio::test]
+async fn a_signer_that_was_silent_is_heard_again_beside_a_stale_one() {
+    let ([(listener, stale), (paused, spare)], chain) = ([listen().await, listen().await], &KEY.chain());
+    tokio::spawn(Signer::new(KEY, &[witness((5, 70, 1)).await]).unwrap().serve(listener));
+    let signers = Signers::new([stale, spare]);
+    let is_at = async |height| matches!(signers.newest(chain).await, Ok(Some(it)) if it.checkpoint.height == height);
+    assert!(comes_true(|| is_at(63)).await);
+    tokio::spawn(Signer::new(KEY, &[witness((5, 300, 1)).await]).unwrap().serve(paused));
+    assert!(comes_true(|| is_at(255)).await);
+}
+
+async fn comes_true<F: Future<Output = bool>>(condition: impl Fn() -> F) -> bool {
+    for _ in 0..600 {
+        if condition().await {
+            return true;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    false
 }
