@@ -44,13 +44,19 @@ class Visitor:
         self.client, self.shared, self.random = client, shared, random.Random(seed)
 
     def call(self, kind: str, ask: Ask, user: User | None = None) -> Entry:
-        entry = self.client.call(self.random.choice(self.client.uncrowded_nodes()), kind, ask, user, self.timeout)
-        time.sleep(PAUSE_S)
+        entry = self.client.call(self.node(), kind, ask, user, self.timeout)
+        self.pause()
         return entry
+
+    def node(self) -> str:
+        return self.random.choice(self.client.uncrowded_nodes())
+
+    def pause(self) -> None:
+        time.sleep(PAUSE_S)
 
     def drill(self, fund: str) -> None:
         """Asks one node about one span in every way, so that what it keeps from one answer meets the next question."""
-        node, at = self.random.choice(self.client.uncrowded_nodes()), self.block()
+        node, at = self.node(), self.block()
         questions: list[tuple[str, Ask]] = [("holdings", {}), ("statement", {}), ("movements", {"limit": 7})]
         if at:
             after = self.random.randrange(at)

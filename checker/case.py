@@ -9,11 +9,12 @@ from itertools import zip_longest
 from checker.accounts import Fund, Hold, parse_funds
 from checker.analyst import moment_ms
 from checker.chain import Chain
-from checker.history import Entry, History
+from checker.history import Entry, History, Json
 from checker.proofs import Log
 
 Verdicts = Iterator[tuple[Entry, str | None]]
 """Each entry that a promise applies to, with how it breaks the promise, if it does."""
+WARNINGS = ("undecoded", "unexplained")
 
 
 def differ(served: object, expected: object) -> str | None:
@@ -32,6 +33,14 @@ def _page_key(entry: Entry, cursor: str | None) -> tuple[object, ...]:
     return cursor, entry.ask.get("limit"), entry.ask.get("token")
 
 
+def _joined(reply: Json, page: Json, rows: str) -> Json:
+    """Has the `rows` of both in turn, and their warnings added."""
+    joined = reply | {rows: reply[rows] + page[rows], "next": page["next"]}
+    for warning in reply.keys() & WARNINGS:
+        joined[warning] = {name: reply[warning][name] + page[warning][name] for name in ("wallet_events", "tokens")}
+    return joined
+
+
 class Case:
     def __init__(self, history: History, chain: Chain, allows_named_losses: bool = False) -> None:
         self.allows_named_losses = allows_named_losses
@@ -42,6 +51,11 @@ class Case:
         }
         self._imports: dict[str, list[tuple[Entry, Fund]]] = defaultdict(list)
         self._versions = {entry.reply["funds_version"] for entry in history.answers("import")}
+        # The reply to a repeat names whichever version is the newest, so only an edit's lowest is its own.
+        doubtful = {entry.ask["body"] for entry in history.of("edit") if entry.undecided and not entry.turned_away}
+        edits = sorted(history.answers("edit"), key=lambda entry: -entry.reply["funds_version"])
+        lowest = {entry.ask["body"]: entry.reply["funds_version"] for entry in edits}
+        self._versions |= {version for body, version in lowest.items() if body not in doubtful}
         for entry in history.of("import"):
             for name, holds in parse_funds(entry.ask["body"]).items():
                 self._imports[name].append((entry, Fund(chain, holds)))
@@ -59,22 +73,25 @@ class Case:
         return entry.kind == "certificate" and "after" in ask and self.resolve(ask["after"]) >= self.resolve(ask["at"])
 
     def walks(self, kind: str, rows: str) -> Iterator[Entry]:
-        """The canonical answers of a kind. Pages are joined: their `rows` in turn, and their warnings added."""
+        """The canonical answers of a kind, with their pages joined. Each different reply for a page gives a walk."""
         answers = self.history.answers(kind)
-        # Of several replies for one page, the last that is certified is judged.
-        pages = sorted((e for e in answers if "cursor" in e.ask), key=lambda e: bool(e.reply.get("certified")))
-        page_at = {_page_key(entry, entry.ask["cursor"]): entry for entry in pages}
+        pages: dict[tuple[object, ...], list[Json]] = defaultdict(list)
+        for entry in answers:
+            if "cursor" in entry.ask:
+                content = {name: entry.reply.get(name) for name in (rows, "next", *WARNINGS)}
+                if content not in (known := pages[_page_key(entry, entry.ask["cursor"])]):
+                    known.append(content)
+
+        def continued(walk: Entry) -> Iterator[Entry]:
+            following = pages[_page_key(walk, walk.reply.get("next"))]
+            if not following:
+                yield walk
+            for page in following:
+                yield from continued(replace(walk, reply=_joined(walk.reply, page, rows)))
+
         for first in answers:
-            if "cursor" in first.ask or not self.is_canonical(first):
-                continue
-            reply = dict(first.reply)
-            while page := page_at.get(_page_key(first, reply.get("next"))):
-                reply |= {rows: reply[rows] + page.reply[rows], "next": page.reply.get("next")}
-                for warning in reply.keys() & {"undecoded", "unexplained"}:
-                    reply[warning] = {
-                        n: reply[warning][n] + page.reply[warning][n] for n in ("wallet_events", "tokens")
-                    }
-            yield replace(first, reply=reply)
+            if "cursor" not in first.ask and self.is_canonical(first):
+                yield from continued(first)
 
     def judge_fund(self, entry: Entry, version: int, judge: Callable[[Entry, Fund], str | None]) -> str | None:
         """An answer is right if it is right for any definition that the fund may have had at that version."""
@@ -97,6 +114,6 @@ class Case:
         latest = max((number for number in made if number <= version), default=0)
         if latest:
             yield made[latest]
-        # An import with no reply may have made any version that no acknowledged import did.
+        # An import with no reply may have made any version that no acknowledged change did.
         if any(number not in self._versions for number in range(latest + 1, version + 1)):
             yield from (fund for change, fund in imports if change.undecided and change.sent < entry.done)

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-from checker import judge_answers, judge_history, judge_marks, judge_rules
+from checker import judge_answers, judge_edits, judge_history, judge_marks, judge_rules
 from checker.case import Case, Verdicts
 from checker.chain import Chain, settled_tip
 from checker.history import History
@@ -35,6 +35,9 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_history.backups,
     judge_history.repeats_are_harmless,
     judge_history.late_changes,
+    judge_edits.edits_are_kept,
+    judge_edits.edits_take_turns,
+    judge_edits.change_outcomes,
     judge_history.signing_keys,
     judge_history.tokens,
     judge_history.fund_limits,
@@ -58,6 +61,8 @@ NEEDS: dict[Callable[[Case], Verdicts], set[object]] = {
     judge_history.watermark_never_falls: {"watermark", "holdings"},
     judge_history.registries_survive: {"import", "funds", "abis"},
     judge_history.versions_stand: {"import", "funds", "abis", "add_abi"},
+    judge_edits.edits_take_turns: {"tie", "twice", "late"},
+    judge_edits.change_outcomes: {"made", "unknown"},
     judge_history.signing_keys: {"rotate_key", "keys", "certificate"},
     judge_history.tokens: {200, 401},
     judge_history.fund_limits: {200, 403},
@@ -95,7 +100,7 @@ def summary(case: Case) -> str:
     statuses = dict(sorted(Counter(entry.status for entry in entries).items()))
     return (
         f"{blocks} blocks, {len(case.chain.events)} events; {orphans} answers from orphaned branches\n"
-        f"requests by status (0: no reply): {statuses}; {sum(bool(e.retry_after) for e in entries)} met a busy node"
+        f"requests by status (0: no reply): {statuses}; {sum(e.turned_away for e in entries)} were turned away"
     )
 
 

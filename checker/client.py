@@ -29,6 +29,9 @@ ROUTES = {
     "reconcile": ("POST", "/v1/reconcile"),
     "import": ("POST", "/v1/funds"),
     "late_import": ("POST", "/v1/funds"),
+    "edit": ("POST", "/v1/funds"),
+    "edited": ("POST", "/v1/sql"),
+    "outcome": ("GET", "/v1/changes/{subject}"),
     "import_rule": ("POST", "/v1/tokens"),
     "ruled": ("GET", "/v1/holdings"),
     "revision": ("GET", "/v1/me"),
@@ -36,14 +39,18 @@ ROUTES = {
     "add_abi_again": ("POST", "/v1/abis"),
     "rotate_key": ("POST", "/v1/keys"),
     "add_user": ("PUT", "/v1/users/{subject}"),
+    "add_admin": ("PUT", "/v1/users/{subject}"),
     "revoke": ("DELETE", "/v1/users/{subject}"),
 }
 """Any other kind is a GET of /v1/KIND."""
 
-CHANGES = ("import", "import_rule", "add_abi", "add_abi_again", "rotate_key", "add_user", "revoke")
+CHANGES = ("import", "import_rule", "add_abi", "add_abi_again", "rotate_key", "add_user", "add_admin", "revoke")
 """Each names the revision that /v1/me gives just before it."""
 
-NOTES = ("body", "subject", "revision", "note")
+IN_JSON = ("sql", "csv", "edited")
+"""Their parameters are sent in the body."""
+
+NOTES = ("body", "subject", "revision", "change_id", "note")
 """The members of an ask that are not parameters. `note` is for the judge."""
 
 OWN_NAMES = re.compile(r"\b(?:0x[0-9a-f]{40}|(?:audit|analyst)-\w+-\d+|Audit\w+|Deposit)\b")
@@ -56,6 +63,7 @@ CSV_BOUND = re.compile(r"(.*) at block (\d+) (0x\w+) \(funds version (\d+); deco
 class User:
     name: str
     token: str
+    is_listed_analyst: bool = True
 
 
 class Response(NamedTuple):
@@ -73,6 +81,7 @@ def fetch(
     tls: ssl.SSLContext | None = None,
     timeout: float = TIMEOUT_S,
     revision: str | None = None,
+    change_id: str | None = None,
 ) -> Response:
     target = urlsplit(url)
     link = (
@@ -83,6 +92,8 @@ def fetch(
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     if revision:
         headers["Ledger-Revision"] = revision
+    if change_id:
+        headers["Change-Id"] = change_id
     if body is not None:
         headers["Content-Type"] = "application/json" if body[:1] in "[{" else "text/csv"
     with closing(link):
@@ -117,8 +128,9 @@ class Client:
         except (OSError, HTTPException) as error:
             status, reply, retry_after = NO_REPLY, repr(error), None
         self._waiting.remove(node)
-        entry = Entry(kind, ask, node, user.name if user else None, sent, time.monotonic(), status, reply, retry_after)
-        token = reply.pop("token") if kind == "add_user" and entry.answered else None
+        analyst = user.name if user and user.is_listed_analyst else None
+        entry = Entry(kind, ask, node, analyst, sent, time.monotonic(), status, reply, retry_after)
+        token = reply.pop("token") if kind in ("add_user", "add_admin") and entry.answered else None
         self.recorder.add(entry)
         self.replies.add((kind, 200 if entry.answered else status))
         if token:
@@ -134,7 +146,7 @@ class Client:
         method, path = ROUTES.get(kind, ("GET", f"/v1/{kind}"))
         url, body = node["http"] + path.format(**ask), ask.get("body")
         parameters = {name: value for name, value in ask.items() if name not in NOTES}
-        if kind in ("sql", "csv"):
+        if kind in IN_JSON:
             body = json.dumps(parameters | ({"format": "csv"} if kind == "csv" else {}))
         elif parameters:
             url += "?" + urlencode({name: "true" if value is True else value for name, value in parameters.items()})
@@ -144,7 +156,9 @@ class Client:
             if status != 200:
                 return status, me, retry_after
             revision = me["revision"]
-        status, reply, retry_after, revision = fetch(url, method, body, user.token, self._tls, timeout, revision)
+        status, reply, retry_after, revision = fetch(
+            url, method, body, user.token, self._tls, timeout, revision, ask.get("change_id")
+        )
         if kind == "revision" and status == 200:
             return status, {"revision": revision}, None
         try:

@@ -23,7 +23,7 @@ class Entry:
     ask: Ask
     node: str
     user: str | None
-    """None for the admin."""
+    """The name of an analyst whose token an admin gave out, and otherwise None."""
     sent: float
     done: float
     status: int
@@ -39,15 +39,25 @@ class Entry:
         return self.status in (NO_REPLY, 503)
 
     @property
+    def turned_away(self) -> bool:
+        """Whether the node says that it has done nothing, because it is busy or another change came first."""
+        return self.status == 503 and bool(self.retry_after)
+
+    def may_precede(self, other: "Entry") -> bool:
+        """Whether this change may have been made by the time of the other's reply."""
+        return self.sent < other.done and (self.answered or (self.undecided and not self.turned_away))
+
+    @property
     def bounded(self) -> bool:
         return self.answered and isinstance(self.reply, dict) and self.reply.get("block") is not None
 
     @property
     def traits(self) -> set[object]:
-        """What sort of case it is: its kind, its status, its query or rule, and `rows` if its answer has any."""
+        """What sort of case it is: its kind, status, query, rule, part and state, and `rows` if its answer has any."""
         note, reply = self.ask.get("note", {}), self.reply if isinstance(self.reply, dict) else {}
         has_rows = any(reply.get(name) for name in ("holdings", "lines", "movements", "breaks"))
-        return {self.kind, self.status, note.get("query"), note.get("rule"), "rows" if has_rows else None}
+        noted = map(note.get, ("query", "rule", "part"))
+        return {self.kind, self.status, *noted, reply.get("state"), "rows" if has_rows else None}
 
 
 @dataclass

@@ -120,7 +120,7 @@ def late_changes(case: Case) -> Verdicts:
     for entry in case.history.of("late_import"):
         if not entry.undecided:
             yield entry, f"got {entry.status} {entry.reply}"
-        elif entry.retry_after:
+        elif entry.turned_away:
             yield entry, None
 
 

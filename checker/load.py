@@ -18,6 +18,7 @@ from checker.client import PATIENT_TIMEOUT_S, TIMEOUT_S, Client, User, query_nod
 from checker.examination import LIGHT_QUERIES, Examiner
 from checker.history import Ask, Entry, Json, Recorder
 from checker.queries import QUERIES, TOKENS, UNDECODED
+from checker.team import Team
 from checker.token_rules import ask_about_rules
 
 SAMPLED_FUNDS = 12
@@ -30,6 +31,8 @@ REPEATS_PER_NODE = 15
 WHOLE_LOG = 1_000_000
 """The most entries that one listing may have."""
 LOG_WINDOWS = 6
+STEPS_PER_CONTEST = 25
+"""Of the admin, between two rounds of the team."""
 EXTREME_WALLETS = "select sender, recipient from transfers order by amount desc, block desc limit 12"
 
 
@@ -50,6 +53,8 @@ class Load:
         self._seed, tag = seed, secrets.token_hex(3)
         self._analysts_made = count()
         self._admin = Admin(self.client, self._shared, f"{seed} {tag}", tag)
+        self._team = Team(self.client, self._shared, f"{seed} {tag} team", tag)
+        self._steps = count(1)
 
     def wait_for_watermark(self) -> None:
         deadline = time.monotonic() + PATIENCE_S
@@ -63,12 +68,15 @@ class Load:
         """Ends early once `stop` is set. If the file `summons` appears, it examines the cluster and deletes that."""
         deadline = time.monotonic() + seconds
 
-        def work(visitor: Admin | Analyst) -> None:
+        def work(step: Callable[[], None]) -> None:
             while time.monotonic() < deadline and not self.stop.is_set():
-                if visitor is self._admin and summons and summons.exists():
-                    self.examine(LIGHT_QUERIES, lambda _: self.stop.is_set())
-                    summons.unlink()
-                visitor.step()
+                step()
+
+        def administer() -> None:
+            if summons and summons.exists():
+                self.examine(LIGHT_QUERIES, lambda _: self.stop.is_set())
+                summons.unlink()
+            self._administer()
 
         def watch(node: str) -> None:
             while time.monotonic() < deadline and not self.stop.wait(STATUS_INTERVAL_S):
@@ -78,9 +86,14 @@ class Load:
             Analyst(self.client, self._shared, f"{self._seed} {next(self._analysts_made)}") for _ in range(analysts)
         ]
         with ThreadPoolExecutor(analysts + 1 + len(self.client.nodes)) as pool:
-            jobs = [pool.submit(work, self._admin), *(pool.submit(work, visitor) for visitor in visitors)]
+            jobs = [pool.submit(work, administer), *(pool.submit(work, visitor.step) for visitor in visitors)]
             for job in jobs + [pool.submit(watch, node) for node in self.client.nodes]:
                 job.result()
+
+    def _administer(self) -> None:
+        self._admin.step()
+        if next(self._steps) % STEPS_PER_CONTEST == 0:
+            self._team.contest()
 
     def examine(self, queries: Iterable[str], gives_up: GivesUp) -> None:
         """Makes each kind of change and asks each kind of question. After its backup, the query log must keep them."""
@@ -88,8 +101,9 @@ class Load:
         examiner = Examiner(self.client, self._shared, f"{self._seed} {next(self._analysts_made)}", gives_up)
         with ThreadPoolExecutor(1) as pool:
             questions = pool.submit(examiner.examine, queries)
+            self._team.examine(gives_up)
             while not questions.done():
-                self._admin.step()
+                self._administer()
             questions.result()
         examiner.call("backup", {})
 
@@ -136,6 +150,7 @@ class Load:
     def _sweep(self, node: str) -> None:
         deadline = time.monotonic() + PATIENCE_S
         questions: list[tuple[str, Ask]] = [("watermark", {}), ("funds", {}), ("abis", {}), ("keys", {})]
+        questions += [("edited", self._team.reading)]
         questions += [("holdings", {"fund": fund}) for fund in set(self._shared.funds)]
         earlier = random.sample(self._shared.answers, min(len(self._shared.answers), REPEATS_PER_NODE))
         for kind, ask in questions + [(answer.kind, pinned(answer)) for answer in earlier]:

@@ -12,13 +12,13 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from checker import history, judge_answers, judge_history, judge_marks, judge_rules
+from checker import history, judge_answers, judge_edits, judge_history, judge_marks, judge_rules
 from checker.case import Case, Verdicts
 from checker.chain import Chain
 from checker.check import NEEDS, PROMISES, read_chain, report
 from checker.demo import demo
 from checker.extremes import extreme_events
-from checker.history import Entry, History, Json
+from checker.history import Ask, Entry, History, Json
 from checker.load import Load, is_overdue
 from checker.queries import QUERIES
 
@@ -44,6 +44,8 @@ RARE_CHANGES = ("add_abi_again", "rotate_key", "revoke")
 PAGED_ROWS = {"holdings": "holdings", "wallets": "holdings", "statement": "lines", "unexplained": "events"}
 """Few lists are longer than a page, so a record of any fixed length may lack a later page too."""
 
+Request = tuple[str, Ask, Json]
+
 
 def later_page(record: History, kind: str) -> Entry | None:
     pages = (e for e in reversed(record.answers(kind)) if "cursor" in e.ask and e.reply["certified"])
@@ -60,6 +62,25 @@ def long_later_page(record: History) -> Entry | None:
 def add_one(row: Json, *keys: str | int) -> None:
     for key in keys:
         row[key] = type(row[key])(int(row[key]) + 1)
+
+
+def in_turn(*requests: Request) -> list[Entry]:
+    """A record that is written by hand. A request's outcome is a reply, or a status with none."""
+    entries = []
+    for time, (kind, ask, outcome) in enumerate(requests):
+        status, reply = (outcome, {}) if isinstance(outcome, int) else (200, outcome)
+        entries.append(Entry(kind, ask, "n1", None, time, time + 0.5, status, reply, "1" if status == 503 else None))
+    return entries
+
+
+def edit(wallet: str, version: int = 0, status: int = history.NO_REPLY, revision: str = "") -> Request:
+    """A wallet in upper case replaces the others."""
+    ask: Ask = {"body": f"fund,wallet\noak,{wallet}\n", "revision": revision or wallet, "change_id": wallet}
+    return "edit", ask | ({} if wallet.isupper() else {"add": True}), {"funds_version": version} if version else status
+
+
+def edited(wallets: str, version: int) -> Request:
+    return "edited", {}, {"funds_version": version, "rows": [[wallet] for wallet in wallets]}
 
 
 class DoctoredRecords(unittest.TestCase):
@@ -108,8 +129,11 @@ class DoctoredRecords(unittest.TestCase):
     def caught_in(self, promise: Callable[[Case], Verdicts], victim: Entry, doctor: Callable[[Entry], object]) -> None:
         forged = copy.deepcopy(victim)
         doctor(forged)
-        doctored = History(self.honest.setting, [forged if e is victim else e for e in self.honest.entries])
-        self.assertTrue(any(fault for _, fault in promise(Case(doctored, self.chain))))
+        self.assertTrue(self.faults(promise, [forged if e is victim else e for e in self.honest.entries]))
+
+    def faults(self, promise: Callable[[Case], Verdicts], entries: list[Entry]) -> str:
+        verdicts = promise(Case(History(self.honest.setting, entries), self.chain))
+        return "\n".join(fault for _, fault in verdicts if fault)
 
     def test_the_honest_record_keeps_every_promise(self) -> None:
         for promise in PROMISES:
@@ -174,6 +198,14 @@ class DoctoredRecords(unittest.TestCase):
             assert page, f"the record has no later page of {kind}"
             self.caught_in(promise, page, lambda e, rows=rows: e.reply[rows].append(e.reply[rows][-1]))
             self.caught_in(judge_answers.bounds, page, lambda e: add_one(e.reply, "funds_version"))
+
+    def test_either_reply_for_a_page_that_was_fetched_twice(self) -> None:
+        page = later_page(self.honest, "holdings")
+        assert page
+        forged = copy.deepcopy(page)
+        add_one(forged.reply["holdings"][0], "amount")
+        for entries in ([forged, *self.honest.entries], [*self.honest.entries, forged]):
+            self.assertTrue(self.faults(judge_answers.holdings, entries))
 
     def test_a_wrong_statement_that_still_foots(self) -> None:
         self.caught(
@@ -276,6 +308,38 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_late_import_that_is_made(self) -> None:
         late = self.honest.of("late_import")[-1]
         self.caught_in(judge_history.late_changes, late, lambda e: setattr(e, "status", 200))
+
+    def test_an_edit_that_is_lost_or_comes_back(self) -> None:
+        def faults(*later: Request) -> str:
+            return self.faults(judge_edits.edits_are_kept, in_turn(edit("A", 2), edit("b", 3), edited("Ab", 3), *later))
+
+        self.caught(judge_edits.edits_are_kept, "edited", lambda e: e.reply["rows"].clear())
+        self.assertIn("has lost", faults(edit("c", 4), edit("d", 5), edited("Abd", 5)))
+        self.assertIn("has lost", faults(edit("c"), edited("Abc", 4), edited("Ab", 5)))
+        self.assertIn("has lost", faults(edit("C", 4), edited("Ab", 5)))
+        self.assertIn("were refused", faults(edit("c", status=503), edited("Abc", 4)))
+        self.assertIn("2 replacements", faults(edit("C", 4), edited("AbC", 4)))
+        self.assertIn("had removed", faults(edit("C", 4), edit("b"), edited("Cb", 5)))
+        for wallets in ("Ab", "Abc", "D", "Dc"):
+            self.assertEqual(faults(edit("c"), edit("D"), edited(wallets, 5)), "")
+
+    def test_edits_that_do_not_take_turns(self) -> None:
+        def faults(*later: Request) -> str:
+            return self.faults(judge_edits.edits_take_turns, in_turn(edit("A", 2), edit("b", 3), *later))
+
+        self.assertIn("same revision", faults(edit("c", 4, revision="b")))
+        self.assertIn("same revision", faults(edit("c", revision="b"), edited("Abc", 4)))
+        self.assertIn("undone", faults(edit("C", 4), edit("b", 4)))
+        self.assertEqual(faults(edit("c", revision="b"), edit("D"), edit("b", 3)), "")
+
+    def test_a_wrong_outcome_of_a_change(self) -> None:
+        for state, other in (("made", "unknown"), ("unknown", "made")):
+            self.caught(
+                judge_edits.change_outcomes,
+                "outcome",
+                lambda e, other=other: e.reply.update(state=other),
+                lambda e, state=state: state in e.traits,
+            )
 
     def test_a_repeated_abi_that_makes_a_version(self) -> None:
         self.caught(judge_history.repeats_are_harmless, "add_abi_again", lambda e: add_one(e.reply, "decoder_version"))
