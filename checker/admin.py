@@ -59,6 +59,10 @@ class Admin(Visitor):
         if self._import([number]) and before.answered:
             self.call("late_import", {"body": self._file([number])} | before.reply)
 
+    def correct_first_fund(self) -> str | None:
+        """Gives its name, if the import was acknowledged."""
+        return self._fund(0) if self._import([0]) else None
+
     def import_many(self) -> None:
         self._import(list(range(MANY_FUNDS)))
 

@@ -33,6 +33,8 @@ class Shared:
     transfers: list[Json] = field(default_factory=list)
     """Rows of movements, which lead to tokens, transactions and wallets that are in no fund."""
     answers: list[Entry] = field(default_factory=list)
+    periods: list[Ask] = field(default_factory=list)
+    """Each closed `period`, with a `fund` that it has."""
 
 
 class Visitor:
@@ -76,7 +78,7 @@ class Visitor:
 class Analyst(Visitor):
     def steps(self) -> list[Callable[[], None]]:
         steps = [self.watermark, self.holdings, self.statement, self.movements, self.pages, self.reconcile]
-        steps += [self.by_wallet, self.certificate, self.branch, self.cross_check, self.overreach]
+        steps += [self.by_wallet, self.certificate, self.branch, self.cross_check, self.overreach, self.closed_period]
         return [*steps, *[self.sql] * 5, *[self.repeat] * 2]
 
     def step(self) -> None:
@@ -139,6 +141,10 @@ class Analyst(Visitor):
 
     def movements(self) -> None:
         self.walk("movements", self.subject() | self.page_size(), self.period())
+
+    def closed_period(self) -> None:
+        if self.shared.periods:
+            self.call(*self.random.choice(about_period(self.random.choice(self.shared.periods))))
 
     def pages(self) -> None:
         ask, limit, token = self.subject(), self.page_size(), {"token": self.lead()["token"]}
@@ -237,6 +243,11 @@ class Analyst(Visitor):
         if self.shared.answers:
             earlier = self.random.choice(self.shared.answers)
             self.call(earlier.kind, pinned(earlier))
+
+
+def about_period(subject: Ask) -> list[tuple[str, Ask]]:
+    questions = [(kind, subject) for kind in ("holdings", "statement", "restatements")]
+    return [("periods", {}), *questions, ("restatements", subject | {"statement": True})]
 
 
 def moment_ms(moment: str) -> int:

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-from checker import judge_answers, judge_edits, judge_history, judge_marks, judge_rules
+from checker import judge_answers, judge_edits, judge_history, judge_marks, judge_periods, judge_rules
 from checker.case import Case, Verdicts
 from checker.chain import Chain, settled_tip
 from checker.history import History
@@ -27,6 +27,10 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_marks.undecoded,
     judge_marks.unexplained,
     judge_rules.tokens_rules,
+    judge_periods.closes,
+    judge_periods.periods_stand,
+    judge_periods.period_bounds,
+    judge_periods.restatements,
     judge_history.watermark_never_falls,
     judge_history.stalls_explained,
     judge_history.same_answer_again,
@@ -58,6 +62,10 @@ NEEDS: dict[Callable[[Case], Verdicts], set[object]] = {
     judge_marks.undecoded: {"sql", "holdings"},
     judge_marks.unexplained: {"holdings", "unexplained"},
     judge_rules.tokens_rules: {"standard", "wrapped", "non_fungible", "indexed_amount", "rows"},
+    judge_periods.closes: {"repeat"},
+    judge_periods.periods_stand: {"close", "close_again", "periods"},
+    judge_periods.period_bounds: {"holdings", "statement"},
+    judge_periods.restatements: {"rows"},
     judge_history.watermark_never_falls: {"watermark", "holdings"},
     judge_history.registries_survive: {"import", "funds", "abis"},
     judge_history.versions_stand: {"import", "funds", "abis", "add_abi"},

@@ -32,6 +32,8 @@ ROUTES = {
     "edit": ("POST", "/v1/funds"),
     "edited": ("POST", "/v1/sql"),
     "outcome": ("GET", "/v1/changes/{subject}"),
+    "close": ("POST", "/v1/periods"),
+    "close_again": ("POST", "/v1/periods"),
     "import_rule": ("POST", "/v1/tokens"),
     "ruled": ("GET", "/v1/holdings"),
     "revision": ("GET", "/v1/me"),
@@ -44,10 +46,20 @@ ROUTES = {
 }
 """Any other kind is a GET of /v1/KIND."""
 
-CHANGES = ("import", "import_rule", "add_abi", "add_abi_again", "rotate_key", "add_user", "add_admin", "revoke")
+CHANGES = (
+    "import",
+    "import_rule",
+    "add_abi",
+    "add_abi_again",
+    "rotate_key",
+    "add_user",
+    "add_admin",
+    "revoke",
+    "close_again",
+)
 """Each names the revision that /v1/me gives just before it."""
 
-IN_JSON = ("sql", "csv", "edited")
+IN_JSON = ("sql", "csv", "edited", "close", "close_again")
 """Their parameters are sent in the body."""
 
 NOTES = ("body", "subject", "revision", "change_id", "note")

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterable
 from itertools import cycle
 
-from checker.analyst import Analyst, GivesUp, Shared, pinned
+from checker.analyst import Analyst, GivesUp, Shared, about_period, pinned
 from checker.client import PATIENT_TIMEOUT_S, Client, User
 from checker.history import Ask, Entry
 
@@ -42,6 +42,11 @@ class Examiner(Analyst):
                 pass
         for kind in ("funds", "abis", "keys"):
             self.call(kind, {})
+
+    def examine_a_period(self, subject: Ask) -> bool:
+        """Tells whether any figure was restated."""
+        replies = [self.call(*question) for question in about_period(subject)]
+        return any({"restatements", "rows"} <= entry.traits for entry in replies)
 
     def _examine_a_fund(self) -> None:
         """The first that holds anything."""

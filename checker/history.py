@@ -39,6 +39,11 @@ class Entry:
         return self.status in (NO_REPLY, 503)
 
     @property
+    def code(self) -> str | None:
+        """That of its error."""
+        return self.reply.get("error", {}).get("code") if isinstance(self.reply, dict) else None
+
+    @property
     def turned_away(self) -> bool:
         """Whether the node says that it has done nothing, because it is busy or another change came first."""
         return self.status == 503 and bool(self.retry_after)
@@ -55,7 +60,7 @@ class Entry:
     def traits(self) -> set[object]:
         """What sort of case it is: its kind, status, query, rule, part and state, and `rows` if its answer has any."""
         note, reply = self.ask.get("note", {}), self.reply if isinstance(self.reply, dict) else {}
-        has_rows = any(reply.get(name) for name in ("holdings", "lines", "movements", "breaks"))
+        has_rows = any(reply.get(name) for name in ("holdings", "lines", "movements", "breaks", "restatements"))
         noted = map(note.get, ("query", "rule", "part"))
         return {self.kind, self.status, *noted, reply.get("state"), "rows" if has_rows else None}
 

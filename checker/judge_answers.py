@@ -101,12 +101,13 @@ def by_wallet(case: Case) -> Verdicts:
 
 def statements(case: Case) -> Verdicts:
     """Every line foots, and every figure is the oracle's."""
-    return _by_fund(
-        case,
-        "statement",
-        "lines",
-        lambda e, fund: _statement_fault(e, e.reply["lines"], fund, e.ask.get("after", -1), e.reply["block"]),
-    )
+
+    def judge(entry: Entry, fund: Fund) -> str | None:
+        # `period_bounds` judges where a period's statement starts.
+        after = entry.reply["from_block"] - 1 if "period" in entry.ask else entry.ask.get("after", -1)
+        return _statement_fault(entry, entry.reply["lines"], fund, after, entry.reply["block"])
+
+    return _by_fund(case, "statement", "lines", judge)
 
 
 def reconciliations(case: Case) -> Verdicts:

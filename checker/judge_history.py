@@ -35,7 +35,7 @@ def watermark_never_falls(case: Case) -> Verdicts:
     floor = _highest_before((entry.done, entry.reply["block"]) for entry in certified)
     for entry in case.history.entries:
         fault = f"block {floor(entry)} had been certified"
-        if entry.bounded and not entry.ask.keys() & {"at", "cursor"}:
+        if entry.bounded and not entry.ask.keys() & {"at", "cursor", "period"}:
             yield entry, fault if entry.reply["block"] < floor(entry) else None
         elif entry.kind == "watermark" and entry.answered:
             yield entry, fault if floor(entry) >= 0 else None
@@ -72,7 +72,8 @@ def registries_survive(case: Case) -> Verdicts:
         naming = [e for e in case.history.entries if e.answered and name in e.reply and "add_abi" not in e.kind]
         floor = _highest_before((entry.done, entry.reply[name]) for entry in naming)
         for entry in naming:
-            if not entry.ask.keys() & {name, "cursor"}:
+            is_of_period = entry.kind == "close" or ("period" in entry.ask and entry.kind != "restatements")
+            if not is_of_period and not entry.ask.keys() & {name, "cursor"}:
                 least = floor(entry) + (entry.kind == "import")
                 yield entry, f"{name} should be at least {least}" if entry.reply[name] < least else None
     for entry in case.history.answers("abis"):
@@ -260,15 +261,21 @@ def clean_errors(case: Case) -> Verdicts:
                 None if any(r.ask == entry.ask and r.sent < entry.sent for r in revocations) else "the user was lost",
             )
             continue
-        code = entry.reply.get("error", {}).get("code") if isinstance(entry.reply, dict) else None
-        # A provisional cursor may be of a block that has been replaced.
-        if entry.status == 400 and (case.certifies_no_block(entry) or entry.ask.get("note", {}).get("orphanable")):
+        code = entry.code
+        if entry.status == 400 and _may_be_invalid(case, entry):
             yield entry, differ(code, "invalid")
         else:
             fits = code in ERROR_CODES.get(entry.status, ()) and (entry.user or entry.status not in (401, 403))
             yield entry, None if fits else f"got {entry.status} {entry.reply}"
             if fits and entry.kind != "pg" and entry.reply["error"]["message"].startswith(BUSY):
                 yield entry, differ((entry.status, code, entry.retry_after), (503, "unavailable", "1"))
+
+
+def _may_be_invalid(case: Case, entry: Entry) -> bool:
+    if entry.kind in ("close", "close_again"):
+        return any(it.ask["name"] == entry.ask["name"] and it.may_precede(entry) for it in case.history.of("close"))
+    # A provisional cursor may be of a block that has been replaced.
+    return case.certifies_no_block(entry) or bool(entry.ask.get("note", {}).get("orphanable"))
 
 
 def heals(case: Case) -> Verdicts:

@@ -13,8 +13,9 @@ from pathlib import Path
 
 from checker.accounts import parse_funds
 from checker.admin import Admin
-from checker.analyst import Analyst, GivesUp, Shared, pinned
+from checker.analyst import Analyst, GivesUp, Shared, about_period, pinned
 from checker.client import PATIENT_TIMEOUT_S, TIMEOUT_S, Client, User, query_nodes
+from checker.closing import Closing
 from checker.examination import LIGHT_QUERIES, Examiner
 from checker.history import Ask, Entry, Json, Recorder
 from checker.queries import QUERIES, TOKENS, UNDECODED
@@ -54,6 +55,7 @@ class Load:
         self._analysts_made = count()
         self._admin = Admin(self.client, self._shared, f"{seed} {tag}", tag)
         self._team = Team(self.client, self._shared, f"{seed} {tag} team", tag)
+        self._closing = Closing(self._admin, self._team)
         self._steps = count(1)
 
     def wait_for_watermark(self) -> None:
@@ -94,6 +96,7 @@ class Load:
         self._admin.step()
         if next(self._steps) % STEPS_PER_CONTEST == 0:
             self._team.contest()
+            self._closing.contest()
 
     def examine(self, queries: Iterable[str], gives_up: GivesUp) -> None:
         """Makes each kind of change and asks each kind of question. After its backup, the query log must keep them."""
@@ -102,6 +105,7 @@ class Load:
         with ThreadPoolExecutor(1) as pool:
             questions = pool.submit(examiner.examine, queries)
             self._team.examine(gives_up)
+            self._closing.examine(examiner, gives_up)
             while not questions.done():
                 self._administer()
             questions.result()
@@ -151,6 +155,7 @@ class Load:
         deadline = time.monotonic() + PATIENCE_S
         questions: list[tuple[str, Ask]] = [("watermark", {}), ("funds", {}), ("abis", {}), ("keys", {})]
         questions += [("edited", self._team.reading)]
+        questions += [question for subject in self._shared.periods[:1] for question in about_period(subject)]
         questions += [("holdings", {"fund": fund}) for fund in set(self._shared.funds)]
         earlier = random.sample(self._shared.answers, min(len(self._shared.answers), REPEATS_PER_NODE))
         for kind, ask in questions + [(answer.kind, pinned(answer)) for answer in earlier]:

@@ -50,10 +50,10 @@ class Team(Visitor):
 
     def contest(self) -> set[str]:
         """Plays one round, and tells which of `PARTS` it has put to the test."""
-        if not self._is_complete() or not (opening := self._edit(self.admins[0], "twice", False)).is_made:
+        if not self.is_complete() or not (opening := self._edit(self.admins[0], "twice", False)).is_made:
             return set()
         late = [self._send(edit.admin, edit.attempts[0].ask, "late") for edit in self._made[:1] + self._made[-1:]]
-        revision = self._revision()
+        revision = self.revision()
         tie = self.together(lambda admin: self._edit(admin, "tie", admin != self.admins[0], revision))
         turns = self.together(lambda admin: [self._edit(admin, "twice", True) for _ in range(TURNS)])
         edits = [edit for edit in sum(turns, [opening, *tie]) if edit.attempts]
@@ -68,7 +68,8 @@ class Team(Visitor):
         }
         return {part for part, is_tested in tested.items() if is_tested}
 
-    def _is_complete(self) -> bool:
+    def is_complete(self) -> bool:
+        """First tries to add the admins who are lacking."""
         for _ in range(ADMINS - len(self.admins)):
             self._names += 1
             name = f"admin-{self._tag}-{self._names}"
@@ -76,13 +77,13 @@ class Team(Visitor):
                 self.admins.append(User(name, entry.reply["token"], is_listed_analyst=False))
         return len(self.admins) == ADMINS
 
-    def _revision(self) -> str | None:
+    def revision(self) -> str | None:
         entry = self.client.call(self.node(), "revision", {})
         return entry.reply["revision"] if entry.answered else None
 
     def _edit(self, admin: User, part: str, adds: bool, revision: str | None = None) -> Edit:
         """Sends a new edit twice. The last admin gives no `Change-Id`."""
-        if not (revision := revision or self._revision()):
+        if not (revision := revision or self.revision()):
             self.pause()
             return Edit(admin, [])
         ask: Ask = {"body": f"fund,wallet\n{self._fund},0x{self.random.randbytes(20).hex()}\n", "revision": revision}

@@ -12,7 +12,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from checker import history, judge_answers, judge_edits, judge_history, judge_marks, judge_rules
+from checker import history, judge_answers, judge_edits, judge_history, judge_marks, judge_periods, judge_rules
 from checker.case import Case, Verdicts
 from checker.chain import Chain
 from checker.check import NEEDS, PROMISES, read_chain, report
@@ -340,6 +340,37 @@ class DoctoredRecords(unittest.TestCase):
                 lambda e, other=other: e.reply.update(state=other),
                 lambda e, state=state: state in e.traits,
             )
+
+    def test_a_period_that_is_lost_changed_or_closed_again(self) -> None:
+        listing = self.honest.answers("periods")[-1]
+        self.caught_in(judge_periods.periods_stand, listing, lambda e: e.reply["periods"].clear())
+        self.caught(judge_periods.periods_stand, "restatements", lambda e: add_one(e.reply["period"], "until_block"))
+        self.caught(judge_periods.periods_stand, "close_again", lambda e: setattr(e, "status", 200), lambda e: True)
+
+    def test_a_close_that_lacks_an_earlier_change_or_has_nobody_s_terms(self) -> None:
+        ask: Ask = {"name": "FY", "at": 9}
+
+        def faults(repeat: int = 503, **terms: int) -> str:
+            period = {"name": "FY", "from_block": 0, "block": 9} | dict.fromkeys(judge_periods.VERSIONS, 2) | terms
+            changes: list[Request] = [("import", {"body": ""}, {"funds_version": 2})]
+            changes += [("add_abi", {}, {"decoder_version": 2}), ("close", ask, period)]
+            again = "close", ask | {"note": {"part": "repeat"}}, repeat
+            return self.faults(judge_periods.closes, in_turn(*changes, again))
+
+        self.assertEqual(faults(), "")
+        self.assertIn("funds_version", faults(funds_version=1))
+        self.assertIn("decoder_version", faults(decoder_version=1))
+        self.assertIn("nobody closed", faults(block=8))
+        self.assertIn("got 400", faults(repeat=400))
+
+    def test_a_period_that_is_answered_under_other_terms(self) -> None:
+        self.caught(judge_periods.period_bounds, "holdings", lambda e: add_one(e.reply, "funds_version"))
+        self.caught(judge_periods.period_bounds, "statement", lambda e: add_one(e.reply, "from_block"))
+
+    def test_a_restatement_that_is_missed_or_wrong(self) -> None:
+        restated = [entry for entry in self.honest.answers("restatements") if "rows" in entry.traits][-1]
+        self.caught_in(judge_periods.restatements, restated, lambda e: e.reply["restatements"].pop())
+        self.caught_in(judge_periods.restatements, restated, lambda e: add_one(e.reply["restatements"][0], "closed"))
 
     def test_a_repeated_abi_that_makes_a_version(self) -> None:
         self.caught(judge_history.repeats_are_harmless, "add_abi_again", lambda e: add_one(e.reply, "decoder_version"))
