@@ -16,7 +16,7 @@ from checker.load import Load
 def record(options: argparse.Namespace) -> bool:
     load = Load(options.cluster, options.out, options.seed, options.ca, options.funds)
     signal.signal(signal.SIGTERM, lambda *_: load.stop.set())
-    load.wait_for_watermark()
+    load.prepare()
     load.run(options.seconds, options.clients, options.summons)
     load.finish()
     return True

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta, timezone
 
+from checker.bookkeeper import PLANS, Bookkeeper
 from checker.client import Client, User
 from checker.history import Ask, Entry, Json
 from checker.queries import BRANCH, FAR_BLOCK, INDEX_AGAINST_EVENTS, PAST_WATERMARK, QUERIES, WIDE
@@ -79,7 +80,7 @@ class Analyst(Visitor):
     def steps(self) -> list[Callable[[], None]]:
         steps = [self.watermark, self.holdings, self.statement, self.movements, self.pages, self.reconcile]
         steps += [self.by_wallet, self.certificate, self.branch, self.cross_check, self.overreach, self.closed_period]
-        return [*steps, *[self.sql] * 5, *[self.repeat] * 2]
+        return [*steps, self.transactions, *[self.sql] * 5, *[self.repeat] * 2]
 
     def step(self) -> None:
         self.random.choice(self.steps())()
@@ -179,6 +180,11 @@ class Analyst(Visitor):
         held = self.ask("holdings", {"fund": self.random.choice(self.shared.funds), "at": self.block()})
         if held.answered:
             self.reconcile_with(held)
+            Bookkeeper(self.call, self.random).reconcile_with_policy(held, self.random.choice(list(PLANS)))
+
+    def transactions(self) -> None:
+        fund, after = self.random.choice(self.shared.funds), max(self.block() - 1, 0)
+        Bookkeeper(self.call, self.random).reconcile_transactions(fund, after)
 
     def reconcile_with(self, held: Entry) -> None:
         fund = held.ask["fund"]

@@ -5,7 +5,8 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-from checker import judge_answers, judge_edits, judge_history, judge_marks, judge_periods, judge_rules
+from checker import judge_answers, judge_books, judge_edits, judge_history, judge_marks, judge_periods, judge_rules
+from checker.bookkeeper import PLANS
 from checker.case import Case, Verdicts
 from checker.chain import Chain, settled_tip
 from checker.history import History
@@ -19,6 +20,8 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_answers.statements,
     judge_answers.movements,
     judge_answers.reconciliations,
+    judge_books.transactions,
+    judge_books.materiality,
     judge_answers.sql,
     judge_answers.one_branch,
     judge_answers.index_agrees,
@@ -57,6 +60,8 @@ NEEDS: dict[Callable[[Case], Verdicts], set[object]] = {
     judge_answers.statements: {"rows"},
     judge_answers.movements: {"rows"},
     judge_answers.reconciliations: {"rows"},
+    judge_books.transactions: {*judge_books.KINDS},
+    judge_books.materiality: {*judge_books.CLASSES, *PLANS},
     judge_answers.sql: {"sql", "csv", "pg", *QUERIES},
     judge_answers.refusals: {400, 409},
     judge_marks.undecoded: {"sql", "holdings"},

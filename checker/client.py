@@ -27,6 +27,8 @@ ROUTES = {
     "csv": ("POST", "/v1/sql"),
     "wallets": ("GET", "/v1/holdings/wallets"),
     "reconcile": ("POST", "/v1/reconcile"),
+    "assess": ("POST", "/v1/reconcile"),
+    "transactions": ("POST", "/v1/reconcile/transactions"),
     "import": ("POST", "/v1/funds"),
     "late_import": ("POST", "/v1/funds"),
     "edit": ("POST", "/v1/funds"),
@@ -34,7 +36,7 @@ ROUTES = {
     "outcome": ("GET", "/v1/changes/{subject}"),
     "close": ("POST", "/v1/periods"),
     "close_again": ("POST", "/v1/periods"),
-    "import_rule": ("POST", "/v1/tokens"),
+    "import_tokens": ("POST", "/v1/tokens"),
     "ruled": ("GET", "/v1/holdings"),
     "revision": ("GET", "/v1/me"),
     "add_abi": ("POST", "/v1/abis"),
@@ -48,7 +50,7 @@ ROUTES = {
 
 CHANGES = (
     "import",
-    "import_rule",
+    "import_tokens",
     "add_abi",
     "add_abi_again",
     "rotate_key",
@@ -62,8 +64,12 @@ CHANGES = (
 IN_JSON = ("sql", "csv", "edited", "close", "close_again")
 """Their parameters are sent in the body."""
 
-NOTES = ("body", "subject", "revision", "change_id", "note")
-"""The members of an ask that are not parameters. `note` is for the judge."""
+NOTES = ("body", "form", "subject", "revision", "change_id", "note")
+"""The members of an ask that are not parameters. `form` has files by name, and `note` is for the judge."""
+
+BOUNDARY = "next-file"
+CONTENT_TYPES = {"[": "application/json", "{": "application/json", "-": f"multipart/form-data; boundary={BOUNDARY}"}
+"""By a body's first character."""
 
 OWN_NAMES = re.compile(r"\b(?:0x[0-9a-f]{40}|(?:audit|analyst)-\w+-\d+|Audit\w+|Deposit)\b")
 """Wallets, and the admin's names for funds, users and events."""
@@ -107,7 +113,7 @@ def fetch(
     if change_id:
         headers["Change-Id"] = change_id
     if body is not None:
-        headers["Content-Type"] = "application/json" if body[:1] in "[{" else "text/csv"
+        headers["Content-Type"] = CONTENT_TYPES.get(body[:1], "text/csv")
     with closing(link):
         link.request(method, url.split(target.netloc, 1)[1], body and body.encode(), headers)
         response = link.getresponse()
@@ -156,7 +162,7 @@ class Client:
         if kind == "pg":
             return *postgres.query(node["pg"], (user.name, user.token), ask, self._tls, timeout), None
         method, path = ROUTES.get(kind, ("GET", f"/v1/{kind}"))
-        url, body = node["http"] + path.format(**ask), ask.get("body")
+        url, body = node["http"] + path.format(**ask), _form(ask["form"]) if "form" in ask else ask.get("body")
         parameters = {name: value for name, value in ask.items() if name not in NOTES}
         if kind in IN_JSON:
             body = json.dumps(parameters | ({"format": "csv"} if kind == "csv" else {}))
@@ -183,6 +189,11 @@ class Client:
             )
         except ValueError:
             return status, reply.decode(errors="replace"), retry_after
+
+
+def _form(files: dict[str, str]) -> str:
+    part = '--{0}\r\nContent-Disposition: form-data; name="{1}"; filename="{1}.csv"\r\n\r\n{2}\r\n'
+    return "".join(part.format(BOUNDARY, *file) for file in files.items()) + f"--{BOUNDARY}--\r\n"
 
 
 def _outline(backup: Json) -> Json:

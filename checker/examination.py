@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from itertools import cycle
 
 from checker.analyst import Analyst, GivesUp, Shared, about_period, pinned
+from checker.bookkeeper import PLANS, Bookkeeper
 from checker.client import PATIENT_TIMEOUT_S, Client, User
 from checker.history import Ask, Entry
 
@@ -42,6 +43,17 @@ class Examiner(Analyst):
                 pass
         for kind in ("funds", "abis", "keys"):
             self.call(kind, {})
+
+    def examine_books(self) -> None:
+        """Each time, those of the first fund that has enough."""
+        bookkeeper = Bookkeeper(self.call, self.random)
+        for fund in self.shared.funds:
+            if bookkeeper.reconcile_transactions(fund, 0):
+                break
+        for fund in self.shared.funds:
+            held = self.ask("holdings", {"fund": fund})
+            if held.answered and all(bookkeeper.reconcile_with_policy(held, plan) for plan in PLANS):
+                break
 
     def examine_a_period(self, subject: Ask) -> bool:
         """Tells whether any figure was restated."""

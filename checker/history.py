@@ -58,11 +58,13 @@ class Entry:
 
     @property
     def traits(self) -> set[object]:
-        """What sort of case it is: its kind, status, query, rule, part and state, and `rows` if its answer has any."""
+        """Its kind, status, query, rule, part and state, its sorts of difference, and `rows` if its answer has any."""
         note, reply = self.ask.get("note", {}), self.reply if isinstance(self.reply, dict) else {}
         has_rows = any(reply.get(name) for name in ("holdings", "lines", "movements", "breaks", "restatements"))
         noted = map(note.get, ("query", "rule", "part"))
-        return {self.kind, self.status, *noted, reply.get("state"), "rows" if has_rows else None}
+        differences = reply.get("breaks", []) + reply.get("set_aside", [])
+        found = (row.get("class", row["kind"]) for row in differences)
+        return {self.kind, self.status, *noted, *found, reply.get("state"), "rows" if has_rows else None}
 
 
 @dataclass

@@ -14,6 +14,7 @@ from pathlib import Path
 from checker.accounts import parse_funds
 from checker.admin import Admin
 from checker.analyst import Analyst, GivesUp, Shared, about_period, pinned
+from checker.bookkeeper import Bookkeeper
 from checker.client import PATIENT_TIMEOUT_S, TIMEOUT_S, Client, User, query_nodes
 from checker.closing import Closing
 from checker.examination import LIGHT_QUERIES, Examiner
@@ -58,13 +59,16 @@ class Load:
         self._closing = Closing(self._admin, self._team)
         self._steps = count(1)
 
-    def wait_for_watermark(self) -> None:
+    def prepare(self) -> None:
+        """Waits for W, and settles the token list, since the judges know only one version of it."""
         deadline = time.monotonic() + PATIENCE_S
         while not (entry := self._admin.call("sql", {"sql": EXTREME_WALLETS})).bounded:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"the cluster gave no certified answer in {PATIENCE_S:.0f} s: {entry.reply}")
         self._shared.watermark = entry.reply["block"]
         self._shared.wallets += {wallet for row in entry.reply["rows"] for wallet in row}
+        examiner = Examiner(self.client, self._shared, str(self._seed), lambda _: self.stop.is_set())
+        Bookkeeper(examiner.call, examiner.random).list_tokens()
 
     def run(self, seconds: float, analysts: int, summons: Path | None = None) -> None:
         """Ends early once `stop` is set. If the file `summons` appears, it examines the cluster and deletes that."""
@@ -102,13 +106,14 @@ class Load:
         """Makes each kind of change and asks each kind of question. After its backup, the query log must keep them."""
         self._admin.change_everything(gives_up)
         examiner = Examiner(self.client, self._shared, f"{self._seed} {next(self._analysts_made)}", gives_up)
-        with ThreadPoolExecutor(1) as pool:
-            questions = pool.submit(examiner.examine, queries)
+        with ThreadPoolExecutor() as pool:
+            jobs = [pool.submit(examiner.examine, queries), pool.submit(examiner.examine_books)]
             self._team.examine(gives_up)
             self._closing.examine(examiner, gives_up)
-            while not questions.done():
+            while not all(job.done() for job in jobs):
                 self._administer()
-            questions.result()
+            for job in jobs:
+                job.result()
         examiner.call("backup", {})
 
     def finish(self) -> None:

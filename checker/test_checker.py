@@ -12,7 +12,16 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from checker import history, judge_answers, judge_edits, judge_history, judge_marks, judge_periods, judge_rules
+from checker import (
+    history,
+    judge_answers,
+    judge_books,
+    judge_edits,
+    judge_history,
+    judge_marks,
+    judge_periods,
+    judge_rules,
+)
 from checker.case import Case, Verdicts
 from checker.chain import Chain
 from checker.check import NEEDS, PROMISES, read_chain, report
@@ -97,7 +106,7 @@ class DoctoredRecords(unittest.TestCase):
         (folder / "extra.jsonl").write_text(extreme_events(1, HISTORY_BLOCKS))
         with demo(binary, folder, folder / "profile.toml", nodes=3) as cluster:
             load = Load(cluster, record, seed=1)
-            load.wait_for_watermark()
+            load.prepare()
             load.examine(QUERIES, is_overdue)
             cls.examination = history.load(record)
             while not all(map(history.load(record).answers, RARE_CHANGES)):
@@ -226,6 +235,31 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_a_missed_break(self) -> None:
         self.caught(judge_answers.reconciliations, "reconcile", lambda e: e.reply["breaks"].pop())
+
+    def test_a_missed_or_misnamed_break_in_transactions(self) -> None:
+        entry = self.honest.answers("transactions")[-1]
+        kinds = [row["kind"] for row in entry.reply["breaks"]]
+        doctors: list[Callable[[Entry], object]] = [
+            *(lambda e, kind=kind: e.reply["breaks"].pop(kinds.index(kind)) for kind in judge_books.KINDS),
+            lambda e: e.reply["breaks"][kinds.index("duplicate")].update(kind="not_on_chain"),
+            lambda e: add_one(e.reply["bridges"][0], "books", "chain"),
+            lambda e: add_one(e.reply, "matched"),
+        ]
+        for doctor in doctors:
+            self.caught_in(judge_books.transactions, entry, doctor)
+
+    def test_a_difference_that_is_dropped_or_wrongly_classed_valued_or_totalled(self) -> None:
+        entries = {entry.ask["note"]["part"]: entry for entry in self.honest.answers("assess")}
+        doctors: list[Callable[[Entry], object]] = [
+            lambda e: e.reply["set_aside"].pop(),
+            lambda e: e.reply["set_aside"].append(e.reply["breaks"].pop(0) | {"class": "immaterial"}),
+            lambda e: e.reply["breaks"][0].update(value="1000.01"),
+            lambda e: e.reply["materiality"]["totals"][0].update(gross_value="7"),
+        ]
+        for doctor in doctors:
+            self.caught_in(judge_books.materiality, entries["every_class"], doctor)
+        for entry in entries.values():
+            self.caught_in(judge_books.materiality, entry, lambda e: e.reply.update(agrees=not e.reply["agrees"]))
 
     def test_a_wrong_last_digit_in_sql(self) -> None:
         for kind in ("sql", "csv", "pg"):

@@ -25,12 +25,12 @@ def ask_about_rules(insist: Callable[[str, str, Ask], Entry], nodes: list[str]) 
         file = f"token,symbol,decimals,rule\n{token},RULED{token[2:8]},0,{{}}\n"
         question = {"wallet": address_in(party), "token": token}
         before = insist(nodes[0], "ruled", question | {"note": {"rule": "standard", "turn": rule}})
-        made = insist(nodes[-1], "import_rule", {"body": file.format(rule)})
+        made = insist(nodes[-1], "import_tokens", {"body": file.format(rule)})
         if not (before.answered and made.answered):
             continue
         for node in nodes:
             insist(node, "ruled", question | {"at": first_block, "note": {"rule": rule}})
-        insist(nodes[-1], "import_rule", {"body": file.format("standard")})
+        insist(nodes[-1], "import_tokens", {"body": file.format("standard")})
         for had, version in (("standard", before), (rule, made)):
             pin = {"tokens_version": version.reply["tokens_version"], "note": {"rule": had}}
             insist(nodes[0], "ruled", question | pin)
