@@ -8,13 +8,15 @@ from pathlib import Path
 
 from checker import history
 from checker.case import Case
-from checker.check import check, read_chain
+from checker.check import UPHEAVALS, check, read_chain
 from checker.extremes import extreme_events
 from checker.load import Load
+from checker.provider import Provider
 
 
 def record(options: argparse.Namespace) -> bool:
-    load = Load(options.cluster, options.out, options.seed, options.ca, options.funds)
+    provider = Provider(options.provider, options.provider_pem) if options.provider else None
+    load = Load(options.cluster, options.out, options.seed, options.ca, options.funds, provider)
     signal.signal(signal.SIGTERM, lambda *_: load.stop.set())
     load.prepare()
     load.run(options.seconds, options.clients, options.summons)
@@ -27,7 +29,7 @@ def judge(options: argparse.Namespace) -> bool:
     corvid = options.corvid or recorded.setting["corvid"]
     if not corvid:
         raise ValueError("the record names no chain: give --corvid")
-    return check(Case(recorded, read_chain(recorded, corvid.rstrip("/")), options.allow_named_losses))
+    return check(Case(recorded, read_chain(recorded, corvid.rstrip("/")), options.allow_named_losses), options.expect)
 
 
 def extremes(options: argparse.Namespace) -> bool:
@@ -48,6 +50,8 @@ def parser() -> argparse.ArgumentParser:
     command.add_argument("--clients", type=int, default=8, help="analysts who ask at once (default: 8)")
     command.add_argument("--seed", type=int, default=1)
     command.add_argument("--summons", type=Path, help="once this file exists, test every promise and then delete it")
+    command.add_argument("--provider", metavar="HOST", help="test sign-in, with an identity provider at this address")
+    command.add_argument("--provider-pem", type=Path, help="off loopback, its key and a certificate that nodes trust")
     command.set_defaults(action=record)
 
     command = commands.add_parser("check", help="judge a record")
@@ -57,6 +61,9 @@ def parser() -> argparse.ArgumentParser:
         "--allow-named-losses",
         action="store_true",
         help="excuse the losses that the query log names, for a run in which most disks or the archive go back",
+    )
+    command.add_argument(
+        "--expect", action="append", default=[], choices=UPHEAVALS, help="the run had a restore, or a node's removal"
     )
     command.set_defaults(action=judge)
 

@@ -3,9 +3,19 @@
 import json
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
-from checker import judge_answers, judge_books, judge_edits, judge_history, judge_marks, judge_periods, judge_rules
+from checker import (
+    judge_answers,
+    judge_books,
+    judge_edits,
+    judge_history,
+    judge_marks,
+    judge_periods,
+    judge_rules,
+    judge_sign_in,
+    judge_upheavals,
+)
 from checker.bookkeeper import PLANS
 from checker.case import Case, Verdicts
 from checker.chain import Chain, settled_tip
@@ -54,6 +64,13 @@ PROMISES: list[Callable[[Case], Verdicts]] = [
     judge_history.clean_errors,
     judge_history.heals,
 ]
+SIGN_IN: list[Callable[[Case], Verdicts]] = [judge_sign_in.sessions, judge_sign_in.group_rights]
+"""Judged if the record was made with a provider."""
+UPHEAVALS: dict[str, Callable[[Case], Verdicts]] = {
+    "restores": judge_upheavals.restores,
+    "members": judge_upheavals.members,
+}
+"""Judged if the run is said to have had one."""
 NEEDS: dict[Callable[[Case], Verdicts], set[object]] = {
     judge_answers.holdings: {"rows"},
     judge_answers.by_wallet: {"rows"},
@@ -80,6 +97,9 @@ NEEDS: dict[Callable[[Case], Verdicts], set[object]] = {
     judge_history.tokens: {200, 401},
     judge_history.fund_limits: {200, 403},
     judge_history.admin_log: {"sql", "add_user", "import", "add_abi"},
+    judge_sign_in.sessions: {200, 401},
+    judge_sign_in.group_rights: {200, 401, 403},
+    **{it: {"holdings", "statement", "sql", "periods", "abis", "keys", "users"} for it in UPHEAVALS.values()},
 }
 """For a promise of several parts, the traits that must each be among the entries that it judged."""
 SHOWN_FAULTS = 3
@@ -96,11 +116,12 @@ def read_chain(history: History, corvid: str) -> Chain:
     return Chain(corvid, last)
 
 
-def check(case: Case) -> bool:
+def check(case: Case, upheavals: Iterable[str] = ()) -> bool:
     """Prints a line for each promise. One that the record never put to the test, in whole or in part, does not pass."""
     print(summary(case))
     passed = True
-    for promise in PROMISES:
+    sign_in = SIGN_IN if case.history.setting.get("has_provider") else []
+    for promise in [*PROMISES, *sign_in, *(UPHEAVALS[name] for name in sorted(set(upheavals)))]:
         kept, text = report(case, promise)
         print(text)
         passed &= kept

@@ -5,7 +5,7 @@ import json
 import re
 import ssl
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
@@ -45,6 +45,14 @@ ROUTES = {
     "add_user": ("PUT", "/v1/users/{subject}"),
     "add_admin": ("PUT", "/v1/users/{subject}"),
     "revoke": ("DELETE", "/v1/users/{subject}"),
+    "set_sign_in": ("PUT", "/v1/sign-in"),
+    "login": ("POST", "/v1/login"),
+    "finish_login": ("POST", "/v1/login/finish"),
+    "password": ("POST", "/v1/password"),
+    "session": ("GET", "/v1/me"),
+    "session_holdings": ("GET", "/v1/holdings"),
+    "logout": ("POST", "/v1/logout"),
+    "sign_out": ("DELETE", "/v1/sessions/{subject}"),
 }
 """Any other kind is a GET of /v1/KIND."""
 
@@ -58,11 +66,16 @@ CHANGES = (
     "add_admin",
     "revoke",
     "close_again",
+    "set_sign_in",
+    "sign_out",
 )
 """Each names the revision that /v1/me gives just before it."""
 
-IN_JSON = ("sql", "csv", "edited", "close", "close_again")
+IN_JSON = ("sql", "csv", "edited", "close", "close_again", "login", "finish_login")
 """Their parameters are sent in the body."""
+
+GIVING_TOKENS = ("add_user", "add_admin", "finish_login", "password")
+"""Their tokens are kept out of the record."""
 
 NOTES = ("body", "form", "subject", "revision", "change_id", "note")
 """The members of an ask that are not parameters. `form` has files by name, and `note` is for the judge."""
@@ -130,6 +143,7 @@ class Client:
         self._waiting: list[str] = []
         self._admin = User(cluster.get("user", "admin"), cluster["token"])
         secure = any(node["http"].startswith("https") for node in self.nodes.values())
+        self._ca = ca
         self._tls = ssl.create_default_context(cafile=ca) if secure else None
 
     def uncrowded_nodes(self) -> list[str]:
@@ -145,10 +159,14 @@ class Client:
             )
         except (OSError, HTTPException) as error:
             status, reply, retry_after = NO_REPLY, repr(error), None
+            if isinstance(error, ssl.SSLCertVerificationError):
+                # A restore writes a new authority, and the file is missing meanwhile.
+                with suppress(OSError):
+                    self._tls = ssl.create_default_context(cafile=self._ca)
         self._waiting.remove(node)
         analyst = user.name if user and user.is_listed_analyst else None
         entry = Entry(kind, ask, node, analyst, sent, time.monotonic(), status, reply, retry_after)
-        token = reply.pop("token") if kind in ("add_user", "add_admin") and entry.answered else None
+        token = reply.pop("token") if kind in GIVING_TOKENS and entry.answered else None
         self.recorder.add(entry)
         self.replies.add((kind, 200 if entry.answered else status))
         if token:

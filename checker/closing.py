@@ -7,7 +7,7 @@ from checker.analyst import GivesUp
 from checker.client import User
 from checker.examination import Examiner
 from checker.history import Ask, Entry
-from checker.team import Team
+from checker.team import ADMINS, Team
 
 
 class Closing:
@@ -26,7 +26,7 @@ class Closing:
     def contest(self) -> Ask | None:
         """Gives the period and the fund, if the close and its repeat have succeeded and a rival has been refused."""
         team = self._team
-        if not team.is_complete() or not (fund := self._admin.correct_first_fund()):
+        if len(team.admins) < ADMINS or not (fund := self._admin.correct_first_fund()):
             return None
         self._names += 1
         name = f"FY-{self._admin.tag}-{self._names}"

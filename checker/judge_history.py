@@ -56,12 +56,18 @@ def stalls_explained(case: Case) -> Verdicts:
         yield entry, None if is_kept else f"W has stood at {block}, and the reason is {entry.reply['stalled']}"
 
 
+def question_of(entry: Entry) -> str | None:
+    """The same text for all requests that must have the same answer."""
+    is_settled = entry.bounded and entry.reply.get("certified") and entry.user is None
+    return json.dumps([entry.kind, pinned(entry)], sort_keys=True) if is_settled else None
+
+
 def same_answer_again(case: Case) -> Verdicts:
     """One question at one block and the same versions has one answer, in every field."""
     first: dict[str, Entry] = {}
     for entry in case.history.entries:
-        if entry.bounded and entry.reply.get("certified") and entry.user is None:
-            earlier = first.setdefault(json.dumps([entry.kind, pinned(entry)], sort_keys=True), entry)
+        if question := question_of(entry):
+            earlier = first.setdefault(question, entry)
             if earlier is not entry:
                 yield entry, differ(entry.reply, earlier.reply)
 
@@ -264,8 +270,11 @@ def clean_errors(case: Case) -> Verdicts:
         code = entry.code
         if entry.status == 400 and _may_be_invalid(case, entry):
             yield entry, differ(code, "invalid")
+        elif entry.status == 404 and entry.kind == "sign_out":
+            yield entry, differ(code, "not_found")
         else:
-            fits = code in ERROR_CODES.get(entry.status, ()) and (entry.user or entry.status not in (401, 403))
+            is_limited = entry.user or ("person" in entry.ask.get("note", {}) and entry.kind != "sign_out")
+            fits = code in ERROR_CODES.get(entry.status, ()) and (is_limited or entry.status not in (401, 403))
             yield entry, None if fits else f"got {entry.status} {entry.reply}"
             if fits and entry.kind != "pg" and entry.reply["error"]["message"].startswith(BUSY):
                 yield entry, differ((entry.status, code, entry.retry_after), (503, "unavailable", "1"))

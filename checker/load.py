@@ -19,6 +19,8 @@ from checker.client import PATIENT_TIMEOUT_S, TIMEOUT_S, Client, User, query_nod
 from checker.closing import Closing
 from checker.examination import LIGHT_QUERIES, Examiner
 from checker.history import Ask, Entry, Json, Recorder
+from checker.people import People
+from checker.provider import Provider
 from checker.queries import QUERIES, TOKENS, UNDECODED
 from checker.team import Team
 from checker.token_rules import ask_about_rules
@@ -33,14 +35,20 @@ REPEATS_PER_NODE = 15
 WHOLE_LOG = 1_000_000
 """The most entries that one listing may have."""
 LOG_WINDOWS = 6
-STEPS_PER_CONTEST = 25
-"""Of the admin, between two rounds of the team."""
+CONTEST_INTERVAL_S = 2.0
+STEPS_PER_CLOSE = 50
 EXTREME_WALLETS = "select sender, recipient from transfers order by amount desc, block desc limit 12"
 
 
 class Load:
     def __init__(
-        self, cluster_file: Path, out: Path, seed: int, ca: Path | None = None, funds_file: Path | None = None
+        self,
+        cluster_file: Path,
+        out: Path,
+        seed: int,
+        ca: Path | None = None,
+        funds_file: Path | None = None,
+        provider: Provider | None = None,
     ) -> None:
         cluster = json.loads(cluster_file.read_text())
         listed = parse_funds((funds_file or Path(cluster["funds_csv"])).read_text())
@@ -49,6 +57,7 @@ class Load:
         funds = {name: listed[name] for name in chance.sample(names, min(len(names), SAMPLED_FUNDS))}
         setting = {key: cluster[key] for key in ("chain_key", "cluster_key")}
         setting |= {"corvid": cluster.get("corvid"), "funds": funds, "nodes": [n["name"] for n in query_nodes(cluster)]}
+        setting["has_provider"] = provider is not None
         self.client = Client(cluster, ca or cluster_file.with_name("ca.pem"), Recorder(out, setting))
         self._shared = Shared(list(funds), [hold.wallet for holds in funds.values() for hold in holds[:3]])
         self.stop = threading.Event()
@@ -56,7 +65,9 @@ class Load:
         self._analysts_made = count()
         self._admin = Admin(self.client, self._shared, f"{seed} {tag}", tag)
         self._team = Team(self.client, self._shared, f"{seed} {tag} team", tag)
+        self._team_is_busy = threading.Lock()
         self._closing = Closing(self._admin, self._team)
+        self._people = People(provider, list(funds), tag) if provider else None
         self._steps = count(1)
 
     def prepare(self) -> None:
@@ -84,6 +95,13 @@ class Load:
                 summons.unlink()
             self._administer()
 
+        def contend() -> None:
+            with self._team_is_busy:
+                self._team.contest()
+            if probes := self._probes():
+                self._team.call(*random.choice(probes))
+            self.stop.wait(CONTEST_INTERVAL_S)
+
         def watch(node: str) -> None:
             while time.monotonic() < deadline and not self.stop.wait(STATUS_INTERVAL_S):
                 self.client.call(node, "status", {})
@@ -91,30 +109,39 @@ class Load:
         visitors = [
             Analyst(self.client, self._shared, f"{self._seed} {next(self._analysts_made)}") for _ in range(analysts)
         ]
-        with ThreadPoolExecutor(analysts + 1 + len(self.client.nodes)) as pool:
-            jobs = [pool.submit(work, administer), *(pool.submit(work, visitor.step) for visitor in visitors)]
+        steps = [administer, contend, *(visitor.step for visitor in visitors)]
+        with ThreadPoolExecutor(len(steps) + len(self.client.nodes)) as pool:
+            jobs = [pool.submit(work, step) for step in steps]
             for job in jobs + [pool.submit(watch, node) for node in self.client.nodes]:
                 job.result()
 
     def _administer(self) -> None:
         self._admin.step()
-        if next(self._steps) % STEPS_PER_CONTEST == 0:
-            self._team.contest()
+        if next(self._steps) % STEPS_PER_CLOSE == 0:
             self._closing.contest()
+
+    def _probes(self) -> list[tuple[str, Ask, User]]:
+        return self._people.probes() if self._people else []
 
     def examine(self, queries: Iterable[str], gives_up: GivesUp) -> None:
         """Makes each kind of change and asks each kind of question. After its backup, the query log must keep them."""
         self._admin.change_everything(gives_up)
         examiner = Examiner(self.client, self._shared, f"{self._seed} {next(self._analysts_made)}", gives_up)
+        # The lists of users, before and after, show on which side of a restore all this was.
+        examiner.call("users", {})
         with ThreadPoolExecutor() as pool:
             jobs = [pool.submit(examiner.examine, queries), pool.submit(examiner.examine_books)]
-            self._team.examine(gives_up)
-            self._closing.examine(examiner, gives_up)
+            if self._people:
+                jobs.append(pool.submit(self._people.examine, examiner.call, gives_up))
+            with self._team_is_busy:
+                self._team.examine(gives_up)
+                self._closing.examine(examiner, gives_up)
             while not all(job.done() for job in jobs):
                 self._administer()
             for job in jobs:
                 job.result()
         examiner.call("backup", {})
+        examiner.call("users", {})
 
     def finish(self) -> None:
         """Every fault must have ended, or end within `PATIENCE_S`."""
@@ -159,14 +186,17 @@ class Load:
     def _sweep(self, node: str) -> None:
         deadline = time.monotonic() + PATIENCE_S
         questions: list[tuple[str, Ask]] = [("watermark", {}), ("funds", {}), ("abis", {}), ("keys", {})]
-        questions += [("edited", self._team.reading)]
+        questions += [("users", {}), ("edited", self._team.reading)]
         questions += [question for subject in self._shared.periods[:1] for question in about_period(subject)]
         questions += [("holdings", {"fund": fund}) for fund in set(self._shared.funds)]
         earlier = random.sample(self._shared.answers, min(len(self._shared.answers), REPEATS_PER_NODE))
+        earlier += {answer.kind: answer for answer in reversed(self._shared.answers)}.values()
         for kind, ask in questions + [(answer.kind, pinned(answer)) for answer in earlier]:
             self._insist(node, kind, ask, deadline)
         for user, _ in self._admin.users:
             self._insist(node, "me", {}, deadline, user)
+        for kind, ask, user in self._probes():
+            self._insist(node, kind, ask, deadline, user)
         self._await_health(node)
 
     def _await_health(self, node: str) -> None:

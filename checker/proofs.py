@@ -1,10 +1,12 @@
-"""RFC 6962 trees and Ed25519 verification, which the standard library lacks."""
+"""RFC 6962 trees and Ed25519, which the standard library lacks."""
 
 import hashlib
+import secrets
 from functools import cache
 
 P = 2**255 - 19
 D = -121665 * pow(121666, -1, P) % P
+ORDER = 2**252 + 27742317777372353535851937790883648493
 Point = tuple[int, int, int]
 """Projective coordinates on the Edwards curve."""
 
@@ -46,12 +48,36 @@ def _middle(start: int, end: int) -> int:
     return start + (1 << (end - start - 1).bit_length() - 1)
 
 
+class Signer:
+    """A new key, for tests only: it does not sign in constant time."""
+
+    def __init__(self) -> None:
+        self._secret = secrets.randbelow(ORDER)
+        self.key = _encode(_times_base(self._secret))
+
+    def sign(self, message: bytes) -> bytes:
+        nonce = secrets.randbelow(ORDER)
+        point = _encode(_times_base(nonce))
+        return point + ((nonce + _challenge(point, self.key, message) * self._secret) % ORDER).to_bytes(32, "little")
+
+
 def is_signed(key: bytes, message: bytes, signature: bytes) -> bool:
-    challenge = int.from_bytes(hashlib.sha512(signature[:32] + key + message).digest(), "little")
-    base = _decode((4 * pow(5, -1, P) % P).to_bytes(32, "little"))
-    left = _times(int.from_bytes(signature[32:], "little"), base)
-    right = _add(_decode(signature[:32]), _times(challenge, _decode(key)))
+    left = _times_base(int.from_bytes(signature[32:], "little"))
+    right = _add(_decode(signature[:32]), _times(_challenge(signature[:32], key, message), _decode(key)))
     return left[2] * right[2] != 0 and all((left[i] * right[2] - right[i] * left[2]) % P == 0 for i in (0, 1))
+
+
+def _challenge(point: bytes, key: bytes, message: bytes) -> int:
+    return int.from_bytes(hashlib.sha512(point + key + message).digest(), "little")
+
+
+def _times_base(scalar: int) -> Point:
+    return _times(scalar, _decode((4 * pow(5, -1, P) % P).to_bytes(32, "little")))
+
+
+def _encode(point: Point) -> bytes:
+    x, y = (coordinate * pow(point[2], -1, P) % P for coordinate in point[:2])
+    return (y | x % 2 << 255).to_bytes(32, "little")
 
 
 def _decode(encoded: bytes) -> Point:

@@ -50,7 +50,7 @@ class Team(Visitor):
 
     def contest(self) -> set[str]:
         """Plays one round, and tells which of `PARTS` it has put to the test."""
-        if not self.is_complete() or not (opening := self._edit(self.admins[0], "twice", False)).is_made:
+        if not self._is_complete() or not (opening := self._edit(self.admins[0], "twice", False)).is_made:
             return set()
         late = [self._send(edit.admin, edit.attempts[0].ask, "late") for edit in self._made[:1] + self._made[-1:]]
         revision = self.revision()
@@ -68,7 +68,7 @@ class Team(Visitor):
         }
         return {part for part, is_tested in tested.items() if is_tested}
 
-    def is_complete(self) -> bool:
+    def _is_complete(self) -> bool:
         """First tries to add the admins who are lacking."""
         for _ in range(ADMINS - len(self.admins)):
             self._names += 1

@@ -21,14 +21,17 @@ from checker import (
     judge_marks,
     judge_periods,
     judge_rules,
+    judge_sign_in,
+    judge_upheavals,
 )
 from checker.case import Case, Verdicts
 from checker.chain import Chain
-from checker.check import NEEDS, PROMISES, read_chain, report
+from checker.check import NEEDS, PROMISES, SIGN_IN, UPHEAVALS, read_chain, report
 from checker.demo import demo
 from checker.extremes import extreme_events
 from checker.history import Ask, Entry, History, Json
 from checker.load import Load, is_overdue
+from checker.provider import Provider
 from checker.queries import QUERIES
 
 WRONG_HASH = "0x" + "ab" * 32
@@ -105,7 +108,7 @@ class DoctoredRecords(unittest.TestCase):
         (folder / "profile.toml").write_text(PROFILE)
         (folder / "extra.jsonl").write_text(extreme_events(1, HISTORY_BLOCKS))
         with demo(binary, folder, folder / "profile.toml", nodes=3) as cluster:
-            load = Load(cluster, record, seed=1)
+            load = Load(cluster, record, seed=1, provider=Provider("127.0.0.1"))
             load.prepare()
             load.examine(QUERIES, is_overdue)
             cls.examination = history.load(record)
@@ -145,7 +148,7 @@ class DoctoredRecords(unittest.TestCase):
         return "\n".join(fault for _, fault in verdicts if fault)
 
     def test_the_honest_record_keeps_every_promise(self) -> None:
-        for promise in PROMISES:
+        for promise in PROMISES + SIGN_IN:
             with self.subTest(promise.__name__):
                 self.assertTrue(*report(Case(self.honest, self.chain), promise))
 
@@ -153,7 +156,7 @@ class DoctoredRecords(unittest.TestCase):
         silent = [replace(e, status=history.NO_REPLY, reply="timed out", retry_after=None) for e in self.honest.entries]
         for entries in ([], silent):
             case = Case(History(self.honest.setting, entries), self.chain)
-            self.assertEqual([promise.__name__ for promise in PROMISES if report(case, promise)[0]], [])
+            self.assertEqual([promise.__name__ for promise in PROMISES + SIGN_IN if report(case, promise)[0]], [])
 
     def test_a_promise_is_not_kept_with_a_part_untested(self) -> None:
         for promise, part in ((judge_history.tokens, 401), (judge_history.fund_limits, 403), (judge_answers.sql, "pg")):
@@ -422,6 +425,54 @@ class DoctoredRecords(unittest.TestCase):
         self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 200), lambda e: e.status == 401)
         self.caught(judge_history.tokens, "me", lambda e: setattr(e, "status", 401))
 
+    def test_a_session_that_outlives_its_end_or_is_lost(self) -> None:
+        for end in self.honest.answers("logout", "sign_out")[:2]:
+            probes = [e for e in self.honest.of("session") if e.ask["note"]["person"] == end.ask["note"]["person"]]
+            self.assertTrue(probes)
+            for probe in {probe.ask["note"]["gave"]: probe for probe in probes}.values():
+                self.caught_in(judge_sign_in.sessions, probe, lambda e: setattr(e, "status", 200))
+        self.caught(judge_sign_in.sessions, "session", lambda e: setattr(e, "status", 401))
+        self.assertIn("had ended", self.faults(judge_sign_in.sessions, self.with_upheavals()))
+
+    def test_rights_that_a_group_does_not_have(self) -> None:
+        self.caught(judge_sign_in.group_rights, "session", lambda e: e.reply.update(funds=None))
+        self.caught(judge_sign_in.group_rights, "session", lambda e: e.reply.update(role="admin"))
+        for kind in ("session_holdings", "finish_login"):
+            self.caught(judge_sign_in.group_rights, kind, lambda e: setattr(e, "status", 200), lambda e: not e.answered)
+
+    def with_upheavals(self) -> list[Entry]:
+        """The record, as if the cluster had been restored and had lost n3 after the first examination."""
+
+        def changed(entry: Entry) -> Entry:
+            if entry.kind == "users":
+                return replace(entry, reply={"users": [*entry.reply["users"], {"name": "recovery"}]})
+            nodes = [node for node in entry.reply["nodes"] if node["name"] != "n3"]
+            return replace(entry, reply=entry.reply | {"nodes": nodes})
+
+        moment = self.examination.entries[-1].done
+        status = replace(self.honest.answers("status")[-1], sent=moment, done=moment)
+        later = {e.sent for e in self.honest.answers("users", "status") if e.sent > moment and not e.user}
+        return [status, *(changed(entry) if entry.sent in later else entry for entry in self.honest.entries)]
+
+    def test_an_upheaval_that_did_not_happen_or_lost_something(self) -> None:
+        entries = self.with_upheavals()
+        revoked = self.examination.answers("revoke")[0].ask["subject"]
+        answer = self.examination.answers("statement")[0]
+        last = {entry.kind: entry for entry in entries if entry.answered}
+        forgeries = [
+            replace(answer, sent=entries[-1].sent, done=entries[-1].done, reply=answer.reply | {"lines": None}),
+            *(replace(last[kind], reply={rows: []}) for kind, rows in judge_upheavals.GROWING.items()),
+            replace(last["users"], reply={"users": [{"name": "recovery"}]}),
+            replace(last["users"], reply={"users": [*last["users"].reply["users"], {"name": revoked}]}),
+        ]
+        for promise in UPHEAVALS.values():
+            self.assertIn("UNTESTED", report(Case(self.honest, self.chain), promise)[1])
+            self.assertTrue(*report(Case(History(self.honest.setting, entries), self.chain), promise))
+            for forged in forgeries:
+                self.assertTrue(self.faults(promise, [*entries, forged]), forged.kind)
+        returned = replace(last["status"], reply=entries[0].reply)
+        self.assertIn("listed again", self.faults(judge_upheavals.members, [*entries, returned]))
+
     def test_a_leak(self) -> None:
         self.caught(judge_history.fund_limits, "me", lambda e: e.reply.update(funds=list(self.honest.setting["funds"])))
 
@@ -448,7 +499,7 @@ class DoctoredRecords(unittest.TestCase):
 
     def test_one_examination_tests_every_promise_that_needs_no_last_listing(self) -> None:
         case = Case(self.examination, self.chain)
-        left = {promise.__name__ for promise in PROMISES if not report(case, promise)[0]}
+        left = {promise.__name__ for promise in PROMISES + SIGN_IN if not report(case, promise)[0]}
         by_listings = {"undecoded", "unexplained", "tokens_rules", "query_log", "admin_log", "log_windows"}
         self.assertEqual(left - {"stalls_explained", "heals"}, by_listings)
 

@@ -1,7 +1,10 @@
 //! The second judge: the Python checker in `checker/`, whose clients ask beside the harness's under the same faults.
 
+use super::file::{Lane, Scenario};
+use super::network::ROUTER;
 use crate::chain::{Chain, Site};
 use crate::process::{Process, run};
+use crate::wait::{require, until};
 use anyhow::{Context, Result, ensure};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,6 +12,7 @@ use std::time::Duration;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const SUMMONS: &str = "checker.summons";
+const PROVIDER_PEM: &str = "provider.pem";
 const LINES_SHOWN: usize = 200;
 
 pub struct Checker<'a> {
@@ -27,6 +31,13 @@ pub fn add_extreme_events(site: &Site, profile: &mut toml::Table, seed: u64) -> 
     Ok(())
 }
 
+/// Makes the certificate of the checker's identity provider, and gives what to put before a node's command to trust it.
+pub fn certify_provider(site: &Site) -> Result<Vec<String>> {
+    let made = rcgen::generate_simple_self_signed([ROUTER.to_owned()])?;
+    let pem = site.write(PROVIDER_PEM, &(made.cert.pem() + &made.signing_key.serialize_pem()))?;
+    Ok(vec!["env".into(), format!("SSL_CERT_FILE={}", pem.display())])
+}
+
 impl<'a> Checker<'a> {
     pub fn start(site: &'a Site, chain: &Chain, manifest: &Path, seed: u64, analysts: usize) -> Result<Self> {
         let record = site.dir.join("checker.jsonl");
@@ -38,6 +49,8 @@ impl<'a> Checker<'a> {
             format!("--seed={seed}"),
             format!("--clients={analysts}"),
             format!("--summons={}", site.dir.join(SUMMONS).display()),
+            format!("--provider={ROUTER}"),
+            format!("--provider-pem={}", site.dir.join(PROVIDER_PEM).display()),
         ];
         let recording = start(site, "record", &arguments)?;
         Ok(Self { site, record, recording })
@@ -52,6 +65,13 @@ impl<'a> Checker<'a> {
         self.site.dir.join(SUMMONS).exists()
     }
 
+    /// Summons it, and waits until it has made every kind of change and asked every kind of question.
+    pub async fn examine(&self) -> Result<()> {
+        self.summon()?;
+        until("the checker's examination", || async { require(!self.is_examining(), self.recording.last_words(8)) })
+            .await
+    }
+
     /// Has the clients stop, and ask each node what it has kept. Every fault must have ended.
     pub async fn finish(&self) -> Result<()> {
         self.recording.signal("TERM")?;
@@ -59,9 +79,11 @@ impl<'a> Checker<'a> {
     }
 
     /// Returns the report, which is the error if a promise was broken or never put to the test.
-    pub async fn judge(&self, chain: &Chain, allows_named_losses: bool) -> Result<String> {
+    pub async fn judge(&self, chain: &Chain, scenario: &Scenario) -> Result<String> {
         let mut arguments = vec![self.record.display().to_string(), format!("--corvid={}", chain.rpc().url())];
-        arguments.extend(allows_named_losses.then(|| "--allow-named-losses".into()));
+        arguments.extend(scenario.may_lose_log_entries().then(|| "--allow-named-losses".into()));
+        let faults = scenario.lanes.iter().flat_map(Lane::with_inner).flat_map(|lane| &lane.faults);
+        arguments.extend(faults.filter_map(|fault| Some(format!("--expect={}", fault.promise()?))));
         outcome(&start(self.site, "check", &arguments)?).await
     }
 }

@@ -125,6 +125,10 @@ pub enum Action {
     ThrottledArchive(u32),
     /// Just after W has moved, every node's folder is lost and the sources prune history. At the end `restore` is run.
     TotalLoss,
+    /// A node is added in place of the last, which is drained and removed.
+    Replace,
+    /// The last node is killed, another is added in its place, and it is removed.
+    ReplaceDead,
     /// At the end the archive goes back to what it held when the fault began.
     OlderArchive,
     /// A doomed branch of this depth.
@@ -152,6 +156,15 @@ impl Action {
         matches!(self, Self::ArchiveGone | Self::OlderArchive) || self.needs_a_bucket()
     }
 
+    pub fn changes_members(&self) -> bool {
+        matches!(self, Self::Replace | Self::ReplaceDead)
+    }
+
+    /// The checker's promise that only this fault puts to the test.
+    pub fn promise(&self) -> Option<&'static str> {
+        if *self == Self::TotalLoss { Some("restores") } else { self.changes_members().then_some("members") }
+    }
+
     pub fn needs_a_bucket(&self) -> bool {
         matches!(self, Self::SlowArchive(_) | Self::FailingArchive(_) | Self::ThrottledArchive(_))
     }
@@ -169,6 +182,11 @@ fn anyone() -> Vec<Aim> {
     vec![Aim::Random]
 }
 
+/// What follows `prefix` in a node's options.
+fn option<'a>(options: &'a str, prefix: &str) -> Option<&'a str> {
+    options.split(',').find_map(|option| option.strip_prefix(prefix))
+}
+
 impl Scenario {
     pub fn read(path: &Path) -> Result<Self> {
         let parse = || Self::parse(&std::fs::read_to_string(path)?);
@@ -180,6 +198,12 @@ impl Scenario {
         corvid_sim::Profile::parse(&scenario.chain.to_string())?;
         ensure!((2..=super::network::MAX_NODES).contains(&scenario.nodes.len()), "too few or too many nodes");
         ensure!(scenario.sources > 0 && scenario.calm >= 0.0, "it needs a source, and `calm` cannot be negative");
+        let last_roles = scenario.nodes.last().and_then(|options| option(options, "roles="));
+        ensure!(
+            !scenario.uses(Action::changes_members)
+                || last_roles.is_some_and(|roles| roles.contains("ledger") && !roles.contains("query")),
+            "to be replaced, the last node needs `roles` with ledger and without query"
+        );
         for lane in scenario.lanes.iter().flat_map(Lane::with_inner) {
             ensure!(!lane.faults.is_empty() && !lane.targets.is_empty(), "a lane needs faults and targets");
             ensure!(0.0 <= lane.lasts.0 && lane.lasts.0 <= lane.lasts.1, "`lasts` must be [least, most]");
@@ -187,11 +211,10 @@ impl Scenario {
             let aims = |aims: [Aim; 2]| aims.iter().any(|aim| lane.targets.contains(aim));
             let destroys = lane.faults.iter().any(|action| matches!(action, Action::Wipe | Action::FlipBits(_)));
             ensure!(!(destroys && aims([Aim::Most, Aim::All])), "losing most disks at once is outside the fault model");
-            let can_restore = lane.targets == [Aim::All] && scenario.analysts == 0;
+            let can_restore = !scenario.uses(|it| *it == Action::FullDisk || it.changes_members());
             ensure!(
-                !lane.faults.contains(&Action::TotalLoss)
-                    || (can_restore && !scenario.uses(|it| *it == Action::FullDisk)),
-                "`total_loss` must aim at \"all\", and goes with neither `analysts` nor `full_disk`"
+                !lane.faults.contains(&Action::TotalLoss) || (can_restore && lane.targets == [Aim::All]),
+                "`total_loss` must aim at \"all\", and goes with neither `replace` nor `full_disk`"
             );
             let is_no_share = |it: &Action| matches!(it, Action::FailingArchive(share) if !(0.0..=1.0).contains(share));
             ensure!(!lane.faults.iter().any(is_no_share), "`failing_archive` takes a share from 0 to 1");
@@ -219,7 +242,8 @@ impl Scenario {
         let takes_back_most = |lane: &Lane| {
             lane.faults.contains(&Action::OlderDisk) && lane.targets.iter().any(|it| matches!(it, Aim::Most | Aim::All))
         };
-        self.lanes.iter().flat_map(Lane::with_inner).any(takes_back_most) || self.uses(|it| *it == Action::OlderArchive)
+        self.lanes.iter().flat_map(Lane::with_inner).any(takes_back_most)
+            || self.uses(|it| matches!(it, Action::OlderArchive | Action::TotalLoss))
     }
 
     /// What it adds to each node's configuration.
@@ -229,7 +253,7 @@ impl Scenario {
 
     /// Each node's.
     pub fn zones(&self) -> Vec<Option<&str>> {
-        self.nodes.iter().map(|options| options.split(',').find_map(|option| option.strip_prefix("zone="))).collect()
+        self.nodes.iter().map(|options| option(options, "zone=")).collect()
     }
 }
 

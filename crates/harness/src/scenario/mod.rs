@@ -9,6 +9,7 @@ mod network;
 mod node_faults;
 mod service;
 mod source_faults;
+mod succession;
 mod voters;
 
 pub use file::Scenario;
@@ -31,6 +32,7 @@ use rand::prelude::*;
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use succession::Succession;
 use tokio::time::sleep;
 
 /// The record's name in a scenario's folder.
@@ -67,16 +69,23 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     let profile = site.write("profile.toml", &profile.to_string())?;
     let chain = Chain::prepare(site, profile, network::ROUTER, scenario.sources)?;
     let archive = Archive::start(scenario, site).await?;
-    let cluster = build_cluster(scenario, site, &chain, &archive)?;
+    let environment = [archive.wrapper(), checker::certify_provider(site)?].concat();
+    let on_host = |index| [network::enter(index), environment.clone()].concat();
+    let mut cluster = build_cluster(scenario, site, &chain, &archive, on_host)?;
     let recorder = Recorder::to_file(&site.dir.join(RECORD_FILE))?;
     chain.start().await?;
+    let last = scenario.nodes.len() - 1;
+    let founder = cluster.nodes.pop_if(|_| scenario.uses(Action::changes_members));
+    let succession = founder.map(|it| Succession::start(site, it, &scenario.nodes[last], on_host(last))).transpose()?;
     cluster.start()?;
     let load = Load::start(&scenario.load, &cluster.target(&chain)?, &recorder)?;
     let manifest = site.dir.join("cluster/cluster.json");
     let start_checker = || Checker::start(site, &chain, &manifest, scenario.seed, scenario.analysts);
     let checker = (scenario.analysts > 0).then(start_checker).transpose()?;
     let trial = async {
-        inflict(scenario, &chain, &cluster, &archive, &recorder, checker.as_ref()).await?;
+        let nemesis =
+            Nemesis::new(scenario, &chain, &cluster, &archive, &recorder, checker.as_ref(), succession.as_ref());
+        inflict(scenario, &nemesis).await?;
         heal(&chain, &cluster, &recorder).await
     };
     let outcome = tokio::select! {
@@ -90,17 +99,20 @@ pub async fn run(scenario: &Scenario, site: &Site) -> Result<String> {
     chain.start().await?;
     let recorded = OptionFuture::from(checker.as_ref().map(Checker::finish)).await;
     cluster.kill()?;
+    let successors = succession.map(Succession::end).transpose()?;
     let report = check_against_chain(&recorder.take(), chain.rpc(), chain.funds()?).await?;
-    let judged = checker.as_ref().map(|checker| checker.judge(&chain, scenario.may_lose_log_entries()));
+    // The checker reads the headers that a total loss has had the sources prune.
+    chain.control("release", &serde_json::json!({})).await?;
+    let judged = checker.as_ref().map(|checker| checker.judge(&chain, scenario));
     let second = recorded.transpose().and(OptionFuture::from(judged).await.transpose());
     let second = match (report.full_verdict(), second) {
         (Err(first), Err(second)) => bail!("{first:#}\n{second:#}"),
         (first, second) => first.and(second)?,
     };
     // To a client, a panic in one request looks like any other 503.
-    for node in &cluster.nodes {
-        let log = std::fs::read(site.log(&node.name))?;
-        ensure!(!String::from_utf8_lossy(&log).contains("panicked at"), "{} panicked", node.name);
+    for name in cluster.nodes.iter().map(|node| &node.name).chain(successors.iter().flatten()) {
+        let log = std::fs::read(site.log(name))?;
+        ensure!(!String::from_utf8_lossy(&log).contains("panicked at"), "{name} panicked");
     }
     Ok(format!("{report}{}", second.map(|second| second + "\n").unwrap_or_default()))
 }
@@ -109,7 +121,13 @@ fn clock_file(node_dir: &Path) -> PathBuf {
     node_dir.with_extension("clock")
 }
 
-fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain, archive: &Archive) -> Result<Cluster> {
+fn build_cluster(
+    scenario: &Scenario,
+    site: &Site,
+    chain: &Chain,
+    archive: &Archive,
+    on_host: impl Fn(usize) -> Vec<String>,
+) -> Result<Cluster> {
     let spec = |(node, options): (usize, &String)| NodeSpec { host: network::address(node), options: options.clone() };
     let specs: Vec<_> = scenario.nodes.iter().enumerate().map(spec).collect();
     let mut cluster = Cluster::init_with(site, chain, &specs, |init| archive.name_in(init))?;
@@ -121,8 +139,7 @@ fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain, archive: &Arch
         if scenario.uses(|action| matches!(action, Action::Clock(_))) {
             node.process.wrap(machine::with_fake_clock(&clock_file(&node.dir))?);
         }
-        node.process.wrap(archive.wrapper());
-        node.process.wrap(network::enter(index));
+        node.process.wrap(on_host(index));
         if scenario.uses(|action| *action == Action::FullDisk) {
             machine::mount_small_disk(&node.dir)?;
         }
@@ -130,16 +147,9 @@ fn build_cluster(scenario: &Scenario, site: &Site, chain: &Chain, archive: &Arch
     Ok(cluster)
 }
 
-async fn inflict(
-    scenario: &Scenario,
-    chain: &Chain,
-    cluster: &Cluster,
-    archive: &Archive,
-    recorder: &Recorder,
-    checker: Option<&Checker<'_>>,
-) -> Result<()> {
+async fn inflict(scenario: &Scenario, nemesis: &Nemesis<'_>) -> Result<()> {
+    let &Nemesis { chain, cluster, recorder, checker, .. } = nemesis;
     let history_events = corvid_sim::Profile::load(&chain.profile)?.history_events as f64;
-    let nemesis = Nemesis::new(scenario, chain, cluster, archive, recorder);
     let calm = || async {
         cluster.clients[0].certified(chain.history_end()).await?;
         sleep(Duration::from_secs_f64(scenario.calm)).await;

@@ -1,7 +1,9 @@
 //! Carries out a scenario's lanes: it picks each fault's victims, and keeps the faults within the fault model.
 
 use super::archive::Archive;
+use super::checker::Checker;
 use super::file::{Action, Aim, Lane, Scenario, Service};
+use super::succession::Succession;
 use super::voters::{Standing, Voters};
 use super::{node_faults, service};
 use crate::chain::Chain;
@@ -29,7 +31,9 @@ pub struct Nemesis<'a> {
     pub(super) chain: &'a Chain,
     pub(super) cluster: &'a Cluster,
     pub(super) recorder: &'a Recorder,
+    pub(super) checker: Option<&'a Checker<'a>>,
     archive: &'a Archive,
+    succession: Option<&'a Succession<'a>>,
     settings: String,
     zones: Vec<Option<&'a str>>,
     /// Held while a node suffers a fault: each suffers one at a time.
@@ -52,6 +56,8 @@ impl<'a> Nemesis<'a> {
         cluster: &'a Cluster,
         archive: &'a Archive,
         recorder: &'a Recorder,
+        checker: Option<&'a Checker<'a>>,
+        succession: Option<&'a Succession<'a>>,
     ) -> Self {
         let nodes = cluster.nodes.iter().map(|_| Mutex::new(())).collect();
         let (voters, zones) = (Voters::new(&cluster.manifest.nodes), scenario.zones());
@@ -60,7 +66,9 @@ impl<'a> Nemesis<'a> {
             chain,
             cluster,
             recorder,
+            checker,
             archive,
+            succession,
             settings: scenario.settings(),
             zones,
             nodes,
@@ -78,6 +86,10 @@ impl<'a> Nemesis<'a> {
         for action in lane.faults.iter().cycle().take(lane.times.unwrap_or(lane.faults.len())) {
             let lasts = Duration::from_secs_f64(rng.random_range(lane.lasts.0..=lane.lasts.1));
             let aim = *lane.targets.choose(&mut rng).expect("a lane has targets");
+            // There must be one of everything that has to outlive it.
+            if let Some(checker) = self.checker.filter(|_| action.promise().is_some()) {
+                checker.examine().await?;
+            }
             if lane.before_checkpoint {
                 until("a checkpoint to be imminent", || self.checkpoint_is_imminent()).await?;
             }
@@ -108,7 +120,8 @@ impl<'a> Nemesis<'a> {
         rng: &mut StdRng,
     ) -> Result<()> {
         let loses_data = action.loses_data() || lane.meanwhile.as_ref().is_some_and(|it| it.uses(&Action::loses_data));
-        let is_wide = aim.is_wide() || action.hits_the_archive() || lane.meanwhile.is_some();
+        let has_no_victim = action.hits_the_archive() || action.changes_members();
+        let is_wide = aim.is_wide() || has_no_victim || lane.meanwhile.is_some();
         let disk = OptionFuture::from((loses_data && outer.is_none()).then(|| self.disk.lock())).await;
         let _wide = OptionFuture::from((is_wide && outer.is_none()).then(|| self.wide.lock())).await;
         let taken = outer.unwrap_or_default();
@@ -117,7 +130,7 @@ impl<'a> Nemesis<'a> {
             service::await_slack(&self.spared(taken), outer.is_some()).await?;
         }
         let (victims, aim, _held) =
-            if action.hits_the_archive() { (Vec::new(), aim, Vec::new()) } else { self.seize(aim, taken, rng).await };
+            if has_no_victim { (Vec::new(), aim, Vec::new()) } else { self.seize(aim, taken, rng).await };
         let from = now();
         let before: Vec<_> = victims.iter().map(|&victim| self.voters.standing(victim)).collect();
         if !matches!(action, Action::Clock(_)) {
@@ -136,6 +149,9 @@ impl<'a> Nemesis<'a> {
         };
         let what = if action.hits_the_archive() {
             self.archive.strike(action, hold).await.map(|()| action.name())?
+        } else if let Some(succession) = self.succession.filter(|_| action.changes_members()) {
+            tokio::try_join!(succession.replace(self.cluster, *action == Action::ReplaceDead), hold)?;
+            action.name()
         } else if *action == Action::TotalLoss {
             self.cluster.lose_everything(self.chain).await?;
             hold.await?;
@@ -148,7 +164,7 @@ impl<'a> Nemesis<'a> {
             format!("{action:?} {aim:?} {}{notes}", names.join(" "))
         };
         let reach = match (aim, action) {
-            _ if action.hits_the_archive() => Reach::Wide,
+            _ if has_no_victim => Reach::Wide,
             (Aim::All, Action::Kill) => Reach::AllNodes,
             (Aim::All | Aim::Most, _) => Reach::Wide,
             (Aim::Zone | Aim::LeadersZone, _) => Reach::OneZone,
