@@ -9,5 +9,5 @@ The checker is right to pass that, and the test's random load can make such a pa
 
 **Fix.** The test picks a page whose first row is of an earlier block than its last. Its three forgeries are the same.
 
-An independent review by a model confirmed that mechanism with made-up entries, and found a second. Only the last reply for a page is judged, and an uncertified one could hide the forged one.
-The last certified one is now judged. The other replies for that page still are not.
+An independent review by a model confirmed that mechanism with made-up entries, and found a second. Only the last reply for a page was judged, and an uncertified one could hide the forged one.
+[Every reply is now judged](checker-judges-one-reply-for-a-page.md).
