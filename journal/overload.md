@@ -29,6 +29,18 @@ With a zone lost, more questions are silent than before. They used to be refused
 2. [A late look-up began again as a wide query](bugs/late-look-ups-began-again.md).
 3. [Costly questions of many users were refused late](bugs/crowds-were-refused-late.md).
 
+## Fewer turns for a crowd
+
+We then let [turns that end late narrow the crowd's share](bugs/crowds-were-refused-late.md), and lost a zone for 90 s at 100 questions a second. Each debug build ran once, and the machine was busier during the run before.
+
+| | Answered: before; after | Silent | Silent in the last 30 s |
+|---|---|---|---|
+| Funds | 45%; 83% | 20%; 7% | 19%; none |
+| Wallets | 1.5%; 0.5% | 26%; 5% | 24%; 1% |
+| Transactions, in SQL | 48%; 62% | 43%; 37% | 43%; 40% |
+
+SQL hardly gained. Its prompt look-ups widen the share as fast as its late ones narrow it. Narrowing faster would refuse the prompt ones too, since nothing tells them apart on arrival.
+
 ## What remains
 
 A question that has a turn waits for its reads for as long as the bucket replies. That is the likely cause of the silence that is left, though we traced no question: [a small node gives 32 turns of each kind](bugs/crowds-were-refused-late.md), and only one

@@ -14,8 +14,11 @@ For wide queries and uploads the crowd is 64 users, since those are expected to 
 
 **Cost.** If many slow questions end together, some that were refused would have had a turn in time. [The figures](../overload.md).
 
-**Open.** Many users together get twice the least number of turns, which is 32 of a kind on a small node. If the bucket or the cores suffice for one question a second, each of those takes half a minute, and a client that waits 15 s sees silence.
-Fewer turns would let a few long questions shut everyone else out. Ending late questions would waste their work, and give their turns to others that end the same way. Neither was built.
+**Late answers.** Many users together get twice the least number of turns, which is 32 of a kind on a small node. If the bucket or the cores suffice for one question a second, each of those takes half a minute, and a client that waits 15 s sees silence.
+So while eight users are being refused, each turn that takes over 4 s leaves one fewer, and each prompt one adds one. A turn of over a minute does not count, so long questions shut nobody out.
+Three earlier forms failed on virtual time. Starting every crowd with few turns refused a burst that must be answered. Deriving the number from the turns that had ended never came down, since those end in batches. Holding back those who waited already refused them late.
+
+**Open.** The first half minute of an overload is as before, and so is a kind whose questions are partly prompt.
 The questions of a crowd's first 2 s, and those of the eight users, may also still wait out their patience.
 
-**Test.** `costly_questions_of_many_users_are_answered_or_refused_at_once`. `a_burst_of_many_users…` and `a_crowd_keeps_nobody…` guard what must still be answered, and `known_issue_the_least_turns_are_given…` shows what is open.
+**Test.** `costly_questions_of_many_users_are_answered_or_refused_at_once` and `a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers`. `a_burst_of_many_users…` and `a_crowd_keeps_nobody…` guard what must still be answered, and `known_issue_the_least_turns_are_given…` shows what is open.

@@ -56,17 +56,10 @@ pub fn find(columns: &[TypedColumn]) -> Option<(usize, &str)> {
     };
     // A fund whose name looks like a label parts the rows of a total, so the rows are parted in several ways.
     let is_marked = |row: usize| first.values[row].is_empty() || has_label(row);
-    // A total has no date or address of its own.
-    let is_like_a_neighbour = |row: usize| {
-        let repeats = |it: &csv::StringRecord| {
-            it[row].is_empty() || [row.wrapping_sub(1), row + 1].iter().any(|&next| it.get(next) == Some(&it[row]))
-        };
-        others.iter().all(|it| it.kind == ColumnType::Text || repeats(&it.values))
-    };
     let markings: [&dyn Fn(usize) -> bool; 4] = [
         &is_marked,
         &|row| texts.iter().any(|it| has_stem(&it.values[row])),
-        &|row| texts.first().is_some_and(|it| it.values[row].is_empty()) && is_like_a_neighbour(row),
+        &|row| texts.first().is_some_and(|it| it.values[row].is_empty()),
         &|row| (row == 0 || row + 1 == count) && is_marked(row),
     ];
     let of_marked = markings.into_iter().find_map(|is_marked| {

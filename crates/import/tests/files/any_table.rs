@@ -173,7 +173,10 @@ fn a_total_is_told_by_all_its_columns() {
 fn a_ledger_is_not_refused_for_a_row_that_adds_up_by_chance() {
     let refused_line =
         |rows: &str| import::any_table(format!("date,amount,memo\n{rows}").as_bytes(), None).err().map(|it| it.line);
-    assert_eq!(refused_line("2025-01-01,100,Fee\n2025-01-02,200,Fee\n2025-01-03,300,\n2025-01-04,50,Rent"), None);
+    assert_eq!(
+        refused_line("2025-01-01,100,Fee\n2025-01-02,200,Fee\n2025-01-31,300,\n2025-02-04,50,Rent"),
+        Some(Some(4))
+    );
     for memo in ["", "Net fee", "Total Return"] {
         let day = |third: u32| format!("2025-01-01,100,Fee\n2025-01-01,200,Fee\n2025-01-01,{third}00,{memo}\n");
         assert_eq!(refused_line(&String::from_iter((1..40).map(day))), None, "{memo}");
