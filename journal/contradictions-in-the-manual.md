@@ -17,10 +17,10 @@ If the product broke the stronger statement, that was a bug. The words changed o
 | 8. One of three members restarts only while both others are up | Words | That dates from before the record. Tried: with one down, a second restarted, and questions were answered after 3 s |
 | 9. Lag and answers with a zone lost | Open | 5 s is a target and 10 s the promise, and 1.7 s was the worst seen. But questions do fail if the bucket cannot keep up. [That is partly fixed](overload.md), and the pages now lead to the known issue |
 | 10. A limited analyst learns nothing of other funds | Words, and open | To hide that a wallet is shared would let a certificate claim all of it with no warning, so both promises cannot hold. A period belongs to no fund. [The version's number](what-no-check-can-tell.md#keys-and-rights) is open |
-| 11. The error of a query whose user loses a fund | A bug, of [the errors](outcomes.md) | Tried: SQL gave the 403 that the manual promises, but said that the token was revoked |
+| 11. The error of a query whose user loses a fund | Fixed in the product | Tried: SQL said that the token was revoked. [It now gives 503, as holdings do](bugs/errors-that-gave-wrong-advice.md) |
 | 12. A version's number is never used again | Fixed in the product | [slow-clock-reuses-a-version](bugs/slow-clock-reuses-a-version.md). Two histories of a conflict gave their numbers out before either knew of the other, which is beyond the fault model |
 | 13. The same answer for ever | Words | To keep a wrong answer after its fix was never meant, nor to hold back a new warning. `--until` is part of a reconciliation's bound, and [a closed period now pins it](bugs/closed-periods-breaks-moved-with-w.md) |
-| 14. A gap is listed only when every endpoint was tried | A bug, of [the false reports](outcomes.md) | It held only for the endpoints of the worker that reports |
+| 14. A gap is listed only when every endpoint was tried | Open | It holds only for the endpoints of the worker that reports. [reports-that-were-slightly-false](bugs/reports-that-were-slightly-false.md) has the options |
 | 15. A revoked token works nowhere | Fixed in the product | [signed-out-access-token-works-again](bugs/signed-out-access-token-works-again.md). The four metrics of a node with no quorum only say why it cannot answer. Tried: its 503 gives that reason to any token |
 | 16. The query log has every question within 60 s | The 60 s are fixed. The refusals are a bug, of [the query log](outcomes.md) | [hanging-collector-keeps-its-turn](bugs/hanging-collector-keeps-its-turn.md). Of the refusals, that of a node which cannot write the log can never have an entry |
 | 17. Every earlier configuration opens | Words | A node cannot guess where a cluster's archive is. The upgrade's steps always said so |
@@ -30,7 +30,7 @@ If the product broke the stronger statement, that was a bug. The words changed o
 | 21. No user starves another | Open | [A flood](overload.md) and [one large allocation](bugs/uncharged-memory-ends-a-node.md) are partly fixed. The promise stands, and they are known issues |
 | W, changes and a cold start need the archive | No fix is possible | [Disks that went back look like current ones](bugs/voter-that-missed-two-starts.md#waits-that-stay). It is the price of losing nothing to them. Copies in two zones are that of surviving a zone |
 | One store and a bucket suffice for a write | Meant | [history-in-the-archive](history-in-the-archive.md). A last copy on a store goes only once the bucket's has been read back |
-| A backup has no query log, and losses go unnoticed | Fixed in the product | The stores keep a second copy, and [both losses are named](bugs/restart-hides-older-disks.md). That every restore names one is a false alarm, and a bug of its own |
+| A backup has no query log, and losses go unnoticed | Fixed in the product | The stores keep a second copy, and [both losses are named](bugs/restart-hides-older-disks.md). Every restore names one, since [a real loss would look the same](bugs/possible-losses-that-are-not-real.md) |
 | The log is collected within 60 s, not every 10 | Meant | Each round is now paid for in requests to a bucket. An entry is synced in two zones before its answer is sent |
 | A backup of any size restores, and `demo` and `init` overwrite nothing | Still true, and stated again | Each has a test. Tried: both commands refused, and left the file alone |
 | An upgrade needs an archive and every voter, and old verifiers reject new files | Only from 0.4.0, as the page now says | Any voter of those may alone have a change. Tried: two of three voters of 0.5.0 started under this version. A verifier must reject what it cannot check |
