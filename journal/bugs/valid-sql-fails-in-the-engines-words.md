@@ -16,7 +16,7 @@
 **Options.** The parser's hook for operators could read `IN` itself, but must copy the left operand at each one. A mark among the tokens
 takes one pass.
 
-**What failed.** With the fraction let through, DataFusion was left to fit it to an integer key. So the key's type is checked first.
+**What failed.** A check of fractions against the key's type missed `RANGE '1.5' PRECEDING`, which the parser reads as an interval. That has its own refusal.
 
 **Cost.** One more pass over the tokens.
 

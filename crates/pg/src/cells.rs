@@ -147,9 +147,9 @@ fn timestamps(column: &ArrayRef, zone: Option<&Zone>, is_binary: bool) -> Result
     let (mut cells, mut last, mut text) = (BinaryBuilder::new(), None, ArrayVec::<u8, 48>::new());
     for micros in column {
         if let Some(micros) = micros.filter(|&micros| last.replace(micros) != Some(micros)) {
-            let time = jiff::Timestamp::from_microsecond(micros).map_err(|error| Error::invalid("22008", error))?;
+            let time = query::postgres_time(micros, zone).map_err(|error| Error::invalid("22008", error))?;
             text.clear();
-            text.write_all(with_era(&query::postgres_time(time, zone)).as_bytes())?;
+            text.write_all(with_era(&time).as_bytes())?;
         }
         cells.append_option(micros.and(Some(&text)));
     }

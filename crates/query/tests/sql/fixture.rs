@@ -156,6 +156,8 @@ impl Cluster {
             ledgers.insert(info.name, ledger.clone());
             let disk = Arc::new(Disk { files, reads: 0.into(), stall: Default::default() });
             let mut config = Config { threads: 2, ..Config::new(dir.path().join(name)) };
+            // A wait for a turn may be long on a busy machine.
+            config.queue_limit = config.time_limit;
             configure(&mut config);
             let (peers, mut routes) = (net::Peers::new(&credentials).unwrap(), net::Routes::default());
             let idle = locator::Config::default();

@@ -69,6 +69,15 @@ async fn values_whose_types_the_planner_mistakes_are_answered_or_refused_with_ad
 }
 
 #[tokio::test]
+async fn the_last_day_of_9999_is_written_as_any_other() {
+    expect(&[
+        ("select timestamp '9999-12-31 23:59:59.999999'".into(), "9999-12-31 23:59:59.999999"),
+        ("select timestamptz '9999-12-31 12:00+01'".into(), "9999-12-31 11:00:00+00"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_guard_reaches_into_a_subquery() {
     let cases = [
         ("select k from P where k = 0 or exists (select 1 from Q where n = 4 / k)", "0,2"),

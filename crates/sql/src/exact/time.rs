@@ -213,7 +213,10 @@ pub(crate) fn added(micros: i64, interval: IntervalMonthDayNano, sign: i64, zone
 
 pub fn texts(values: &ArrayRef, zone: &Zone) -> Result<StringArray, QueryError> {
     match values.data_type() {
-        DataType::Timestamp(_, own) => each_time(values, |time| Ok(postgres_time(time, own.as_ref().and(Some(zone))))),
+        DataType::Timestamp(_, own) => {
+            let text = |micros| postgres_time(micros, own.as_ref().and(Some(zone)));
+            micros_of(values)?.iter().map(|time| time.map(text).transpose()).collect()
+        }
         DataType::Date32 => Ok(strict_cast(values, &DataType::Utf8)?.as_string().clone()),
         DataType::Time64(_) => {
             let since_midnight = strict_cast(values, &DataType::Time64(TimeUnit::Microsecond))?;
@@ -254,10 +257,14 @@ fn contradicts_itself(format: &str, text: &str, whole: &BrokenDownTime) -> bool 
 }
 
 /// A time as PostgreSQL writes it, such as `2025-03-31 17:00:00.5+09`. One with no zone is the reading of a clock.
-pub fn postgres_time(time: Timestamp, zone: Option<&Zone>) -> String {
-    let offset = zone.map(|zone| zone.rules().to_offset(time));
-    let wall = offset.unwrap_or(Offset::UTC).to_datetime(time).strftime("%F %T%.f");
-    offset.map_or_else(|| wall.to_string(), |offset| format!("{wall}{offset}"))
+pub fn postgres_time(micros: i64, zone: Option<&Zone>) -> Result<String, QueryError> {
+    let written = || {
+        let local = zone.map_or(Ok(micros), |zone| wall_micros(micros, zone))?;
+        let wall = EPOCH.checked_add(SignedDuration::from_micros(local))?.strftime("%F %T%.f");
+        let offset = Offset::from_seconds(((local - micros) / 1_000_000) as i32)?;
+        Ok(if zone.is_some() { format!("{wall}{offset}") } else { wall.to_string() })
+    };
+    written().map_err(|_: jiff::Error| Mistake::Unsupported.of("a year of over four digits cannot be written as text"))
 }
 
 /// Since 1970. A date or the reading of a clock counts as if it were in UTC.
