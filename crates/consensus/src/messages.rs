@@ -9,7 +9,7 @@ use std::time::Duration;
 /// The wait for a reply to a small message. It is also how long a healed partition can go unnoticed.
 pub const BASE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The slowest rate at which a large message is expected to be sent, synced and applied.
+/// The slowest rate at which a large message is expected to be synced and applied, once it has come.
 const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
 
 /// How long a request is retried, besides the time that its size calls for. It outlasts several elections.
@@ -18,6 +18,7 @@ pub const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a client waits to hear that the state cannot be confirmed. It outlasts one election.
 pub const READ_PATIENCE: Duration = Duration::from_secs(4);
 
+/// How long a call of this size may stand still. The time in which its bytes move does not count.
 pub fn timeout_for(bytes: usize) -> Duration {
     BASE_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
 }

@@ -256,6 +256,10 @@ async fn exchange(
         loop {
             match wire::receive(&mut reader).await? {
                 (Kind::Pulse, _) => pulse.beat(Instant::now()),
+                (Kind::Receipt, _) => {
+                    pulse.beat(Instant::now());
+                    progress.into_iter().for_each(Progress::note_receipt);
+                }
                 (Kind::Misdirected, other) => {
                     let other: String = decode(&other).map_err(io::Error::other)?;
                     return Err(io::Error::other(format!("that address leads to {other}")));

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// Bytes count in steps of this size. So a short message has a fixed time, and a trickle keeps no transfer alive.
-const STEP_BYTES: u64 = 32 << 10;
+pub(crate) const STEP_BYTES: u64 = 32 << 10;
 
 /// How far a transfer has come. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,11 @@ impl Progress {
             moved.last_step = Some(Instant::now());
         }
         moved.bytes += bytes as u64;
+    }
+
+    /// The peer has got further with bytes that were counted when they were written.
+    pub(crate) fn note_receipt(&self) {
+        self.0.lock().last_step = Some(Instant::now());
     }
 
     pub fn bytes(&self) -> u64 {

@@ -3,7 +3,8 @@
 //! A route is answered on the runtime that added it, and a connection moves there with the call. So threads that are busy
 //! with one kind of call delay no other kind.
 
-use crate::socket::Socket;
+use crate::progress::{Progress, STEP_BYTES};
+use crate::socket::{BATCH_BYTES, Socket};
 use crate::upload::{Upload, upload};
 use crate::wire::{self, Frame, Kind, PULSE_INTERVAL};
 use crate::{Call, Credentials, CredentialsError, Threads, supervisor};
@@ -15,7 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::{runtime::Handle, task::JoinSet};
+use tokio::{runtime::Handle, task::JoinSet, time::Instant};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 /// How long a stranger may hold a connection before it has shown a certificate.
@@ -178,7 +179,8 @@ impl Serving {
     async fn answer(&self, connection: &mut TlsStream<Socket>, request: Vec<u8>) -> io::Result<()> {
         let (name, callee, upload_bytes, call) = parse(&request)?;
         let (feed, upload) = upload(upload_bytes);
-        connection.get_mut().0.progress = (upload_bytes > 0).then(|| upload.progress());
+        let uploaded = upload.progress();
+        connection.get_mut().0.progress = (upload_bytes > 0).then(|| uploaded.clone());
         let route = self.route(name, callee);
         let pulses = route.as_ref().is_ok_and(|route| route.pulses);
         let replies = route.and_then(|Route { handler, .. }| {
@@ -188,7 +190,7 @@ impl Serving {
         drop(request);
 
         let (mut reader, mut writer) = tokio::io::split(&mut *connection);
-        let mut replying = std::pin::pin!(reply(replies, &mut writer, pulses).fuse());
+        let mut replying = std::pin::pin!(reply(replies, &mut writer, pulses, uploaded).fuse());
         let mut last = None;
         {
             let mut receiving = std::pin::pin!(feed.run(&mut reader));
@@ -215,10 +217,21 @@ impl Serving {
 }
 
 async fn next_request(connection: &mut TlsStream<Socket>) -> io::Result<Vec<u8>> {
-    match wire::receive(connection).await? {
-        (Kind::Call, request) => Ok(request),
-        _ => Err(io::ErrorKind::InvalidData.into()),
+    let (Kind::Call, length) = wire::receive_header(connection).await? else {
+        return Err(io::ErrorKind::InvalidData.into());
+    };
+    let (mut request, mut told) = (Vec::with_capacity(length), Instant::now());
+    while let step @ 1.. = (length - request.len()).min(STEP_BYTES as usize) {
+        wire::read_onto(&mut request, connection, step).await?;
+        if told.elapsed() >= PULSE_INTERVAL {
+            Frame::empty(Kind::Receipt).send(connection).await?;
+            told = Instant::now();
+        }
+        if request.len().is_multiple_of(BATCH_BYTES) {
+            tokio::task::yield_now().await;
+        }
     }
+    Ok(request)
 }
 
 /// A request's name, the node that it is for, the length of its upload, and the call.
@@ -229,12 +242,20 @@ fn parse(request: &[u8]) -> io::Result<(&str, Option<&str>, u64, &[u8])> {
 }
 
 /// Sends all frames but the last, which must wait until the whole upload has been read.
-async fn reply<W: AsyncWrite + Unpin>(mut replies: Replies, to: &mut W, pulses: bool) -> io::Result<(&mut W, Frame)> {
+async fn reply<W: AsyncWrite + Unpin>(
+    mut replies: Replies,
+    to: &mut W,
+    pulses: bool,
+    uploaded: Progress,
+) -> io::Result<(&mut W, Frame)> {
     loop {
+        let since = Instant::now();
         let frame = tokio::select! {
             biased;
             frame = replies.next() => frame.expect("replies end with a last frame"),
-            () = async { tokio::time::sleep(PULSE_INTERVAL).await }, if pulses => Frame::empty(Kind::Pulse),
+            () = async { tokio::time::sleep(PULSE_INTERVAL).await }, if pulses => {
+                Frame::empty(if uploaded.last_since(since) > since { Kind::Receipt } else { Kind::Pulse })
+            }
         };
         if frame.is_last() {
             return Ok((to, frame));

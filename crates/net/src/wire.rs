@@ -1,7 +1,7 @@
 //! What travels on a connection: frames, each a kind, a 32-bit length and a postcard value.
 //!
 //! The caller sends one `Call` frame, and then the raw bytes of its upload, if any. The callee sends any number of
-//! `Pulse` and `Item` frames, and ends with `Reply` or `Refusal`. The connection is then free for the next call.
+//! `Pulse`, `Receipt` and `Item` frames, and ends with `Reply` or `Refusal`. The connection is then free for the next call.
 
 use crate::{names, socket::BATCH_BYTES};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -81,6 +81,8 @@ pub(crate) enum Kind {
     Refusal,
     /// The call is for another node. It has the name of the one that got it.
     Misdirected,
+    /// More of the call has come. The caller's last write can be seconds earlier, because of the buffers on the way.
+    Receipt,
 }
 
 /// A frame that is ready to be sent.
@@ -122,16 +124,19 @@ impl Frame {
 }
 
 pub(crate) async fn receive(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(Kind, Vec<u8>)> {
+    let ((kind, length), mut payload) = (receive_header(from).await?, Vec::new());
+    read_onto(&mut payload, from, length).await.map(|()| (kind, payload))
+}
+
+/// A frame's kind, and the length of what follows.
+pub(crate) async fn receive_header(from: &mut (impl AsyncRead + Unpin)) -> io::Result<(Kind, usize)> {
     let mut header = [0; HEADER_BYTES];
     from.read_exact(&mut header).await?;
     let [kind, length @ ..] = header;
-    let kinds = [Kind::Call, Kind::Pulse, Kind::Item, Kind::Reply, Kind::Refusal, Kind::Misdirected];
+    let kinds = [Kind::Call, Kind::Pulse, Kind::Item, Kind::Reply, Kind::Refusal, Kind::Misdirected, Kind::Receipt];
     let kind = kinds.into_iter().find(|k| *k as u8 == kind);
     match (kind, u32::from_le_bytes(length) as usize) {
-        (Some(kind), length @ ..=MAX_MESSAGE_BYTES) => {
-            let mut payload = Vec::new();
-            read_onto(&mut payload, from, length).await.map(|()| (kind, payload))
-        }
+        (Some(kind), length @ ..=MAX_MESSAGE_BYTES) => Ok((kind, length)),
         _ => Err(io::Error::new(ErrorKind::InvalidData, "malformed frame")),
     }
 }

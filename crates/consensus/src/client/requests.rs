@@ -7,6 +7,7 @@ use crate::messages::{Answer, Ask, READ_PATIENCE, SUBMIT_PATIENCE, timeout_for};
 use crate::types::Encoded;
 use async_trait::async_trait;
 use ledger::{Command, HEARTBEAT_INTERVAL, Ledger, LedgerError, Outcome, Refusal, Request, Revision, View, Vitals};
+use net::Transfer;
 use std::sync::atomic::Ordering;
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -15,6 +16,9 @@ use tokio::time::{sleep, timeout};
 
 /// The largest encoded command: a fund list of about a million wallets.
 pub const MAX_COMMAND_BYTES: usize = 64 << 20;
+
+/// A request is waited for while it is on its way, but only so many times over, or repeats would keep it alive for good.
+const AWAITED_COPIES: usize = 3;
 
 /// The pause before the same leader is asked again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,10 +49,10 @@ impl Ledger for Consensus {
         if bytes > MAX_COMMAND_BYTES {
             return Err(Refusal::TooLarge { bytes, most: MAX_COMMAND_BYTES }.into());
         }
-        let mut committed = None;
+        let (mut committed, transfer) = (None, Transfer::default());
         let applied = async {
             loop {
-                let answer = self.ask_leader(Ask::Submit(request.clone()), timeout_for(bytes)).await;
+                let answer = self.send_to_leader(Ask::Submit(request.clone()), &transfer, timeout_for(bytes)).await;
                 let Answer::Applied((result, revision)) = answer else {
                     unreachable!("a request is answered with a result")
                 };
@@ -60,13 +64,13 @@ impl Ledger for Consensus {
                 }
             }
         };
-        match timeout(SUBMIT_PATIENCE + timeout_for(bytes), applied).await {
-            Ok(result) => Ok(result?),
-            Err(_) if let Some(result) = committed.filter(|_| self.leader().is_some()) => {
+        match unless_overdue(bytes, &transfer, applied).await {
+            Some(result) => Ok(result?),
+            None if let Some(result) = committed.filter(|_| self.leader().is_some()) => {
                 let refused = |refusal| format!("{UNRECORDED_REFUSAL}: {refusal}");
                 Err(LedgerError::Unavailable(result.map_or_else(refused, |_| UNRECORDED.into())))
             }
-            Err(_) => Err(self.unavailable()),
+            None => Err(self.unavailable()),
         }
     }
 
@@ -112,6 +116,21 @@ impl Ledger for Consensus {
     }
 }
 
+/// The result of the `work` on a request of so many `bytes`, or `None` once its caller has waited long enough.
+async fn unless_overdue<T>(bytes: usize, transfer: &Transfer, work: impl Future<Output = T>) -> Option<T> {
+    let patience = SUBMIT_PATIENCE + timeout_for(bytes);
+    let sent_in_vain = async {
+        sleep(patience).await;
+        while transfer.progress.bytes() < (AWAITED_COPIES * bytes) as u64 {
+            sleep(RETRY_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        result = transfer.progress.unless_stalled(patience, work) => result,
+        () = sent_in_vain => None,
+    }
+}
+
 impl Consensus {
     /// Waits for a revision that includes everything committed before the call.
     async fn confirm_read(&self) -> Option<Confirmed> {
@@ -143,6 +162,10 @@ impl Consensus {
 
     /// Asks until a leader answers. The attempts are dropped the moment that another leader is heard of.
     pub(crate) async fn ask_leader(&self, ask: Ask, patience: Duration) -> Answer {
+        self.send_to_leader(ask, &Transfer::default(), patience).await
+    }
+
+    async fn send_to_leader(&self, ask: Ask, transfer: &Transfer, patience: Duration) -> Answer {
         let (leader, mut patiences) = (&self.local.leader, [patience; 2]);
         loop {
             let Some(lead) = leader.newest() else {
@@ -152,24 +175,30 @@ impl Consensus {
             let (forward, known) = (Ask::Forward(lead.ballot, ask.clone().into()), Some(lead.clone()));
             let [direct, by_detour] = &mut patiences;
             tokio::select! {
-                answer = self.keep_asking(|| ready(lead.info.callee()), &ask, direct) => return answer,
-                answer = self.keep_asking(|| leader.next_detour(), &forward, by_detour) => return answer,
+                answer = self.keep_asking(|| ready(lead.info.callee()), &ask, transfer, direct) => return answer,
+                answer = self.keep_asking(|| leader.next_detour(), &forward, transfer, by_detour) => return answer,
                 () = leader.changed_from(&known) => {}
             }
         }
     }
 
-    async fn keep_asking<F>(&self, address: impl Fn() -> F, ask: &Ask, patience: &mut Duration) -> Answer
+    async fn keep_asking<F>(
+        &self,
+        address: impl Fn() -> F,
+        ask: &Ask,
+        transfer: &Transfer,
+        patience: &mut Duration,
+    ) -> Answer
     where
         F: Future<Output = String>,
     {
         loop {
             let address = address().await;
-            match timeout(*patience, self.ask(&address, ask)).await {
-                Ok(Some(answer)) => return answer,
-                Ok(None) => {}
+            match transfer.progress.unless_stalled(*patience, self.send(&address, ask, transfer)).await {
+                Some(Some(answer)) => return answer,
+                Some(None) => {}
                 // The leader may be only slow, and every repeat adds to its load.
-                Err(_) => *patience *= 2,
+                None => *patience *= 2,
             }
             sleep(RETRY_INTERVAL).await;
         }
@@ -177,12 +206,17 @@ impl Consensus {
 
     /// Asks one node, and returns its answer if it leads or need not.
     pub(crate) async fn ask(&self, address: &str, ask: &Ask) -> Option<Answer> {
+        self.send(address, ask, &Transfer::default()).await
+    }
+
+    async fn send(&self, address: &str, ask: &Ask, transfer: &Transfer) -> Option<Answer> {
         let local = &self.local;
         local.alarm.check().ok()?;
         let reply = if address == local.node.callee() {
             local.answer(ask.clone()).await
         } else {
-            local.peers.call(address, ask, SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES)).await.ok()?
+            let patience = SUBMIT_PATIENCE + timeout_for(MAX_COMMAND_BYTES);
+            local.peers.transfer(address, ask, &[], transfer, patience).await.ok()?
         };
         let answer = reply.map_err(|halt| local.alarm.raise(halt)).ok()?;
         match answer {

@@ -26,8 +26,11 @@ pub const IDLE_INTERVAL: Duration = Duration::from_millis(150);
 /// and however busy the ledger, a node sends at most 1,000 batches a second that nobody is waiting for.
 const BATCH_SPACING: Duration = Duration::from_millis(1);
 
-/// Anything larger waits its turn, and goes in pieces so that a slow link is not taken for a silent one.
-const PIECE_BYTES: usize = 256 << 10;
+/// Anything larger waits its turn.
+const LARGE_BYTES: usize = 256 << 10;
+
+/// A message goes in pieces, so that a slow link is not taken for a silent one.
+const PIECE_BYTES: usize = 32 << 10;
 
 /// The rate of one node's large messages to all its mirrors together: half of a gigabit link.
 const LARGE_BYTES_PER_SECOND: f64 = 62.5e6;
@@ -201,7 +204,7 @@ impl Subscriber {
         }
         self.not_before = Instant::now() + BATCH_SPACING * self.outlet.feeds.lock().len() as u32;
         match replica.requests_after(seen) {
-            Some(requests) if requests.iter().map(|request| request.0.len()).sum::<usize>() <= PIECE_BYTES => {
+            Some(requests) if requests.iter().map(|request| request.0.len()).sum::<usize>() <= LARGE_BYTES => {
                 return Some(self.send(Update::of_requests(seen, &requests)?));
             }
             None if self.follow.asks == Asks::Follower => return None,

@@ -22,7 +22,7 @@ const SAVE_AFTER_REQUESTS: Range<u64> = 1000..2000;
 /// The least time between two saves, however busy the ledger.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
-/// How long one member may take to send what was missed, while all its other mirrors ask too.
+/// How long one member may pause in sending what was missed, while all its other mirrors ask too.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Publishes the state in `dir` if it can be brought up to date, and returns the revision that it had there.
@@ -41,7 +41,8 @@ pub async fn resume(consensus: &Consensus, dir: &Path) -> Option<Revision> {
     let call = CatchUp { seen: saved.revision(), confirmed: applied.revision };
     let mut resumed = None;
     for member in consensus.members_to_follow() {
-        let Ok(Some((requests, lineage))) = local.peers.call(&member, &call, CATCH_UP_TIMEOUT).await else { continue };
+        let missed = local.peers.transfer(&member, &call, &[], &net::Transfer::default(), CATCH_UP_TIMEOUT).await;
+        let Ok(Some((requests, lineage))) = missed else { continue };
         let mut state = saved.clone();
         replica::advance(&Arc::new(Replica::new(false)), &mut state, requests).await.ok()?;
         resumed = state.current().filter(|state| state.lineage == lineage).cloned();

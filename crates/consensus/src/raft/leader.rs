@@ -59,9 +59,9 @@ impl LocalNode {
     async fn forward(&self, ballot: Ballot, question: Ask) -> Result<Answer, Halt> {
         let (lead, is_direct) = (self.leader.newest(), self.leader.is_answering() && self.leader.detour().is_none());
         let bytes = if let Ask::Submit(request) = &question { request.0.len() } else { 0 };
+        let (transfer, patience) = (net::Transfer::default(), SUBMIT_PATIENCE + timeout_for(bytes));
         if let Some(lead) = lead.as_ref().filter(|lead| is_direct && lead.ballot == ballot)
-            && let Ok(reply) =
-                self.peers.call(&lead.info.callee(), &question, SUBMIT_PATIENCE + timeout_for(bytes)).await
+            && let Ok(reply) = self.peers.transfer(&lead.info.callee(), &question, &[], &transfer, patience).await
         {
             return reply;
         }

@@ -229,11 +229,11 @@ impl Link {
         &self,
         message: M,
         body: &[Bytes],
-        timeout: Duration,
+        patience: Duration,
     ) -> Result<M::Reply, Unreachable<Types>> {
         let envelope = Envelope { to: self.to, generation: self.from()?.generation, message };
-        let (address, pulse) = (self.listed.callee(), net::Pulse::default());
-        let reply = self.network.peers.upload(&address, &envelope, body, &pulse, timeout).await;
+        let (address, transfer) = (self.listed.callee(), net::Transfer::default());
+        let reply = self.network.peers.transfer(&address, &envelope, body, &transfer, patience).await;
         reply.map_err(|error| Unreachable::new(&error))?.map_err(|absent| Unreachable::new(&absent))
     }
 }

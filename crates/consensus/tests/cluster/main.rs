@@ -5,6 +5,7 @@ mod conflicts;
 mod links;
 mod membership;
 mod mirrors;
+mod narrow_links;
 mod older_disks;
 mod ownership;
 mod record;

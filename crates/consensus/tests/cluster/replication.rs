@@ -19,7 +19,7 @@ pub fn commit_until(cluster: &Cluster, revision: u64) {
     }
 }
 
-fn import_of(wallets: u64) -> Command {
+pub fn import_of(wallets: u64) -> Command {
     let wallet = |from_block| Ownership { wallet: [7; 20].into(), from_block, to_block: None };
     Command::ImportFunds([("giant".into(), (0..wallets).map(wallet).collect())].into())
 }
