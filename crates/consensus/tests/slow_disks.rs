@@ -1,4 +1,4 @@
-//! Every member's disk takes longer to sync than Raft's election timeout.
+//! Every member's disk takes longer to sync than Raft's election timeout, and some hang.
 
 #![cfg(target_os = "linux")]
 
@@ -7,16 +7,25 @@
 mod rig;
 
 use ledger::{Command, Ledger};
+use parking_lot::Mutex;
 use std::ffi::c_int;
+use std::path::PathBuf;
 use std::time::Duration;
 
 const SYNC_TIME: Duration = Duration::from_millis(800);
 
+/// No sync of a file ends while its folder is listed here.
+static HUNG: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
 /// Takes the place of the C library's, in this test's program only.
 #[allow(unsafe_code)]
 #[unsafe(no_mangle)]
-extern "C" fn fdatasync(_: c_int) -> c_int {
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    let file = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
     std::thread::sleep(SYNC_TIME);
+    while HUNG.lock().iter().any(|folder| file.starts_with(folder)) {
+        std::thread::sleep(SYNC_TIME);
+    }
     0
 }
 
@@ -60,4 +69,18 @@ fn a_request_that_is_repeated_while_it_waits_for_a_sync_is_appended_once() {
     // The record's steps and the node's health count too.
     let appended = (cluster.read(0).revision.0 - before.0) as u32;
     assert!((REQUESTS..REQUESTS + 50).contains(&appended), "{appended}");
+}
+
+#[test]
+fn a_ledger_that_can_commit_nothing_stops_confirming_reads() {
+    let cluster = rig::Cluster::running(3);
+    let leader = cluster.leader();
+    *HUNG.lock() = [1, 2].map(|nth| cluster.dir((leader + nth) % 3).canonicalize().unwrap()).into();
+    assert_eq!(cluster.try_write(leader), None);
+    for n in 0..3 {
+        rig::eventually("a read to be refused", || cluster.try_read(n).is_none().then_some(()));
+    }
+    HUNG.lock().clear();
+    let mark = cluster.write(leader);
+    (0..3).for_each(|n| cluster.assert_holds(n, &[mark]));
 }

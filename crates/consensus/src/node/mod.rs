@@ -102,6 +102,8 @@ pub struct LeaderState {
     /// When each node was last heard.
     pub heard: BTreeMap<NodeName, Instant>,
     pub claims: Claims,
+    /// The index of the first entry that is yet to be applied, and since when it has been that.
+    pub awaited: Option<(u64, Instant)>,
 }
 
 /// The member that each node's heartbeats say it runs.

@@ -1,7 +1,7 @@
 //! What a member does while it leads: take requests, confirm reads, hear heartbeats and act on them.
 
 use crate::halt::Halt;
-use crate::messages::{Answer, Ask, Lead, Position, SUBMIT_PATIENCE, timeout_for};
+use crate::messages::{Answer, Ask, BASE_TIMEOUT, Lead, Position, SUBMIT_PATIENCE, timeout_for};
 use crate::node::{Claims, LeaderState, LocalMember, LocalNode, Raft};
 use crate::raft::membership::{self, DEAF_AFTER};
 use crate::types::{Ballot, LogId, MemberId, Metrics, NOBODY, Types, Vote, encode};
@@ -17,6 +17,11 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 /// would sit out does not cost an election.
 const UNANSWERED_AFTER: Duration = Duration::from_secs(2);
 
+/// A leader that has committed none of its entries for this long confirms no reads. Voters answer its heartbeats even
+/// while their disks hang, and what waits may be a dispute, which withdraws blocks that are certified.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+const STUCK: &str = "it leads the ledger and can commit nothing: too few voters save its entries";
+
 /// Under which the member reports its problem.
 pub const PROBLEM_KEY: &str = "ledger";
 
@@ -27,7 +32,10 @@ impl LocalNode {
     pub async fn answer(&self, ask: Ask) -> Result<Answer, Halt> {
         self.alarm.check()?;
         let answer = match (ask, self.member()) {
-            (Ask::Problem, _) => Some(Answer::Problem(self.vitals.problem(PROBLEM_KEY))),
+            (Ask::Problem, member) => {
+                let stuck = member.filter(|member| member.is_stuck()).map(|_| STUCK.into());
+                Some(Answer::Problem(self.vitals.problem(PROBLEM_KEY).or(stuck)))
+            }
             (Ask::Forward(ballot, ask), _) => return self.forward(ballot, *ask).await,
             (Ask::Position, Some(member)) => {
                 member.wake().await;
@@ -37,6 +45,17 @@ impl LocalNode {
             (_, None) => None,
         };
         Ok(answer.unwrap_or_else(|| Answer::Elsewhere(self.leader.newest())))
+    }
+
+    /// Whether a quorum answers a leader after this is called. A member stays in touch for a while after that has ended.
+    pub async fn has_working_leader(&self) -> bool {
+        let Some(leader) = self.leader.newest().map(|lead| lead.info.callee()) else { return false };
+        let reply = if leader == self.node.callee() {
+            timeout(BASE_TIMEOUT, self.answer(Ask::Read)).await.ok()
+        } else {
+            self.peers.call(&leader, &Ask::Read, BASE_TIMEOUT).await.ok()
+        };
+        matches!(reply, Some(Ok(Answer::Read(_))))
     }
 
     fn position(&self, member: &LocalMember) -> Option<Position> {
@@ -72,6 +91,7 @@ impl LocalNode {
         let raft = member.raft.get()?;
         match ask {
             Ask::Submit(request) => member.proposals.propose(raft, request).await.map(Answer::Applied),
+            Ask::Read if member.is_stuck() => None,
             Ask::Read => {
                 raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
                 Some(Answer::Read(member.applied.lock().clone().into()))
@@ -124,7 +144,7 @@ impl LocalNode {
         if let Some(predecessor) = self.leader.newest() {
             detector.suspect(predecessor.info.name);
         }
-        LeaderState { began: Instant::now(), detector, heard: BTreeMap::new(), claims: Claims::new() }
+        LeaderState { began: Instant::now(), detector, heard: BTreeMap::new(), claims: Claims::new(), awaited: None }
     }
 
     async fn lead(&self, member: &LocalMember, raft: &Raft, ballot: Option<Ballot>) {
@@ -154,6 +174,7 @@ impl LocalNode {
             let (commands, change) = {
                 let mut leading = member.leader_state.lock();
                 let Some(leading) = leading.as_mut() else { return };
+                leading.note_awaited(&metrics);
                 if awake_since.elapsed() > DEAF_AFTER && !leading.hears_a_quorum(&metrics) {
                     awake_since = Instant::now();
                     changes.spawn(hand_over(raft.clone(), metrics));
@@ -179,7 +200,20 @@ impl LocalNode {
     }
 }
 
+impl LocalMember {
+    fn is_stuck(&self) -> bool {
+        let awaited = self.leader_state.lock().as_ref().and_then(|leading| leading.awaited);
+        awaited.is_some_and(|(_, since)| since.elapsed() > STUCK_AFTER)
+    }
+}
+
 impl LeaderState {
+    fn note_awaited(&mut self, metrics: &Metrics) {
+        let next = metrics.last_applied.map_or(0, |id| id.index + 1);
+        let same = self.awaited.filter(|&(index, _)| index == next);
+        self.awaited = (metrics.last_log_index >= Some(next)).then(|| same.unwrap_or((next, Instant::now())));
+    }
+
     fn unheard(&self, name: &NodeName) -> Duration {
         self.heard.get(name).map_or(DEAF_AFTER + self.began.elapsed(), Instant::elapsed)
     }

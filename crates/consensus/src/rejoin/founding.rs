@@ -94,7 +94,9 @@ impl LocalNode {
             // A restarted member goes on in its own generation without the archive, which may be slow.
             surveyor.record = None;
             surveyor.ask_members(self, member).await;
-            if surveyor.decide(&self.standing(member), false) == Decision::Join(member.generation) {
+            if surveyor.decide(&self.standing(member), false) == Decision::Join(member.generation)
+                && !self.would_waste_trust(folder, &surveyor, member).await
+            {
                 return Start::Join(member.generation);
             }
             surveyor.read_record(self, member).await;
@@ -105,6 +107,7 @@ impl LocalNode {
             let is_overruled =
                 own.last.is_some() && surveyor.last_header().is_some_and(|last| own.generation.number < last.overrules);
             let problem = match surveyor.decide(&own, has_waited) {
+                Decision::Join(_) if self.would_waste_trust(folder, &surveyor, member).await => None,
                 Decision::Join(generation) => match self.check_joining(&surveyor, member, machine).await {
                     Ok(()) if is_overruled => return Start::GiveWay(generation),
                     Ok(()) => return Start::Join(generation),
@@ -135,6 +138,12 @@ impl LocalNode {
                 self.vitals.set_problem(PROBLEM_KEY, Some(told.insert(problem).clone()));
             }
         }
+    }
+
+    /// Joining uses up an operator's word, and survivors may not have noticed yet that their quorum is gone.
+    async fn would_waste_trust(&self, folder: &Folder, surveyor: &Surveyor, member: &LocalMember) -> bool {
+        let has_seat = surveyor.others.iter().any(|(other, _)| other.seats(member.id));
+        waiting(|| folder.is_trusted()) && !has_seat && !self.has_working_leader().await
     }
 
     /// The member that began the record has compared its log with those of the members that it gave a seat.

@@ -146,7 +146,7 @@ impl LocalNode {
         tokio::select! {
             () = self.until_over(&member) => Ok(()),
             never = self.take_seat(&member, raft, is_founder) => match never {},
-            never = drop_trust(&member, folder) => match never {},
+            never = drop_trust(self, &member, folder) => match never {},
             never = keep_log_short(&member, raft) => match never {},
             never = self.keep_looking(&member) => match never {},
             fatal = self.follow_leadership(&member, raft) => Err(io::Error::other(fatal)),
@@ -230,12 +230,15 @@ impl LocalNode {
 }
 
 /// A member that has a leader waits for nobody. An operator's word that the others are gone must not wait for a later outage.
-async fn drop_trust(member: &LocalMember, folder: &Folder) -> Infallible {
+async fn drop_trust(local: &LocalNode, member: &LocalMember, folder: &Folder) -> Infallible {
     loop {
         sleep(LONGEST_INTERVAL).await;
-        if member.is_in_touch() {
-            let folder = folder.clone();
-            spawn_blocking(move || folder.is_trusted().then(|| folder.unmark_trusted())).await.ok();
+        let (read, changed) = (folder.clone(), folder.clone());
+        if member.is_in_touch()
+            && spawn_blocking(move || read.is_trusted()).await.unwrap_or(false)
+            && local.has_working_leader().await
+        {
+            spawn_blocking(move || changed.unmark_trusted()).await.ok();
         }
     }
 }

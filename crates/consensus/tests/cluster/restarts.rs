@@ -72,6 +72,18 @@ fn the_operators_word_to_a_member_that_has_a_leader_does_not_wait_for_a_later_ou
 }
 
 #[test]
+fn the_operators_word_holds_beside_a_survivor_that_has_yet_to_miss_the_others() {
+    let mut cluster = Cluster::running(5);
+    (0..5).for_each(|n| cluster.await_own_vote(n));
+    let (mark, leader) = (cluster.write(0), cluster.leader());
+    (1..5).for_each(|nth| cluster.kill((leader + nth) % 5));
+    let trusted = (leader + 1) % 5;
+    consensus::trust_disk(&cluster.dir(trusted)).unwrap();
+    cluster.start(trusted);
+    cluster.assert_holds(trusted, &[mark, cluster.write(trusted)]);
+}
+
+#[test]
 fn a_voter_that_restarts_beside_a_quorum_begins_no_generation() {
     let mut cluster = Cluster::running(3);
     (0..3).for_each(|n| cluster.await_own_vote(n));
