@@ -6,6 +6,7 @@
 
 **Cause.** It had to have no date, and to add up in every column of numbers, even a year's.
 
-**Fix.** A column that has one value throughout is left out of that test.
+**Fix.** A date that every row has counts as none, and one column that adds up in four digits is enough.
+We first only left out columns with one value. An independent test got past that with a column of fees, and with one that numbered the rows.
 
 **Test.** `a_total_is_told_by_all_its_columns`.

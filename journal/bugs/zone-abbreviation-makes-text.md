@@ -6,6 +6,7 @@
 
 **Cause.** `EST` is in the database of zones, and was refused as doubtful. `EDT`, `BST` and `GMT+2` are not, so those cells did not look like times at all.
 
-**Fix.** A date and a time with one more word, or a name that ends in `Time`, looks like a moment, and is refused for its zone. A longer remark stays text.
+**Fix.** A date and a time with one more word, a code such as `-0500 EST`, or a name that ends in `Time`, looks like a moment, and is refused for its zone. A longer remark stays text.
+Our first fix lacked the codes, which an independent test found.
 
 **Test.** `a_time_is_kept_as_it_is_written_or_refused`.

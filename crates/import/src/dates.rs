@@ -89,9 +89,10 @@ impl<'a> Written<'a> {
         self.zone.split('[').find(|part| !part.is_empty()).map(api::parse_zone).transpose().or(Err(NO_DATE))
     }
 
-    /// Whether it ends in what people write for a zone, as `EDT`, `GMT+2` and `Pacific Time` are, and not in a remark.
+    /// Whether it ends in what people write for a zone, as `EDT`, `UTC +2` and `Pacific Time` are, and not in a remark.
     pub fn may_have_zone(&self) -> bool {
-        self.zone.split_whitespace().count() == 1 || self.zone.trim_end_matches(')').ends_with(" Time")
+        let (words, is_code) = (self.zone.split_whitespace().count(), !self.zone.contains(char::is_lowercase));
+        words == 1 || (matches!(words, 2 | 3) && is_code) || self.zone.trim_end_matches(')').ends_with(" Time")
     }
 
     /// Whether its year has two digits that a spreadsheet takes for the last century, and SQL for this one.

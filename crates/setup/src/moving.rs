@@ -69,6 +69,9 @@ pub async fn arrive(
     for copy in &copies {
         copy.note_move(new).await.or_else(|error| if accepts_older { Ok(()) } else { Err(error) })?;
     }
+    if consent.accept_older_copy && !is_empty {
+        Record::note_cut_short(new).await?;
+    }
     Ok(new.note_arrival().await?)
 }
 

@@ -136,7 +136,7 @@ impl Restore {
         let planned = self.revive(Backup::new(record.state.genesis().context(UNFOUNDED)?)).await?.genesis;
         let founding = Founding::plan(&self.layout, &archive, (planned.chain, planned.chain_kind))?;
         self.check_record(old, &record).await?;
-        let mut copies = self.check_other_copies(old).await?;
+        let called = self.check_other_copies(old, &[]).await?;
         self.check_disks_are_needless(old, &record).await?;
         if self.take_over {
             founding.begin()?;
@@ -147,12 +147,10 @@ impl Restore {
         } else if let Some(node) = old.archive.call_roll().await? {
             bail!("the old cluster is alive: {node} is running on {}. {WAYS_ON}", old.location);
         }
-        if copies.is_empty() {
-            // A place that seemed gone may only have been away.
-            copies = self.check_other_copies(old).await?;
-        }
+        // Meanwhile a place that seemed gone may have come back, and so may a cluster that runs there.
+        let copies = self.check_other_copies(old, &called).await?;
         // What is lost may have given out later versions, and a higher W.
-        if (self.accept_older_copy || old.has_left_its_place().await) {
+        if self.accept_older_copy || old.has_left_its_place().await {
             record.state.skip_versions(Timestamp::now().as_millisecond().try_into()?);
         }
         let mut backup = old.backup_of(&record).await?;
@@ -180,11 +178,12 @@ impl Restore {
 
     /// A restore from a copy neither hears nor stops a cluster that uses another, and lacks what that has recorded there.
     ///
-    /// Gives the other copies that can be read.
-    async fn check_other_copies(&self, old: &Predecessor) -> Result<Vec<Archive>> {
+    /// Gives the other copies that can be read. Those that were `called` have had their roll call.
+    async fn check_other_copies(&self, old: &Predecessor, called: &[Archive]) -> Result<Vec<Archive>> {
         let named = old.named_place().cloned();
         let copies = moving::other_copies(&old.archive, &old.keys.archive, named, self.accept_older_copy).await?;
-        moving::check_unused(&copies, self.accept_older_copy).await?;
+        let uncalled = copies.iter().filter(|copy| called.iter().all(|it| it.location() != copy.location()));
+        moving::check_unused(&Vec::from_iter(uncalled.cloned()), self.accept_older_copy).await?;
         Ok(copies)
     }
 

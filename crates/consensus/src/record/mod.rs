@@ -20,6 +20,7 @@ const ENTRIES: &str = "record";
 const SNAPSHOTS: &str = "snapshots";
 const OWNER: &str = "owner";
 const MADE_FOR: &str = "made-for";
+const CUT_SHORT: &str = "cut-short";
 
 /// The first byte of an entry. Requests and snapshots say their own.
 const FORMAT: u8 = 1;
@@ -92,16 +93,21 @@ impl RecordLog {
 
     /// The cluster for which `restore` ran last, if it ever has.
     pub async fn owner(&self) -> Result<Option<String>> {
-        self.cluster_in(OWNER).await
+        self.text_of(OWNER).await
     }
 
     /// The cluster for which `set-archive` made this archive anew, if it has.
     pub async fn made_for(&self) -> Result<Option<String>> {
-        self.cluster_in(MADE_FOR).await
+        self.text_of(MADE_FOR).await
     }
 
-    async fn cluster_in(&self, object: &str) -> Result<Option<String>> {
-        Ok(unless_damaged(self.0.archive().get(object).await)?.map(|id| String::from_utf8_lossy(&id).into()))
+    /// Whether the operator has accepted this record, up to the entry `last`, in place of one that may have gone on.
+    pub async fn is_cut_short_at(&self, last: u64) -> Result<bool> {
+        Ok(self.text_of(CUT_SHORT).await? == Some(last.to_string()))
+    }
+
+    async fn text_of(&self, object: &str) -> Result<Option<String>> {
+        Ok(unless_damaged(self.0.archive().get(object).await)?.map(|text| String::from_utf8_lossy(&text).into()))
     }
 
     async fn set_owner(&self, cluster: &str) -> Result<()> {

@@ -75,6 +75,11 @@ impl Record {
         archive.put(super::MADE_FOR, cluster.to_owned().into()).await
     }
 
+    /// Notes that a lost copy may have had later entries. Members whose disks lack those then give them up.
+    pub async fn note_cut_short(archive: &Archive) -> Result<()> {
+        archive.put(super::CUT_SHORT, Self::length(archive).await?.to_string().into()).await
+    }
+
     /// Whether `restore` has given `archive` to another cluster. That of 0.5.0 named no owner, and left only its entries.
     pub async fn is_taken_from(archive: &Archive, cluster: &str) -> Result<bool> {
         let log = RecordLog::new(archive);

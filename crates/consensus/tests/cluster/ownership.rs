@@ -131,6 +131,22 @@ fn a_replaced_cluster_begins_no_record_in_an_archive_that_was_made_anew_for_its_
 }
 
 #[test]
+fn empty_disks_give_up_what_an_older_copy_lacks_and_nothing_otherwise() {
+    for (is_older, is_wiped) in [(false, true), (true, false), (true, true)] {
+        let mut cluster = founded();
+        cluster.write(0);
+        cluster.kill_all();
+        if is_older {
+            block_on(consensus::Record::note_cut_short(&cluster.archive.archive())).unwrap();
+        }
+        (0..3).filter(|_| is_wiped).for_each(|nth| cluster.wipe(nth));
+        cluster.start_all(0..3);
+        let view = eventually("a read", || cluster.try_read(0));
+        assert_eq!(view.is_restoring(), is_older && is_wiped);
+    }
+}
+
+#[test]
 fn a_replaced_cluster_that_remembers_more_than_its_successor_has_recorded_stays_down() {
     let (mut old, image) = far_past_an_image();
     old.kill_all();

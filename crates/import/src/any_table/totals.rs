@@ -78,13 +78,13 @@ pub fn find(columns: &[TypedColumn]) -> Option<(usize, &str)> {
         likely.find_map(|(row, [above, below])| adds_up(row, above, below))
     });
     let of_all_others = |(row, rest): (usize, Range<usize>)| {
-        // A date or a year that every row has says nothing of this one.
+        // A date that every row has says nothing of this one.
         let is_blank =
             |it: &TypedColumn| it.values[row].is_empty() || it.values.iter().all(|value| *value == it.values[row]);
-        let figures = || numeric.iter().filter(|it| !is_blank(it)).map(|&column| Figure { column, row });
+        let mut figures = numeric.iter().map(|&column| Figure { column, row });
         let is_bare = others.iter().all(|it| it.kind == ColumnType::Text || is_blank(it));
-        let is_total = is_bare && figures().all(|it| it.adds_up(rest.clone(), false) > Some(1));
-        figures().find(|it| is_total && it.is_telling()).map(|it| (row, &*it.column.name))
+        let is_total = |it: &Figure| is_bare && it.is_telling() && it.adds_up(rest.clone(), false) > Some(1);
+        figures.find(is_total).map(|it| (row, &*it.column.name))
     };
     let last = count.checked_sub(1)?;
     of_marked.or_else(|| [(last, 0..last), (0, 1..count)].into_iter().find_map(of_all_others))

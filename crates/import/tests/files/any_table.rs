@@ -162,7 +162,7 @@ fn a_total_is_told_by_all_its_columns() {
         ("Date,Fund,Value\n2025-12-31,Oak,100.50\n2025-12-31,Elm,200.25\n2025-12-31,,300.75", Some(4)),
         ("Fund,Day,Value\nOak,2025-12-31,100.50\nElm,2025-12-31,200.25\nGroup,2025-12-31,300.75", Some(4)),
         ("Fund,Year,Value\nOak,2025,100.50\nElm,2025,200.25\nGroup,2025,300.75", Some(4)),
-        ("Fund,Year,Value\nOak,2023,100.50\nElm,2024,200.25\nYew,2025,300.75", None),
+        ("Fund,Fee,Value\nOak,5,100.50\nElm,0,200.25\nGroup,5,300.75", Some(4)),
         ("Fund,Year,Value\nOak,2025,100.50\nTotal Return,2025,7\nElm,2025,200.25", None),
     ] {
         assert_eq!(import::any_table(file.as_bytes(), None).err().and_then(|it| it.line), line, "{file}");
@@ -197,6 +197,7 @@ fn a_time_is_kept_as_it_is_written_or_refused() {
         ("2025-07-01 17:00 EST", "summer time"),
         ("9 Jun 2025 17:00 EDT", "give its offset"),
         ("9 Jun 2025 17:00 GMT+2", "give its offset"),
+        ("9 Jun 2025 17:00 -0500 EST", "give its offset"),
         ("9 Jun 2025 17:00 Pacific Daylight Time", "give its offset"),
         ("9 Jun 2025 17:00 called the client", "text: 9 Jun"),
         ("31-Dec-45", "either century"),

@@ -387,6 +387,24 @@ async fn a_copy_is_not_restored_while_the_archive_is_only_away() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_is_not_restored_if_the_archive_goes_on_after_its_roll_call() -> Result<()> {
+    let it = Archived::new(false).await?;
+    let (backup, second, later) = (it.back_up().await?, it.dir().join("second"), it.dir().join("later"));
+    it.tamper(|stored| copy(stored, &second)).await?;
+    verdict(it.admin(), &["users", "add", "late"]).await?;
+    it.world.cluster.kill()?;
+    fs::rename(it.stored(), &later)?;
+    copy(&second, &it.stored())?;
+    let (call, stored) = (second.join("roll-call"), it.stored());
+    let go_on = tokio::spawn(async move {
+        until("the roll call", || std::future::ready(require(call.exists(), "none yet"))).await?;
+        copy(&later, &stored)
+    });
+    assert_not_restored(it.restore("refused", &[text(&backup), "--archive", text(&second)]), "is an old copy");
+    go_on.await?
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restore_waits_until_a_lost_archive_has_the_query_log_again() -> Result<()> {
     let it = Archived::new(false).await?;
     let (backup, cluster) = (it.back_up().await?, &it.world.cluster);
