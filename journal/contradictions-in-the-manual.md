@@ -18,11 +18,11 @@ If the product broke the stronger statement, that was a bug. The words changed o
 | 9. Lag and answers with a zone lost | Open | 5 s is a target and 10 s the promise, and 1.7 s was the worst seen. But questions do fail if the bucket cannot keep up. [That is partly fixed](overload.md), and the pages now lead to the known issue |
 | 10. A limited analyst learns nothing of other funds | Words, and open | To hide that a wallet is shared would let a certificate claim all of it with no warning, so both promises cannot hold. A period belongs to no fund. [The version's number](what-no-check-can-tell.md#keys-and-rights) is open |
 | 11. The error of a query whose user loses a fund | Fixed in the product | Tried: SQL said that the token was revoked. [It now gives 503, as holdings do](bugs/errors-that-gave-wrong-advice.md) |
-| 12. A version's number is never used again | Fixed in the product | [slow-clock-reuses-a-version](bugs/slow-clock-reuses-a-version.md). Two histories of a conflict gave their numbers out before either knew of the other, which is beyond the fault model |
+| 12. A version's number is never used again | Fixed in the product | [slow-clock-reuses-a-version](bugs/slow-clock-reuses-a-version.md). Two histories of a conflict gave their numbers out before either knew of the other, which is beyond the fault model. So is [an old copy of a lost archive](bugs/older-copy-reuses-versions.md) |
 | 13. The same answer for ever | Words | To keep a wrong answer after its fix was never meant, nor to hold back a new warning. `--until` is part of a reconciliation's bound, and [a closed period now pins it](bugs/closed-periods-breaks-moved-with-w.md) |
 | 14. A gap is listed only when every endpoint was tried | Open | It holds only for the endpoints of the worker that reports. [reports-that-were-slightly-false](bugs/reports-that-were-slightly-false.md) has the options |
 | 15. A revoked token works nowhere | Fixed in the product | [signed-out-access-token-works-again](bugs/signed-out-access-token-works-again.md). The four metrics of a node with no quorum only say why it cannot answer. Tried: its 503 gives that reason to any token |
-| 16. The query log has every question within 60 s | The 60 s are fixed. The refusals are a bug, of [the query log](outcomes.md) | [hanging-collector-keeps-its-turn](bugs/hanging-collector-keeps-its-turn.md). Of the refusals, that of a node which cannot write the log can never have an entry |
+| 16. The query log has every question within 60 s | The 60 s are fixed. For the refusals no fix is possible | [hanging-collector-keeps-its-turn](bugs/hanging-collector-keeps-its-turn.md). A node that cannot write the log [must still say so](bugs/possible-losses-that-are-not-real.md), and that refusal can have no entry |
 | 17. Every earlier configuration opens | Words | A node cannot guess where a cluster's archive is. The upgrade's steps always said so |
 | 18. Exports name their bound, never look whole, and have no limit | Words | psql writes a `\copy` file, and a row with the bound would be a wrong row. A stream has no limit of size, but has a query's ten minutes, which keep it from pinning files for ever |
 | 19. `--no-items` | Words | The commit that added it refused the three other options. Tried: each refusal names the pair |
