@@ -197,11 +197,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | row-passes-as-a-title | Fixed | [row-passes-as-a-title](bugs/row-passes-as-a-title.md) | `a_row_above_the_header_is_no_title_though_its_amount_is_the_year` |
 | w-stands-with-no-reason | Fixed | [w-stands-with-no-reason](bugs/w-stands-with-no-reason.md) | `a_watched_endpoints_latest_failure_stands_until_it_replies`, `an_endpoint_that_stops_below_the_signers_checkpoint_is_named` |
 | pattern-in-a-cell-ends-a-node | Fixed by the limits on patterns | [one-search-cannot-be-stopped](bugs/one-search-cannot-be-stopped.md) | `what_one_call_would_take_too_much_for_is_refused` |
-| chain-of-links-is-rejected | **Open.** No fix has been tried | [chain-of-links-is-rejected](bugs/chain-of-links-is-rejected.md) | None |
 | dispute-invents-a-fall-in-time | Fixed | [dispute-invents-a-fall-in-time](bugs/dispute-invents-a-fall-in-time.md) | `the_times_of_two_histories_make_no_fall` |
 | replay-never-gives-up | Fixed | [replay-never-gives-up](bugs/replay-never-gives-up.md) | `a_rate_limit_that_outlasted_the_patience_is_not_waited_for_again` |
-| bare-limit-on-receipts-stops-w | **Open.** No fix has been tried | [bare-limit-on-receipts-stops-w](bugs/bare-limit-on-receipts-stops-w.md) | `known_issue_a_bare_limit_on_a_blocks_receipts_passes_for_a_rate_limit` |
-| silent-spare-signer-slows-backfill | **Open**, as is its delay of the tip. No fix has been tried | [silent-spare-signer-slows-backfill](bugs/silent-spare-signer-slows-backfill.md) | `known_issue_a_silent_spare_signer_is_waited_for` |
 | late-mark-names-a-loss-for-good | Fixed. It made a test fail now and then | [late-mark-names-a-loss-for-good](bugs/late-mark-names-a-loss-for-good.md) | `a_mark_that_outlives_a_lost_round_names_no_loss_once_that_is_back` |
 | number-formats-end-a-node | Fixed | [number-formats-end-a-node](bugs/number-formats-end-a-node.md) | `a_long_format_in_many_styles_is_refused_before_it_is_parsed` |
 
@@ -312,7 +309,6 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | window-planning-runs-on | Fixed by a limit of 100 calls | [window-planning-runs-on](bugs/window-planning-runs-on.md) | `what_a_pass_that_cannot_be_stopped_would_take_long_for_is_refused` |
 | sliced-arrays-refused | Fixed | [sliced-arrays-refused](bugs/sliced-arrays-refused.md) | `lists_that_are_built_in_slices_are_charged_for_their_own_bytes` |
 | nested-nullif-doubles | Fixed | [nested-nullif-doubles](bugs/nested-nullif-doubles.md) | `nested_nullif_of_hex_does_not_double_the_plan` |
-| nested-calls-copy-a-literal | **Open.** No fix has been tried | [nested-calls-copy-a-literal](bugs/nested-calls-copy-a-literal.md) | None |
 | K165, nested joins that swap | Fixed, at no cost | [nested-joins-swap-for-ever](bugs/nested-joins-swap-for-ever.md) | `nested_joins_with_no_equality_each_swap_their_sides_once` |
 
 ### Overload
@@ -323,31 +319,114 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K146 | Partly fixed by the same change. After a restart under load, W stood for 4 s and not 23. Open: 19% of questions waited over 15 s. Not tried with 46 nodes, or with the bucket stopped | [overload](overload.md) | `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record` |
 | K147 | Not shown to be fixed. A sum failed once on one machine because reads crowded the bucket, which is fixed. That run was not repeated, and a smaller one passed both before and after | [overload](overload.md) | `a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record` |
 | K149 | Partly fixed. Just after a backfill, 19% of questions had no reply in 15 s, where 45% had none, in one noisy run each. A crowd may now be refused a turn that would have come in time. The locator's merge is unchanged | [late-look-ups-began-again](bugs/late-look-ups-began-again.md), [crowds-were-refused-late](bugs/crowds-were-refused-late.md) | `a_look_up_that_is_late_does_not_begin_again_as_a_wide_query`, `costly_questions_of_many_users_are_answered_or_refused_at_once` |
-| Questions that have a turn are slow in an overload | Open. Fewer turns would let long questions shut others out, and ending late ones would waste their work. Neither was built | [crowds-were-refused-late](bugs/crowds-were-refused-late.md) | `known_issue_the_least_turns_are_given_however_late_that_makes_each_answer` |
+| Questions that have a turn are slow in an overload | Partly fixed. With a zone lost for 90 s, 12% had no reply in 15 s, where 27% had none. Open for the first half minute, and for SQL look-ups | [crowds-were-refused-late](bugs/crowds-were-refused-late.md) | `a_lasting_overload_by_many_users_gets_the_capacity_in_timely_answers`, `known_issue_the_least_turns_are_given_however_late_that_makes_each_answer` |
 | K152 | Open, not attempted | [overload](overload.md) | None |
 | K155 | Open at tens of thousands of requests a second, which was not tried. At 500 a second on a debug build, 6% had no reply in 15 s, where 30% had none, in one noisy run each | [overload](overload.md) | None at that rate |
 
-### Open, with no fix tried yet
+### Copies of the archive, the ledger's links, and more on users' files
 
-Those with a K number have the expected failures that [the known issues](../docs/known-issues.md) name. Of the others, only replaced-cluster-writes-the-log has one.
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| older-copy-reuses-versions | Fixed, also for `set-archive`, unless no backup names the lost archive. Numbers jump after a move too | [older-copy-reuses-versions](bugs/older-copy-reuses-versions.md) | `a_restore_from_a_copy_gives_no_version_a_number_that_the_lost_archive_may_have_had`, `empty_disks_give_up_what_an_older_copy_lacks_and_nothing_otherwise` |
+| restore-passes-an-absent-original | Fixed, also if the old cluster wakes meanwhile. Open for a folder that is unmounted throughout, which looks moved | [restore-passes-an-absent-original](bugs/restore-passes-an-absent-original.md) | `a_copy_is_not_restored_while_the_archive_is_only_away`, `a_copy_is_not_restored_if_the_archive_goes_on_after_its_roll_call` |
+| restore-shuts-out-the-logs-copies | Fixed. A restore just after a mending may need consent | [restore-shuts-out-the-logs-copies](bugs/restore-shuts-out-the-logs-copies.md) | `a_restore_waits_until_a_lost_archive_has_the_query_log_again` |
+| set-archive-beside-a-live-cluster | Fixed. A move takes 25 s | [set-archive-beside-a-live-cluster](bugs/set-archive-beside-a-live-cluster.md) | `the_archive_of_a_running_cluster_is_not_left_behind` |
+| old-cluster-takes-the-remade-archive | Fixed | [old-cluster-takes-the-remade-archive](bugs/old-cluster-takes-the-remade-archive.md) | `a_replaced_cluster_begins_no_record_in_an_archive_that_was_made_anew_for_its_successor` |
+| old-folder-ends-a-successor-of-0.5.0 | Fixed | [old-folder-ends-a-successor-of-0.5.0](bugs/old-folder-ends-a-successor-of-0.5.0.md) | `a_replaced_cluster_cannot_move_an_archive_that_names_no_owner` |
+| failed-roll-call-passes-for-silence | Fixed. An old place that takes no writes needs consent | [failed-roll-call-passes-for-silence](bugs/failed-roll-call-passes-for-silence.md) | `a_roll_call_that_cannot_be_made_does_not_pass_for_silence` |
+| killed-restore-cannot-be-repeated | Fixed. It is part of K176 | [killed-restore-cannot-be-repeated](bugs/killed-restore-cannot-be-repeated.md) | `a_restore_that_fails_at_its_last_files_can_be_run_again_and_one_that_has_ended_cannot` |
+| old-lost-piece-holds-every-store | Fixed for stores that join from now on. It is the rest of K176 | [old-lost-piece-holds-every-store](bugs/old-lost-piece-holds-every-store.md) | `a_piece_that_0_3_lost_holds_up_the_removal_of_no_store_that_joined_later` |
+| replaced-cluster-writes-the-log | Fixed | [replaced-cluster-writes-the-log](bugs/replaced-cluster-writes-the-log.md) | `a_replaced_cluster_archives_its_last_entries_and_gives_its_successor_no_false_loss` |
+| refused-change-reads-as-made | Fixed | [refused-change-reads-as-made](bugs/refused-change-reads-as-made.md) | `the_note_of_a_change_says_no_success_unless_the_log_has_its_outcome` |
+| query-log-upkeep-leads | Three are fixed, and three more are no new bugs | [query-log-upkeep-leads](bugs/query-log-upkeep-leads.md) | `a_node_that_collectors_cannot_read_makes_its_own_round`, `a_mended_archive_is_owed_the_log_until_enough_stores_have_put_it_back` |
+| possible-losses-that-are-not-real | K169, and K170's unlogged refusals. No fix is possible while questions are answered without the archive | [possible-losses-that-are-not-real](bugs/possible-losses-that-are-not-real.md) | Three `known_issue_` tests |
+| per-mille-and-ambiguous-titles | Fixed. Three like leads are no bugs | [per-mille-and-ambiguous-titles](bugs/per-mille-and-ambiguous-titles.md) | `a_rate_or_a_currency_counts_under_each_of_its_signs`, `a_title_whose_date_could_be_another_day_is_refused` |
+| dated-total-is-counted-twice | Fixed | [dated-total-is-counted-twice](bugs/dated-total-is-counted-twice.md) | `a_total_is_told_by_all_its_columns` |
+| zone-abbreviation-makes-text | Fixed | [zone-abbreviation-makes-text](bugs/zone-abbreviation-makes-text.md) | `a_time_is_kept_as_it_is_written_or_refused` |
+| empty-memo-is-taken-for-a-total | Fixed for long tables. A short one that could be either is still refused | [empty-memo-is-taken-for-a-total](bugs/empty-memo-is-taken-for-a-total.md) | `a_ledger_is_not_refused_for_a_row_that_adds_up_by_chance` |
+| large-books-get-limit | Fixed | [large-books-get-limit](bugs/large-books-get-limit.md) | `breaks_are_charged_as_they_are_found` |
+| bare-limit-on-receipts-stops-w | Fixed. A real limit may be waited for 10 s longer | [bare-limit-on-receipts-stops-w](bugs/bare-limit-on-receipts-stops-w.md) | `single_receipts_are_enough_if_only_a_blocks_meet_a_bare_limit` |
+| silent-spare-signer-slows-backfill | Fixed | [silent-spare-signer-slows-backfill](bugs/silent-spare-signer-slows-backfill.md) | `a_silent_spare_signer_is_only_probed`, `a_signer_that_was_silent_is_heard_again_beside_a_stale_one` |
+| chain-of-links-is-rejected | No bug: those links do not prove one history | [chain-of-links-is-rejected](bugs/chain-of-links-is-rejected.md) | None |
+| narrow-voter-never-catches-up | Fixed. A transfer is given up only when it stands still. An import that most voters get slowly can still end in 503 and be applied afterwards. | [narrow-voter-never-caught-up](bugs/narrow-voter-never-caught-up.md) | `voters_behind_narrow_links_get_a_large_entry_and_a_large_snapshot` |
+| trust-disk-fails-with-two-survivors | Fixed, for one call while the mark is there | [trust-was-spent-on-a-dead-generation](bugs/trust-was-spent-on-a-dead-generation.md) | `the_operators_word_holds_beside_a_survivor_that_has_yet_to_miss_the_others` |
+| A dispute cannot commit while most voters' disks hang | Fixed. Questions get 503 once nothing has committed for 10 s, and a dispute can wait that long. | [dispute-could-not-commit](bugs/dispute-could-not-commit.md) | `a_ledger_that_can_commit_nothing_stops_confirming_reads` |
+| status-is-clean-while-nothing-commits | Fixed by the same change | [dispute-could-not-commit](bugs/dispute-could-not-commit.md) | The same |
+
+### Errors and false reports
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| sql-calls-a-limit-unavailable | Fixed. An earlier fix had added the arm for `limit`. Errors are now classed once, and the script's fund is answered. An unknown fund in SQL gets `unknown_fund` for `invalid` | [interfaces-classed-errors-apart](bugs/interfaces-classed-errors-apart.md) | `every_interface_gives_the_same_rows_and_the_same_refusals` |
+| K173 | Fixed. A running SQL query gets 503 or 401 where it got 403 | [errors-that-gave-wrong-advice](bugs/errors-that-gave-wrong-advice.md) | `a_user_who_loses_a_fund_during_a_query_is_told_to_ask_again`, `in_a_dispute_no_interface_says_to_ask_later_and_gaps_has_the_blocks` |
+| K135, blocks below a fork | Fixed, unless the segment cannot be read within 1 s. A rollback waits for that read | [reports-that-were-slightly-false](bugs/reports-that-were-slightly-false.md) | `a_fork_that_outlasts_the_tips_owner_is_listed_with_only_its_orphans` |
+| K135, an evicted copy | Fixed. The warnings of 0.2.0 are still unexplained | [reports-that-were-slightly-false](bugs/reports-that-were-slightly-false.md) | `a_read_of_an_absent_copy_is_taken_for_damage_only_while_the_copy_is_listed` |
+| K135, late endpoints | No fix is possible for `lag_blocks`, since late endpoints serve what a stopped chain would. `status` and the console now say whose tip it is, and give W's age | [reports-that-were-slightly-false](bugs/reports-that-were-slightly-false.md) | `the_age_of_w_shows_that_every_endpoint_is_late` |
+| K135, a block that only some workers can fetch | Open, and no fix was built. Waiting for every worker would delay each true gap, and asking them needs calls between workers | [reports-that-were-slightly-false](bugs/reports-that-were-slightly-false.md) | `known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while` |
+| K163, a fund that often takes a busy wallet | Fixed. Its movements come in short pages, and each reads the wallet's history again | [fund-that-often-takes-a-wallet](bugs/fund-that-often-takes-a-wallet.md) | `a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_answered` |
+| K167 | No fix is possible: a receipts root shows that a copy is false, and not where | [ethereum-gap-names-no-event](bugs/ethereum-gap-names-no-event.md) | `false_logs_stop_w_at_their_block_and_are_named_once_a_true_copy_comes` |
+| K175 | Open, and no fix was built. It needs certificates in parts, and pages for `balances`. The refusals now have the code `limit` | [large-funds-meet-limits](bugs/large-funds-meet-limits.md) | `known_issue_the_balances_of_20_000_wallets_are_refused` |
+
+### Valid SQL that failed
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| The test of long values failed now and then | Fixed: slices of a long list kept the room of the whole. Sliced results are copied once more | [slices-of-a-list-keep-their-room](bugs/slices-of-a-list-keep-their-room.md) | `nothing_that_is_listed_copies_a_long_value_without_limit_or_works_on_after_its_time` |
+| SQL's tests of time rested on the wall clock | Fixed; two tests take twice as long | [sql-tests-read-the-wall-clock](bugs/sql-tests-read-the-wall-clock.md) | `a_thread_that_never_sleeps_is_not_at_rest` |
+| nested-calls-copy-a-literal | Fixed, at no cost. Each level of `length` doubled a name, with or without a literal | [nested-calls-copy-a-literal](bugs/nested-calls-copy-a-literal.md) | `nested_calls_take_memory_by_their_number` |
+| `block::smallint <> 0` was refused | Fixed; one more evaluation for each probe | [narrow-cast-is-past-the-watermark](bugs/narrow-cast-is-past-the-watermark.md) | `a_narrow_cast_of_a_block_is_judged_as_the_block_is` |
+| K172, guards | Fixed. A guard that is long, may fail, or has a subquery or a total is not taken inside, as the manual says | [guard-does-not-reach-into-a-subquery](bugs/guard-does-not-reach-into-a-subquery.md) | `a_guard_reaches_into_a_subquery` |
+| K172 and the smaller finds in SQL: errors in the engine's words | Fixed: five forms are answered. Three are refused by name: a lateral total beside a subquery, an interval added in a recursive step, and `array_agg` through `postgres_fdw` | [valid-sql-fails-in-the-engines-words](bugs/valid-sql-fails-in-the-engines-words.md) | `a_list_may_begin_with_a_subquery_and_a_subquery_with_values_or_a_bracket` and the others of forms.rs |
+| K172, parameters; parameter-twice-conflicts; `datetime.max` | Fixed, at no cost. Infinity, which asyncpg sends for `datetime.max`, is refused by name | [parameters-are-refused-when-described](bugs/parameters-are-refused-when-described.md) | `a_statement_with_a_parameter_is_described_as_it_is_run` |
+| Upper-case addresses in DuckDB's `IN` | No fix is possible here: DuckDB compares the text itself. The manual now says so |  | None |
+| K163, beside a cursor | Still `limit`, but the refusal names the memory that the user's other statements hold on that node. To wait could deadlock, and to overdraw takes others' memory | [limit-hides-the-users-other-statements](bugs/limit-hides-the-users-other-statements.md) | `a_refusal_for_memory_that_its_user_holds_elsewhere_says_so` |
+| K163, a join's parts | Fixed earlier: the least part is tried again alone. One that does not fit alone meets the stated limit | [refused-by-the-clock](bugs/refused-by-the-clock.md) | `a_long_value_is_not_copied_into_more_rows_than_there_is_memory_for` |
+| K163, a wide grouping | Open: not tried again at 3 billion events. An error only |  | None |
+| K113 | Open by its nature: it names no fault, and no test can show that none is left. The comparisons with PostgreSQL run in CI, and 900 new conditions with subqueries showed no wrong answer |  | The tests of generated.rs |
+| K131 | No bug. Without trailing zeros a number has the same value, and every `real` is exactly a `double precision`. A quotient that never ends must be rounded, and the guarantee names the manual's rule. For NUL no fix is possible: PostgreSQL's text cannot hold one |  | `answers_are_exact_and_equal_those_over_http` |
+| K132 | No fix is possible for an invented branch: nothing signs a block above the last checkpoint, so it looks like a real one. Such answers are asked for and marked. Records beyond a hole are no bug: each is a stored block's, the manual lists them, and `at` leaves them out |  | None |
+| K133 | No fix is possible. psql writes rows as they come, and an export of any size cannot be held back until its end. The statement still fails. Over HTTP/2 it is the client that drops the reason, and the transfer still fails | [stalled-client-misses-why-export-failed](bugs/stalled-client-misses-why-export-failed.md) | `a_client_that_stalls_learns_why_its_export_failed` |
+
+### The manual, and what no check can tell
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| K134, lost files | Fixed, at no cost. `check` lists such blocks as not checked | [audit-passes-over-a-lost-file](bugs/audit-passes-over-a-lost-file.md) | `a_sum_whose_input_is_lost_does_not_pass_the_audit` |
+| K134, the rest | The background audit still samples, and `check` does not. Open, and not tried: a second matcher for replays | [what-no-check-can-tell](what-no-check-can-tell.md#faults-that-a-check-can-miss) | None |
+| K104, a version's number with a slow clock | Fixed. Such numbers are larger | [slow-clock-reuses-a-version](bugs/slow-clock-reuses-a-version.md) | `no_lost_versions_number_is_used_again_if_the_clock_is_behind_an_earlier_restores` |
+| `resolve-conflict` deleted the ledgers that were not chosen | Fixed. Each stays on its disk until an admin deletes it | [conflict-deletes-the-other-ledger](bugs/conflict-deletes-the-other-ledger.md) | `a_ledger_that_is_given_up_stays_on_its_disk` |
+| K140, an access token after its sign-out | Fixed, unless `revocation_seconds` is raised afterwards. The ledger has two more fields | [signed-out-access-token-works-again](bugs/signed-out-access-token-works-again.md) | `an_access_token_that_was_signed_out_opens_no_session_again` |
+| K140, the rest | They stay. To end the delay, the provider would be asked before each answer. To end an admin's tokens would lock out those whom they added | [what-no-check-can-tell](what-no-check-can-tell.md#keys-and-rights) | None |
+| K120 | No fix is possible on Corvid. Open on Ethereum, and not tried: each answer would have to ask each contract | [what-no-check-can-tell](what-no-check-can-tell.md#balances-that-move-with-no-event) | `known_issue_a_balance_that_moves_with_no_event_is_reported_by_its_events` |
+| K121 | No fix is possible without an ABI: the bytes are those of a usual transfer | [what-no-check-can-tell](what-no-check-can-tell.md#events-that-look-alike) | None can show it |
+| K124 | No fix is possible: the file is that of right books | [what-no-check-can-tell](what-no-check-can-tell.md#digits-that-were-lost) | None can show it |
+| K129 | No fix is possible: the block may not exist yet | [what-no-check-can-tell](what-no-check-can-tell.md#a-clock-that-falls-later) | None |
+| K130 | It cannot be noticed, since the computation is never sent here. Other types might prevent it, which was not tried | [what-no-check-can-tell](what-no-check-can-tell.md#what-a-client-computes) | None |
+| K137 | No fix is possible offline: the file and the keys are unchanged | [certificates-outlive-a-dispute](bugs/certificates-outlive-a-dispute.md) | `known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies` |
+| K138 | No fix is possible for a stolen key. Open, and not tried: a removed node's keys stay valid | [what-no-check-can-tell](what-no-check-can-tell.md#keys-and-rights) | None |
+| K144, the version's number | Open. Numbers for each user would mean nothing to another, so that was not tried | [what-no-check-can-tell](what-no-check-can-tell.md#keys-and-rights) | `known_issue_the_versions_number_shows_that_another_fund_has_changed` |
+| K177, and the manual's contradictions | Fixed, but for those that rest on an open bug | [contradictions-in-the-manual](contradictions-in-the-manual.md) | Those in `named_tests.rs` |
+
+### The checker
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| K189, the checker's part | Fixed: scenarios judge concurrent, repeated and late changes, periods, transactions, materiality, sign-in, restores and changes of members. It costs two more scenarios of about two minutes. Parquet and a half-built index are still not judged | [checker-misses-a-lost-import](bugs/checker-misses-a-lost-import.md) | `test_an_edit_that_is_lost_or_comes_back` |
+| One reply of a page that was fetched twice | Fixed, at no cost | [checker-judges-one-reply-for-a-page](bugs/checker-judges-one-reply-for-a-page.md) | `test_either_reply_for_a_page_that_was_fetched_twice` |
+
+### Open, with no fix tried yet
 
 | Kind | Bugs |
 |---|---|
 | A lost entry of the query log | K107, for a node that dies as a question arrives. Its other two cases should now be [named as a restart](bugs/restart-hides-older-disks.md), but have no test |
-| Wrong answers that may have no fix | K113, K120, K121, K124, K129, K130, K131, K132, K133, K134 |
-| Security beyond the fault model | K137, K138, K140, and the version's number in K144 |
 | Growth without bound | K166, for the record's entries and the members' sockets |
-| Errors, refusals and false reports | sql-calls-a-limit-unavailable, replaced-cluster-writes-the-log, K135, K163, K167, K169, K170's unlogged refusals, K171, K172, K173, K175, K176, K177 |
-| Tests | K182, K183, K185, K188, K189. K180, K181 and K184 were fixed in 0.5.0 |
+| Tests | K182. K180, K181 and K184 were fixed in 0.5.0 |
 
-These leads to wrong answers were read or seen once, and have not been repeated:
+These leads were read or seen once, and have not been followed:
 
-- If the query log fails between an admin's note and the change's refusal, the note may end with no error.
-- A batch of refresh tokens that fails for 5 s now counts as damaged, and so as empty, which may sign people out.
-- A collector of the query log that could not read a spool still tells its node that it was collected, so no other may step in.
-- These titles pass: both `01/12/2025` and `12/01/2025` at 1 December, `Year-end books` at 30 June, and `Oak‰`.
-- A number format with another token's symbol, or with a currency, passes beside any row.
-- A restore with a backup from before a replaced `wrapping.key` goes back to the old key.
+- A round of the query log that takes over 30 s may name a later loss's start too late.
+- `sql --books` gets `limit` at 4.5 million rows on a small node, where 0.5.0 answered 5.5 million.
+- An own table with the rows `Oak,2025` and `Total Return,2025` is refused for a total.
 
 ## Against 0.4.0, and since
 
@@ -409,7 +488,6 @@ These leads to wrong answers were read or seen once, and have not been repeated:
 | gap-pages-skip-faults | Fixed | [gap-pages-skip-faults](bugs/gap-pages-skip-faults.md) | `a_fault_that_lasts_is_listed_once_whatever_the_source_does_between_pages` |
 | fdw-measures-bytes-as-text | Fixed; other uses are refused | [fdw-measures-bytes-as-text](bugs/fdw-measures-bytes-as-text.md) | `for_postgres_fdw_computed_bytes_are_read_as_bytes_or_refused` |
 | values-of-two-types-are-refused | Fixed | [values-of-two-types-are-refused](bugs/values-of-two-types-are-refused.md) | `a_column_of_values_has_the_type_in_which_its_cells_meet` |
-| A guard does not reach into a subquery | Open; the query fails | [values-of-two-types-are-refused](bugs/values-of-two-types-are-refused.md) | `known_issue_a_guard_does_not_reach_into_a_subquery` |
 
 ### Files, books and evidence
 
@@ -467,7 +545,7 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | A large import is said to fail while its twin takes effect | Fixed before any release | [twin-imports-are-refused](bugs/twin-imports-are-refused.md) | `senders_of_the_same_rows_all_succeed_and_a_later_one_imports_them_again` |
 | `/readyz` fails for a file that nobody can repair | Fixed by reading; not rerun on a cluster | [unready-for-a-stranded-file](bugs/unready-for-a-stranded-file.md) | `a_new_disk_waits_only_a_while_for_a_file_that_no_store_which_is_up_has` |
 | Large reconciliations all refuse each other | Fixed | [reconciliations-refuse-each-other](bugs/reconciliations-refuse-each-other.md) | `of_requests_that_fill_the_budget_together_one_can_finish` |
-| A fund that takes a busy wallet hundreds of times ends a node | Now refused | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_refused` |
+| A fund that takes a busy wallet hundreds of times ends a node | Fixed | [shared-wallet-exhausts-ingest](bugs/shared-wallet-exhausts-ingest.md) | `a_fund_that_takes_a_busy_wallet_hundreds_of_times_is_answered` |
 | An import removed wallets silently, and a fund could not be removed | Fixed | [import-removes-wallets-silently](bugs/import-removes-wallets-silently.md) | tools.test.js, `a_removed_fund_is_in_the_versions_before…` |
 | During a gap, refusals only said to ask later | Fixed | [refusal-hides-the-gap](bugs/refusal-hides-the-gap.md) | tools.test.js |
 | Five sequences of messages differed from PostgreSQL | Fixed | [portals-differ-from-postgres](bugs/portals-differ-from-postgres.md) | `sql_can_fetch_from_a_portal_and_close_it` |
@@ -482,7 +560,6 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | An idle cluster missed its take-over, and answered a revoked token | Fixed before any release | [idle-cluster-misses-a-take-over](bugs/idle-cluster-misses-a-take-over.md) | `a_member_that_rests_learns_of_a_take_over_when_it_next_listens_for_a_roll_call` |
 | `restore` replaced a running cluster without `--take-over` | Fixed before any release | [roll-call-misses-a-running-cluster](bugs/roll-call-misses-a-running-cluster.md) | `a_roll_call_in_a_bucket_lasts_until_another_member_stands_in_for_the_leader` |
 | `restore` often failed on a healthy bucket | Fixed before any release | [restore-fails-on-a-reset](bugs/restore-fails-on-a-reset.md) | `a_conditional_write_is_repeated_if_its_connection_is_reset` |
-| On a starved machine the ledger is founded again and again | Open | [starved-start-founds-again](bugs/starved-start-founds-again.md) | None: it needs a starved machine |
 
 ### Found at full size, and before the release
 
@@ -901,7 +978,6 @@ A lateral count plus a subquery is refused in DataFusion's words. A disputed blo
 | cut-link-stops-repair | Fixed | [cut-link-stops-repair](bugs/cut-link-stops-repair.md) | `a_holder_that_is_cut_from_the_only_target_is_relieved_by_another`, `a_drain_ends_although_a_link_between_two_stores_is_cut` |
 | check-waits-for-frozen-nodes | Fixed | [check-waits-for-frozen-nodes](bugs/check-waits-for-frozen-nodes.md) | `an_audit_gives_up_on_a_frozen_auditor_long_before_the_limit_of_its_call`, `an_audit_does_not_read_from_nodes_that_are_down` |
 | stranded-index-file-never-remade | Fixed | [stranded-index-file-never-remade](bugs/stranded-index-file-never-remade.md) | `a_file_of_the_index_is_made_again_once_its_only_holder_has_been_down_for_a_minute` |
-| forced-loss-blocks-every-removal | Fixed. Open for a piece that was lost under 0.3.0 | [forced-loss-blocks-every-removal](bugs/forced-loss-blocks-every-removal.md) | `a_piece_that_was_given_up_by_force_holds_up_no_later_removal`, `known_issue_a_piece_that_0_3_lost_holds_up_the_removal_of_a_store_that_never_had_it` |
 | rotation-under-wrong-wrapping-key | Fixed | [rotation-under-wrong-wrapping-key](bugs/rotation-under-wrong-wrapping-key.md) | `another_wrapping_key_is_taken_up_only_when_no_node_has_the_present_one` |
 | moved-store-folder-stays-refused | Fixed | [moved-store-folder-stays-refused](bugs/moved-store-folder-stays-refused.md) | `another_clusters_folder_is_refused_and_left_alone` |
 | A worker lists a block that only another can fetch | Open, not attempted. The gap clears by itself |  | `known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while` |
