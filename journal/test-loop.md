@@ -33,7 +33,7 @@ had not met a new rule, and two rested on timing.
 
 A later run of the same code was twice as slow throughout, with the disk stalling, and two tests of the query log failed:
 `rounds_on_every_node_at_once_drop_and_repeat_no_question` passed the 5 s that a write may take, and `an_entry_is_named_as_lost_for_good…` waited in vain for a mark
-with three equal copies. Neither showed a lost entry. Both rest on syncs that a busy machine can delay, which is open. The comparisons with PostgreSQL now start
+with three equal copies. Neither showed a lost entry. Both rest on syncs that a busy machine can delay. [A stage of CI](bugs/tests-never-met-a-slow-disk.md) now slows them on purpose. The comparisons with PostgreSQL now start
 after the tests, so that less runs beside them.
 
 ## A share of the cores for each program

@@ -5,29 +5,10 @@
 #[allow(dead_code)]
 #[path = "cluster/rig.rs"]
 mod rig;
+mod slow_syncs;
 
 use ledger::{Command, Ledger};
-use parking_lot::Mutex;
-use std::ffi::c_int;
-use std::path::PathBuf;
-use std::time::Duration;
-
-const SYNC_TIME: Duration = Duration::from_millis(800);
-
-/// No sync of a file ends while its folder is listed here.
-static HUNG: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
-
-/// Takes the place of the C library's, in this test's program only.
-#[allow(unsafe_code)]
-#[unsafe(no_mangle)]
-extern "C" fn fdatasync(descriptor: c_int) -> c_int {
-    let file = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
-    std::thread::sleep(SYNC_TIME);
-    while HUNG.lock().iter().any(|folder| file.starts_with(folder)) {
-        std::thread::sleep(SYNC_TIME);
-    }
-    0
-}
+use slow_syncs::{HUNG, sync_time};
 
 #[test]
 fn leaders_are_still_elected_and_commit() {
@@ -35,7 +16,7 @@ fn leaders_are_still_elected_and_commit() {
     let leader = cluster.leader();
     let began = std::time::Instant::now();
     let first = cluster.write(leader);
-    assert!(began.elapsed() >= SYNC_TIME, "a write was acknowledged before it could have been synced");
+    assert!(began.elapsed() >= sync_time(), "a write was acknowledged before it could have been synced");
     cluster.kill(leader);
     let survivor = (leader + 1) % 3;
     cluster.assert_holds(survivor, &[first, cluster.write(survivor)]);
@@ -61,7 +42,7 @@ fn a_request_that_is_repeated_while_it_waits_for_a_sync_is_appended_once() {
     let node = cluster.node(0);
     let before = cluster.read(0).revision;
     let submit = async |nth| {
-        tokio::time::sleep(2 * SYNC_TIME * nth / REQUESTS).await;
+        tokio::time::sleep(2 * sync_time() * nth / REQUESTS).await;
         node.ledger.submit(Command::ImportFunds([(nth.to_string(), Vec::new())].into())).await
     };
     node.block_on(futures::future::join_all((0..REQUESTS).map(submit)));
@@ -75,12 +56,12 @@ fn a_request_that_is_repeated_while_it_waits_for_a_sync_is_appended_once() {
 fn a_ledger_that_can_commit_nothing_stops_confirming_reads() {
     let cluster = rig::Cluster::running(3);
     let leader = cluster.leader();
-    *HUNG.lock() = [1, 2].map(|nth| cluster.dir((leader + nth) % 3).canonicalize().unwrap()).into();
+    *HUNG.lock().unwrap() = [1, 2].map(|nth| cluster.dir((leader + nth) % 3).canonicalize().unwrap()).into();
     assert_eq!(cluster.try_write(leader), None);
     for n in 0..3 {
         rig::eventually("a read to be refused", || cluster.try_read(n).is_none().then_some(()));
     }
-    HUNG.lock().clear();
+    HUNG.lock().unwrap().clear();
     let mark = cluster.write(leader);
     (0..3).for_each(|n| cluster.assert_holds(n, &[mark]));
 }

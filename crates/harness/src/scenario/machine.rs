@@ -103,7 +103,8 @@ pub fn with_fake_clock(file: &Path) -> Result<Vec<String>> {
     let library = PathBuf::from(format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH));
     fs::metadata(&library).with_context(|| format!("clock faults need {}", library.display()))?;
     set_clock(file, 0)?;
-    let settings = [format!("LD_PRELOAD={}", library.display()), format!("FAKETIME_TIMESTAMP_FILE={}", file.display())];
+    let preloaded = format!("LD_PRELOAD={} {}", library.display(), std::env::var("LD_PRELOAD").unwrap_or_default());
+    let settings = [preloaded, format!("FAKETIME_TIMESTAMP_FILE={}", file.display())];
     let fixed = ["env", "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"];
     Ok(fixed.map(str::to_owned).into_iter().chain(settings).collect())
 }
