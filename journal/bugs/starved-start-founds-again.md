@@ -21,7 +21,7 @@ It costs up to 2.5 s more for each survey's first meeting with a silent voter, i
 |---|---|---|
 | A founder looked like any waiting member for a second, so a latecomer with a better log founded again | It says that it is founding | `a_voter_with_a_better_log_that_comes_during_a_founding_founds_no_other` |
 | A node that stopped before its new member had the seat stayed listed twice. That would explain the wait in `five_members_restart…`, whose run left no log. | The learner is removed after 15 s | `a_node_that_stops_before_its_new_member_has_the_seat_is_listed_once` |
-| An only voter resigned while it applied a large entry, three or four times in each of 16 starved runs. Each term read the record's end again. | It never resigns | None of its own |
+| An only voter resigned while it applied a large entry, three or four times in each of 16 starved runs. Each term read the record's end again. | It never resigns | `an_only_voter_does_not_resign_while_an_entry_is_slow_to_apply` |
 
 **Wrong guesses.** We suspected the probes of slow peers, the replacing of slow leaders, and the reads' thread. The figures after the fix were taken with all three unchanged.
 Of 132 logged suspicions before it, 122 were of a leader that was gone, and none of a slow one.

@@ -9,4 +9,4 @@ absent node stayed short for good.
 **Fix.** Once only such files are left, it waits 22 s for their holder, as repair does, and is then ready. Replacing the disk of another running node cannot harm them.
 The wait is there because at a total restart every holder is listed as down for a moment.
 
-**Test.** `a_new_disk_waits_only_a_while_for_a_file_that_no_store_which_is_up_has`.
+**Test.** `a_new_disk_waits_only_a_while_for_a_file_that_no_store_which_is_up_has`, and on real stores `new_disks_get_ready_though_the_only_copy_of_a_file_is_on_a_store_that_stays_down`.

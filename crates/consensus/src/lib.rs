@@ -25,6 +25,7 @@ mod types;
 
 pub use client::{Consensus, MAX_COMMAND_BYTES, Member};
 pub use halt::Halt;
+pub use node::watch::VOUCHES_FOR;
 pub use record::Record;
 pub use rejoin::conflict::StoppedMember;
 pub use storage::folder::{StartError, holds_ledger, log_file, mark_founder, trust_disk};

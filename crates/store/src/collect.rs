@@ -7,13 +7,13 @@
 //! What a lost ledger may have listed also waits for the query log: see `strays`.
 
 use crate::archived::room::FULL;
-use crate::blocking;
 use crate::changes::Seen;
 use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use crate::refill::Refill;
 use crate::repair::GRACE;
 use crate::spares::Spares;
+use crate::{Chore, blocking};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use imbl::OrdMap;
 use ledger::{Command, CopyName, Epoch, File, FileId, Incarnation, LedgerError, NodeName, Revision, State};
@@ -66,6 +66,7 @@ pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
     // It goes on between rounds, since reports of losses must not wait for a slow store or archive.
     let mut proving = std::pin::pin!(Fuse::terminated());
     loop {
+        node.config.rounds.begin(Chore::Collection);
         let view = node.ledger.view();
         collector = blocking(move || {
             if let Err(error) = collector.step(&view) {

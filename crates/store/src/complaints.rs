@@ -1,8 +1,8 @@
 //! Telling the leader of the stores that hold this node's writes up, for as long as they fail a test write.
 
-use crate::blocking;
 use crate::calls::Probe;
 use crate::node::Local;
+use crate::{Chore, blocking};
 use futures::future::join_all;
 use ledger::NodeName;
 use net::Pulse;
@@ -26,6 +26,7 @@ impl Local {
     pub async fn review_complaints(&self) {
         let vitals = self.ledger.vitals();
         loop {
+            self.config.rounds.begin(Chore::Complaints);
             // Each stands for a whole interval, so that the leader hears of it.
             let stores = vitals.complaints();
             sleep(PROBE_INTERVAL).await;

@@ -5,7 +5,7 @@ use crate::disk::{Disk, Stored, blames_the_disk};
 use crate::hedging::Hedges;
 use crate::load::Meter;
 use crate::survey::Choice;
-use crate::{Priority, Store, StoreError, Strays, calls, collect, repair, scrub};
+use crate::{Priority, Rounds, Store, StoreError, Strays, calls, collect, repair, scrub};
 use crate::{blocking, lower_priority};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -52,6 +52,8 @@ pub struct Config {
     pub cache_bytes: Option<u64>,
     /// How long the archive keeps a pack that nothing lists, for a rehearsal or a copy of it that began earlier.
     pub pack_retention: Duration,
+    /// Only tests read it.
+    pub rounds: Arc<Rounds>,
 }
 
 impl Config {
@@ -63,6 +65,7 @@ impl Config {
             archive: None,
             cache_bytes: None,
             pack_retention: PACK_RETENTION,
+            rounds: Arc::default(),
         }
     }
 }

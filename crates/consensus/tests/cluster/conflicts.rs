@@ -223,8 +223,8 @@ fn a_minority_that_is_trusted_without_the_record_reuses_no_version_and_shows_no_
 }
 
 #[test]
-#[should_panic(expected = "lacks mark")]
 fn known_issue_changes_are_lost_unnoticed_if_every_disk_goes_back_with_the_archive() {
-    let (cluster, _, [lost, _]) = only_a_stopped_mirror_remembers();
-    cluster.assert_holds(0, &[lost]);
+    let (cluster, _, marks) = only_a_stopped_mirror_remembers();
+    let view = cluster.read(0);
+    assert_eq!(marks.map(|mark| has(&view, mark)), [false, true]);
 }

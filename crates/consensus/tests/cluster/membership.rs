@@ -129,6 +129,15 @@ fn either_of_two_voters_may_come_back_with_an_empty_or_older_disk() {
     }
 }
 
+/// The leader lists a node as down in the same round in which it changes the members.
+fn await_leaders_round(cluster: &mut Cluster) {
+    let marker = cluster.add(false);
+    cluster.start(marker);
+    cluster.write(marker);
+    cluster.kill(marker);
+    eventually("it to be listed as down", || (!cluster.read(0).nodes.is_up(&cluster.name(marker))).then_some(()));
+}
+
 #[test]
 fn a_removed_voter_stays_until_a_new_member_can_share_the_ledger_with_the_last_one() {
     let mut cluster = Cluster::running(2);
@@ -138,7 +147,7 @@ fn a_removed_voter_stays_until_a_new_member_can_share_the_ledger_with_the_last_o
     cluster.await_registered();
     eventually("a learner", || (cluster.node(0).ledger.members().len() == 3).then_some(()));
     force_removal(&cluster, 0, 1);
-    std::thread::sleep(Duration::from_secs(2));
+    (0..2).for_each(|_| await_leaders_round(&mut cluster));
     assert_eq!(cluster.node(0).ledger.members().iter().filter(|member| member.voter).count(), 2);
     cluster.kill(new);
     cluster.start(new);

@@ -103,10 +103,10 @@ fn restore(old: &Cluster) -> Cluster {
     new
 }
 
-fn await_halt(cluster: &Cluster) -> Halt {
+pub fn await_halt(cluster: &Cluster, n: usize) -> Halt {
     eventually("a halt", || {
-        assert!(cluster.try_read(0).is_none(), "it answers");
-        cluster.node(0).ledger.halt().cloned()
+        assert!(cluster.try_read(n).is_none(), "it answers");
+        cluster.node(n).ledger.halt().cloned()
     })
 }
 
@@ -157,7 +157,7 @@ fn a_replaced_cluster_that_remembers_more_than_its_successor_has_recorded_stays_
     // As after a restore by 0.5.0.
     old.archive.remove("owner");
     old.start_all(0..3);
-    assert_eq!(await_halt(&old), Halt::TakenOver);
+    assert_eq!(await_halt(&old, 0), Halt::TakenOver);
     assert!(has(&read(&new).unwrap().state, mark));
 }
 
@@ -178,13 +178,13 @@ fn a_successor_mends_an_archive_from_before_the_restore_and_can_be_kept_if_its_p
     old.write(0);
     old.kill_all();
     new.start(0);
-    assert!(matches!(await_halt(&new), Halt::Conflict { .. }));
+    assert!(matches!(await_halt(&new, 0), Halt::Conflict { .. }));
     new.kill_all();
     new.stopped(0, async |member| member.keep("second", true).await).unwrap();
     new.start(0);
     new.assert_holds(0, &[mark]);
     old.start_all(0..3);
-    assert_eq!(await_halt(&old), Halt::TakenOver);
+    assert_eq!(await_halt(&old, 0), Halt::TakenOver);
 }
 
 #[test]
@@ -196,7 +196,7 @@ fn a_cluster_that_was_frozen_during_a_restore_stops_though_no_entry_follows_its_
     std::thread::sleep(Duration::from_secs(11));
     restore(&old).write(0);
     drop(pauses);
-    assert_eq!(await_halt(&old), Halt::TakenOver);
+    assert_eq!(await_halt(&old, 0), Halt::TakenOver);
 }
 
 #[test]
@@ -211,7 +211,7 @@ fn a_take_over_stops_a_busy_cluster_that_is_nearer_to_the_archive() {
         stopping.is_finished().then_some(())
     });
     stopping.join().unwrap().unwrap();
-    assert_eq!(await_halt(&cluster), Halt::TakenOver);
+    assert_eq!(await_halt(&cluster, 0), Halt::TakenOver);
     let state = read(&cluster).unwrap().state;
     assert!(marks.iter().all(|&mark| has(&state, mark)));
 }

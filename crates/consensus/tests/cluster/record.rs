@@ -1,6 +1,7 @@
 //! An archive that is slow, gone, damaged, rolled back or taken over.
 
 use crate::older_disks::{put_all_back, take_images};
+use crate::ownership::await_halt;
 use crate::rig::{Cluster, eventually, has};
 use archive::{Appended, Fault};
 use consensus::{Halt, Record, StartError};
@@ -103,6 +104,33 @@ fn a_cold_start_waits_for_the_archive_and_says_so() {
     cluster.archive_of(2).set(Fault::Gone);
     cluster.archive.set(Fault::None);
     (0..3).for_each(|n| cluster.assert_holds(n, &[mark]));
+}
+
+#[test]
+fn a_cold_start_loses_nothing_wherever_the_archive_goes_away_in_it() {
+    let mut cluster = settled(3);
+    let mut marks = vec![cluster.write(0)];
+    let requests = |cluster: &Cluster| (0..3).map(|n| cluster.archive_of(n).requests()).sum::<usize>();
+    for served in std::iter::successors(Some(1), |served| Some(served + 1 + served / 3)) {
+        cluster.kill_all();
+        // Otherwise many steps would pass between two looks.
+        cluster.archive.set(Fault::Slow(Duration::from_millis(50)));
+        let before = requests(&cluster);
+        cluster.start_all(0..3);
+        let has_started = || (0..3).all(|n| cluster.node(n).ledger.has_joined());
+        eventually("the start to get so far", || {
+            (requests(&cluster) - before >= served || has_started()).then_some(())
+        });
+        let is_too_late = has_started();
+        cluster.archive.set(Fault::Gone);
+        assert!(cluster.try_read(served % 3).is_none_or(|view| marks.iter().all(|&mark| has(&view, mark))));
+        cluster.archive.set(Fault::None);
+        marks.push(cluster.write(served % 3));
+        (0..3).for_each(|n| cluster.assert_holds(n, &marks));
+        if is_too_late {
+            break;
+        }
+    }
 }
 
 #[test]
@@ -394,8 +422,8 @@ fn members_rest_while_nothing_is_read_and_look_before_they_vouch_again() {
     await_rest(&cluster);
     block_on(Record::stop(&cluster.archive.archive(), "heir")).unwrap();
     // A successor shows nothing for so long.
-    std::thread::sleep(Duration::from_secs(1));
-    assert!(cluster.try_read(1).is_none());
+    std::thread::sleep(consensus::VOUCHES_FOR);
+    assert_eq!(await_halt(&cluster, 1), Halt::TakenOver);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use crate::rig::{Cluster, eventually};
 use futures::stream::{self, StreamExt};
 use ledger::{Command, Grant, Ledger, LedgerError, Ownership, Refusal, Revision, Task};
-use std::sync::Arc;
+use redb::{ReadableDatabase, ReadableTable};
+use std::sync::{Arc, RwLock};
 
 /// Commits enough entries for the log's start and the feed's to be dropped.
 pub fn outrun_the_log(cluster: &Cluster) {
@@ -286,4 +287,26 @@ fn a_log_of_few_but_large_requests_is_cut_short() {
     cluster.kill(0);
     cluster.start(0);
     cluster.assert_holds(0, &[mark]);
+}
+
+#[test]
+fn an_only_voter_does_not_resign_while_an_entry_is_slow_to_apply() {
+    const BLOCKING_THREADS: usize = 512;
+    let cluster = Cluster::running(1);
+    let header_with_vote = || {
+        cluster.write(0);
+        let log = redb::Database::open(cluster.back_up_paused(0).join("raft/log.redb")).unwrap();
+        let table = log.begin_read().unwrap().open_table(redb::TableDefinition::<(), &[u8]>::new("header")).unwrap();
+        table.get(()).unwrap().unwrap().value().to_vec()
+    };
+    let before = header_with_vote();
+    // Entries are applied on the runtime's blocking threads, so none is until the gate opens.
+    let gate = Arc::new(RwLock::new(()));
+    let closed = gate.write().unwrap();
+    for gate in std::iter::repeat_n(gate.clone(), BLOCKING_THREADS) {
+        cluster.node(0).runtime.spawn_blocking(move || drop(gate.read()));
+    }
+    assert_eq!(cluster.try_write(0), None);
+    drop(closed);
+    assert_eq!(header_with_vote(), before);
 }

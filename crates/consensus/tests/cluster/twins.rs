@@ -56,8 +56,8 @@ fn an_old_majority_that_is_cut_from_the_archive_too_confirms_no_read() {
     assert_eq!(split.cluster.read(1).record.generation, generation);
 }
 
-/// The old processes have `fault` on their way to the archive.
-fn move_all(are_frozen: bool, fault: Fault) {
+/// The old processes have `fault` on their way to the archive. Also gives one of the new, and a mark that those have written.
+fn move_all(are_frozen: bool, fault: Fault) -> (Split, usize, u64) {
     let mut split = Split::new(3);
     (0..3).for_each(|n| split.cluster.archive_of(n).set(fault));
     let copies = [0, 1, 2].map(|n| split.cluster.back_up_paused(n));
@@ -72,31 +72,37 @@ fn move_all(are_frozen: bool, fault: Fault) {
         cluster.node(twins[0]).ledger.leader().and_then(|_| cluster.try_write(twins[0]))
     });
     drop(pauses);
+    (split, twins[1], mark)
+}
+
+fn assert_old_processes_do_nothing(are_frozen: bool, fault: Fault) {
+    let (split, twin, mark) = move_all(are_frozen, fault);
     (0..3).for_each(|n| split.assert_nothing_from_before(n, mark));
     assert_eq!(split.cluster.try_write(0), None);
-    split.cluster.assert_holds(twins[1], &[mark]);
+    split.cluster.assert_holds(twin, &[mark]);
 }
 
 #[test]
 fn the_old_processes_of_a_whole_cluster_that_has_moved_answer_nothing_and_record_nothing() {
-    [false, true].into_iter().for_each(|are_frozen| move_all(are_frozen, Fault::None));
+    [false, true].into_iter().for_each(|are_frozen| assert_old_processes_do_nothing(are_frozen, Fault::None));
 }
 
 #[test]
 fn old_processes_whose_archive_is_slow_answer_nothing_either() {
-    move_all(false, Fault::Slow(Duration::from_secs(6)));
+    assert_old_processes_do_nothing(false, Fault::Slow(Duration::from_secs(6)));
 }
 
 #[test]
 fn old_processes_that_wake_beside_a_slow_archive_answer_nothing_either() {
-    move_all(true, Fault::Slow(Duration::from_secs(6)));
+    assert_old_processes_do_nothing(true, Fault::Slow(Duration::from_secs(6)));
 }
 
 /// To them it is an outage of the archive, in which questions are answered.
 #[test]
-#[should_panic(expected = "answered from the past")]
 fn known_issue_old_processes_that_reach_nobody_answer_from_the_past() {
-    move_all(false, Fault::Gone);
+    let (split, _, mark) = move_all(false, Fault::Gone);
+    let answer = eventually("an old process to answer", || (0..3).find_map(|n| split.cluster.try_read(n)));
+    assert!(!has(&answer, mark));
 }
 
 /// Member 0 moves, and member 1 then comes back beside the old process, on a disk from before that.

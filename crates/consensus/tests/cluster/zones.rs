@@ -62,7 +62,6 @@ fn a_standby_fills_in_for_a_lost_zone_and_the_next_zone_may_go_once_that_is_back
 }
 
 #[test]
-#[should_panic(expected = "two zones of three do not answer")]
 fn known_issue_a_node_never_takes_the_ledger_role_that_its_zone_lacks() {
     let mut cluster = in_zones("aaabb");
     // The first three to start found the ledger, and two of those may be in zone b.
@@ -70,7 +69,10 @@ fn known_issue_a_node_never_takes_the_ledger_role_that_its_zone_lacks() {
     let mirror = cluster.add(false);
     cluster.set_zone(mirror, "c");
     cluster.start(mirror);
-    cluster.write(mirror);
+    let mark = cluster.write(mirror);
     (0..3).for_each(|n| cluster.kill(n));
-    assert!(cluster.try_read(mirror).is_some(), "two zones of three do not answer");
+    assert!(cluster.try_read(mirror).is_none());
+    assert!(cluster.node(3).ledger.members().iter().all(|member| member.name != cluster.name(mirror)));
+    cluster.start_all(0..3);
+    cluster.assert_holds(mirror, &[mark]);
 }

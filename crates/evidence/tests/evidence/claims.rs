@@ -105,7 +105,6 @@ fn a_field_that_nothing_proves_is_shown_as_attested() {
 
 /// The file is the same whether or not the chain's key goes on to sign the other history.
 #[test]
-#[should_panic(expected = "both histories verify")]
 fn known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies() {
     let key = SigningKey::from_bytes(&SECRET.0);
     let chain = Chain { id: 0, key: key.verifying_key().to_bytes().into() };
@@ -116,7 +115,7 @@ fn known_issue_a_certificate_of_a_block_that_is_disputed_later_still_verifies() 
         let bound = Some(Bound::new(&headers[63..], Checkpoint::sign(&key, 0, 63, headers[63].hash()), inclusion));
         Draft { chain, log, bound, ..WORLD.certificate(holdings()) }.issue(&SECRET).is_ok()
     };
-    assert!(!(verifies(b"one") && verifies(b"another")), "both histories verify");
+    assert!(verifies(b"one") && verifies(b"another"));
 }
 
 /// A proof leads to the same root for several sizes, so only the signature binds the size.

@@ -169,11 +169,3 @@ async fn neither_does_an_endpoint_of_another_chain() {
     let url = serve(&Simulator::open(profile, dir.path()).unwrap()).await;
     assert!(matches!(replay(holdings(), &url).await, Err(ReplayError::Source(..))));
 }
-
-/// If each balance of a token doubled with no event, the chain's blocks would be just these.
-#[tokio::test]
-#[should_panic(expected = "the balance by events was proved")]
-async fn known_issue_a_balance_that_moves_with_no_event_is_reported_by_its_events() {
-    let url = serve(&WORLD.chain).await;
-    assert!(replay(holdings(), &url).await.is_err(), "the balance by events was proved");
-}

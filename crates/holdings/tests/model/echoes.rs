@@ -145,14 +145,12 @@ fn echoes_among<const N: usize>(moves: [(Address, Address, bool); N]) -> Vec<usi
 }
 
 #[test]
-#[should_panic(expected = "it counts twice")]
 fn known_issue_a_move_whose_two_reports_name_other_parties_counts_twice() {
     let mint = [(Address::ZERO, A, false), (A, B, false), (Address::ZERO, B, true)];
-    assert!(!echoes_among(mint).is_empty(), "it counts twice");
+    assert!(echoes_among(mint).is_empty());
 }
 
 #[test]
-#[should_panic(expected = "a move is lost")]
 fn known_issue_a_round_in_one_standard_and_a_move_in_the_other_look_like_an_echo() {
-    assert!(echoes_among([(A, B, false), (B, C, false), (C, A, false), (A, B, true)]).is_empty(), "a move is lost");
+    assert_eq!(echoes_among([(A, B, false), (B, C, false), (C, A, false), (A, B, true)]).len(), 1);
 }

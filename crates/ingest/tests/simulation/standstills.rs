@@ -587,9 +587,9 @@ fn a_report_comes_to_rest_although_workers_find_different_faults_and_clears_once
 }
 
 #[test]
-#[should_panic(expected = "it was listed")]
 fn known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while() {
     // Whichever worker the block falls to, it lacks the block in one of the runs.
+    let mut was_listed = false;
     for able in NODES {
         on_virtual_time(async {
             let world = world(0);
@@ -598,11 +598,11 @@ fn known_issue_a_block_that_only_another_worker_can_fetch_is_listed_for_a_while(
             for name in NODES {
                 Node::start(&world, name, &replicas[..=usize::from(name == able)], true);
             }
-            let was_listed = comes_true(&world, |state| is_listed(state, block)).await;
+            was_listed |= comes_true(&world, |state| is_listed(state, block)).await;
             certified(&world, HISTORY).await;
-            assert!(!was_listed, "it was listed");
         });
     }
+    assert!(was_listed);
 }
 
 #[test]

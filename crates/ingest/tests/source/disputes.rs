@@ -8,11 +8,12 @@ use ingest::{Endpoint, SourceError};
 use ledger::{Abi, Command, DecoderVersion};
 use serde_json::json;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use store::Priority;
 
-/// Fails every request for the checkpoints at some heights.
-struct Gateway(Arc<dyn Endpoint>, Mutex<Range<Height>>);
+/// Fails every request for the checkpoints at some heights, and counts those.
+struct Gateway(Arc<dyn Endpoint>, Mutex<Range<Height>>, AtomicUsize);
 
 impl Endpoint for Gateway {
     fn name(&self) -> &str {
@@ -22,6 +23,7 @@ impl Endpoint for Gateway {
     fn request(&self, request: Request, priority: Priority) -> BoxStream<'static, Result<Frame, SourceError>> {
         match request {
             Request::Checkpoints { span } if self.1.lock().unwrap().contains(&span.start) => {
+                self.2.fetch_add(1, Relaxed);
                 futures::stream::iter([Err(SourceError::Status(503))]).boxed()
             }
             _ => self.0.request(request, priority),
@@ -44,7 +46,7 @@ impl Rig {
     async fn with_rival_that_fails_at(heights: Range<Height>) -> (Self, Arc<Gateway>) {
         let rig = Self::history(2).await;
         let mut parts = rig.parts(rig.ledger.clone());
-        let gateway = Arc::new(Gateway(parts.endpoints[1].clone(), heights.into()));
+        let gateway = Arc::new(Gateway(parts.endpoints[1].clone(), heights.into(), 0.into()));
         parts.endpoints[1] = gateway.clone();
         rig.control(1, "down", json!({})).await;
         rig.sign_second_history().await;
@@ -87,8 +89,10 @@ async fn of_two_histories_the_lowest_conflicting_pair_is_kept() {
 async fn a_dispute_is_followed_down_once_older_checkpoints_can_be_had() {
     let (rig, gateway) = Rig::with_rival_that_fails_at(0..HISTORY).await;
     rig.until_disputed_at(HISTORY - 1).await;
-    // Long enough for several searches to fail.
+    // Long enough for several searches to fail, and on a busy machine one more still has to.
     tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    let failed = gateway.2.load(Relaxed);
+    rig.until("searched again", |_| gateway.2.load(Relaxed) > failed).await;
     *gateway.1.lock().unwrap() = 0..0;
     assert_eq!(rig.until_disputed_at(255).await.log.certified_end(), 192);
 }

@@ -292,9 +292,8 @@ fn w_gets_back_to_the_undisputed_blocks_although_a_resolved_dispute_returns() {
 
 /// W can stand only between two segments, so the one that the dispute begins in is fetched again.
 #[test]
-#[should_panic(expected = "needs a source")]
 fn known_issue_a_resolved_dispute_takes_the_whole_segment_that_it_begins_in() {
     let old = disputed_within_a_segment();
     let new = old.successor(|it| (it.conflict, it.issued) = (None, Some(old.branch.checkpoint(128))));
-    assert!(!new.state.is_restoring(), "it needs a source");
+    assert!(new.state.is_restoring());
 }

@@ -305,3 +305,18 @@ async fn once_the_clock_is_set_back_only_blocks_are_answered_for() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs anvil"]
+async fn known_issue_a_balance_that_moves_with_no_event_is_reported_by_its_events() -> Result<()> {
+    let mut world = World::new().await?;
+    world.pay(1, 700).await?;
+    world.anvil.send(transfer(&world.token, [0, 1], 5, true)).await?;
+    world.anvil.mine_to(80, 1).await?;
+    let client = world.index(&format!("--rpc {}", world.anvil.url)).await?;
+    client.certified(63).await?;
+    let path = format!("/v1/holdings?wallet={}", wallet(1));
+    let answer = until("the holdings", || async { client.get(&path, &[]).await?.ok() }).await?;
+    assert_eq!(answer["holdings"][0]["amount"], "700", "{answer}");
+    world.says(1, &format!("balances --wallet {} --tokens --format csv", wallet(1)), "700,705,false")
+}

@@ -10,7 +10,7 @@ use crate::disk::{Batch, Disk, Stored};
 use crate::node::Local;
 use crate::placement::{homes, stores_by_draw};
 use crate::repair::GRACE;
-use crate::{Priority, StoreError, blocking};
+use crate::{Chore, Priority, StoreError, blocking};
 use corvid::Height;
 use imbl::OrdSet;
 use ledger::{ArchiveReport, File, FileCopy, FileId, Grant, Node, NodeName, State, Task, Work};
@@ -108,6 +108,7 @@ pub(crate) async fn run(node: &Arc<Local>, archived: &Arc<Archived>, disk: &Disk
     let capacity = || node.cache_bytes(disk);
     let is_full = || held_by(node.name(), &node.ledger.view()) as f64 > FULL * capacity() as f64;
     loop {
+        node.config.rounds.begin(Chore::Caching);
         let (view, now) = (State::clone(&node.ledger.view()), Instant::now());
         if now - cooled >= COOLING_INTERVAL {
             archived.heat.cool();

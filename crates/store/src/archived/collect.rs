@@ -11,6 +11,7 @@
 //! One store does this at a time, to save requests. Two do no harm, so others join in while W waits for a listing.
 
 use super::{Archived, Setback, path};
+use crate::Chore;
 use crate::changes::Seen;
 use crate::disk::parse_name;
 use crate::node::Local;
@@ -58,6 +59,7 @@ pub(crate) async fn run(node: &Local, archived: &Archived) {
     let mut collector = Collector::default();
     loop {
         sleep(TICK).await;
+        node.config.rounds.begin(Chore::ArchiveCollection);
         // A clone, since a view would keep files from being collected while the archive is slow.
         let state = State::clone(&node.ledger.view());
         let place = homes(&state.nodes, Epoch(0)).iter().position(|store| store.info.name == *node.name());

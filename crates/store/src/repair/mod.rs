@@ -11,11 +11,10 @@ mod tests;
 
 pub(crate) use plan::GRACE;
 
-use crate::Priority;
-use crate::blocking;
 use crate::disk::{Disk, Stored};
 use crate::node::Local;
 use crate::put::Parcel;
+use crate::{Chore, Priority, blocking};
 use futures::{StreamExt, stream};
 use ledger::{COPIES, File, FileCopy, FileId, Grant, LedgerError, NodeName, Nodes, Task, Work};
 use parking_lot::Mutex;
@@ -47,6 +46,7 @@ const PARCEL_FILES: usize = 32;
 pub(crate) async fn run(node: &Local, disk: &Arc<Disk>) {
     let mut planner = RepairPlanner::new(node.name().clone());
     loop {
+        node.config.rounds.begin(Chore::Repair);
         // Held through the round, so that no copy that it reads or asks about is collected meanwhile.
         let view = node.ledger.view();
         let (state, steps);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use corvid::{Header, Height};
 use ledger::{Command, CopyName, File, FileId, Grant, Loss, RecordStep, Segment, Summary, Task, Work};
 use std::{fs, time::Duration};
-use store::Priority;
+use store::{Chore, Priority};
 
 pub const STORES: [&str; 3] = ["n1", "n2", "n3"];
 pub const BYTES: usize = 300_000;
@@ -296,7 +296,7 @@ async fn no_copy_is_evicted_while_the_bucket_is_gone() {
     let id = cluster.store_segment(None, &noise(BYTES)).await;
     bucket.set(Fault::Gone);
     cluster.restart_with_cache(Some(0)).await;
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.let_work(Duration::from_secs(5), &[Chore::Caching]).await;
     assert!(cluster.file(id).copies.len() >= 2);
     assert_eq!(cluster.store("n3").read_all(&cluster.file(id)).await.unwrap(), noise(BYTES));
     bucket.set(Fault::None);
@@ -338,7 +338,8 @@ async fn large_reads_take_turns_at_a_busy_bucket_for_as_long_as_that_takes() {
     assert!(began.elapsed() >= Duration::from_secs(13), "only eight are under way at once");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+/// On one thread, a pause of the entry is one of the reads too, so it does not raise their count.
+#[tokio::test]
 async fn a_crowd_of_reads_on_a_narrow_link_leaves_room_for_the_record() {
     let (bucket, bytes) = (Memory::new(), noise(BYTES));
     let cluster = Cluster::beside(bucket.archive(), Some(0)).await;
@@ -411,7 +412,6 @@ async fn a_pack_goes_only_once_no_commit_reader_or_record_can_list_it_and_never_
 
 /// Nothing tells it from a pack that the record listed before its end was cut off, which may be the only copy of some blocks.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "never deleted")]
 async fn known_issue_a_pack_of_a_lease_that_was_never_recorded_stays() {
     let bucket = Memory::new();
     let cluster = Cluster::beside(bucket.archive(), None).await;
@@ -428,12 +428,13 @@ async fn known_issue_a_pack_of_a_lease_that_was_never_recorded_stays() {
         !bucket.contains(&recorded)
     })
     .await;
-    assert!(!bucket.contains(&unrecorded), "it is never deleted");
+    cluster.release_readers();
+    cluster.let_work(Duration::ZERO, &[Chore::ArchiveCollection]).await;
+    assert!(bucket.contains(&unrecorded));
 }
 
 /// The cluster does not know of its rehearsals, and keeps a replaced pack only for a fixed time.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the rehearsal still lists it")]
 async fn known_issue_a_pack_that_only_a_rehearsal_lists_is_deleted() {
     let bucket = Memory::new();
     let cluster = Cluster::beside(bucket.archive(), None).await;
@@ -447,5 +448,5 @@ async fn known_issue_a_pack_that_only_a_rehearsal_lists_is_deleted() {
         !bucket.contains(&pack)
     })
     .await;
-    assert!(rehearsal.files.get(id).is_none(), "the rehearsal still lists it");
+    assert!(rehearsal.files.get(id).is_some());
 }

@@ -9,7 +9,7 @@ use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc, time::Duration};
-use store::{Config, Priority, Store};
+use store::{Chore, Config, Priority, Rounds, Store};
 use tokio::time::{Instant, sleep};
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -26,6 +26,7 @@ struct Running {
     ledger: Arc<dyn Ledger>,
     store: Arc<dyn Store>,
     server: Server,
+    rounds: Arc<Rounds>,
 }
 
 impl Cluster {
@@ -101,9 +102,10 @@ impl Cluster {
         let mut config = Config::new(self.dir(name), info.roles.store);
         (self.configure)(&mut config);
         let (ledger, mut routes) = (wrap(self.ledger.join(info)), Routes::default());
+        let rounds = config.rounds.clone();
         let store = store::start(config, ledger.clone(), self.peers(), &mut routes).unwrap();
         let server = routes.serve(listener, &self.credentials).unwrap();
-        self.running.insert(name.into(), Running { ledger, store, server });
+        self.running.insert(name.into(), Running { ledger, store, server, rounds });
     }
 
     /// The ledger is not told.
@@ -116,6 +118,15 @@ impl Cluster {
         self.kill(name).await;
         let address = self.view().nodes.get(&name.into()).unwrap().info.address.clone();
         tokio::net::TcpListener::bind(address).await.unwrap()
+    }
+
+    /// Lets `time` pass for the stores' timers, and then waits until each has done two whole rounds of each of `chores`.
+    pub async fn let_work(&self, time: Duration, chores: &[Chore]) {
+        sleep(time).await;
+        let stores = self.running.iter().filter(|(name, _)| !name.starts_with('w'));
+        let counts = stores.flat_map(|(_, node)| chores.iter().map(|&chore| node.rounds.begun(chore)));
+        let before = Vec::from_iter(counts.clone());
+        until("the rounds are done", || counts.clone().zip(&before).all(|(now, before)| now > before + 2)).await;
     }
 
     pub fn list_as_down(&self, name: &str) {

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, entries, listing, noise, until};
 use ledger::Command;
 use std::fs;
-use store::Priority;
+use store::{Chore, Priority};
 
 /// Returns once `node` has collected a file that was written after this call, and so has judged all earlier ones.
 pub async fn let_collect(cluster: &Cluster, node: &str) {
@@ -56,8 +56,7 @@ async fn an_unlisted_copy_stays_until_readers_let_go() {
     let holder = &file.copies[0].node;
     cluster.ledger.apply(Command::SetDraining { node: holder.clone(), draining: true }).unwrap();
     until("the copy is unlisted", || cluster.file(file.id).copy_on(holder).is_none()).await;
-    // Nothing shows that the collector has looked, so it is given time for several looks.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    cluster.let_work(std::time::Duration::from_secs(2), &[Chore::Collection]).await;
     assert!(cluster.path(holder, file.id).exists());
 
     cluster.release_readers();

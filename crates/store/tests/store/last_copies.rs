@@ -5,9 +5,8 @@ use crate::cluster::{Cluster, nodes_of, noise, until};
 use archive::{Fault, Memory};
 use ledger::{Command, File, Loss, Task};
 use std::{fs, io::ErrorKind, time::Duration};
-use tokio::time::sleep;
+use store::Chore;
 
-/// Nothing shows that a store has decided to keep something, so it is given time for several rounds.
 const SEVERAL_ROUNDS: Duration = Duration::from_secs(6);
 
 impl Cluster {
@@ -76,7 +75,7 @@ async fn a_drain_leaves_no_fewer_copies_while_the_bucket_is_gone() {
     let file = cluster.file(cluster.store_segment(None, &noise(BYTES)).await);
     bucket.set(Fault::Gone);
     cluster.drain(nodes_of(&file)[0]);
-    sleep(SEVERAL_ROUNDS).await;
+    cluster.let_work(SEVERAL_ROUNDS, &[Chore::Repair, Chore::Caching]).await;
     assert_eq!(cluster.file(file.id).copies.len(), 2);
     bucket.set(Fault::None);
     until("it is drained", || cluster.file(file.id).copies.len() == 1).await;
@@ -109,7 +108,7 @@ async fn copies_that_read_wrong_stay_until_the_buckets_has_been_read() {
     // So that none fetches the file again.
     STORES.into_iter().for_each(|node| cluster.drain(node));
     cluster.allow_collection();
-    sleep(SEVERAL_ROUNDS).await;
+    cluster.let_work(SEVERAL_ROUNDS, &[Chore::Collection]).await;
     let left = || file.copies.iter().filter(|copy| cluster.path(&copy.node, copy.name).exists()).count();
     assert_eq!(left(), 2);
     bucket.set(Fault::None);
@@ -129,7 +128,7 @@ async fn a_replaced_pack_stays_while_blocks_that_it_may_hold_are_lost() {
     bucket.remove(&cluster.pack_of(id));
     until("its blocks are lost", || cluster.view().file_loss(id) == Some(Loss::Destroyed)).await;
     cluster.allow_collection();
-    sleep(SEVERAL_ROUNDS).await;
+    cluster.let_work(SEVERAL_ROUNDS, &[Chore::ArchiveCollection]).await;
     assert!(bucket.contains(&older));
 
     bucket.replace(&cluster.pack_of(id), whole);

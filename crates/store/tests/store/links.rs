@@ -5,7 +5,7 @@ use ledger::{File, Roles};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{io, time::Duration};
-use store::Priority;
+use store::{Chore, Priority};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -72,7 +72,7 @@ async fn a_complaint_of_a_store_that_gets_only_short_messages_stands_until_it_ge
     let rate = start_third(&mut cluster).await;
     rate.store(0, Relaxed);
     write(&cluster, 100_000).await.unwrap_err();
-    sleep(Duration::from_secs(4)).await;
+    cluster.let_work(Duration::from_secs(4), &[Chore::Complaints]).await;
     assert_eq!(cluster.heartbeat("n1").complaints, ["n3".into()]);
     rate.store(u32::MAX, Relaxed);
     until("the complaint is withdrawn", || cluster.heartbeat("n1").complaints.is_empty()).await;

@@ -3,6 +3,7 @@
 use crate::cluster::{Cluster, PATIENCE, listing, nodes_of, noise, until, zones_of};
 use ledger::{Command, File};
 use std::{collections::BTreeSet, time::Duration};
+use store::Chore;
 
 async fn put_bulk(cluster: &Cluster, writer: &str, size: usize) -> File {
     let grant = cluster.grant(writer).await;
@@ -156,7 +157,7 @@ async fn a_store_that_is_nearly_full_takes_new_files_and_refuses_repairs() {
     std::fs::File::create(&ballast).unwrap().set_len(20 * free).unwrap();
     cluster.start("n3").await;
     assert_eq!(put_bulk(&cluster, "n1", 1000).await.copies.len(), 3);
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.let_work(Duration::from_secs(5), &[Chore::Repair]).await;
     assert_eq!(cluster.file(short).copies.len(), 2);
     cluster.kill("n3").await;
     std::fs::remove_file(ballast).unwrap();

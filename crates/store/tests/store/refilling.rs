@@ -3,6 +3,7 @@
 use crate::cluster::{Cluster, nodes_of, noise, until};
 use ledger::{CopyName, Epoch};
 use std::time::Duration;
+use store::Chore;
 
 #[tokio::test]
 async fn a_new_disk_is_refilled_only_once_its_files_have_three_copies_even_across_a_restart() {
@@ -16,7 +17,7 @@ async fn a_new_disk_is_refilled_only_once_its_files_have_three_copies_even_acros
         cluster.start("n3").await;
         until("it says what it waits for", || !cluster.heartbeat("n3").problems.is_empty()).await;
         until("its copy is reported lost", || cluster.file(file.id).copies.len() == 2).await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.let_work(Duration::from_secs(1), &[Chore::Collection]).await;
         assert!(!cluster.store("n3").is_refilled());
         cluster.kill("n3").await;
         // With a copy on its way in, the disk is not empty at the next start.
@@ -52,11 +53,28 @@ async fn the_copies_of_a_store_that_is_down_do_not_make_up_for_those_of_a_new_di
     cluster.unmount(live[0]);
     cluster.start(live[0]).await;
     until("its copy is reported lost", || cluster.file(id).copies.len() == 3).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.let_work(Duration::from_secs(3), &[Chore::Collection]).await;
     assert!(!cluster.store(live[0]).is_refilled());
 
     cluster.start(live[1]).await;
     cluster.start(live[2]).await;
     until("the new disk is ready", || cluster.store(live[0]).is_refilled()).await;
     assert!(cluster.is_safe(id, &bytes));
+}
+
+#[tokio::test]
+async fn new_disks_get_ready_though_the_only_copy_of_a_file_is_on_a_store_that_stays_down() {
+    let mut cluster = Cluster::of(&["n1", "n2", "n3"]).await;
+    let id = cluster.publish("n1", &noise(1000)).await.id;
+    until("the file has its copies", || cluster.is_safe(id, &noise(1000))).await;
+    for node in ["n1", "n2", "n3"] {
+        cluster.kill(node).await;
+    }
+    cluster.list_as_down("n1");
+    for node in ["n2", "n3"] {
+        cluster.unmount(node);
+        cluster.start(node).await;
+    }
+    until("both are ready", || cluster.store("n2").is_refilled() && cluster.store("n3").is_refilled()).await;
+    assert_eq!(nodes_of(&cluster.file(id)), ["n1"]);
 }

@@ -155,8 +155,7 @@ async fn a_spare_stays_while_a_late_request_may_list_it() {
     until("it is repaired without n1", || cluster.is_safe(file.id, &noise(1000))).await;
     cluster.release_readers();
     until("n3's spare is collected", || !cluster.path(&"n3".into(), file.id).exists()).await;
-    // Nothing shows that n1's collector has looked too, so it is given time for several looks.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.let_work(Duration::from_secs(2), &[store::Chore::Collection]).await;
     let is_there = cluster.path(&"n1".into(), file.id).exists();
     cluster.ledger.apply(held.lock().take().unwrap()).unwrap();
     assert!(nodes_of(&cluster.file(file.id)).contains(&"n1") && is_there, "the ledger lists a copy that is gone");

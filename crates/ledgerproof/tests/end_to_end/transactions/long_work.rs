@@ -6,18 +6,27 @@ use anyhow::{Context, Result};
 use harness::wait::{require, until};
 use std::time::Duration;
 
-/// The clock ticks that the first node's threads for long work have run for. Only those that give way to large answers count.
-fn ticks_of_long_work(world: &World) -> Result<u64> {
-    let mut ticks = 0;
+/// The first node's threads for long work. Only those that give way to large answers count.
+#[derive(Default)]
+struct LongWork {
+    /// The clock ticks that they have run for.
+    ticks: u64,
+    /// True also while one only waits for a core.
+    is_awake: bool,
+}
+
+fn long_work(world: &World) -> Result<LongWork> {
+    let mut work = LongWork::default();
     for (task, _) in world.cluster.nodes[0].process.waits_for_cores() {
         let stat = std::fs::read_to_string(task.join("stat")).unwrap_or_default();
         let Some((_, fields)) = stat.split_once("(long-work) ") else { continue };
         let fields = Vec::from_iter(fields.split(' '));
         if fields[16].parse::<i32>()? > holdings::LARGE_NICENESS {
-            ticks += fields[11].parse::<u64>()? + fields[12].parse::<u64>()?;
+            work.ticks += fields[11].parse::<u64>()? + fields[12].parse::<u64>()?;
+            work.is_awake |= fields[0] != "S";
         }
     }
-    Ok(ticks)
+    Ok(work)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -32,17 +41,22 @@ async fn matching_gives_way_to_other_answers_and_stops_when_its_client_has_gone(
     let manifest = &world.cluster.manifest;
     let request =
         reqwest::Client::new().post(format!("{}/v1/reconcile/transactions?unit=base", manifest.nodes[0].http));
-    let is_matching = || async { require(ticks_of_long_work(&world)? > 20, "no matching yet") };
+    let is_matching = || async { require(long_work(&world)?.ticks > 20, "no matching yet") };
     tokio::select! {
         reply = request.bearer_auth(&manifest.token).body(file).send() => panic!("no long work was seen: {reply:?}"),
         begun = until("the matching", is_matching) => begun?,
     }
-    let (before, mut last) = (ticks_of_long_work(&world)?, 0);
-    while std::mem::replace(&mut last, ticks_of_long_work(&world)?) < last {
+    let mut last = long_work(&world)?;
+    let before = last.ticks;
+    loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
+        let now = long_work(&world)?;
+        assert!(now.ticks < before + 200, "it went on from {before} ticks to {}", now.ticks);
+        if !last.is_awake && !now.is_awake && now.ticks <= last.ticks {
+            return Ok(());
+        }
+        last = now;
     }
-    assert!(last < before + 200, "it went on from {before} ticks to {last}");
-    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
