@@ -15,7 +15,7 @@ query log, the end-to-end tests of faults, and every short scenario. Their folde
 | 800 ms, as in `slow_disks` | One test makes a thousand writes in turn. The ledger's tests take seven minutes at 100 ms already |
 | All end-to-end tests | They are CI's longest program without any delay |
 
-**What it found.** No fault of the product. No limit or workload was changed.
+**What it found.** [One fault of the product](starting-store-takes-repairs-that-do-not-fit.md). No limit or workload was changed.
 
 **What failed at first.** The script only demanded that some sync of `ledgerproof` had been slowed. `source.toml` passed that with 88 syncs, where others had 15,000. Its clock faults set `LD_PRELOAD` anew, so
 its nodes ran at full speed. The harness now adds to that variable, and each scenario must by itself show slowed syncs of the ledger's log.

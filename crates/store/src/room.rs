@@ -2,6 +2,11 @@
 
 use crate::{disk::Stored, load::Load, node::Local};
 use ledger::{File, Node, NodeInfo, NodeName, Nodes, are_spread};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How long a repair waits for a store that has just started to learn how full it is.
+const COUNTING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The share of a store's capacity that is kept from a further copy, and from a move.
 const KEPT_FREE: f64 = 0.15;
@@ -43,6 +48,9 @@ impl Local {
         let Some(share) = copies.iter().filter(|copy| copy.name != copy.file).map(share).reduce(f64::max) else {
             return Ok(());
         };
+        timeout(COUNTING_PATIENCE, self.disk().await?.counted.wait())
+            .await
+            .map_err(|_| "it is still counting its files")?;
         // The backlog includes this upload.
         let Load { held_bytes, capacity_bytes, backlog_bytes, .. } = self.load().await?;
         let fits = (held_bytes + backlog_bytes) as f64 <= (1.0 - share) * capacity_bytes as f64;

@@ -75,6 +75,8 @@ pub(crate) struct Disk {
     files: PathBuf,
     sums: PathBuf,
     pub health: Health,
+    /// Set once the folder has been listed. Until then, only the copies that the ledger lists count as held.
+    pub counted: tokio::sync::SetOnce<()>,
     pub strays: Strays,
     cached_sums: quick_cache::sync::Cache<B256, Sums, BySize>,
     open_copies: open::OpenCopies,
@@ -106,6 +108,7 @@ impl Disk {
             files,
             sums,
             health: Health::new(home),
+            counted: Default::default(),
             strays: Strays::default(),
             cached_sums: quick_cache::sync::Cache::with_weighter(4096, SUMS_CACHE_BYTES, BySize),
             open_copies: open::open_copies(),
@@ -136,6 +139,7 @@ impl Disk {
             };
         }
         self.health.hold(|_| inventory.values().flatten().sum());
+        self.counted.set(()).ok();
         Ok(inventory)
     }
 
