@@ -17,3 +17,7 @@ With 48 of the `source` tests at once on two busy cores, `a_faulty_new_version_n
 **Not explained.** `sealed_keys_become_runs…` failed once in those runs, and its message is not on record. It passed three times on one core beside nine busy loops, once with its background threads at niceness 19.
 A copy with the same waits and fewer look-ups passed 272 times with three on a core, and 76 times with random pauses of up to 21 s. Reading found no way for it to drop a key. The test is unchanged.
 [`./run-tests`](../test-loop.md#a-share-of-the-cores-for-each-program) runs one test for each core.
+
+**A second search** found no cause either. All 74 `source` tests passed in one run with 48 at once on two cores. Reading gave one lead, which was not tried. The test's locator cannot read events, so it waits in vain
+if a segment's keys are dropped from memory. `take_due` drops keys that are sealed under any lease but a range's, as compaction's are, if it looks before their commit. A real node reads those from the store.
+The two causes above that are only "most likely" stay unproved. Both tests pass with slow syncs.
