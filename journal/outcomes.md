@@ -335,6 +335,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | old-folder-ends-a-successor-of-0.5.0 | Fixed | [old-folder-ends-a-successor-of-0.5.0](bugs/old-folder-ends-a-successor-of-0.5.0.md) | `a_replaced_cluster_cannot_move_an_archive_that_names_no_owner` |
 | failed-roll-call-passes-for-silence | Fixed. An old place that takes no writes needs consent | [failed-roll-call-passes-for-silence](bugs/failed-roll-call-passes-for-silence.md) | `a_roll_call_that_cannot_be_made_does_not_pass_for_silence` |
 | killed-restore-cannot-be-repeated | Fixed. It is part of K176 | [killed-restore-cannot-be-repeated](bugs/killed-restore-cannot-be-repeated.md) | `a_restore_that_fails_at_its_last_files_can_be_run_again_and_one_that_has_ended_cannot` |
+| forced-loss-blocks-every-removal | Fixed | [forced-loss-blocks-every-removal](bugs/forced-loss-blocks-every-removal.md) | `a_piece_that_was_given_up_by_force_holds_up_no_later_removal` |
 | old-lost-piece-holds-every-store | Fixed for stores that join from now on. It is the rest of K176 | [old-lost-piece-holds-every-store](bugs/old-lost-piece-holds-every-store.md) | `a_piece_that_0_3_lost_holds_up_the_removal_of_no_store_that_joined_later` |
 | replaced-cluster-writes-the-log | Fixed | [replaced-cluster-writes-the-log](bugs/replaced-cluster-writes-the-log.md) | `a_replaced_cluster_archives_its_last_entries_and_gives_its_successor_no_false_loss` |
 | refused-change-reads-as-made | Fixed | [refused-change-reads-as-made](bugs/refused-change-reads-as-made.md) | `the_note_of_a_change_says_no_success_unless_the_log_has_its_outcome` |
@@ -414,6 +415,17 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K189, the checker's part | Fixed: scenarios judge concurrent, repeated and late changes, periods, transactions, materiality, sign-in, restores and changes of members. It costs two more scenarios of about two minutes. Parquet and a half-built index are still not judged | [checker-misses-a-lost-import](bugs/checker-misses-a-lost-import.md) | `test_an_edit_that_is_lost_or_comes_back` |
 | One reply of a page that was fetched twice | Fixed, at no cost | [checker-judges-one-reply-for-a-page](bugs/checker-judges-one-reply-for-a-page.md) | `test_either_reply_for_a_page_that_was_fetched_twice` |
 
+### Tests that could not fail, and slow disks
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| K183 | Fixed. CI repeats the tests of the ledger, store and query log, the end-to-end tests of faults and every short scenario with 100 ms added to each sync. That adds an estimated five or six minutes | [tests-never-met-a-slow-disk](bugs/tests-never-met-a-slow-disk.md) | The `slow_` stages of `.ci/run` |
+| With slow syncs, a starting store took repairs that did not fit | Fixed. It takes none until it has listed its folder | [starting-store-takes-repairs-that-do-not-fit](bugs/starting-store-takes-repairs-that-do-not-fit.md) | `a_store_that_is_nearly_full_takes_new_files_and_refuses_repairs` |
+| `.ci/run` failed in a clone | Fixed. It names the tests that it leaves out | [ci-needed-a-folder-outside-the-clone](bugs/ci-needed-a-folder-outside-the-clone.md) | None. Its lines were run by hand |
+| K185 | The archive goes away during a restart again. The other four tests stay eased, for their stated reasons | [tests-that-could-not-fail](bugs/tests-that-could-not-fail.md) | `a_cold_start_loses_nothing_wherever_the_archive_goes_away_in_it`, `archive-at-start.toml` |
+| K188 | Both fixes have tests. Open: the ten adapted scripts were not reviewed, or run on 0.3.0 | [tests-that-could-not-fail](bugs/tests-that-could-not-fail.md) | `an_only_voter_does_not_resign_while_an_entry_is_slow_to_apply`, `new_disks_get_ready_though_the_only_copy_of_a_file_is_on_a_store_that_stays_down` |
+| K179, K187 | Open. One more starved run did not fail `sealed_keys_become_runs…`, and reading gave one untried lead. K179's two likely causes stay unproved, and those tests pass with slow syncs | [tests-on-a-starved-machine](bugs/tests-on-a-starved-machine.md) | None, since it cannot be made to fail |
+
 ### Open, with no fix tried yet
 
 | Kind | Bugs |
@@ -426,7 +438,7 @@ These leads were read or seen once, and have not been followed:
 
 - A round of the query log that takes over 30 s may name a later loss's start too late.
 - `sql --books` gets `limit` at 4.5 million rows on a small node, where 0.5.0 answered 5.5 million.
-- An own table with the rows `Oak,2025` and `Total Return,2025` is refused for a total.
+- An own table with the rows `Oak,2025` and `Total Return,2025` is refused for a total. So is a journal of one day whose first row is the sum of the other two.
 
 ## Against 0.4.0, and since
 

@@ -8,5 +8,6 @@
 
 **Fix.** A signer that has been silent counts as unreachable until a probe in the background gets a reply. Never waiting for it again would have let a quick, stale signer drown a sound one that has come back.
 Our first plan was to bring headers during the wait and to keep late replies, which would have mended two callers of five.
+At first any reply ended the silence. An independent test put a proxy before the spare, whose slow 504 then delayed every block.
 
 **Test.** `a_silent_spare_signer_is_only_probed`. `a_signer_that_was_silent_is_heard_again_beside_a_stale_one` guards the way back.

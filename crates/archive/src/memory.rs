@@ -121,9 +121,9 @@ impl Memory {
         Image(self.objects.lock().clone())
     }
 
-    /// Leaves it as if it had just been established.
-    pub fn clear(&self) {
-        self.roll_back(&Self::with_key(self.key.clone()).image());
+    /// Another with its key, which has just been established.
+    pub fn emptied(&self) -> Self {
+        Self::with_key(self.key.clone())
     }
 
     pub fn roll_back(&self, image: &Image) {

@@ -67,11 +67,11 @@ pub fn words(text: &str) -> impl Iterator<Item = char> {
 /// The sign of a rate or of a currency, also in the full width of East Asian scripts.
 pub fn is_unit(c: char) -> bool {
     is_rate(c)
-        || matches!(c, '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}' | '฿' | '＄' | '￠' | '￡' | '￥' | '￦')
+        || matches!(c, '$' | '\u{a2}'..='\u{a5}' | '\u{20a0}'..='\u{20cf}' | '฿' | '֏' | '৳' | '៛' | '\u{fdfc}' | '﹩' | '＄' | '￠' | '￡' | '￥' | '￦')
 }
 
 pub fn is_rate(c: char) -> bool {
-    matches!(c, '%' | '‰' | '‱' | '％' | '\u{66a}')
+    matches!(c, '%' | '‰' | '‱' | '％' | '﹪' | '\u{609}' | '\u{60a}' | '\u{66a}')
 }
 
 pub struct Header<const N: usize> {

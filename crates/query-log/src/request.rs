@@ -4,7 +4,7 @@ use crate::entry::{Entry, abridged};
 use crate::room::SHORT_LINE_BYTES;
 use crate::write::Writer;
 use crate::{QueryLog, line};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use ledger::Stamp;
 use std::sync::Arc;
@@ -21,12 +21,18 @@ pub struct Request {
     log: Arc<QueryLog>,
     /// `None` once its end is written.
     entry: Option<Entry>,
+    /// It came after a restored cluster had taken over the log, which would take its entry for a lost one.
+    is_too_late: bool,
 }
 
 impl QueryLog {
     /// Nothing is written yet.
     pub fn request(self: &Arc<Self>, user: &str, request: String) -> Request {
-        Request { log: self.clone(), entry: Some(self.entry(user, request)) }
+        Request {
+            log: self.clone(),
+            entry: Some(self.entry(user, request)),
+            is_too_late: self.links.ledger.is_replaced(),
+        }
     }
 
     pub(crate) fn entry(&self, user: &str, request: String) -> Entry {
@@ -122,11 +128,14 @@ impl Request {
     }
 
     fn send(&self, record: &Entry) {
-        let (writer, line) = self.log.line(record);
-        writer.send(line);
+        if !self.is_too_late {
+            let (writer, line) = self.log.line(record);
+            writer.send(line);
+        }
     }
 
     async fn write(&self, record: &Entry) -> Result<()> {
+        ensure!(!self.is_too_late, "another cluster has been restored from this one's archive, and has taken it over");
         let (writer, line) = self.log.line(record);
         writer.write(line).await
     }

@@ -52,7 +52,8 @@ impl LocalNode {
     /// An empty archive has lost its owner, and a replaced cluster could begin a record there. This stops no node for good,
     /// since the operator may have named the wrong folder.
     pub async fn check_reservation(&self) -> archive::Result<()> {
-        if self.record.made_for().await?.is_some_and(|cluster| cluster != self.cluster) {
+        let is_anothers = self.record.made_for().await?.is_some_and(|cluster| cluster != self.cluster);
+        if is_anothers && self.record.0.last_number().await? == 0 {
             return Err(refused(
                 "was made anew for another cluster. If that has not replaced this one, run `set-archive` on this one's folder",
             ));

@@ -190,6 +190,7 @@ impl Writer<'_> {
             let position = match &last {
                 Some((after, _)) => record.append(*after, &header, &requests).await?.ok_or(Setback::Overtaken)?,
                 None => {
+                    self.local.check_reservation().await?;
                     tracing::warn!(entry = end.number, "the record is damaged or has gone back, so it starts anew");
                     record.start_anew(&header).await?
                 }

@@ -111,7 +111,8 @@ impl RecordLog {
     }
 
     async fn set_owner(&self, cluster: &str) -> Result<()> {
-        self.0.archive().put(OWNER, cluster.to_owned().into()).await
+        self.0.archive().put(OWNER, cluster.to_owned().into()).await?;
+        self.0.archive().delete(MADE_FOR).await
     }
 
     pub async fn end(&self) -> Result<End> {

@@ -117,7 +117,7 @@ fn a_replaced_cluster_begins_no_record_in_an_archive_that_was_made_anew_for_its_
     let mut new = restore(&old);
     let mark = new.write(0);
     new.kill_all();
-    old.archive.clear();
+    old.archive.roll_back(&old.archive.emptied().image());
     block_on(consensus::Record::reserve(&old.archive.archive(), "second")).unwrap();
     old.start_all(0..3);
     eventually("a refusal", || {
@@ -128,6 +128,26 @@ fn a_replaced_cluster_begins_no_record_in_an_archive_that_was_made_anew_for_its_
     new.start(0);
     new.write(0);
     assert!(has(&read(&new).unwrap().state, mark));
+}
+
+#[test]
+fn a_running_cluster_fills_no_archive_that_was_made_anew_for_another() {
+    let mut cluster = founded();
+    let reserve =
+        |archive: &archive::Memory, id: &str| block_on(consensus::Record::reserve(&archive.archive(), id)).unwrap();
+    let remade = cluster.archive.emptied();
+    reserve(&remade, "second");
+    cluster.archive.roll_back(&remade.image());
+    let node = cluster.node(0);
+    let change = ledger::Command::RemoveUser("nobody".into());
+    assert!(matches!(node.block_on(node.ledger.submit(change)), Err(ledger::LedgerError::Unavailable(_))));
+    assert_eq!(block_on(consensus::Record::length(&cluster.archive.archive())), Ok(0));
+
+    reserve(&cluster.archive, &cluster.id);
+    cluster.write(0);
+    cluster.kill_all();
+    restore(&cluster);
+    assert!(!cluster.archive.contains("made-for"), "it would keep the successor from beginning a lost record anew");
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Requests to one signer. Once it has been silent, they fail at once until a probe gets a reply, so that it holds up no other.
 
 use super::SignerError;
-use crate::{Error, Http};
+use crate::Http;
 use parking_lot::Mutex;
 use reqwest::StatusCode;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::task::JoinHandle;
@@ -41,18 +41,12 @@ impl Link {
             return Err(SignerError::Unreachable);
         }
         let began = Instant::now();
-        let Ok(response) = send(&self.http, path, body, wait).await else {
+        exchange(&self.http, path, body, wait).await.inspect_err(|&error| {
             let mut probe = self.probe.lock();
-            if began.elapsed() > SILENCE && !is_running(&probe) {
+            if is_silence(error, began) && !is_running(&probe) {
                 *probe = Some(tokio::spawn(outlast_silence(Arc::downgrade(&self.http))));
             }
-            return Err(SignerError::Unreachable);
-        };
-        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-            return Err(SignerError::NoQuorum);
-        }
-        let text = self.http.read(response, wait).await.ok().filter(|text| text.len() <= LONGEST_REPLY);
-        text.and_then(|text| serde_json::from_str(&text).ok()).ok_or(SignerError::Unreachable)
+        })
     }
 }
 
@@ -60,20 +54,35 @@ fn is_running(probe: &Option<JoinHandle<()>>) -> bool {
     probe.as_ref().is_some_and(|it| !it.is_finished())
 }
 
+/// A proxy before a silent signer may reply with an error of its own.
+fn is_silence(error: SignerError, began: Instant) -> bool {
+    error == SignerError::Unreachable && began.elapsed() > SILENCE
+}
+
 async fn outlast_silence(http: Weak<Http>) {
     while let Some(http) = http.upgrade() {
         let began = Instant::now();
-        if send(&http, NEWEST, None, SHORT_WAIT).await.is_ok() || began.elapsed() <= SILENCE {
+        if !exchange::<IgnoredAny>(&http, NEWEST, None, SHORT_WAIT).await.is_err_and(|error| is_silence(error, began)) {
             return;
         }
     }
 }
 
-async fn send(http: &Http, path: &str, body: Option<Vec<u8>>, wait: Duration) -> Result<reqwest::Response, Error> {
+async fn exchange<T: DeserializeOwned>(
+    http: &Http,
+    path: &str,
+    body: Option<Vec<u8>>,
+    wait: Duration,
+) -> Result<T, SignerError> {
     let url = format!("{}/v1/{path}", http.url().as_str().trim_end_matches('/'));
     let request = match body {
         Some(body) => http.client().post(url).body(body),
         None => http.client().get(url),
     };
-    http.send(request, wait).await
+    let response = http.send(request, wait).await.or(Err(SignerError::Unreachable))?;
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        return Err(SignerError::NoQuorum);
+    }
+    let text = http.read(response, wait).await.ok().filter(|text| text.len() <= LONGEST_REPLY);
+    text.and_then(|text| serde_json::from_str(&text).ok()).ok_or(SignerError::Unreachable)
 }

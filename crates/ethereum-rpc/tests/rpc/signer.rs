@@ -246,12 +246,21 @@ async fn a_signer_that_stopped_on_another_history_does_not_hide_the_endpoints() 
 
 #[tokio::test]
 async fn a_silent_spare_signer_is_only_probed() {
+    check_only_probed(Duration::from_secs(3600)).await;
+}
+
+#[tokio::test]
+async fn so_is_one_whose_proxy_gives_up_on_it() {
+    check_only_probed(Duration::from_secs(2)).await;
+}
+
+async fn check_only_probed(silence: Duration) {
     let ([(listener, sound), (hanging, spare)], chain) = ([listen().await, listen().await], &KEY.chain());
     tokio::spawn(Signer::new(KEY, &[history(1, 150).await]).unwrap().serve(listener));
     let (note, paths) = std::sync::mpsc::channel();
     let hang = move |uri: axum::http::Uri| {
         note.send(uri.path().to_owned()).ok();
-        std::future::pending::<()>()
+        sleep(silence).map(|()| StatusCode::GATEWAY_TIMEOUT)
     };
     tokio::spawn(axum::serve(hanging, Router::new().fallback(hang)).into_future());
     let (signers, whole) = (Signers::new([sound, spare]), Client::new(history(1, 0).await));

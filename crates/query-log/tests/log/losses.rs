@@ -274,6 +274,7 @@ async fn a_replaced_cluster_archives_its_last_entries_and_gives_its_successor_no
     old.archive_all().await;
     let new = Cluster::on(old.archive.clone(), "   ").await?;
     assert_eq!(new.summary_of(|loss| !loss.is_routine()).await?, of(&["kept"], &[]));
+    assert!(old.log(0).request("ana", "too late".into()).record(Err("refused".into())).await.is_err());
     assert!(old.log(0).collect().await.is_err_and(|error| error.to_string().contains("taken over")));
     assert_eq!(new.summary_of(|loss| !loss.is_routine()).await?, of(&["kept"], &[]));
     Ok(())
