@@ -83,18 +83,26 @@ impl Accounts {
         self.open.insert(stream, Account::new(mark, now));
     }
 
+    /// The number after the last one of this stream's writer that has had an account.
+    fn next_number(&self, stream: &StreamId) -> u64 {
+        self.newest.iter().find(|last| last.writer == stream.writer).map_or(0, |last| last.number) + 1
+    }
+
+    fn has_had(&self, stream: &StreamId) -> bool {
+        stream.number < self.next_number(stream) && !self.skipped.iter().any(|streams| streams.contains(stream))
+    }
+
     /// Notes that `stream` has had an account, and says whether this is its first.
     fn remember(&mut self, stream: StreamId) -> bool {
+        if self.has_had(&stream) {
+            return false;
+        }
         let numbered = |number| StreamId { number, ..stream };
         if let Some(nth) = self.skipped.iter().position(|streams| streams.contains(&stream)) {
             let Range { start, end } = self.skipped.remove(nth);
             self.skipped.extend([start..stream, numbered(stream.number + 1)..end]);
         } else {
-            let next = self.newest.iter().find(|last| last.writer == stream.writer).map_or(0, |last| last.number) + 1;
-            if stream.number < next {
-                return false;
-            }
-            self.skipped.push(numbered(next)..stream);
+            self.skipped.push(numbered(self.next_number(&stream))..stream);
             self.newest.retain(|last| last.writer != stream.writer);
             self.newest.push_front(stream);
             self.newest.truncate(WRITERS);
@@ -109,12 +117,8 @@ impl Accounts {
 
     /// Drops its doubts of the streams that `other` rounds have archived whole.
     pub fn settle_by(&mut self, other: &Self) {
-        let has_had = |stream: &StreamId| {
-            other.newest.iter().any(|last| last.writer == stream.writer && stream.number <= last.number)
-                && !other.skipped.iter().any(|streams| streams.contains(stream))
-        };
         self.open.retain(|stream, account| {
-            account.is_whole() || !other.open.get(stream).map_or_else(|| has_had(stream), Account::is_whole)
+            account.is_whole() || !other.open.get(stream).map_or_else(|| other.has_had(stream), Account::is_whole)
         });
     }
 

@@ -1,7 +1,7 @@
 //! The archive's copies of files, with no cluster running.
 
-use super::read::REQUEST_BYTES;
-use super::{parts, path};
+use super::parts;
+use super::read::{REQUEST_BYTES, found_whole, read_part};
 use crate::chunks::{covering, pieces};
 use crate::{Priority, Store, StoreError};
 use archive::{Archive, Error, Packs, Part};
@@ -22,23 +22,20 @@ impl<'a> OfflineStore<'a> {
     }
 
     pub async fn is_whole(&self, file: &File, copy: ArchiveCopy) -> archive::Result<bool> {
-        for part in parts(file.hash, file.bytes, copy.offset) {
-            for piece in pieces(0..part.bytes, REQUEST_BYTES) {
-                match self.fetch(copy, part, piece).await {
-                    Err(error) if error.is_damaged_pack() => return Ok(false),
-                    read => read?,
-                };
+        let read = async {
+            for part in parts(file.hash, file.bytes, copy.offset) {
+                for piece in pieces(0..part.bytes, REQUEST_BYTES) {
+                    self.fetch(copy, part, piece).await?;
+                }
             }
-        }
-        Ok(true)
+            Ok(())
+        };
+        found_whole(read.await)
     }
 
     async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>) -> archive::Result<Bytes> {
         let folder = self.state.pack_folder(copy.pack).ok_or_else(|| Error::damaged_pack(&copy.pack.to_string()))?;
-        match folder.is_lent {
-            true => self.packs.read_lent(&path(folder, copy.pack), part, range).await,
-            false => self.packs.read(&path(folder, copy.pack), part, range).await,
-        }
+        read_part(&self.packs, folder, copy.pack, part, range).await
     }
 }
 

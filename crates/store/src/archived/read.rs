@@ -8,7 +8,7 @@ use crate::chunks::{Sums, covering, pieces};
 use archive::{Error, Packs, Part, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
-use ledger::{ArchiveCopy, File};
+use ledger::{ArchiveCopy, CopyName, File, PackFolder};
 use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep};
@@ -99,10 +99,7 @@ impl Archived {
             self.sums.insert(file.hash, self.fetch_sums(file, copy, Reader::Upkeep).await?);
             self.stream(file, copy, 0..file.bytes, Reader::Upkeep).try_for_each(async |_| Ok(())).await
         };
-        match read.await {
-            Err(error) if error.is_damaged_pack() => Ok(false),
-            read => read.map(|()| true),
-        }
+        found_whole(read.await)
     }
 
     fn doubt(&self, file: &File, error: &Error) {
@@ -164,7 +161,6 @@ impl Archived {
 
     async fn fetch(&self, copy: ArchiveCopy, part: Part, range: Range<u64>, reader: Reader) -> Result<Bytes> {
         let (folder, length) = (self.folder(copy.pack)?, range.end - range.start);
-        let name = path(&folder, copy.pack);
         let Windows { small, large, upkeep } = &self.windows;
         let (packs, patience, window, longest_silence) = match reader {
             Reader::Caller if length < LARGE_BYTES => (&self.reader, 1, small, SILENCE),
@@ -177,10 +173,7 @@ impl Archived {
                 let traffic = &mut *self.traffic.lock();
                 (traffic.reads, traffic.read_bytes) = (traffic.reads + 1, traffic.read_bytes + length);
             }
-            match folder.is_lent {
-                true => packs.read_lent(&name, part, range.clone()).await,
-                false => packs.read(&name, part, range.clone()).await,
-            }
+            read_part(packs, &folder, copy.pack, part, range.clone()).await
         };
         let transfer = Duration::from_micros(length / HEDGE_BYTES_PER_MICROSECOND);
         let attempts = std::iter::repeat_with(attempt).take(ATTEMPTS).collect();
@@ -194,6 +187,26 @@ impl Archived {
             slot.note_reply();
         }
         first.map(|mut first| first.remove(0)).map_err(|mut errors| errors.remove(ATTEMPTS - 1))
+    }
+}
+
+/// One request, to this archive or to the one that has lent it `folder`.
+pub(super) async fn read_part(
+    packs: &Packs,
+    folder: &PackFolder,
+    pack: CopyName,
+    part: Part,
+    range: Range<u64>,
+) -> Result<Bytes> {
+    let name = path(folder, pack);
+    if folder.is_lent { packs.read_lent(&name, part, range).await } else { packs.read(&name, part, range).await }
+}
+
+/// What a `read` of all of a file says of it. Only damage is an answer, and any other error stays one.
+pub(super) fn found_whole(read: Result<()>) -> Result<bool> {
+    match read {
+        Err(error) if error.is_damaged_pack() => Ok(false),
+        read => read.map(|()| true),
     }
 }
 
