@@ -202,7 +202,7 @@ impl Archive {
         &self.0.link
     }
 
-    async fn seal(&self, name: &str, plain: Bytes) -> Bytes {
+    pub(crate) async fn seal(&self, name: &str, plain: Bytes) -> Bytes {
         self.crypt(name, plain, |key, name, plain| key.seal(name, &plain).into()).await
     }
 
@@ -381,12 +381,13 @@ fn may_be_rot(error: &io::Error) -> bool {
     !matches!(error.kind(), NotFound | PermissionDenied | ResourceBusy | TimedOut)
 }
 
+/// Whether it may be a part of an object's name.
+pub(crate) fn is_plain(part: &str) -> bool {
+    part.starts_with(|c: char| c != '.') && part.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+}
+
 /// Names come from this program, and never from a user.
 fn checked(name: &str) -> &str {
-    let is_plain = |part: &str| {
-        let has_plain_start = part.starts_with(|c: char| c != '.');
-        has_plain_start && part.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
-    };
     assert!(name.is_empty() || name.split('/').all(is_plain), "{name:?} is no name for an object");
     name
 }

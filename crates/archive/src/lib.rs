@@ -24,7 +24,7 @@ pub use key::Key;
 pub use location::Location;
 pub use log::{Appended, Entry, Log, Position};
 pub use memory::{Fault, Image, Memory};
-pub use packs::{Packs, Part};
+pub use packs::{Packs, Part, REHEARSALS};
 pub use sameness::Challenge;
 
 pub type Result<T> = std::result::Result<T, Error>;

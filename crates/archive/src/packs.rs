@@ -3,11 +3,12 @@
 //! A pack is its parts end to end, and has no directory: the ledger knows where each begins. A part is cut into blocks, and
 //! each block is followed by its tag.
 
+use crate::handle::is_plain;
 use crate::key::{PartCipher, TAG_BYTES};
 use crate::storage::Blocks;
 use crate::{Archive, Error, Key, Result};
 use bytes::Bytes;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 use tokio::sync::OnceCell;
@@ -17,7 +18,11 @@ const FOLDER: &str = "files";
 /// In a rehearsal's archive, the key to the packs of the archive that it lies in.
 const LENT_KEY: &str = "lent-key";
 
+/// In a rehearsal's archive, the names of the packs that it needs, one a line. It is under the key of their own archive.
+const RESERVED: &str = "reserved";
+
 /// A rehearsal's archive is `rehearsals/NAME`.
+pub const REHEARSALS: &str = "rehearsals";
 const REHEARSAL_DEPTH: usize = 2;
 
 const BLOCK_BYTES: u64 = 64 << 10;
@@ -59,6 +64,12 @@ impl Archive {
     /// Lets a rehearsal, whose archive lies in this one, read this one's packs and nothing else.
     pub async fn lend_packs(&self, rehearsal: &Archive) -> Result<()> {
         rehearsal.put(LENT_KEY, self.key().of_packs().0.to_vec().into()).await
+    }
+
+    /// Asks this archive's cluster to keep `packs` until the archive of the rehearsal with this name is deleted. It writes only there.
+    pub async fn reserve_packs(&self, rehearsal: &str, packs: BTreeSet<String>) -> Result<()> {
+        let name = reservation(rehearsal);
+        self.put_sealed(&name, self.seal(&name, Vec::from_iter(packs).join("\n").into()).await).await
     }
 }
 
@@ -129,6 +140,20 @@ impl Packs {
         self.archive.list(&path(folder)).await
     }
 
+    /// The packs that rehearsals need. A list that is damaged reserves none.
+    pub async fn reserved(&self) -> Result<BTreeSet<String>> {
+        // A handle of its own, since trouble with a rehearsal's objects is no problem of the archive's.
+        let (archive, mut packs) = (self.archive.reopen(0)?, BTreeSet::new());
+        for rehearsal in archive.list(REHEARSALS).await?.into_iter().filter(|name| is_plain(name)) {
+            let list = match archive.get(&reservation(&rehearsal)).await {
+                Err(Error::Damaged { .. }) => continue,
+                list => list?.unwrap_or_default(),
+            };
+            packs.extend(String::from_utf8_lossy(&list).lines().map(String::from));
+        }
+        Ok(packs)
+    }
+
     pub async fn delete(&self, name: &str) -> Result<()> {
         self.archive.delete(&path(name)).await
     }
@@ -143,6 +168,10 @@ impl Error {
     pub fn is_damaged_pack(&self) -> bool {
         matches!(self, Self::Damaged { name } if name.starts_with(&path("")))
     }
+}
+
+fn reservation(rehearsal: &str) -> String {
+    format!("{REHEARSALS}/{rehearsal}/{RESERVED}")
 }
 
 fn path(name: &str) -> String {

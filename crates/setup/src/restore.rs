@@ -103,7 +103,8 @@ impl Restore {
     }
 
     async fn rehearse(&self, old: &Predecessor) -> Result<ClusterFile> {
-        let place = old.location.join(&format!("rehearsals/{}", Timestamp::now().strftime("%Y%m%dT%H%M%S%.6fZ")));
+        let name = Timestamp::now().strftime("%Y%m%dT%H%M%S%.6fZ").to_string();
+        let place = old.location.join(&format!("{}/{name}", archive::REHEARSALS));
         let record = old.record().await?;
         ensure!(
             record.state.pack_folders.iter().all(|it| !it.is_lent),
@@ -120,6 +121,7 @@ impl Restore {
         )?;
         let (archive, keys) = founding.new_archive().await?;
         old.archive.lend_packs(&archive).await?;
+        store::reserve_packs(&old.archive, &name, &record.state).await?;
         query_log::restore(&archive, None).await?;
         let admin = Admin::add(&mut copy, ADMIN, &keys.wrapping)?;
         let is_ours = record.for_rehearsal().take_over(&archive, founding.cluster(), copy.genesis.clone()).await?;

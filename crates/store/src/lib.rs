@@ -39,7 +39,7 @@ mod survey;
 mod threads;
 mod tree;
 
-pub use archived::{Traffic, offline::OfflineStore};
+pub use archived::{Traffic, collect::reserve_packs, offline::OfflineStore};
 pub use cache::{Cache, cache};
 pub use checksums::Checksums;
 pub use chunks::file_hash;

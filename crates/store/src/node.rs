@@ -50,7 +50,7 @@ pub struct Config {
     pub archive: Option<archive::Archive>,
     /// With a bucket, the room that copies are fitted into if the disk has more.
     pub cache_bytes: Option<u64>,
-    /// How long the archive keeps a pack that nothing lists, for a rehearsal or a copy of it that began earlier.
+    /// How long the archive keeps a pack that nothing lists, for a copy of it that began earlier, or a rehearsal that has yet to reserve it.
     pub pack_retention: Duration,
     /// Only tests read it.
     pub rounds: Arc<Rounds>,

@@ -7,6 +7,7 @@
 //! - The reader floor has passed every unlisting up to that state. The floor never passes the record, so no restore lists it.
 //! - It cannot hold blocks that the archive lacks. One that has gone back to before a merge has those only in unlisted packs.
 //! - It has then been so for [`crate::Config::pack_retention`]. Time only ever delays a deletion.
+//! - No rehearsal has reserved it.
 //!
 //! One store does this at a time, to save requests. Two do no harm, so others join in while W waits for a listing.
 
@@ -112,9 +113,15 @@ impl Collector {
         if is_due || self.has_gone_back(archived, state).await? {
             self.sweep(archived, state).await?;
         }
-        for (pack, path) in self.spent(state, retention, Instant::now()) {
+        let spent = self.spent(state, retention, Instant::now());
+        let reserved = if spent.is_empty() { BTreeSet::new() } else { archived.reader.reserved().await? };
+        for (pack, path) in spent.into_iter().filter(|(_, path)| !reserved.contains(path)) {
             archived.reader.delete(&path).await?;
             self.unlisted.remove(&pack);
+        }
+        for (&pack, terms) in self.unlisted.iter_mut().filter(|_| !reserved.is_empty()) {
+            // Their time begins again, so all of them are next asked about together.
+            terms.take_if(|_| own_path(state, pack).is_some_and(|path| reserved.contains(&path)));
         }
         Ok(())
     }
@@ -182,6 +189,12 @@ impl Collector {
         });
         spent.take(DELETIONS_PER_ROUND).collect()
     }
+}
+
+/// Keeps the packs that `state` lists from being deleted, for as long as `archive` has the rehearsal with this name.
+pub async fn reserve_packs(archive: &archive::Archive, rehearsal: &str, state: &State) -> archive::Result<()> {
+    let packs = state.files.all().values().filter_map(|file| own_path(state, file.archived?.pack));
+    archive.reserve_packs(rehearsal, packs.collect()).await
 }
 
 fn own_path(state: &State, pack: CopyName) -> Option<String> {

@@ -7,7 +7,7 @@
 //! The files of one write share a pack. Each is two parts of it: its bytes, and then the hashes of its chunks.
 
 mod caching;
-mod collect;
+pub(crate) mod collect;
 pub(crate) mod offline;
 mod read;
 pub(crate) mod room;

@@ -433,20 +433,26 @@ async fn known_issue_a_pack_of_a_lease_that_was_never_recorded_stays() {
     assert!(bucket.contains(&unrecorded));
 }
 
-/// The cluster does not know of its rehearsals, and keeps a replaced pack only for a fixed time.
 #[tokio::test(flavor = "multi_thread")]
-async fn known_issue_a_pack_that_only_a_rehearsal_lists_is_deleted() {
+async fn a_pack_that_only_a_rehearsal_lists_stays_until_that_is_deleted() {
     let bucket = Memory::new();
     let cluster = Cluster::beside(bucket.archive(), None).await;
-    let id = cluster.store_segment(None, &noise(BYTES)).await;
+    let reserved = cluster.pack_of(cluster.store_segment(None, &noise(BYTES)).await);
     cluster.record();
-    let (pack, rehearsal) = (cluster.pack_of(id), ledger::State::clone(&cluster.view()).for_rehearsal());
-    cluster.store_segment(Some(Task::Rewrite(corvid::Span::new(0, 64))), &noise(BYTES)).await;
-    until("the replaced pack is deleted", || {
+    store::reserve_packs(&bucket.archive(), "trial", &cluster.view()).await.unwrap();
+    for stray in ["rehearsals/damaged/reserved", "rehearsals/of-0.5.0/lent-key", "rehearsals/my notes"] {
+        bucket.replace(stray, "anything".into());
+    }
+    let rewrite = async || cluster.store_segment(Some(Task::Rewrite(corvid::Span::new(0, 64))), &noise(BYTES)).await;
+    let is_deleted = |pack: &str| {
         cluster.record();
         cluster.release_readers();
-        !bucket.contains(&pack)
-    })
-    .await;
-    assert!(rehearsal.files.get(id).is_some());
+        !bucket.contains(pack)
+    };
+    let later = cluster.pack_of(rewrite().await);
+    rewrite().await;
+    until("a pack that was replaced later is deleted", || is_deleted(&later)).await;
+    assert!(bucket.contains(&reserved), "the rehearsal still lists it");
+    bucket.remove("rehearsals/trial/reserved");
+    until("it goes with the rehearsal", || is_deleted(&reserved)).await;
 }
