@@ -4,7 +4,7 @@
 
 use crate::stored::Rules;
 use crate::{Node, SourceState, State};
-use corvid::{Checkpoint, Height};
+use corvid::{Checkpoint, Height, Span};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,11 @@ impl State {
         self.issued.is_some_and(|issued| self.log.watermark_end() < issued.end())
     }
 
+    pub(crate) fn above_watermark_through(&self, last: Option<Checkpoint>) -> Span {
+        let start = self.log.watermark_end();
+        Span::new(start, last.map_or(start, |last| last.end().max(start)))
+    }
+
     /// The ends of the blocks that a restored cluster's W must be able to get back to.
     pub(crate) fn ends_to_return_to(&self) -> impl Iterator<Item = Height> {
         let issued = self.issued.filter(|_| self.rules.returns_to_issued()).map(|issued| issued.end());
@@ -69,6 +74,7 @@ impl State {
 
     /// The checkpoint is chosen last, so that endpoints which lag or are slow have had the longest.
     pub(crate) fn advance_restore(&mut self) {
+        self.release_partly_disputed(self.above_watermark_through(self.issued));
         let is_current = || self.nodes.iter().any(|node| node.health.source == SourceState::Current);
         // Its endpoints may be ahead of the others'.
         let is_listening =

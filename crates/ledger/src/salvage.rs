@@ -2,6 +2,8 @@
 //!
 //! They may be orphans, so no answer uses them. But their events were saved, and no endpoint need serve them again. So
 //! their files stay listed until those blocks are settled and stored, and backfill reads there what a checkpoint turns out to sign.
+//!
+//! The same goes for the segment in which a resolved dispute began, whose first blocks stand.
 
 use crate::segment::files_of;
 use crate::stored::Rules;
@@ -22,9 +24,18 @@ pub struct Salvage {
     #[serde(deserialize_with = "crate::stored::added_since_0_5")]
     #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
     rolled_back: Vector<Arc<Segment>>,
+    /// What a restore took off the log for a dispute, although their blocks through [`State::issued`] stand. They are in order.
+    #[serde(deserialize_with = "crate::stored::added_since_0_5")]
+    #[cfg_attr(test, serde(serialize_with = "crate::stored::tests::unless_released"))]
+    pub partly_disputed: Vector<Arc<Segment>>,
 }
 
 impl Salvage {
+    /// What a restore keeps.
+    pub(crate) fn without_the_tip(self) -> Self {
+        Self { partly_disputed: self.partly_disputed, ..Self::default() }
+    }
+
     /// Those that overlap `span`. None crosses a checkpoint.
     pub fn segments_in(&self, span: Span) -> impl Iterator<Item = &Arc<Segment>> {
         let below = self.handed_over.range(..span.end).rev().map(|(_, segment)| segment);
@@ -63,6 +74,14 @@ impl State {
         let is_stored = |it: &&Arc<Segment>| self.log.segment_at(it.span().start).is_some();
         let spent = Vec::from_iter(self.salvage.handed_over.values().filter(is_stored).cloned());
         spent.iter().for_each(|segment| drop(self.salvage.handed_over.remove(&segment.span().start)));
+        self.files.unlist(files_of(&spent), self.revision);
+    }
+
+    /// Lets go of all but those that have blocks of `needed`.
+    pub(crate) fn release_partly_disputed(&mut self, needed: Span) {
+        let all = std::mem::take(&mut self.salvage.partly_disputed).into_iter();
+        let (kept, spent): (Vec<_>, Vec<_>) = all.partition(|it| !needed.is_empty() && it.span().overlaps(needed));
+        self.salvage.partly_disputed = kept.into();
         self.files.unlist(files_of(&spent), self.revision);
     }
 

@@ -3,8 +3,9 @@
 use crate::locator::LocatorChange;
 use crate::restore::Awaited;
 use crate::segment::files_of;
-use crate::{Conflict, FileId, Generation, Genesis, Mark, Refusal, Revision, State};
-use corvid::{Height, Span, ends_on_checkpoint};
+use crate::{Conflict, FileId, Generation, Genesis, Mark, Refusal, Revision, Segment, State};
+use corvid::{Checkpoint, Height, Span, ends_on_checkpoint};
+use std::sync::Arc;
 
 impl State {
     /// It has this state's catalogue, W and counters, and no node. Each file has only the copy that the archive holds.
@@ -15,11 +16,11 @@ impl State {
         let mut next = self.without_nodes();
         let resolved = self.log.conflict.filter(|_| genesis.conflict.is_none());
         if let Some(dispute) = resolved {
-            next.go_back_to(genesis.issued.map_or(0, |issued| issued.end()))?;
+            next.go_back_to(genesis.issued)?;
             next.resolved_disputes.insert(self.revision.next(), dispute.lower.height);
         }
         if self.chain != Some(genesis.chain) {
-            next.go_back_to(0)?;
+            next.go_back_to(None)?;
         }
         next.drop_unarchived()?;
         next.revision = self.revision.next();
@@ -113,23 +114,33 @@ impl State {
             query_log: Default::default(),
             founding: Default::default(),
             former_holders: Default::default(),
-            salvage: Default::default(),
+            salvage: next.salvage.without_the_tip(),
             accepted_losses: Default::default(),
             record: Default::default(),
         }
     }
 
-    /// Makes the last checkpoint that W can stand on, and that is not past `limit`, the end of the log.
-    fn go_back_to(&mut self, limit: Height) -> Result<(), Refusal> {
-        let limit = limit.min(self.log.watermark_end());
+    /// Ends the log at `last`. W can stand only between two segments, so backfill stores the blocks from there to `last` again.
+    fn go_back_to(&mut self, last: Option<Checkpoint>) -> Result<(), Refusal> {
+        let limit = last.map_or(0, |last| last.end()).min(self.log.watermark_end());
         self.log.watermark = None;
         self.log.watermark = self.log.next_watermark(self.decoders.active, limit, |_| true);
         let end = self.log.watermark_end();
-        self.drop_blocks(Span::new(end, Height::MAX))?;
+        let (needed, taken) = (self.above_watermark_through(last), self.take_blocks(Span::new(end, Height::MAX))?);
+        let (kept, dropped): (Vec<_>, Vec<_>) =
+            taken.into_iter().partition(|it| it.span().start < limit && self.is_archived(it));
+        self.files.unlist(files_of(&dropped), self.revision);
+        self.salvage.partly_disputed = kept.into_iter().chain(self.salvage.partly_disputed.clone()).collect();
+        self.release_partly_disputed(needed);
         let log = &mut self.log;
         log.clear_gaps(Span::new(end, Height::MAX));
         log.pending.clear();
         (log.checkpoints, log.frontier) = (log.checkpoints.split(&end).0, end);
+        if let Some(last) = last.filter(|_| !self.salvage.partly_disputed.is_empty()) {
+            log.checkpoints.insert(last.height, last);
+            log.frontier = needed.end;
+            log.make_pending(needed, false);
+        }
         for reached in [&mut log.history_end, &mut self.decoders.newest_decoded_to, &mut self.outcomes_collected_to] {
             *reached = end.min(*reached);
         }
@@ -142,7 +153,8 @@ impl State {
         for run in above.split_inclusive(|segment| ends_on_checkpoint(segment.span().end)) {
             if !run.iter().all(|segment| self.is_archived(segment)) {
                 let span = Span::new(run[0].span().start, run[run.len() - 1].span().end);
-                self.drop_blocks(span)?;
+                let dropped = self.take_blocks(span)?;
+                self.files.unlist(files_of(&dropped), self.revision);
                 self.log.make_pending(span, false);
             }
         }
@@ -153,11 +165,11 @@ impl State {
         Ok(())
     }
 
-    /// Takes whole segments off the log, with every index that has them.
-    fn drop_blocks(&mut self, span: Span) -> Result<(), Refusal> {
+    /// Takes whole segments off the log, with every index that has them. Their own files stay listed.
+    fn take_blocks(&mut self, span: Span) -> Result<Vec<Arc<Segment>>, Refusal> {
         self.discard_index(span, |_| true);
         let runs = self.locator.change(LocatorChange::Discard(span), self.revision)?;
-        self.files.unlist([runs, files_of(&self.log.remove_segments(span))].concat(), self.revision);
-        Ok(())
+        self.files.unlist(runs, self.revision);
+        Ok(self.log.remove_segments(span))
     }
 }

@@ -117,13 +117,20 @@ impl Backfill {
         self.batches.acquire().await.expect("the semaphore is never closed")
     }
 
+    /// Waits for an endpoint, unless a restore has kept blocks to be stored again.
+    async fn until_blocks_can_be_had(&self) {
+        if self.ingest.ledger.view().salvage.partly_disputed.is_empty() {
+            self.ingest.source.until_any_ready().await;
+        }
+    }
+
     /// Waits until this node's view shows a range that it is likely to get, and it has the memory for one.
     async fn next_task(&self) -> (Option<Task>, SemaphorePermit<'_>) {
         let _watching = self.watching.lock().await;
         let ledger = &self.ingest.ledger;
         let mut has_waited = false;
         let found = loop {
-            self.ingest.source.until_any_ready().await;
+            self.until_blocks_can_be_had().await;
             let permit = self.permit().await;
             let view = ledger.view();
             let retryable = std::iter::from_fn(|| self.retryable.lock().pop_first());
@@ -160,6 +167,9 @@ impl Backfill {
     /// If the lease ends meanwhile, so does the batch at its next checkpoint, and the ledger then refuses it.
     async fn fetch_and_seal(&self, lease: Epoch, mut span: Span, buffers: &Arc<Buffers>) -> SealedBatch {
         let ingest = &self.ingest;
+        if let Some(batch) = ingest.recover_undisputed(span).await {
+            return self.seal(batch).await;
+        }
         let must_buffer = self.last_fault.lock().is_some_and(|fault| fault.elapsed() < BUFFERING_TIME);
         let is_whole_windows = ends_on_checkpoint(span.start) && ends_on_checkpoint(span.end);
         let has_gaps = ingest.ledger.view().log.gaps.range(span.heights()).next().is_some();
@@ -172,9 +182,12 @@ impl Backfill {
             }
             *self.last_fault.lock() = Some(Instant::now());
         }
-        let Batch { through, runs, mut gaps, .. } = ingest.fetch_after(Some(lease), span, served).await;
+        self.seal(ingest.fetch_after(Some(lease), span, served).await).await
+    }
+
+    async fn seal(&self, Batch { through, runs, mut gaps, .. }: Batch) -> SealedBatch {
         let signers = runs.iter().flat_map(|run| run.checkpoints.iter().copied()).collect();
-        let (packed, unsealed) = ingest.pack_runs(Class::Backfill, runs, CHECKPOINT_INTERVAL).await;
+        let (packed, unsealed) = self.ingest.pack_runs(Class::Backfill, runs, CHECKPOINT_INTERVAL).await;
         gaps.extend(unsealed);
         SealedBatch { through, packed, signers, gaps }
     }

@@ -36,7 +36,7 @@ impl Backfill {
         for round in 0.. {
             // After an outage, thousands of ranges may be waiting to be found retryable.
             sleep(if has_changed && cursor > 0 { PROBE_INTERVAL / 8 } else { PROBE_INTERVAL }).await;
-            self.ingest.source.until_any_ready().await;
+            self.until_blocks_can_be_had().await;
             let due = self.due(&self.ingest.ledger.view(), began.elapsed(), &mut cursor, &mut backoff);
             let probes = stream::iter(due).map(|(span, reports)| {
                 let ingest = self.ingest.clone();
@@ -141,6 +141,9 @@ impl Ingest {
     async fn headers_have_changed(&self, gap: &Gap, round: u64) -> bool {
         if gap.reason == Some(GapReason::Unexamined) {
             return reports::has_room(&self.ledger.view().log, gap.blocks.start);
+        }
+        if gap.reason == Some(GapReason::NoAnswer) && self.recover_undisputed(gap.blocks).await.is_some() {
+            return true;
         }
         let (first, last) = (window_of(gap.blocks.start), window_of(gap.blocks.last()));
         if self.window_has_changed(gap, first.start).await {

@@ -1,9 +1,10 @@
-//! Blocks and headers, from what the tip had saved of them and else from the endpoints.
+//! Blocks and headers, from what was saved of them and else from the endpoints.
 
-use super::Window;
 use super::block::{TRIES, obtain_in};
-use crate::Ingest;
+use super::{Batch, Window};
+use crate::pack::Run;
 use crate::reports::Named;
+use crate::{Class, Ingest};
 use chain::VerifiedBlock;
 use corvid::Span;
 use ledger::{FileId, Gap};
@@ -66,5 +67,29 @@ impl<'a> Saved<'a> {
             None => self.ingest.unpack(&self.ingest.ledger.view(), segment).await.unwrap_or_default().into(),
         };
         last_read.insert((segment.events, blocks)).1.clone()
+    }
+}
+
+impl Ingest {
+    /// The first blocks of `span`, through a checkpoint, if a restore has kept them with a resolved dispute's segment.
+    pub(crate) async fn recover_undisputed(&self, span: Span) -> Option<Batch> {
+        let (view, mut run, mut rest) = (self.ledger.view(), Run::default(), span);
+        rest.end = view.issued?.end().clamp(span.start, span.end);
+        loop {
+            let segment =
+                view.salvage.partly_disputed.iter().find(|it| !rest.is_empty() && it.span().contains(rest.start))?;
+            let unsealing = segment::Reader::new(&*self.store, &view, segment).unsealing().await.ok()?;
+            let (blocks, within) = self.cpu.computed(Class::Backfill, unsealing).await.ok()?;
+            run.blocks.extend(blocks.into_iter().filter(|block| rest.contains(block.header.height)));
+            let read = Span::new(rest.start, rest.end.min(segment.span().end));
+            run.checkpoints.extend(within.into_iter().filter(|it| read.contains(it.height)));
+            run.checkpoints.extend(view.log.checkpoints.get(&read.last()));
+            run.checkpoints.dedup_by_key(|it| it.height);
+            if let Some(through) = run.checkpoints.last().map(|last| last.end()) {
+                run.blocks.retain(|block| block.header.height < through);
+                return Some(Batch { through, runs: vec![run], ..Batch::default() });
+            }
+            rest.start = read.end;
+        }
     }
 }

@@ -290,10 +290,18 @@ fn w_gets_back_to_the_undisputed_blocks_although_a_resolved_dispute_returns() {
     assert_eq!((new.watermark_end(), new.state.is_frozen(), new.state.is_restoring()), (128, true, false));
 }
 
-/// W can stand only between two segments, so the one that the dispute begins in is fetched again.
 #[test]
-fn known_issue_a_resolved_dispute_takes_the_whole_segment_that_it_begins_in() {
+fn the_segment_that_a_resolved_dispute_begins_in_is_kept_until_its_undisputed_blocks_are_stored_again() {
     let old = disputed_within_a_segment();
-    let new = old.successor(|it| (it.conflict, it.issued) = (None, Some(old.branch.checkpoint(128))));
-    assert!(new.state.is_restoring());
+    let has_it = |new: &Fixture| new.state.is_archived(&old.state.log.segments[&64]);
+    let first = old.successor(|it| (it.conflict, it.issued) = (None, Some(old.branch.checkpoint(128))));
+    assert!(!has_it(&first.successor(|it| (it.chain.key, it.issued) = ([9; 32].into(), None))));
+    for mut new in [first.successor(|_| {}), first] {
+        assert!(has_it(&new) && new.state.is_restoring());
+        assert!(new.state.log.fresh_ranges().eq([corvid::Span::new(64, 128)]));
+        new.store_next();
+        assert!(has_it(&new), "the record has no W above it yet");
+        new.record();
+        assert_eq!((new.watermark_end(), new.state.is_restoring(), has_it(&new)), (128, false, false));
+    }
 }

@@ -292,11 +292,16 @@ async fn a_restore_finds_the_last_undisputed_checkpoint_within_a_segment() -> Re
     dispute_without_the_archive(&it).await?;
     it.set_gone(false)?;
     verdict(it.admin(), &["users", "add", "recorded"]).await?;
+    let question = ["sql", "select count(*), max(tx_hash) from events", "--at=1151"];
+    let (answer, source) = (until("an answer", || cli(it.admin(), &question)).await?, NoSource::new()?);
     it.world.cluster.kill()?;
-    let restored = it.restore("copy", &[text(&backup), "--rehearse", "--dispute-resolved"])?;
+    let from = [text(&backup), "--rehearse", "--dispute-resolved"];
+    let restored = restore_with(&it.world.turn.site, &from, "copy", &source.url, 3)?;
     let config = setup::Config::load(&restored.nodes[0].dir.with_extension("toml"))?;
     let state = consensus::Record::read(&config.open_archive()?).await?.context("a record")?.state;
     assert_eq!(state.issued.map(|it| it.end()), Some(1152));
+    let _running = it.start(&restored)?;
+    assert_eq!(until("the answer with no source", || cli(&restored, &question)).await?, answer);
     Ok(())
 }
 
