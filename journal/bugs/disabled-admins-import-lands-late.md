@@ -12,7 +12,7 @@ A time in the change would be the paused node's own.
 **Fix.** A change names its sender's token, which must be an admin's at the commit. Every query node tells the ledger when an admin's session lapses, and no change of it is committed until it is renewed.
 The sending node also looks at its clock just before it submits.
 
-**Cost.** A query node whose clock is ahead by `revocation_seconds` holds off the changes of admins who have signed in. Users with tokens are not affected.
+**Cost.** A query node whose clock is ahead by `revocation_seconds` held off the changes of admins who had signed in, until [nodes compared their clocks](fast-clock-holds-off-admins.md).
 
 **What remains.** A lapse is reported within about half a second. A node that was paused after its last look, and wakes within that time, still commits. A change that was committed while she had access is made, even if it is recorded later.
 

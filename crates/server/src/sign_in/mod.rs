@@ -4,6 +4,7 @@
 //! their token is checked as any user's is. `renewal` keeps asking the provider about them.
 
 mod batches;
+pub mod clock;
 mod person;
 mod provider;
 pub mod renewal;

@@ -4,7 +4,7 @@
 //! token for theft, and the shares can change at any time, so a node first claims a session in the ledger.
 
 use super::batches::{self, Batches};
-use super::{Failure, RelyingParty, Result};
+use super::{Failure, RelyingParty, Result, clock};
 use crate::node::Node;
 use corvid::B256;
 use jiff::Timestamp;
@@ -28,12 +28,19 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// Tells the ledger of the tokens that have expired, and of the admins' sessions that have lapsed.
+///
+/// A node with a wrong clock tells it nothing, and its problem gives its share to the others.
 async fn keep_expiring(node: &Node) {
+    let mut wrong_clock = None;
     loop {
         tokio::time::sleep(INTERVAL).await;
         let now = Timestamp::now();
         let ended = ended(node, now);
-        if !ended.is_empty() {
+        if !ended.is_empty() || wrong_clock.is_some() {
+            wrong_clock = clock::check(node).await.err().map(|failure| format!("{PROBLEM}: {failure}"));
+        }
+        node.ledger.vitals().set_problem("sign-in's clock", wrong_clock.clone());
+        if !ended.is_empty() && wrong_clock.is_none() {
             node.ledger.submit(Command::Sessions(SessionChange::Expire(ended, now))).await.ok();
         }
     }
@@ -123,6 +130,7 @@ impl Renewer {
         if due.is_empty() {
             return Ok(());
         }
+        clock::check(node).await?;
         let claim = Timestamp::now();
         node.ledger.submit(Command::Sessions(SessionChange::Claim(due.clone(), claim))).await?;
         let people = node.ledger.view().access.sessions.people.clone();
