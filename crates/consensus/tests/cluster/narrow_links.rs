@@ -54,7 +54,11 @@ fn import(cluster: &Cluster, n: usize, wallets: u64) {
     eventually("the import", || {
         cluster.node(n).block_on(cluster.node(n).ledger.submit(import_of(wallets))).ok();
         cluster.write(cluster.leader());
-        has_import(cluster, cluster.leader())
+        // A second copy would share the link with the first.
+        (0..400).find_map(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            has_import(cluster, cluster.leader())
+        })
     });
 }
 

@@ -4,7 +4,7 @@ use super::file::{Lane, Scenario};
 use super::network::ROUTER;
 use crate::chain::{Chain, Site};
 use crate::process::{Process, run};
-use crate::wait::{require, until};
+use crate::wait::{PATIENCE, require, until, within};
 use anyhow::{Context, Result, ensure};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -68,8 +68,10 @@ impl<'a> Checker<'a> {
     /// Summons it, and waits until it has made every kind of change and asked every kind of question.
     pub async fn examine(&self) -> Result<()> {
         self.summon()?;
-        until("the checker's examination", || async { require(!self.is_examining(), self.recording.last_words(8)) })
-            .await
+        within(3 * PATIENCE, "the checker's examination", || async {
+            require(!self.is_examining(), self.recording.last_words(8))
+        })
+        .await
     }
 
     /// Has the clients stop, and ask each node what it has kept. Every fault must have ended.

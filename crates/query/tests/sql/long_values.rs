@@ -59,11 +59,14 @@ async fn what_one_call_would_take_too_much_for_is_refused() {
             ("select regexp_match('a', '(a|b)(?:(?:c{999}){999}){999}')".into(), "!written out"),
             (format!("select substring({} from 'a{}[^ab]')", letters(200), "[ab]{200}".repeat(5)), "!too long"),
         ];
-        let cluster = Cluster::empty(None, |config| config.quick_time = config.time_limit).await;
-        for case in cases {
-            cluster.expect(&[case]).await;
-            assert!(process::comes_to_rest().await);
+        let quick = Cluster::empty(None, |config| config.quick_time = config.time_limit).await;
+        for cluster in [quick, Cluster::empty(None, |config| config.wide_rows = 0).await] {
+            for case in &cases {
+                cluster.expect(std::slice::from_ref(case)).await;
+                assert!(process::comes_to_rest().await);
+            }
         }
+        eprintln!("PEAK {}", process::peak_mib());
         assert!(process::peak_mib() < 800, "it took {} MiB", process::peak_mib());
     })
     .await

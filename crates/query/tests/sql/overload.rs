@@ -41,7 +41,7 @@ async fn answers_that_nobody_reads_hold_no_turn_and_are_whole_when_read() {
         let sql = "select block from events, generate_series(1, 10)";
         let mut idle = Vec::new();
         for _ in 0..6 {
-            idle.push(start(&cluster, &ann, sql).await.unwrap());
+            idle.push(in_time(sql, start(&cluster, &ann, sql)).await.unwrap());
         }
         let expected = rows(&cluster, &ann, "select 10 * count(data) from events").await;
         for answer in idle {
@@ -56,7 +56,7 @@ async fn answers_that_nobody_reads_hold_no_turn_and_are_whole_when_read() {
 async fn slow_scans_leave_turns_to_other_users_and_stop_on_every_node_when_abandoned() {
     alone(async {
         let (cluster, ann) = (all_wide(|_| {}).await, named("ann"));
-        let slow = join_all((0..4).map(|_| start(&cluster, &ann, SLOW_SCAN))).await;
+        let slow = in_time(SLOW_SCAN, join_all((0..4).map(|_| start(&cluster, &ann, SLOW_SCAN)))).await;
         assert!(slow.iter().all(Result::is_ok));
         pass(Duration::from_secs(1)).await;
         let ordinary = "select count(data) > 0 from events";

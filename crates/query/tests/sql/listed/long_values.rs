@@ -50,6 +50,8 @@ async fn while_it_grows(cluster: &Cluster, sql: &str) -> Result<(), QueryError> 
 async fn nothing_that_is_listed_copies_a_long_value_without_limit_or_works_on_after_its_time() {
     process::alone(async {
         let cluster = process::roomy_cluster().await;
+        let hurried =
+            Cluster::empty(None, |it| (it.time_limit, it.memory_bytes) = (Duration::from_millis(400), 4 << 30)).await;
         let rows = TABLE.iter().filter(|row| row.form != Form::Rows);
         let calls = rows.flat_map(|row| row.names.iter().flat_map(move |name| Call::all(row, name)));
         let (mut tried, mut wrong) = (0, Vec::new());
@@ -59,6 +61,8 @@ async fn nothing_that_is_listed_copies_a_long_value_without_limit_or_works_on_af
             assert!(["ok", "limit", "invalid"].contains(&code), "{sql}: {outcome:?}");
             tried += usize::from(code != "invalid");
             assert!(process::comes_to_rest().await, "{sql} goes on");
+            hurried.ask(&sql, Ask::default()).await.ok();
+            assert!(process::comes_to_rest().await, "{sql} goes on after its time");
             let peak = process::take_peak_mib();
             wrong.extend((peak >= 400).then(|| format!("{sql} took {peak} MiB")));
         }
