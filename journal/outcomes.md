@@ -327,7 +327,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
-| older-copy-reuses-versions | Fixed, also for `set-archive`, unless no backup names the lost archive. Numbers jump after a move too | [older-copy-reuses-versions](bugs/older-copy-reuses-versions.md) | `a_restore_from_a_copy_gives_no_version_a_number_that_the_lost_archive_may_have_had`, `empty_disks_give_up_what_an_older_copy_lacks_and_nothing_otherwise` |
+| older-copy-reuses-versions | Fixed, also for `set-archive`, unless no backup names the lost archive. Numbers jump after a move too | [older-copy-reuses-versions](bugs/older-copy-reuses-versions.md) | `a_restore_from_a_copy_gives_no_version_a_number_that_the_lost_archive_may_have_had`, `disks_that_have_no_more_than_an_older_copy_give_up_what_it_lacks` |
 | restore-passes-an-absent-original | Fixed, also if the old cluster wakes meanwhile. Open for a folder that is unmounted throughout, which looks moved | [restore-passes-an-absent-original](bugs/restore-passes-an-absent-original.md) | `a_copy_is_not_restored_while_the_archive_is_only_away`, `a_copy_is_not_restored_if_the_archive_goes_on_after_its_roll_call` |
 | restore-shuts-out-the-logs-copies | Fixed. A restore just after a mending may need consent | [restore-shuts-out-the-logs-copies](bugs/restore-shuts-out-the-logs-copies.md) | `a_restore_waits_until_a_lost_archive_has_the_query_log_again` |
 | set-archive-beside-a-live-cluster | Fixed. A move takes 25 s | [set-archive-beside-a-live-cluster](bugs/set-archive-beside-a-live-cluster.md) | `the_archive_of_a_running_cluster_is_not_left_behind` |
@@ -425,6 +425,14 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | K185 | The archive goes away during a restart again. The other four tests stay eased, for their stated reasons | [tests-that-could-not-fail](bugs/tests-that-could-not-fail.md) | `a_cold_start_loses_nothing_wherever_the_archive_goes_away_in_it`, `archive-at-start.toml` |
 | K188 | Both fixes have tests. Open: the ten adapted scripts were not reviewed, or run on 0.3.0 | [tests-that-could-not-fail](bugs/tests-that-could-not-fail.md) | `an_only_voter_does_not_resign_while_an_entry_is_slow_to_apply`, `new_disks_get_ready_though_the_only_copy_of_a_file_is_on_a_store_that_stays_down` |
 | K179, K187 | Open. One more starved run did not fail `sealed_keys_become_runs…`, and reading gave one untried lead. K179's two likely causes stay unproved, and those tests pass with slow syncs | [tests-on-a-starved-machine](bugs/tests-on-a-starved-machine.md) | None, since it cannot be made to fail |
+
+### Rehearsals, resolved disputes and fast clocks
+
+| Bug | Outcome | Journal | Test |
+|---|---|---|---|
+| K171, a late rehearsal | Fixed. A rehearsal keeps its packs in the archive until it is deleted | [late-rehearsal-lacks-merged-files](bugs/late-rehearsal-lacks-merged-files.md) | `a_pack_that_only_a_rehearsal_lists_stays_until_that_is_deleted` |
+| K171, a resolved dispute | Fixed. The ledger has one more field, and questions get 503 while one segment is stored again | [resolved-dispute-needs-a-source](bugs/resolved-dispute-needs-a-source.md) | `a_restore_finds_the_last_undisputed_checkpoint_within_a_segment` |
+| A fast clock holds off admins' changes | Fixed, if most clocks are right. Nodes compare clocks before they end or renew sessions | [fast-clock-holds-off-admins](bugs/fast-clock-holds-off-admins.md) | `a_clock_is_outvoted_only_by_most_of_those_that_are_read` |
 
 ### Open, with no fix tried yet
 

@@ -197,7 +197,6 @@ impl LocalNode {
         let (own, last) = (verdict.require_shared().and(owned).and(own)?, end.entry.as_ref());
         let mut present = surveyor.others.clone();
         present.push((self.standing(member), self.node.callee()));
-        let mut is_cut_short = false;
         let (state, mut requests) = match last.filter(|_| mends_after.is_none()) {
             None => own.note_beginning(&self.record).await.map(|()| (own.state, own.requests))?,
             Some(last) => match own.level_with(&self.record, &last.header).await? {
@@ -205,7 +204,6 @@ impl LocalNode {
                 (state, true) => {
                     own.open_stake(&self.record, Some(&last.header)).await?.require_nothing()?;
                     tracing::warn!(entry = end.last, "the members' disks are behind the record, and catch up from it");
-                    is_cut_short = self.record.is_cut_short_at(end.last).await?;
                     (state.into(), Vec::new())
                 }
             },
@@ -223,8 +221,9 @@ impl LocalNode {
         {
             tracing::warn!("the record lacks part of the ledger and most voters are given up, so changes may be lost");
             steps.extend(giving_up(false));
+        } else if mends_after.is_none() && self.record.is_cut_short_at(end.last).await? {
+            steps.extend(giving_up(false));
         }
-        steps.extend(is_cut_short.then(|| giving_up(false)).into_iter().flatten());
         steps.extend(mends_after.and(state.current()).map(|_| mending()));
         steps.push(beginning(number, before, &voters, Revision(0)));
         let follows = Revision(reached.0.saturating_sub(requests.len() as u64));

@@ -151,7 +151,7 @@ fn a_running_cluster_fills_no_archive_that_was_made_anew_for_another() {
 }
 
 #[test]
-fn empty_disks_give_up_what_an_older_copy_lacks_and_nothing_otherwise() {
+fn disks_that_have_no_more_than_an_older_copy_give_up_what_it_lacks() {
     for (is_older, is_wiped) in [(false, true), (true, false), (true, true)] {
         let mut cluster = founded();
         cluster.write(0);
@@ -162,7 +162,7 @@ fn empty_disks_give_up_what_an_older_copy_lacks_and_nothing_otherwise() {
         (0..3).filter(|_| is_wiped).for_each(|nth| cluster.wipe(nth));
         cluster.start_all(0..3);
         let view = eventually("a read", || cluster.try_read(0));
-        assert_eq!(view.is_restoring(), is_older && is_wiped);
+        assert_eq!(view.is_restoring(), is_older);
     }
 }
 

@@ -4,7 +4,7 @@ use super::file::{Lane, Scenario};
 use super::network::ROUTER;
 use crate::chain::{Chain, Site};
 use crate::process::{Process, run};
-use crate::wait::{PATIENCE, require, until, within};
+use crate::wait::{PATIENCE, require, within};
 use anyhow::{Context, Result, ensure};
 use std::path::{Path, PathBuf};
 use std::process::Command;

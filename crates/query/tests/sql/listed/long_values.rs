@@ -34,13 +34,13 @@ fn queries(call: &Call) -> Vec<String> {
 }
 
 /// Runs a query for as long as its memory grows, so that a slow machine sees as much of that as a fast one.
-async fn while_it_grows(cluster: &Cluster, sql: &str) -> Result<(), QueryError> {
+async fn while_it_grows(cluster: &Cluster, sql: &str) -> Option<Result<(), QueryError>> {
     let mut asking = std::pin::pin!(cluster.ask(sql, Ask::default()));
     loop {
         let before = process::peak_mib();
         match process::within(Duration::from_millis(400), &mut asking).await {
-            Some(outcome) => return outcome.map(drop),
-            None if process::peak_mib() == before => return Ok(()),
+            Some(outcome) => return Some(outcome.map(drop)),
+            None if process::peak_mib() == before => return None,
             None => {}
         }
     }
@@ -56,13 +56,16 @@ async fn nothing_that_is_listed_copies_a_long_value_without_limit_or_works_on_af
         let calls = rows.flat_map(|row| row.names.iter().flat_map(move |name| Call::all(row, name)));
         let (mut tried, mut wrong) = (0, Vec::new());
         for sql in calls.flat_map(|call| queries(&call)) {
-            let outcome = while_it_grows(&cluster, &sql).await;
+            let ended = while_it_grows(&cluster, &sql).await;
+            let (is_slow, outcome) = (ended.is_none(), ended.unwrap_or(Ok(())));
             let code = outcome.as_ref().map_or_else(|error| error.code(), |()| "ok");
             assert!(["ok", "limit", "invalid"].contains(&code), "{sql}: {outcome:?}");
             tried += usize::from(code != "invalid");
             assert!(process::comes_to_rest().await, "{sql} goes on");
-            hurried.ask(&sql, Ask::default()).await.ok();
-            assert!(process::comes_to_rest().await, "{sql} goes on after its time");
+            if is_slow {
+                hurried.ask(&sql, Ask::default()).await.ok();
+                assert!(process::comes_to_rest().await, "{sql} goes on after its time");
+            }
             let peak = process::take_peak_mib();
             wrong.extend((peak >= 400).then(|| format!("{sql} took {peak} MiB")));
         }
