@@ -352,6 +352,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | narrow-voter-never-catches-up | Fixed. A transfer is given up only when it stands still. An import that most voters get slowly can still end in 503 and be applied afterwards. | [narrow-voter-never-caught-up](bugs/narrow-voter-never-caught-up.md) | `voters_behind_narrow_links_get_a_large_entry_and_a_large_snapshot` |
 | trust-disk-fails-with-two-survivors | Fixed, for one call while the mark is there | [trust-was-spent-on-a-dead-generation](bugs/trust-was-spent-on-a-dead-generation.md) | `the_operators_word_holds_beside_a_survivor_that_has_yet_to_miss_the_others` |
 | A dispute cannot commit while most voters' disks hang | Fixed. Questions get 503 once nothing has committed for 10 s, and a dispute can wait that long. | [dispute-could-not-commit](bugs/dispute-could-not-commit.md) | `a_ledger_that_can_commit_nothing_stops_confirming_reads` |
+| slow-import-stops-reads | Open. It is the cost of that fix | [dispute-could-not-commit](bugs/dispute-could-not-commit.md) | None |
 | status-is-clean-while-nothing-commits | Fixed by the same change | [dispute-could-not-commit](bugs/dispute-could-not-commit.md) | The same |
 
 ### Errors and false reports

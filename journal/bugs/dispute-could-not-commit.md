@@ -18,3 +18,6 @@ ignore heartbeats while their disks hang, which causes elections that nobody can
 A dispute can still wait for those 10 s. A shorter time would refuse questions on disks that are only slow.
 
 **Test.** `a_ledger_that_can_commit_nothing_stops_confirming_reads`.
+
+**Open.** An independent test of this fix, run by a model, imported 1.5 million rows over links of 20 Mbit/s. Questions got 503 once that entry had been under way for 10 s, where they used to be answered.
+Counting its progress as a commit would let a dispute wait behind it for as long. So the refusal stays until a dispute can overtake an entry. No test keeps this case.

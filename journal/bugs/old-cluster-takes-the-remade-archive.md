@@ -9,6 +9,6 @@
 **Fix.** `set-archive` notes in an empty archive whom it is for, and no other cluster begins a record there. Writing the owner would have been less code. But a wrong owner stops a cluster for good, and a slip with `--dir` would then have ended the one whose disks had the only copies.
 
 **What failed.** At first only a founding read the note, and nothing removed it. An independent test let paused old nodes wake and fill the archive, and showed that a stale note kept a later successor from starting.
-A leader now reads it too, and a restore deletes it.
+A leader now reads it too, and a restore deletes it. A second test showed that a refused `set-archive` had already written the note, which now follows the checks.
 
 **Test.** `a_running_cluster_fills_no_archive_that_was_made_anew_for_another` and `a_replaced_cluster_begins_no_record_in_an_archive_that_was_made_anew_for_its_successor`.

@@ -50,9 +50,6 @@ pub async fn arrive(
         }
     }
     new.establish().await?;
-    if is_empty {
-        Record::reserve(new, cluster).await?;
-    }
     let copies = other_copies(new, key, earlier.clone(), accepts_older).await?;
     for copy in &copies {
         ensure!(
@@ -60,6 +57,9 @@ pub async fn arrive(
             "another cluster has been restored from {}, and has replaced this one. Name that cluster's folder with --dir",
             copy.location()
         );
+    }
+    if is_empty {
+        Record::reserve(new, cluster).await?;
     }
     if !copies.is_empty() {
         check_unused(&copies, accepts_older).await?;

@@ -66,7 +66,7 @@ async fn what_one_call_would_take_too_much_for_is_refused() {
                 assert!(process::comes_to_rest().await);
             }
         }
-        assert!(process::peak_mib() < 800, "it took {} MiB", process::peak_mib());
+        assert!(process::peak_mib() < 400, "it took {} MiB", process::peak_mib());
     })
     .await
 }

@@ -193,6 +193,7 @@ async fn a_restore_refuses_an_old_copy_of_the_archive(it: Archived) -> Result<()
     let revive = ["set-archive", "--dir=cluster", "--archive=third", "--empty"];
     let revived = run(Command::new(&it.world.turn.site.binary).args(revive).current_dir(it.dir()));
     assert!(format!("{revived:?}").contains("has replaced this one"), "{revived:?}");
+    assert!(!it.dir().join("third/made-for").exists());
     it.world.cluster.start()?;
     assert_taken_over(&it).await
 }
