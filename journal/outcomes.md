@@ -377,6 +377,8 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | SQL's tests of time rested on the wall clock | Fixed; two tests take twice as long | [sql-tests-read-the-wall-clock](bugs/sql-tests-read-the-wall-clock.md) | `a_thread_that_never_sleeps_is_not_at_rest` |
 | nested-calls-copy-a-literal | Fixed, at no cost. Each level of `length` doubled a name, with or without a literal | [nested-calls-copy-a-literal](bugs/nested-calls-copy-a-literal.md) | `nested_calls_take_memory_by_their_number` |
 | `block::smallint <> 0` was refused | Fixed; one more evaluation for each probe | [narrow-cast-is-past-the-watermark](bugs/narrow-cast-is-past-the-watermark.md) | `a_narrow_cast_of_a_block_is_judged_as_the_block_is` |
+| range-number-is-months | Fixed. It is refused | [range-number-is-months](bugs/range-number-is-months.md) | `a_frames_offset_may_be_a_fraction_only_over_floats` |
+| guard-in-a-total | Open, and no fix has been tried. The query fails | [guard-does-not-reach-into-a-subquery](bugs/guard-does-not-reach-into-a-subquery.md) | None |
 | K172, guards | Fixed. A guard that is long, may fail, or has a subquery or a total is not taken inside, as the manual says | [guard-does-not-reach-into-a-subquery](bugs/guard-does-not-reach-into-a-subquery.md) | `a_guard_reaches_into_a_subquery` |
 | K172 and the smaller finds in SQL: errors in the engine's words | Fixed: five forms are answered. Three are refused by name: a lateral total beside a subquery, an interval added in a recursive step, and `array_agg` through `postgres_fdw` | [valid-sql-fails-in-the-engines-words](bugs/valid-sql-fails-in-the-engines-words.md) | `a_list_may_begin_with_a_subquery_and_a_subquery_with_values_or_a_bracket` and the others of forms.rs |
 | K172, parameters; parameter-twice-conflicts; `datetime.max` | Fixed, at no cost. Infinity, which asyncpg sends for `datetime.max`, is refused by name | [parameters-are-refused-when-described](bugs/parameters-are-refused-when-described.md) | `a_statement_with_a_parameter_is_described_as_it_is_run` |

@@ -36,6 +36,7 @@ async fn a_frames_offset_may_be_a_fraction_only_over_floats() {
         ("n::float8 / 2 range between 0.4 preceding and 0.5::float8 following", "3,3,5"),
         ("n rows 1::bigint preceding", "1,3,5"),
         ("n range 1.5 preceding", "!needs a float"),
+        ("to_timestamp(n) range 7 preceding", "!must be an interval"),
         ("n range '1.5' preceding", "!no quotes"),
         ("n::float8 range 1.5::int preceding", "!must be a literal"),
         ("n::float8 range -1.5 preceding", "!must be a literal"),

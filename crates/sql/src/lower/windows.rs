@@ -47,6 +47,7 @@ pub(super) fn widen_range(call: &mut WindowFunction, schema: &DFSchema) -> Resul
     let offsets = || [&frame.start_bound, &frame.end_bound].into_iter().filter_map(|it| offset_of(it)?.try_as_str()?);
     let has_fraction = offsets().any(|text| text.parse::<f64>().is_ok() && text.parse::<i128>().is_err());
     let has_interval = offsets().any(|text| text.parse::<f64>().is_err());
+    let has_number = offsets().any(|text| text.parse::<f64>().is_ok());
     for key in &mut call.params.order_by {
         match key.expr.get_type(schema)? {
             from if has_fraction && !from.is_floating() => {
@@ -54,6 +55,10 @@ pub(super) fn widen_range(call: &mut WindowFunction, schema: &DFSchema) -> Resul
             }
             from if has_interval && from.is_numeric() => {
                 return invalid!(Unsupported: "the offset of a RANGE over numbers must be a number with no quotes");
+            }
+            // DataFusion would take the number for months.
+            DataType::Date32 | DataType::Timestamp(..) if has_number => {
+                return invalid!(Unsupported: "the offset of a RANGE over dates or times must be an interval, such as '7 days'");
             }
             from if from.is_integer() => key.expr = cast(std::mem::take(&mut key.expr), DataType::Decimal128(38, 0)),
             from if from.is_numeric() || matches!(from, DataType::Date32 | DataType::Timestamp(..)) => {}
