@@ -15,13 +15,11 @@ class Closing:
         self._admin, self._team, self._names = admin, team, 0
 
     def examine(self, examiner: Examiner, gives_up: GivesUp) -> None:
+        """Closes periods until one is restated. No correction restates one that ends before the wallets' events."""
         began = time.monotonic()
-        while not (subject := self.contest()):
+        while not ((subject := self.contest()) and examiner.examine_a_period(subject)):
             if gives_up(began):
                 return
-        began = time.monotonic()
-        while not examiner.examine_a_period(subject) and not gives_up(began):
-            self._admin.correct_first_fund()
 
     def contest(self) -> Ask | None:
         """Gives the period and the fund, if the close and its repeat have succeeded and a rival has been refused."""

@@ -343,7 +343,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | possible-losses-that-are-not-real | K169, and K170's unlogged refusals. No fix is possible while questions are answered without the archive | [possible-losses-that-are-not-real](bugs/possible-losses-that-are-not-real.md) | Three `known_issue_` tests |
 | per-mille-and-ambiguous-titles | Fixed. Three like leads are no bugs | [per-mille-and-ambiguous-titles](bugs/per-mille-and-ambiguous-titles.md) | `a_rate_or_a_currency_counts_under_each_of_its_signs`, `a_title_whose_date_could_be_another_day_is_refused` |
 | dated-total-is-counted-twice | Fixed | [dated-total-is-counted-twice](bugs/dated-total-is-counted-twice.md) | `a_total_is_told_by_all_its_columns` |
-| zone-abbreviation-makes-text | Fixed | [zone-abbreviation-makes-text](bugs/zone-abbreviation-makes-text.md) | `a_time_is_kept_as_it_is_written_or_refused` |
+| zone-abbreviation-makes-text | Fixed, but for a name such as `Eastern time` | [zone-abbreviation-makes-text](bugs/zone-abbreviation-makes-text.md) | `a_time_is_kept_as_it_is_written_or_refused` |
 | empty-memo-is-taken-for-a-total | Fixed for long tables. A short one that could be either is still refused | [empty-memo-is-taken-for-a-total](bugs/empty-memo-is-taken-for-a-total.md) | `a_ledger_is_not_refused_for_a_row_that_adds_up_by_chance` |
 | large-books-get-limit | Fixed | [large-books-get-limit](bugs/large-books-get-limit.md) | `breaks_are_charged_as_they_are_found` |
 | bare-limit-on-receipts-stops-w | Fixed. A real limit may be waited for 10 s longer | [bare-limit-on-receipts-stops-w](bugs/bare-limit-on-receipts-stops-w.md) | `single_receipts_are_enough_if_only_a_blocks_meet_a_bare_limit` |
@@ -378,6 +378,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | nested-calls-copy-a-literal | Fixed, at no cost. Each level of `length` doubled a name, with or without a literal | [nested-calls-copy-a-literal](bugs/nested-calls-copy-a-literal.md) | `nested_calls_take_memory_by_their_number` |
 | `block::smallint <> 0` was refused | Fixed; one more evaluation for each probe | [narrow-cast-is-past-the-watermark](bugs/narrow-cast-is-past-the-watermark.md) | `a_narrow_cast_of_a_block_is_judged_as_the_block_is` |
 | range-number-is-months | Fixed. It is refused | [range-number-is-months](bugs/range-number-is-months.md) | `a_frames_offset_may_be_a_fraction_only_over_floats` |
+| bracketed-interval-refused | Open, and no fix has been tried. `range (interval '1 day') preceding` is refused since offsets are checked | None | None |
 | guard-in-a-total | Open, and no fix has been tried. The query fails | [guard-does-not-reach-into-a-subquery](bugs/guard-does-not-reach-into-a-subquery.md) | None |
 | K172, guards | Fixed. A guard that is long, may fail, or has a subquery or a total is not taken inside, as the manual says | [guard-does-not-reach-into-a-subquery](bugs/guard-does-not-reach-into-a-subquery.md) | `a_guard_reaches_into_a_subquery` |
 | K172 and the smaller finds in SQL: errors in the engine's words | Fixed: five forms are answered. Three are refused by name: a lateral total beside a subquery, an interval added in a recursive step, and `array_agg` through `postgres_fdw` | [valid-sql-fails-in-the-engines-words](bugs/valid-sql-fails-in-the-engines-words.md) | `a_list_may_begin_with_a_subquery_and_a_subquery_with_values_or_a_bracket` and the others of forms.rs |
@@ -416,6 +417,7 @@ this journal and the manual. A test whose name begins with `known_issue_` shows 
 | Bug | Outcome | Journal | Test |
 |---|---|---|---|
 | K189, the checker's part | Fixed: scenarios judge concurrent, repeated and late changes, periods, transactions, materiality, sign-in, restores and changes of members. It costs two more scenarios of about two minutes. Parquet and a half-built index are still not judged | [checker-misses-a-lost-import](bugs/checker-misses-a-lost-import.md) | `test_an_edit_that_is_lost_or_comes_back` |
+| `restore.toml` failed now and then | Fixed in the load | [early-period-is-never-restated](bugs/early-period-is-never-restated.md) | The scenario |
 | One reply of a page that was fetched twice | Fixed, at no cost | [checker-judges-one-reply-for-a-page](bugs/checker-judges-one-reply-for-a-page.md) | `test_either_reply_for_a_page_that_was_fetched_twice` |
 
 ### Tests that could not fail, and slow disks
