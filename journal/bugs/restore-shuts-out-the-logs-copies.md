@@ -10,4 +10,7 @@
 
 **Cost.** Any mending of the record makes the log owed, for some seconds if it is whole. If every disk is lost just then, the restore needs `--accept-missing-blocks`.
 
+**What failed.** `a_running_cluster_mends_an_archive_that_went_back` kills its cluster in just those seconds now and then, and met the new refusal in a full run. The refusal is right there.
+The test keeps its timing, and gives consent to that one refusal, which now comes after the check of the blocks.
+
 **Test.** `a_restore_waits_until_a_lost_archive_has_the_query_log_again`.

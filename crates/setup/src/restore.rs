@@ -206,7 +206,6 @@ impl Restore {
         if self.accept_missing_blocks {
             return Ok(());
         }
-        ensure!(state.record.query_log_owed.is_none(), LACKS_THE_LOG);
         let damage = Damage::find(&old.archive, state).await?;
         let mut on_disks = damage.blocks_only_on_disks(state);
         if on_disks > 0 {
@@ -219,6 +218,7 @@ impl Restore {
              Start the old cluster, run `ledgerproof check`, and wait until `status` says `archived through W`. If the disks \
              are lost, give --accept-missing-blocks"
         );
+        ensure!(state.record.query_log_owed.is_none(), LACKS_THE_LOG);
         Ok(())
     }
 

@@ -244,7 +244,13 @@ async fn a_running_cluster_mends_an_archive_that_went_back(it: Archived) -> Resu
     it.tamper(|stored| copy(&image, stored)).await?;
     acknowledged.watermark = it.world.cluster.certified(it.world.chain.rpc().settled().await? + 1).await?;
     it.world.cluster.kill()?;
-    let restored = it.restore("restored", &[text(&backup)])?;
+    let restored = match it.restore("restored", &[text(&backup)]) {
+        // W does not wait for the query log. This refusal comes only once the record and every block have been found.
+        Err(error) if error.root_cause().to_string().contains("may lack parts of the query log") => {
+            it.restore("restored", &[text(&backup), "--accept-missing-blocks"])?
+        }
+        other => other?,
+    };
     let _running = it.start(&restored)?;
     acknowledged.assert_kept(&restored).await
 }
