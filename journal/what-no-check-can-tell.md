@@ -39,7 +39,7 @@ One analyst writes `sum(amount) / 90` for a quarter's daily mean, and another to
 every BI tool for a first page. The texts are the same, and the second of each must be answered. So must a look back, which is how a day is compared with the week before.
 
 This does not hold for `to_char(time, 'Mon YYYY') <> 'Jan 2027'`. The query shows that it filters by time, and the same filter with `=` is refused until its table is closed.
-[`<>` could be too](bugs/period-ends-where-a-later-one-is-left-out.md), at the cost of also refusing "all but last January".
+[`<>` now is too](bugs/later-period-left-out-by-its-label.md), unless the label is of a period that has begun.
 
 ## A clock that falls later
 

@@ -19,4 +19,4 @@ inside. The manual says so.
 **Test.** `a_guard_reaches_into_a_subquery`. Of 900 generated conditions, 73 went from an error to PostgreSQL's rows, and none to other rows or
 from rows to an error. Two that PostgreSQL answers still divide by zero. In both, only the order of other subqueries spares it that.
 
-**Open.** An independent test of this fix, run by a model, found that a `CASE` or a `FILTER` inside a total is not taken into its subquery. The query fails. No fix has been tried, and no test keeps it.
+This fix missed [guards inside a total](guard-in-a-total.md).

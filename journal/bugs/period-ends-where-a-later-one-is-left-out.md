@@ -13,8 +13,8 @@ Refusing it outright, as a plain limit past W is, would refuse a table that anot
 **Fix.** If a filter leaves out a value of a form of a block or a time, and that value begins later than just after W, the table must be closed.
 A date that means "no end", and the clock, are exempt, as they are for a default.
 
-**What is left.** A label such as `to_char(time, 'Mon YYYY') <> 'Jan 2026'` has no order, so nothing shows that it lies ahead. It is answered, as is an
-end that is written only as a scale, a count of rows or a look back.
+**What is left.** A label such as `to_char(time, 'Mon YYYY') <> 'Jan 2026'` has no order, and [needed another fix](later-period-left-out-by-its-label.md). An
+end that is written only as a scale, a count of rows or a look back is answered.
 
 **Cost.** `extract(year from time) <> 2030` now needs a limit on the block beside it. The refusal names one.
 

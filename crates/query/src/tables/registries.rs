@@ -4,6 +4,7 @@ use super::selection;
 use crate::{QueryError, Snapshot};
 use async_trait::async_trait;
 use corvid::{Asset, Height};
+use datafusion::arrow::array::{Array, ArrayBuilder, BinaryBuilder, StringBuilder};
 use datafusion::arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{MemTable, Session, TableProvider};
@@ -210,13 +211,17 @@ pub struct Extra {
 impl Extra {
     /// The table `books`, from each line's fund, asset and decimal amount.
     pub fn books(lines: impl IntoIterator<Item = (String, Asset, String)>) -> Result<Self, QueryError> {
-        let lines: Vec<_> = lines.into_iter().collect();
-        let columns = vec![
-            texts(lines.iter().map(|(fund, ..)| Some(fund))),
-            bytes(lines.iter().map(|(_, asset, _)| Some(&asset.token))),
-            texts(lines.iter().map(|(.., amount)| Some(amount))),
-            texts(lines.iter().map(|(_, asset, _)| asset.token_id.map(|id| id.to_string()))),
-        ];
+        // A list of the lines would take several times the memory of their columns.
+        let ([mut funds, mut amounts, mut ids], mut tokens): ([StringBuilder; 3], BinaryBuilder) = Default::default();
+        for (fund, asset, amount) in lines {
+            funds.append_value(fund);
+            tokens.append_value(asset.token);
+            amounts.append_value(amount);
+            ids.append_option(asset.token_id.map(|id| id.to_string()));
+        }
+        let columns: [&mut dyn ArrayBuilder; 4] = [&mut funds, &mut tokens, &mut amounts, &mut ids];
+        let mut columns = Vec::from(columns.map(ArrayBuilder::finish));
+        columns.iter_mut().for_each(Array::shrink_to_fit);
         let schema =
             schema(&[("fund", DataType::Utf8), ("token", ADDRESS), ("amount", NUMERIC), ("token_id", NUMERIC)]);
         Ok(Self { name: "books".into(), rows: batch(schema, columns)?, unless_named: None })

@@ -37,6 +37,13 @@ async fn a_frames_offset_may_be_a_fraction_only_over_floats() {
         ("n rows 1::bigint preceding", "1,3,5"),
         ("n range 1.5 preceding", "!needs a float"),
         ("to_timestamp(n) range 7 preceding", "!must be an interval"),
+        ("to_timestamp(n) range (interval '1 second') preceding", "1,3,5"),
+        ("to_timestamp(n) range '1 second'::interval preceding", "1,3,5"),
+        ("to_timestamp(n) range between (('1 second'::interval)) preceding and ('1 second') following", "3,5,6"),
+        ("to_timestamp(n) range ('1 second')::interval preceding", "1,3,5"),
+        ("to_timestamp(n) range cast('1 second' as interval) preceding", "1,3,5"),
+        ("to_timestamp(n) range '1'::interval preceding", "1,3,5"),
+        ("n rows '1'::int preceding", "1,3,5"),
         ("n range '1.5' preceding", "!no quotes"),
         ("n::float8 range 1.5::int preceding", "!must be a literal"),
         ("n::float8 range -1.5 preceding", "!must be a literal"),
@@ -46,6 +53,12 @@ async fn a_frames_offset_may_be_a_fraction_only_over_floats() {
         let form = form.replace('#', "generate_series(1, 3) s(n)");
         expect(&cases.map(|(window, sums)| (form.replace('@', window), sums))).await;
     }
+}
+
+#[tokio::test]
+async fn known_issue_a_negative_interval_is_taken_as_a_frames_offset() {
+    let sum = "sum(n) over (order by to_timestamp(n) range interval '-1 second' preceding)";
+    expect(&[(format!("select {sum} from generate_series(1, 3) s(n)"), "-,-,-")]).await;
 }
 
 #[tokio::test]
@@ -88,6 +101,23 @@ async fn a_guard_reaches_into_a_subquery() {
         ("select k <> 0 and exists (select 1 from Q where n = 4 / k) from P", "false,false,false,true"),
         ("select case when k <> 0 then (select count(*) from Q where n = 4 / k) end from P", "0,1,-,-"),
         ("select case k when 0 then 9 else (select n from Q where n = 4 / k) end from P", "2,9,-,-"),
+        ("select sum(case when k > 0 then (select count(*) from Q where n = 4 / k) end) from P", "1"),
+        ("select sum((select n from Q where n = 4 / k)) filter (where k > 0) from P", "2"),
+        ("select count(*) filter (where k = 0 or exists (select 1 from Q where n = 4 / k)) from P", "2"),
+        ("select count(*) filter (where k <> 0 and 4 / k in (select n from Q)) from P", "1"),
+        ("select count(*) from P group by case when k > 0 then (select n from Q where n = 4 / k) end", "1,3"),
+        ("select count(*) from P group by rollup (k <> 0 and 4 / k not in (select n from Q))", "1,1,2,4"),
+        // One total's guard is not another's.
+        (
+            "select sum(case when k > 2 then v else 0 end) + sum(v)
+            from (select k, (select n from Q where n = 6 / (k + 1)) as v from P)",
+            "2",
+        ),
+        (
+            "select count((select n from Q where n = 6 / (k + 1))) filter (where k > 2)
+            + sum((select n from Q where n = 6 / (k + 1))) from P",
+            "2",
+        ),
         // A guard that is unknown decides nothing, and one whose table has the name of the subquery's is about its own.
         ("select k from P where k = 0 or exists (select 1 from Q where n = 4 / coalesce(k, 2))", "0,2,-"),
         (

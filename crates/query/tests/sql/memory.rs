@@ -1,7 +1,7 @@
 //! What statements are charged, and what ends them when charges are not enough.
 
 use crate::fixture::Cluster;
-use crate::process::{alone, within};
+use crate::process::{alone, peak_mib, within};
 use admission::{Account, Backstop, Gauge, Usage};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use ledger::{Command, Ownership};
@@ -196,6 +196,21 @@ async fn a_wide_query_that_lacks_memory_beside_another_is_run_again_after_it() {
             asking.await
         };
         assert_eq!(tokio::join!(cluster.rows("select sum(amount) from transfers"), second).1, answer);
+    })
+    .await
+}
+
+/// A request is charged for all that it allocates, and a list has the most unused room just past a power of two.
+#[tokio::test]
+async fn the_table_of_books_is_made_in_little_more_memory_than_it_keeps() {
+    alone(async {
+        let (count, token) = ((1 << 20) + 1, corvid::Address::ZERO.into());
+        let books =
+            query::Extra::books(admission::Metered(0..count).map(|nth| ("alpha".into(), token, nth.to_string())))
+                .unwrap();
+        assert_eq!(books.rows.num_rows(), count);
+        let peak = peak_mib();
+        assert!(peak < 160, "{peak} MiB");
     })
     .await
 }

@@ -1,7 +1,7 @@
 //! The offsets of windows' frames, which DataFusion takes only as bare literals.
 
 use super::constants::has_parameter;
-use crate::{QueryError, error::invalid};
+use crate::{QueryError, bind::names::without_brackets, error::invalid};
 use datafusion::sql::sqlparser::ast::WindowFrameBound::{Following, Preceding};
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, Expr, Value, WindowFrameUnits, WindowSpec};
 
@@ -15,12 +15,15 @@ pub(super) fn with_bare_offsets(window: &mut WindowSpec) -> Result<(), QueryErro
             // The statement is only being described, and no type depends on a frame.
             return Ok(());
         }
+        **offset = without_brackets(offset).clone();
         match (digits_of(offset), &**offset) {
             (Some(digits), _) if is_range || digits.parse::<u64>().is_ok() => {
                 **offset = Expr::value(Value::Number(digits.into(), false))
             }
             (None, Expr::Interval(_)) if is_range => {}
-            (None, quoted) if is_range && super::is_quoted(quoted) => {}
+            (None, quoted) if is_range && super::is_quoted(quoted) => {
+                **offset = super::rewritten(super::cast(quoted.clone(), super::INTERVAL), None)?
+            }
             _ => {
                 let wanted = if is_range { "number or interval" } else { "whole number" };
                 return invalid!(Unsupported: "the offset of {} must be a literal {wanted}, not below zero", frame.units);

@@ -118,9 +118,9 @@ fn rewritten(expr: Expr, params: Option<&[Param]>) -> Result<Expr, QueryError> {
             Expr::Interval(interval)
         }
         // The arguments of a table function are cast by DataFusion alone.
-        Expr::Cast { expr, data_type: INTERVAL, .. } if is_quoted(&expr) => rewritten(
+        Expr::Cast { expr, data_type: INTERVAL, .. } if is_quoted(names::without_brackets(&expr)) => rewritten(
             Expr::Interval(Interval {
-                value: expr,
+                value: Box::new(names::without_brackets(&expr).clone()),
                 leading_field: None,
                 leading_precision: None,
                 last_field: None,

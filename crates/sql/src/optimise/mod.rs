@@ -14,6 +14,6 @@ mod postponing;
 mod predicate_pushdown;
 pub(crate) mod repeats;
 pub mod rules;
-mod subquery_guards;
+pub(crate) mod subquery_guards;
 pub mod ties;
 mod unions;

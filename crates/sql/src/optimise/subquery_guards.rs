@@ -8,9 +8,9 @@ use super::guards::{FEW_TERMS, is_risky, may_fail, terms};
 use crate::bind::names::rewrite_step;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ExprSchema};
+use datafusion::common::{Column, DFSchema, ExprSchema, HashMap};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
-use datafusion::logical_expr::utils::{conjunction, split_binary};
+use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Subquery, when};
 use std::sync::Arc;
 
@@ -22,12 +22,52 @@ pub(super) fn taken_inside(plan: LogicalPlan) -> Result<LogicalPlan> {
         LogicalPlan::Filter(_) | LogicalPlan::Projection(_) => {
             rewrite_step(step, &mut |expr, schema| with_guards(expr, &[], schema))
         }
+        LogicalPlan::Aggregate(_) if let Some(input) = guarded_input(&step)? => {
+            step.map_children(|_| Ok(Transformed::yes(input.clone())))
+        }
         _ => Ok(Transformed::no(step)),
     };
     Ok(plan.transform_up_with_subqueries(in_step)?.data)
 }
 
-pub(super) fn has_subquery(expr: &Expr) -> bool {
+/// The subqueries of an aggregate step are worked out below it. Each that it uses once gets the guards of that place.
+fn guarded_input(step: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let [LogicalPlan::Projection(below)] = step.inputs()[..] else { return Ok(None) };
+    // A guard must mean the same below these results.
+    let renames = |result: &Expr| matches!(result, Expr::Alias(alias) if alias.relation.is_some());
+    if !below.expr.iter().any(has_subquery) || below.expr.iter().any(renames) {
+        return Ok(None);
+    }
+    let (exprs, mut uses, mut below) = (step.expressions(), HashMap::new(), below.clone());
+    exprs.iter().for_each(|expr| expr.add_column_ref_counts(&mut uses));
+    for expr in &exprs {
+        for column in expr.column_refs().into_iter().filter(|column| uses[column] == 1) {
+            let result = &mut below.expr[below.schema.index_of_column(column)?];
+            if matches!(result, Expr::Alias(_)) && has_subquery(result) {
+                guard_as_part(result, column, expr, below.input.schema())?;
+            }
+        }
+    }
+    LogicalPlan::Projection(below).recompute_schema().map(Some)
+}
+
+/// Guards `result`, which has the name of `column`, as if it stood in that one's place in `whole`.
+fn guard_as_part(result: &mut Expr, column: &Column, whole: &Expr, schema: &DFSchema) -> Result<()> {
+    crate::stop::check()?;
+    let whole = whole.clone().transform_up(|part| match part.try_as_col() == Some(column) {
+        true => Ok(Transformed::yes(result.clone())),
+        false => Ok(Transformed::no(part)),
+    })?;
+    let take_back = |part: &Expr| {
+        if matches!(part, Expr::Alias(alias) if alias.name == column.name) && has_subquery(part) {
+            result.clone_from(part);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    with_guards(whole.data, &[], schema)?.data.apply(take_back).map(drop)
+}
+
+pub(crate) fn has_subquery(expr: &Expr) -> bool {
     let is_one = |part: &Expr| {
         Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::ScalarSubquery(_) | Expr::SetComparison(_)))
     };
@@ -70,6 +110,17 @@ fn with_guards(mut expr: Expr, guards: &[Expr], schema: &DFSchema) -> Result<Tra
                 guards = and(&guards, [test.is_not_true()]);
             }
             choice.else_expr.iter_mut().try_for_each(|result| descend(result, &guards))?;
+        }
+        // It is worked out below the step that has the guards.
+        Expr::Alias(result) if let Some(guard) = conjunction(guards.iter().cloned()) => {
+            descend(&mut result.expr, guards)?;
+            *result.expr = only_where(&guard, std::mem::take(&mut result.expr), Expr::any_column_refs)?.data;
+        }
+        Expr::AggregateFunction(call) => {
+            call.params.filter.iter_mut().try_for_each(|filter| descend(filter, guards))?;
+            let guards = and(guards, call.params.filter.iter().flat_map(|it| split_conjunction(it)).cloned());
+            let keys = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            call.params.args.iter_mut().chain(keys).try_for_each(|part| descend(part, &guards))?;
         }
         Expr::InSubquery(InSubquery { expr: value, subquery, .. }) => {
             descend(value, guards)?;

@@ -80,6 +80,32 @@ fn with_sign_apart(TokenWithSpan { token, span }: TokenWithSpan) -> [Option<Toke
     parts.map(|part| part.map(|token| TokenWithSpan { token, span }))
 }
 
+/// The parser ends a frame's offset at its quoted text, and so cannot read `RANGE '1 day'::interval PRECEDING`.
+fn with_offsets_bracketed(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::{AND, BETWEEN, FOLLOWING, GROUPS, PRECEDING, RANGE, ROWS};
+    let is_shown = |token: &&TokenWithSpan| !matches!(token.token, Token::Whitespace(_));
+    let is_among = |token: Option<&TokenWithSpan>, keywords: &[Keyword]| {
+        token.is_some_and(|it| matches!(&it.token, Token::Word(word) if keywords.contains(&word.keyword)))
+    };
+    let is_offset = |&nth: &usize| {
+        let mut after = tokens[nth + 1..].iter().filter(is_shown);
+        matches!(tokens[nth].token, Token::SingleQuotedString(_))
+            && after.next().is_some_and(|next| next.token == Token::DoubleColon)
+            && is_among(after.nth(1), &[PRECEDING, FOLLOWING])
+            && is_among(tokens[..nth].iter().rfind(is_shown), &[RANGE, ROWS, GROUPS, BETWEEN, AND])
+    };
+    let offsets: Vec<_> = (0..tokens.len()).filter(is_offset).collect();
+    if offsets.is_empty() {
+        return tokens;
+    }
+    let bracketed = |(nth, text): (usize, TokenWithSpan)| {
+        let bracket = |token| offsets.binary_search(&nth).ok().map(|_| TokenWithSpan { token, span: text.span });
+        let [open, close] = [Token::LParen, Token::RParen].map(bracket);
+        [open, Some(text), close]
+    };
+    tokens.into_iter().enumerate().flat_map(bracketed).flatten().collect()
+}
+
 /// The tokenizer takes `5k` for the number 5 with an alias.
 fn check_numbers(tokens: &[TokenWithSpan]) -> Result<(), QueryError> {
     tokens.array_windows().try_for_each(|[first, next]| match (&first.token, &next.token) {
@@ -121,7 +147,7 @@ fn statements(tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, QueryError> 
     if has_move(&tokens) {
         return Err(Mistake::Unsupported.of("MOVE is not supported"));
     }
-    let tokens = subqueries::with_lists_marked(tokens);
+    let tokens = subqueries::with_lists_marked(with_offsets_bracketed(tokens));
     let (dialect, has_inner_join) = (Bounded::new(tokens.len()), has_inner_join(&tokens));
     // The type in a cast counts as one level more.
     let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING + 1).with_tokens_with_locations(tokens);

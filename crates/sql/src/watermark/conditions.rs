@@ -15,16 +15,25 @@ pub(super) struct Limits {
     pub required: BTreeSet<usize>,
     /// The condition holds for none of their rows past the watermark.
     pub closed: BTreeSet<usize>,
+    /// It leaves out a period of theirs that may not be over.
+    ongoing: BTreeSet<usize>,
+    /// It tests a part of their position that comes round again.
+    cyclic: BTreeSet<usize>,
 }
 
 impl Limits {
     fn and(self, other: Self) -> Self {
-        let closed = &self.closed | &other.closed;
-        Self { required: &(&self.required | &other.required) - &closed, closed }
+        let (closed, both) = (&self.closed | &other.closed, self.or(other));
+        Self { required: &both.required - &closed, closed, ..both }
     }
 
     fn or(self, other: Self) -> Self {
-        Self { required: &self.required | &other.required, closed: &self.closed & &other.closed }
+        Self {
+            required: &self.required | &other.required,
+            closed: &self.closed & &other.closed,
+            ongoing: &self.ongoing | &other.ongoing,
+            cyclic: &self.cyclic | &other.cyclic,
+        }
     }
 }
 
@@ -70,9 +79,15 @@ impl Walk<'_> {
                 Limits { closed: BTreeSet::new(), ..self.condition(inner, place, scope)? }
             }
             Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => {
-                let (left, right) =
+                let (mut left, right) =
                     (self.condition(&binary.left, place, scope)?, self.condition(&binary.right, place, scope)?);
-                place.negated_if(binary.op == Operator::Or).both(left, right)
+                let joint = place.negated_if(binary.op == Operator::Or);
+                // `year <> 2025 or month <> 12` drops only a part of the year, which may lie ahead.
+                let narrowed = &(&left.ongoing & &right.cyclic) | &(&right.ongoing & &left.cyclic);
+                if joint.is_negated && !narrowed.is_empty() && !self.has_been(expr, place.is_negated, scope) {
+                    left.required.extend(narrowed);
+                }
+                joint.both(left, right)
             }
             Expr::BinaryExpr(binary) if is_comparison(binary.op) => {
                 let (left, right) = (self.value(&binary.left, scope)?, self.value(&binary.right, scope)?);
@@ -100,7 +115,15 @@ impl Walk<'_> {
                 let length = pattern.chars().take_while(|it| !matches!(it, '%' | '_' | '\\')).count();
                 let [text, prefix] = [&like.expr, &like.pattern].map(|it| left((**it).clone(), lit(length as i64)));
                 let (text, prefix) = (self.value(&text, scope)?, self.value(&prefix, scope)?);
-                self.compare(&text, Operator::Eq, &prefix, place.negated_if(like.negated), scope)?
+                let place = place.negated_if(like.negated);
+                let mut limits = self.compare(&text, Operator::Eq, &prefix, place, scope)?;
+                // The rest of a pattern can single out a later period, as in `NOT LIKE '%2027'`.
+                let drops_less =
+                    place.is_filter && place.is_negated && pattern.chars().skip(length).any(|it| it != '%');
+                if drops_less && text.iter().any(Origin::is_marked) && !self.has_been(expr, !like.negated, scope) {
+                    limits.required.extend(text.iter().filter_map(Origin::scan));
+                }
+                limits
             }
             _ => return Ok(None),
         }))
@@ -132,18 +155,22 @@ impl Walk<'_> {
         use Operator::*;
         let operator = if place.is_negated { operator.negate().unwrap_or(operator) } else { operator };
         let excludes = matches!(operator, NotEq | IsDistinctFrom);
-        let mut limits = Limits::default();
+        let cyclic = left.iter().chain(right).filter(|it| it.is_cyclic()).filter_map(Origin::source).collect();
+        let mut limits = Limits { cyclic, ..Limits::default() };
         if excludes && place.is_filter {
             for (column, left_out) in [(left, right), (right, left)] {
-                for origin in column {
+                for (origin, scan) in column.iter().filter_map(|origin| Some((origin, origin.scan()?))) {
                     self.count(left_out.len())?;
-                    let sets_end = left_out.iter().any(|periods| self.has_later_period(origin, periods));
-                    limits.required.extend(origin.scan().filter(|_| sets_end));
+                    if left_out.iter().any(|periods| self.has_later_period(origin, periods)) {
+                        limits.required.insert(scan);
+                    } else if left_out.iter().any(|it| it.is_written() && !self.may_stand_in(it, origin)) {
+                        limits.ongoing.extend(self.names_periods(origin).then_some(scan));
+                    }
                 }
             }
             return Ok(limits);
         }
-        let is_label = |origin: &Origin| matches!(origin, Origin::Derived(_, Derived::Label));
+        let is_label = |origin: &Origin| matches!(origin, Origin::Derived(_, Derived::Label, _));
         let is_equality = excludes || matches!(operator, Eq | IsNotDistinctFrom);
         for (column, operator, limit) in [(left, operator, right), (right, operator.swap().unwrap_or(operator), left)] {
             for (origin, scan) in column.iter().filter_map(|origin| Some((origin, origin.scan()?))) {

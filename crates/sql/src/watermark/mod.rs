@@ -6,10 +6,11 @@
 //! overlook is refused.
 //!
 //! This module walks up the plan, and gives each column its [`Origin`]s. `forms` sorts the functions, and `reach`
-//! evaluates a position and its limit at the watermark.
+//! evaluates a position and its limit at the watermark. `left_out` judges the periods that a filter drops.
 
 mod conditions;
 mod forms;
+mod left_out;
 mod origins;
 mod reach;
 mod uses;
@@ -19,11 +20,11 @@ use crate::bind::names::shown;
 use crate::tables::{Kind, series::Series};
 use conditions::{Limits, Place};
 use datafusion::catalog::{cte_worktable::CteWorkTable, default_table_source::source_as_provider};
-use datafusion::common::{DFSchema, JoinType, Result, utils::quote_identifier};
+use datafusion::common::{Column, DFSchema, JoinType, Result, utils::quote_identifier};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{Distinct, Join, LogicalPlan, Operator, RecursiveQuery, TableScan};
-use origins::{Axis, Origin, Position, Value, picked};
+use origins::{Axis, Origin, Position, Value, picked, with_formula};
 use std::{collections::BTreeSet, ops::Range};
 
 /// The most origins that one statement may cost. Each level of nested recursion multiplies them.
@@ -69,6 +70,12 @@ struct Scope<'a> {
     beneath: Range<usize>,
     /// Those of them whose rows a condition here selects. An outer join keeps the others whatever it says.
     selected: Range<usize>,
+}
+
+impl Scope<'_> {
+    fn origins(&self, column: &Column) -> Option<&Value> {
+        self.inputs.iter().find_map(|(schema, columns)| columns.get(schema.maybe_index_of_column(column)?))
+    }
 }
 
 struct Walk<'a> {
@@ -235,7 +242,8 @@ impl Walk<'_> {
 
     /// Walks the step until it adds no origin. What it computes from its own results may go on without end.
     fn recursion(&mut self, query: &RecursiveQuery, outer: &[Input]) -> Result<Vec<Value>> {
-        let mut columns: Vec<_> = self.columns(&query.static_term, outer)?.into_iter().map(picked).collect();
+        let first = self.columns(&query.static_term, outer)?;
+        let mut columns: Vec<_> = first.into_iter().map(|column| picked(with_formula(column, None))).collect();
         let (of_step, mut is_repeat) = (self.scans.len(), false);
         loop {
             self.scans.truncate(of_step);
@@ -244,7 +252,7 @@ impl Walk<'_> {
             let step = self.columns(&query.recursive_term, outer)?;
             let before = self.working.pop().map(|(_, columns)| columns);
             for (known, found) in columns.iter_mut().zip(step) {
-                let mut new = picked(found);
+                let mut new = picked(with_formula(found, None));
                 new.retain(|origin| !known.contains(origin));
                 if is_repeat && !new.is_empty() {
                     new = self.unlisted(&new);

@@ -15,8 +15,8 @@ pub(super) type Value = Vec<Origin>;
 #[derive(Clone, PartialEq)]
 pub(super) enum Origin {
     Position(Position),
-    /// Made from a position of this scan, in a way that cannot be evaluated at the watermark.
-    Derived(usize, Derived),
+    /// Made from a position of this scan, in a way that need not keep its order. A label may have a formula.
+    Derived(usize, Derived, Option<Formula>),
     /// Constants, after some steps. Of a series they are the two ends.
     Written {
         items: Rc<[Expr]>,
@@ -44,6 +44,13 @@ pub(super) enum Derived {
 pub(super) enum Axis {
     Block,
     Time,
+}
+
+/// How a value follows from one block or time, by steps of any kind.
+#[derive(Clone, PartialEq)]
+pub(super) struct Formula {
+    pub axis: Axis,
+    pub steps: Steps,
 }
 
 /// A block or a time, after steps that keep its order or reverse it.
@@ -78,7 +85,7 @@ impl Origin {
     pub fn scan(&self) -> Option<usize> {
         match self {
             Self::Position(position) => position.scan,
-            Self::Derived(scan, _) => Some(*scan),
+            Self::Derived(scan, ..) => Some(*scan),
             _ => None,
         }
     }
@@ -86,6 +93,18 @@ impl Origin {
     /// The scan that it tells anything of.
     pub fn source(&self) -> Option<usize> {
         if let Self::Cyclic(scan) = self { *scan } else { self.scan() }
+    }
+
+    pub fn formula(&self) -> Option<Formula> {
+        match self {
+            Self::Position(Position { axis, steps, .. }) => Some(Formula { axis: *axis, steps: steps.clone() }),
+            Self::Derived(.., formula) => formula.clone(),
+            _ => None,
+        }
+    }
+
+    pub fn is_label(&self) -> bool {
+        matches!(self, Self::Derived(_, Derived::Label | Derived::MovedLabel, _))
     }
 
     pub fn is_cyclic(&self) -> bool {
@@ -102,7 +121,7 @@ impl Origin {
     }
 
     pub fn is_moved(&self) -> bool {
-        matches!(self, Self::Position(Position { is_moved: true, .. }) | Self::Derived(_, Derived::MovedLabel))
+        matches!(self, Self::Position(Position { is_moved: true, .. }) | Self::Derived(_, Derived::MovedLabel, _))
     }
 }
 
@@ -116,6 +135,16 @@ pub(super) fn picked(mut value: Value) -> Value {
 pub(super) fn latest(mut value: Value) -> Value {
     positions(&mut value).for_each(|position| position.is_latest = true);
     picked(value)
+}
+
+/// Gives each label among the origins this formula.
+pub(super) fn with_formula(mut value: Value, formula: Option<Formula>) -> Value {
+    for label in value.iter_mut().filter(|origin| origin.is_label()) {
+        if let Origin::Derived(.., known) = label {
+            known.clone_from(&formula);
+        }
+    }
+    value
 }
 
 pub(super) fn positions(value: &mut Value) -> impl Iterator<Item = &mut Position> {

@@ -94,8 +94,7 @@ impl Walk<'_> {
     /// Whether `origin` is a count that the `remainder` has cut by the watermark. Until then, a limit on one limits the other.
     pub(super) fn has_come_round(&self, origin: &Origin, remainder: &Rc<Expr>) -> bool {
         let Origin::Position(position) = origin else { return false };
-        let at = if position.axis == Axis::Block { self.horizon.block } else { self.horizon.time };
-        let last = |steps: &Steps| self.apply(steps, points(position.axis, vec![at as i64]));
+        let last = |steps: &Steps| self.apply(steps, points(position.axis, vec![self.last(position.axis)]));
         forms::is_count(position)
             && last(&position.steps) != last(&[&position.steps[..], slice::from_ref(remainder)].concat())
     }
@@ -104,17 +103,12 @@ impl Walk<'_> {
         matches!(self.reach(position, Operator::Eq, constants), Ok(Reach::Ends))
     }
 
-    /// Whether `origin` is a form of a position, and one of these values of it begins later than just after the
-    /// watermark. To leave that out, as `block / 2100 <> 1` does, is to end the period before it.
-    pub(super) fn has_later_period(&self, origin: &Origin, periods: &Origin) -> bool {
-        let Origin::Position(position) = origin else { return false };
+    /// Whether one of these written values of `position` may begin later than just after the watermark.
+    pub(super) fn begins_later(&self, position: &Position, periods: &Origin) -> bool {
         // One of the two is the upper limit, whichever way the form goes.
         let is_past = |operator| matches!(self.reach(position, operator, periods), Ok(Reach::Past));
         // A period as long as a decade may not change within the probe, and so any other may lie ahead.
-        let is_unknown = || periods.is_written() && self.probe(position).is_none();
-        !position.steps.is_empty()
-            && (is_past(Operator::Lt) && is_past(Operator::Gt) || is_unknown())
-            && !self.may_stand_in(periods, origin)
+        is_past(Operator::Lt) && is_past(Operator::Gt) || self.probe(position).is_none()
     }
 
     /// Whether `default` is written, and is within the watermark or means "no end".
@@ -162,7 +156,7 @@ impl Walk<'_> {
     }
 
     /// The values of `origin`, if it is written and its steps can be evaluated.
-    fn constants(&self, origin: &Origin) -> Result<Option<Vec<ScalarValue>>> {
+    pub(super) fn constants(&self, origin: &Origin) -> Result<Option<Vec<ScalarValue>>> {
         let Origin::Written { items, steps, .. } = origin else { return Ok(None) };
         let items = items.iter().map(|item| self.fold(item)).collect::<Result<Vec<_>>>()?;
         if steps.is_empty() {
@@ -180,6 +174,11 @@ impl Walk<'_> {
         let lists = self.constants(list).ok().flatten();
         let items = lists.and_then(|lists| lists.into_iter().map(of_list).collect::<Option<Vec<_>>>());
         items.map_or(Origin::Other, |items| Origin::written(items.into_iter().flatten().map(lit)))
+    }
+
+    /// The watermark, as [`points`] takes it.
+    pub(super) fn last(&self, axis: Axis) -> i64 {
+        (if axis == Axis::Block { self.horizon.block } else { self.horizon.time }) as i64
     }
 
     fn probe(&self, Position { axis, steps, .. }: &Position) -> Option<Probe> {
@@ -204,7 +203,7 @@ impl Walk<'_> {
         Some(Probe { last: last.clone(), next: ends(later)?.swap_remove(usize::from(falls)), falls })
     }
 
-    fn apply(&self, steps: &Steps, operands: ArrayRef) -> Option<Vec<ScalarValue>> {
+    pub(super) fn apply(&self, steps: &Steps, operands: ArrayRef) -> Option<Vec<ScalarValue>> {
         scalars(&steps.iter().try_fold(operands, |operands, step| self.evaluate(step, operands)).ok()?)
     }
 
@@ -232,7 +231,7 @@ impl Walk<'_> {
 }
 
 /// Blocks, or times in milliseconds, as their column has them.
-fn points(axis: Axis, at: Vec<i64>) -> ArrayRef {
+pub(super) fn points(axis: Axis, at: Vec<i64>) -> ArrayRef {
     match axis {
         Axis::Block => Arc::new(Int64Array::from(at)),
         Axis::Time => {
@@ -261,11 +260,11 @@ fn ends(values: &[ScalarValue]) -> Option<Vec<ScalarValue>> {
     Some(ends.map(Clone::clone).into())
 }
 
-fn is_caption(value: &ScalarValue) -> bool {
+pub(super) fn is_caption(value: &ScalarValue) -> bool {
     value.is_null() || value.try_as_str().flatten().is_some_and(|text| !text.contains(char::is_numeric))
 }
 
-fn reads_clock(value: &Expr) -> bool {
+pub(super) fn reads_clock(value: &Expr) -> bool {
     let is_clock = |part: &Expr| {
         Ok(matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility != Volatility::Immutable))
     };

@@ -2,7 +2,7 @@
 
 use super::forms::{self, Form};
 use super::origins::{Derived, OPERAND, Origin, Position, Value, constant, latest, picked, positions};
-use super::{Scope, Walk, conditions::Place};
+use super::{Scope, Walk, conditions::Place, left_out::traced};
 use crate::lower::coercion::is_constant;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -16,8 +16,7 @@ impl Walk<'_> {
         let value = match expr {
             Expr::Alias(alias) => return self.value(&alias.expr, scope),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
-                let mut inputs = scope.inputs.iter();
-                let found = inputs.find_map(|(schema, columns)| columns.get(schema.maybe_index_of_column(column)?));
+                let found = scope.origins(column);
                 if found.is_none() {
                     self.required.extend(0..self.scans.len());
                 }
@@ -36,13 +35,13 @@ impl Walk<'_> {
             }
             // It is planned in another way wherever it is supported.
             Expr::SetComparison(_) => return crate::error::unsupported_subquery(),
-            Expr::Case(case) => self.case(case, scope)?,
+            Expr::Case(case) => traced(self.case(case, scope)?, expr, scope),
             Expr::AggregateFunction(call) => {
                 self.values(call.params.order_by.iter().map(|key| &key.expr), scope)?;
                 self.total(call.func.name(), &call.params.args, call.params.filter.as_deref(), scope)?
             }
             Expr::WindowFunction(call) => self.window(call, scope)?,
-            _ => self.call(expr, scope)?,
+            _ => traced(self.call(expr, scope)?, expr, scope),
         };
         self.count(value.len()).map(|()| value)
     }
@@ -77,7 +76,7 @@ impl Walk<'_> {
         let is_moved = kind == Derived::Label && operands.iter().any(Origin::is_moved);
         let kind = if is_moved { Derived::MovedLabel } else { kind };
         let scans: BTreeSet<_> = operands.iter().filter_map(Origin::source).collect();
-        let value: Value = scans.into_iter().map(|scan| Origin::Derived(scan, kind)).collect();
+        let value: Value = scans.into_iter().map(|scan| Origin::Derived(scan, kind, None)).collect();
         if value.is_empty() { vec![Origin::Other] } else { value }
     }
 
@@ -131,7 +130,8 @@ impl Walk<'_> {
         let keys = self.values(params.order_by.iter().map(|key| &key.expr), scope)?;
         let mut keys = keys.into_iter().zip(&params.order_by).filter(|(key, _)| constant(key).is_none());
         // With no order, rows go by their position.
-        let unordered = || (scope.beneath.clone().map(|scan| Origin::Derived(scan, Derived::Label)).collect(), true);
+        let unordered =
+            || (scope.beneath.clone().map(|scan| Origin::Derived(scan, Derived::Label, None)).collect(), true);
         let (key, ascends) = keys.next().map_or_else(unordered, |(key, order)| (key, order.asc));
         let is_newest_first = key.iter().all(|origin| self.is_newest_first(origin, ascends));
 
@@ -162,7 +162,7 @@ impl Walk<'_> {
         }
         let operands = self.values(args, scope)?;
         let all = operands.concat();
-        let is_measured = |it: &Origin| matches!(it, Origin::Position(_) | Origin::Derived(_, Derived::Measure));
+        let is_measured = |it: &Origin| matches!(it, Origin::Position(_) | Origin::Derived(_, Derived::Measure, _));
         let has_label = all.iter().any(|it| it.source().is_some() && !is_measured(it));
         Ok(match (name, &operands[..]) {
             ("max", _) => latest(all),
@@ -241,7 +241,7 @@ impl Walk<'_> {
                 position.is_moved |= adds || forms::name(step) == "make_date";
                 position.counts_down |= adds && self.counts_down(position);
             }
-            (Origin::Derived(_, kind), _) if adds => {
+            (Origin::Derived(_, kind, _), _) if adds => {
                 let mut constants = forms::operands(step).into_iter().filter(|it| is_constant(it));
                 if !constants.all(|constant| self.is_small(&Origin::written([constant.clone()]))) {
                     return self.unlisted(operand);
@@ -249,7 +249,7 @@ impl Walk<'_> {
                     *kind = Derived::MovedLabel;
                 }
             }
-            (Origin::Derived(_, Derived::Measure), Form::Ordered | Form::Cyclic | Form::Remainder) => {}
+            (Origin::Derived(_, Derived::Measure, _), Form::Ordered | Form::Cyclic | Form::Remainder) => {}
             (_, Form::Cyclic | Form::Remainder) if form == Form::Cyclic || self.has_come_round(origin, step) => {
                 self.show(operand);
                 next = Origin::Cyclic(origin.scan());
@@ -267,7 +267,7 @@ impl Walk<'_> {
         let adds = forms::is_additive(call) && all(|it| it.is_marked() || it.is_cyclic()) && self.agree(&origins)?;
         Ok(if all(Origin::is_cyclic) {
             picked(origins)
-        } else if adds && (is_distance || all(|it| matches!(it, Origin::Derived(_, Derived::Measure)))) {
+        } else if adds && (is_distance || all(|it| matches!(it, Origin::Derived(_, Derived::Measure, _)))) {
             self.derived(&origins, Derived::Measure)
         } else if adds || forms::joins_parts(call) {
             self.derived(&origins, Derived::Label)

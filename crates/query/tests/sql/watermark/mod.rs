@@ -157,6 +157,16 @@ async fn known_issue_an_end_that_is_a_count_of_rows_or_a_look_back_to_one_row_is
     assert_verdicts(queries.map(|sql| (sql, Verdict::Answered))).await;
 }
 
+/// The first has the form of `step / 60 <> 1`, and the second that of `day <> lag(day) + 1`. Both of those find gaps.
+#[tokio::test]
+async fn known_issue_a_later_period_that_is_counted_from_data_can_be_left_out() {
+    let tests = [
+        "(block - (select min(block) from blocks)) / 600 <> 1",
+        "date_trunc('month', time) <> (select date_trunc('month', max(time)) + interval '1 month' from blocks)",
+    ];
+    assert_verdicts(tests.map(|test| (format!("select count(*) from blocks where {test}"), Verdict::Answered))).await;
+}
+
 #[tokio::test]
 async fn a_narrow_cast_of_a_block_is_judged_as_the_block_is() {
     for cast in ["smallint", "numeric(8, 0)", "numeric(3, 0)"] {

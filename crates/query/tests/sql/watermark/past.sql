@@ -329,3 +329,34 @@ select count(*) from blocks where trunc(block::float8 / 600) not in (1, 2)
 select count(*) from blocks where block >> 8 <> 8
 select count(*) from blocks where floor(date_part('epoch', time) / 2e9) <> 1
 select count(*) from blocks where extract(year from time)::int / 10 <> 203
+
+-- A later period that is left out by its label, by a pattern or by its parts
+select count(*) from blocks where to_char(time, 'Mon YYYY') <> 'Jan 2026'
+select count(*) from blocks where 'Jan 27' is distinct from to_char(time, 'Mon YY')
+select count(*) from blocks where to_char(time, 'Mon YYYY') not in ('Nov 2025', 'Jan 2026')
+select count(*) from blocks where not to_char(time, 'DD/MM/YYYY') = '31/12/2025'
+select count(*) from blocks where upper(to_char(time, 'Mon YYYY')) <> all (array['JAN 2026', 'FEB 2026'])
+select count(*) from blocks where to_char(time, 'Mon YYYY') not like 'Jan 2026'
+select count(*) from blocks where to_char(time, 'Mon YYYY') not like 'Jan 2026%'
+select count(*) from blocks where to_char(time, 'Mon YYYY') not like '%2026'
+select count(*) from blocks where to_char(time, 'Mon YYYY') not like 'J__ 2026'
+select count(*) from blocks where to_char(time, 'Mon YYYY') not ilike 'jan 2026'
+select count(*) from blocks where to_char(time, 'Mon YYYY') !~ '2026'
+select count(*) from blocks where time::text not like '%2026-01%'
+select count(*) from blocks where time::text not like '2025-1_-31%' and time::text not like '2025-_2-31%'
+select count(*) from blocks where extract(year from time) || '-Q' || extract(quarter from time) <> '2026-Q1'
+select count(*) from blocks where extract(year from time) * 100 + extract(month from time) <> 202601
+select count(*) from blocks where extract(year from time) % 100 <> 26
+select count(*) from blocks where (block / 600)::text <> '1'
+select count(*) from blocks where block / 600 % 10 <> 1
+select count(*) from blocks where block - block % 600 <> 600
+select count(*) from blocks where block::text not like '6__'
+select count(*) from blocks where to_char(time, 'Mon YYYY') not in (select to_char(d, 'Mon YYYY') from generate_series(date '2026-01-01', date '2026-03-01', interval '1 month') t(d))
+select count(*) from blocks where to_char(time, 'YYYY-MM') not in (select to_char(d, 'YYYY-') || to_char(d, 'MM') from generate_series(date '2026-01-01', date '2026-03-01', interval '1 month') t(d))
+select count(*) from blocks where not (extract(year from time) = 2025 and extract(doy from time) = 365)
+select count(*) from blocks where (extract(year from time), extract(month from time), extract(day from time)) <> (2025, 12, 31)
+select count(*) from blocks where to_char(time, 'Mon YYYY') <> 'Dec 2025' or tx_count = 0 or extract(day from time) < 31
+select count(*) filter (where to_char(time, 'Mon YYYY') <> 'Jan 2026') from blocks
+select to_char(time, 'Mon YYYY'), count(*) from blocks group by 1 having to_char(time, 'Mon YYYY') <> 'Jan 2026'
+select count(*) from (select to_char(time, 'Mon YYYY') as m from blocks) b where right(m, 4) <> '2026'
+select count(*) from (select extract(year from time) as y, extract(month from time) as m from blocks) b where y || '-' || m <> '2026-1'

@@ -20,7 +20,25 @@ select h, count(block) from generate_series(0, 23) t(h) left join blocks on extr
 
 -- Lower limits, and rows that are left out
 select count(*) from blocks where block >= 511 and time > '2025-01-01' and extract(year from time) >= 2025
-select count(*) from blocks where block <> 9999 and block not in (9999) and to_char(time, 'Mon YYYY') <> 'Jan 2026'
+select count(*) from blocks where block <> 9999 and block not in (9999)
+select count(*) from blocks where to_char(time, 'Mon YYYY') <> 'Jan 2025' and to_char(time, 'Mon YYYY') not in ('Aug 2015', 'Total', '')
+select count(*) from blocks where to_char(time, 'Mon YYYY') <> 'Dec 2025' or to_char(time, 'Mon YYYY') is null
+select count(*) from blocks where to_char(time, 'Mon YYYY') <> to_char(now(), 'Mon YYYY')
+select count(*) from blocks where to_char(time at time zone 'Asia/Tokyo', 'DD/MM/YYYY') not in ('25/12/2025', '29/02/2024')
+select count(*) from blocks where to_char(time, 'Mon YYYY') not like '%2024' and to_char(time, 'Mon YYYY') not like 'Jan%' and time::text not like '%-12-25%'
+select count(*) from blocks where to_char(time, 'HH24:MI') not like '%:30' and to_char(time, 'Mon') <> 'Jan' and hash::text not like '%00'
+select count(*) from blocks where extract(year from time) || '-Q' || extract(quarter from time) <> '2025-Q3'
+select count(*) from blocks where ((CAST(TRUNC(EXTRACT(YEAR FROM time)) AS INTEGER) * 100) + CAST(TRUNC(EXTRACT(MONTH FROM time)) AS INTEGER)) NOT IN (202503, 202512)
+select count(*) from blocks where not (extract(year from time) = 2025 and extract(month from time) = 3) and not (extract(year from time) = 2025 and tx_count = 0)
+select count(*) from blocks where (extract(year from time), extract(month from time), extract(day from time)) <> (2025, 12, 25)
+select count(*) from blocks where not (extract(isodow from time) = 5 and extract(hour from time) > 17)
+select count(*) from blocks where block::text <> '9999' and block % 1000000 <> 0 and block - block % 100 <> 200
+select to_char(time, 'Mon YYYY'), count(*) from blocks group by 1 having to_char(time, 'Mon YYYY') <> 'Nov 2025'
+select count(*) from (select to_char(time, 'Mon YYYY') as m from blocks) b where lower(m) <> 'nov 2025'
+select count(*) from (select to_char(time, 'Mon YYYY') as m, lag(to_char(time, 'Mon YYYY')) over (order by block) as before from blocks) b where m <> before
+select count(*) from (select row_number() over (order by block) as n, block - lag(block) over (order by block) as step from blocks) b where n <> 1 and step <> 2
+select count(*) from (select block_time from transfers union all select block_time from approvals) t where to_char(block_time, 'Mon YYYY') <> 'Nov 2025'
+with recursive r(m, n) as (select to_char(time, 'Mon YYYY'), 1 from blocks union select m || '.', n + 1 from r where n < 3) select count(*) from r
 select count(*) from blocks where block / 100 <> 1 and block / 100 <> 5 and block / 512 <> 1
 select count(*) from blocks where block <= 400 and extract(year from time) <> 2026
 select count(*) from blocks where time::date <> current_date and time::date <> '9999-12-31'
