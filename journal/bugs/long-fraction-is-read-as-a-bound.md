@@ -10,6 +10,15 @@
 
 **Cost.** Books of short whole amounts, with a block in the next column, need `--at` or quotation marks.
 
-**What is left.** A billion tokens or more, with no separator and no `--unit`, are still read so. They are then taken for base units, and show as a break unless the fund held just that many.
-
 **Test.** `an_amount_with_a_bare_comma_passes_for_no_other_column`.
+
+## Ten digits or more
+
+`1700000000,2534` was still read as so many base units at block 2534. To doubt every length would refuse ordinary books in base units, which have just that form.
+But the chain tells the two apart. Such books now pass only if one of their amounts is as long as the chain's at that block, give or take a digit. Otherwise the refusal names the comma.
+
+**Cost.** Books of that form in which every amount is far off need `--at` or `--unit base` to get their breaks.
+
+**What cannot be fixed.** If the fund held about that many base units at that block, the file has the same bytes as ordinary books.
+
+**Test.** `the_fraction_of_a_long_amount_passes_for_no_block`.

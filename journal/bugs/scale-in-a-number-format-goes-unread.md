@@ -11,6 +11,6 @@ Applying the scale was rejected. `#,##0,` shows a full amount in thousands, whil
 
 **Cost.** Right workbooks that only display thousands need `--ignore-text`.
 
-**What cannot be fixed.** A node never sees the file's name, and `--sheet` is the user's statement that the other sheets change nothing.
+**A wrong guess.** We thought that nothing could be done for a file's name or another sheet. [Something could](scale-in-a-name-or-on-a-cover.md).
 
 **Test.** `a_format_that_scales_an_amount_is_refused_until_it_is_named`.

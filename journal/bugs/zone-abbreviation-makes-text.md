@@ -10,3 +10,12 @@
 Our first fix lacked the codes, which an independent test found.
 
 **Test.** `a_time_is_kept_as_it_is_written_or_refused`.
+
+## Any words after a time
+
+`9 Jun 2025 17:00 Eastern time` was still text, and stayed a known issue. More names would not have ended it: `heure de Paris` and `London close` are zones too.
+Now every value that starts with a date and a time looks like a moment, whatever follows. So do `at 17:00`, `5pm` and `17h00`, which had the same fault.
+
+**Cost.** A column of notes needs `::text` if half of them start with a date and a time.
+
+**Test.** `times_are_not_left_to_sort_as_text_whatever_follows_them`.

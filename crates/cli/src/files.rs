@@ -43,9 +43,18 @@ fn said(options: &Options) -> [(&'static str, Option<String>); 3] {
     ]
 }
 
+/// Those of the files' names that state a scale. A node has no use for any other.
+pub fn telling_names<'a>(files: impl IntoIterator<Item = &'a Path>) -> Option<String> {
+    let names = files.into_iter().filter_map(|file| Some(file.file_name()?.to_string_lossy().into_owned()));
+    names
+        .filter(|name| import::states_a_scale(name))
+        .reduce(|all, name| format!("{all}{}{name}", Options::BETWEEN_TEXTS))
+}
+
 impl BooksOptions {
-    pub fn upload(&self, path: &str, books: &Path) -> Result<Call> {
+    pub fn upload(&self, path: &str, books: &Path, prices: Option<&Path>) -> Result<Call> {
         let call = upload_up_to(path, books, &self.file, MAX_TABLE_BYTES)?;
+        let call = call.with("file_names", telling_names([books].into_iter().chain(prices)));
         Ok(call.with("unit", self.unit).with("exact_digits", self.exact_digits.then_some(true)))
     }
 
@@ -62,7 +71,8 @@ impl BooksOptions {
         let unit = self.unit.map(|unit| unit.to_string());
         request["books_options"] = json!({"unit": unit});
         let exact = self.exact_digits.then_some(("exact_digits", json!(true)));
-        let said = said(&self.file).into_iter().filter_map(|(name, value)| Some((name, json!(value?))));
+        let said = said(&self.file).into_iter().chain([("file_names", telling_names([books]))]);
+        let said = said.filter_map(|(name, value)| Some((name, json!(value?))));
         said.chain(exact).for_each(|(name, value)| request["books_options"][name] = value);
         Ok(())
     }

@@ -82,7 +82,7 @@ impl Comparison {
     /// The call that sends the files to `path`, if there are any.
     pub fn upload(&self, path: &str, balances: Option<&Path>) -> Result<Option<Call>> {
         let Some(books) = balances.or(self.transactions.as_deref()) else { return Ok(None) };
-        let mut call = self.books_options.upload(path, books)?;
+        let mut call = self.books_options.upload(path, books, self.prices.as_deref())?;
         if self.transactions.is_some() {
             let order = self.date_order.and_then(|order| order.to_possible_value());
             call = call.below("transactions").with("date_order", order.as_ref().map(|it| it.get_name()));

@@ -1,6 +1,7 @@
 //! Where a query and the user's own tables come from.
 
 use super::client::read_upload;
+use super::files::telling_names;
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
@@ -39,6 +40,9 @@ impl SqlInput {
                 Ok(text) => json!({"text": text, "sheet": sheet}),
                 Err(other) => json!({"base64": BASE64_STANDARD.encode(other.as_bytes()), "sheet": sheet}),
             };
+            if let Some(name) = telling_names([Path::new(file)]) {
+                entry["file_name"] = name.into();
+            }
         }
         Ok(())
     }

@@ -7,10 +7,11 @@ use crate::dates::{self, DateOrder};
 use crate::header::{Shape, is_unit};
 use crate::number::{Mark, Notation, Number, ROUNDED, is_digits};
 use crate::quantities::Units;
+use crate::scales::states_a_scale;
 use crate::stand_ins::is_stand_in;
 use crate::table::{NOT_CALCULATED, Row, Rows, is_workbook};
 use crate::text::Text;
-use crate::workbook::Workbook;
+use crate::workbook::{NumberFormat, Workbook};
 use crate::{ImportError, Options};
 use admission::{Metered, checkpoint};
 use csv::StringRecord;
@@ -72,10 +73,46 @@ pub struct AnyTable {
 pub struct TypedColumn {
     pub name: String,
     kind: ColumnType,
+    /// Whether its heading gives the type. That also says that its numbers are meant as the cells hold them.
+    is_stated: bool,
     values: StringRecord,
 }
 
+impl AnyTable {
+    /// Refuses a table whose file's name states a scale.
+    pub fn check_file_name(&self, name: &str) -> Result<(), ImportError> {
+        self.check_scale(Some(name).filter(|name| states_a_scale(name)), "the file's name")
+    }
+
+    /// Refuses it for the `statement` of a scale in some `place`, unless a heading shows that the user knows.
+    fn check_scale(&self, statement: Option<&str>, place: &str) -> Result<(), ImportError> {
+        let mut figures = self.columns.iter().filter(|it| it.kind == ColumnType::Numeric);
+        let is_known = figures.clone().any(|it| it.is_stated || states_a_scale(&it.name));
+        let Some((text, column)) = statement.zip(figures.next_back()).filter(|_| !is_known) else { return Ok(()) };
+        let (text, advice) = (quoted(text), column.advice_on_scale());
+        Err(ImportError::of_file(format!("{place} has {text}, but no scale is applied: {advice}")))
+    }
+
+    fn check_formats(&self, formats: &[NumberFormat]) -> Result<(), ImportError> {
+        let column = |place: usize| self.columns.get(place).filter(|it| it.kind.is_number() && !it.is_stated);
+        let scaled = formats.iter().filter(|it| it.has_scale()).find_map(|it| Some((it, column(it.place)?)));
+        let Some((format, column)) = scaled else { return Ok(()) };
+        let (name, code, advice) = (&column.name, quoted(&format.name()), column.advice_on_scale());
+        Err(ImportError::at(
+            format.line,
+            format!("in {name}, {code} may show another amount than its cell holds: {advice}"),
+        ))
+    }
+}
+
 impl TypedColumn {
+    fn advice_on_scale(&self) -> String {
+        let (name, kind) = (&self.name, self.type_name());
+        format!(
+            "write whole amounts, and remove it. To read the numbers as the cells hold them, use the heading {name}::{kind}"
+        )
+    }
+
     pub fn type_name(&self) -> &'static str {
         TYPES[self.kind as usize].0
     }
@@ -102,7 +139,11 @@ pub fn any_table(bytes: &[u8], sheet: Option<String>) -> Result<AnyTable, Import
     if is_workbook(bytes, &options)? {
         let mut workbook = Workbook::open(bytes)?;
         let (rows, header) = workbook.table(&[], &options)?;
-        return read(rows, &header.row, false);
+        let table = read(rows, &header.row, false)?;
+        table.check_formats(&header.formats)?;
+        let remark = || header.remarks.iter().find(|it| states_a_scale(it));
+        table.check_scale(header.scales.first().or_else(remark).map(String::as_str), "the workbook")?;
+        return Ok(table);
     }
     let text = Text::decode(bytes)?;
     let (rows, header) = text.widest_table()?;
@@ -318,7 +359,7 @@ impl Written {
             values.push_field(&exact(cell).map_err(refuse)?);
         }
         checkpoint()?;
-        Ok(TypedColumn { name: self.name.clone(), kind, values })
+        Ok(TypedColumn { name: self.name.clone(), kind, is_stated: self.stated.is_some(), values })
     }
 }
 
@@ -330,13 +371,11 @@ fn looks(text: &str) -> ColumnType {
         Ok(_) | Err(ROUNDED) => ColumnType::Numeric,
         _ => type_of_time(text)
             .or_else(|| {
-                let written = dates::Written::parse(text).ok()?;
-                match (written.time(), written.zone()) {
-                    (None, zone) => matches!(zone, Ok(None)).then_some(ColumnType::Date),
-                    (Some(_), Ok(None)) => Some(ColumnType::Timestamp),
-                    (Some(_), zone) => (zone.is_ok() || written.may_have_zone()).then_some(ColumnType::TimestampTz),
-                }
+                let bare = dates::Written::parse(text).ok().filter(|it| matches!(it.zone(), Ok(None)))?;
+                Some(if bare.time().is_some() { ColumnType::Timestamp } else { ColumnType::Date })
             })
+            // Any words after a time may be its zone.
+            .or_else(|| dates::starts_with_time(text).then_some(ColumnType::TimestampTz))
             .unwrap_or(ColumnType::Text),
     }
 }
@@ -362,9 +401,8 @@ fn in_any_form<T: ToString>(
         if written.is_century_in_doubt(date) {
             return Err("could be of either century: write its year with four digits");
         }
-        let unknown =
-            "has a zone that is unknown or has several meanings: give its offset, or a name such as Europe/Paris";
-        let zone = written.zone().map_err(|cause| if written.may_have_zone() { unknown } else { cause })?;
+        let unknown = "ends in words that are no zone, or one with several meanings: give its offset, or a name such as Europe/Paris";
+        let zone = written.zone().map_err(|cause| if written.time().is_some() { unknown } else { cause })?;
         read(&match (written.time(), zone) {
             (None, None) => date.to_string(),
             (None, Some(_)) => return Err("is more than a date"),

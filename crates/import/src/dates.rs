@@ -38,6 +38,17 @@ impl<'a> Written<'a> {
     }
 
     fn read(text: &'a str) -> Option<Self> {
+        let (day, rest) = Self::day(text)?;
+        let timed = rest.trim_start_matches(['T', 't', ' ', ',']);
+        let (clock, zone) = match timed.len() < rest.len() && timed.starts_with(|c: char| c.is_ascii_digit()) {
+            true => clock(timed).map(|(clock, zone)| (Some(clock), zone))?,
+            false => (None, rest),
+        };
+        Some(Self { clock, zone: zone.trim(), ..day })
+    }
+
+    /// The date that `text` starts with, and what follows it.
+    fn day(text: &'a str) -> Option<(Self, &'a str)> {
         let (fields, rest) = match text.split_at_checked(8).filter(|it| is_digits(it.0)) {
             Some((digits, rest)) => ([&digits[..4], &digits[4..6], &digits[6..]], rest),
             None => fields(text)?,
@@ -47,13 +58,8 @@ impl<'a> Written<'a> {
             [day, month, year] | [month, day, year] if !is_digits(month) => ([date(year, month, day); 2], false),
             [first, second, year] => ([date(year, second, first), date(year, first, second)], year.len() == 2),
         };
-        let timed = rest.trim_start_matches(['T', 't', ' ', ',']);
-        let (clock, zone) = match timed.len() < rest.len() && timed.starts_with(|c: char| c.is_ascii_digit()) {
-            true => clock(timed).map(|(clock, zone)| (Some(clock), zone))?,
-            false => (None, rest),
-        };
         let lacks_century = !fields.iter().any(|field| field.len() == 4 && is_digits(field));
-        Some(Self { dates, has_short_year, lacks_century, clock, zone: zone.trim() })
+        Some((Self { dates, has_short_year, lacks_century, clock: None, zone: "" }, rest))
     }
 
     /// The only order in which it is a date, if there is just one.
@@ -89,12 +95,6 @@ impl<'a> Written<'a> {
         self.zone.split('[').find(|part| !part.is_empty()).map(api::parse_zone).transpose().or(Err(NO_DATE))
     }
 
-    /// Whether it ends in what people write for a zone, as `EDT`, `UTC +2` and `Pacific Time` are, and not in a remark.
-    pub fn may_have_zone(&self) -> bool {
-        let (words, is_code) = (self.zone.split_whitespace().count(), !self.zone.contains(char::is_lowercase));
-        words == 1 || (matches!(words, 2 | 3) && is_code) || self.zone.trim_end_matches(')').ends_with(" Time")
-    }
-
     /// Whether its year has two digits that a spreadsheet takes for the last century, and SQL for this one.
     pub fn is_century_in_doubt(&self, date: Date) -> bool {
         self.lacks_century && date.year() >= 2030
@@ -119,6 +119,20 @@ impl<'a> Written<'a> {
         let (first, end) = (millis(first)?, millis(last)? + grain);
         (first < end).then(|| When { first, last: end - 1 }).ok_or("is a day that its zone left out")
     }
+}
+
+/// Whether `text` starts with a date and a time of day, even one that cannot be read, such as `at 5pm` or `17h00`.
+pub fn starts_with_time(text: &str) -> bool {
+    let Some((_, rest)) = Written::day(as_text(text)).filter(|it| it.0.dates != [None; 2]) else { return false };
+    let (rest, gaps) = (rest.to_lowercase(), [' ', '\u{a0}', ',', '@', '\u{2013}']);
+    let timed = rest.trim_start_matches(gaps);
+    let timed = ["at ", "- ", "t"].iter().find_map(|it| timed.strip_prefix(it)).unwrap_or(timed);
+    let after_hour = timed.trim_start_matches(|c: char| c.is_ascii_digit());
+    let has_minutes = after_hour.strip_prefix([':', 'h']).and_then(|it| it.get(..1)).is_some_and(is_digits);
+    let word = after_hour.split_whitespace().next().unwrap_or("").replace(['.', ','], "");
+    timed.len() < rest.len()
+        && matches!(timed.len() - after_hour.len(), 1 | 2)
+        && (has_minutes || ["am", "pm"].contains(&&*word))
 }
 
 /// Whether `text` is `day` with no time or zone, in any way that a spreadsheet may have saved it.

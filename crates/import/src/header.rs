@@ -88,6 +88,8 @@ pub struct Header<const N: usize> {
     pub remarks: Vec<String>,
     /// Those of its amounts that show more than the number.
     pub formats: Vec<NumberFormat>,
+    /// The statements of a scale in its sheet's name, and on the other sheets.
+    pub scales: Vec<String>,
     /// The lines below it that were passed over, since the user has named them.
     pub footnotes: Vec<String>,
 }
@@ -127,8 +129,8 @@ impl<const N: usize> Header<N> {
             if has_headings && columns.iter().zip(places).all(|(column, place)| place.is_some() || !column.is_required)
             {
                 titles.retain(|title: &Row| !title.is_blank() && !names_the_delimiter(title));
-                let (remarks, formats, footnotes) = Default::default();
-                let header = Self { row, places, unknown, width, titles, remarks, formats, footnotes };
+                let (remarks, formats, scales, footnotes) = Default::default();
+                let header = Self { row, places, unknown, width, titles, remarks, formats, scales, footnotes };
                 return header.check(columns, options).map(|()| Some(header));
             }
             nearest.consider(&row, columns.iter().zip(places), &unknown);
@@ -153,7 +155,7 @@ impl<const N: usize> Header<N> {
 
     /// All that stands outside the table.
     pub fn outside_text(&self) -> impl Iterator<Item = String> {
-        let others = self.remarks.iter().chain(&self.footnotes).cloned();
+        let others = self.remarks.iter().chain(&self.scales).chain(&self.footnotes).cloned();
         self.titles.iter().map(Row::joined).chain(others).chain(self.formats.iter().map(NumberFormat::name))
     }
 

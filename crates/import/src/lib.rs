@@ -18,6 +18,7 @@ mod names;
 mod number;
 mod quantities;
 mod quotes;
+mod scales;
 mod split;
 mod stand_ins;
 mod table;
@@ -36,6 +37,7 @@ pub use dates::{DateOrder, may_be_day};
 pub use funds::{funds, funds_from};
 pub use large::Input;
 pub use names::outline as outline_of_name;
+pub use scales::states_a_scale;
 pub use tokens::tokens;
 
 /// What the user says of a file.
@@ -54,6 +56,9 @@ pub struct Options {
     /// How many blocks the chain has, if that is known. It tells the blocks `100,600` from the block 100,600.
     #[arg(skip)]
     pub chain_length: Option<corvid::Height>,
+    /// The names of the file and of those that come with it, if they are known. One may state a scale.
+    #[arg(skip)]
+    pub file_names: Vec<String>,
     #[arg(skip)]
     pub scope: Scope,
 }

@@ -9,7 +9,7 @@ use crate::dates::Written;
 use crate::header::Header;
 use crate::names::plain;
 use crate::unread::{Ignored, says_something};
-use crate::{ImportError, Options, TitleLines, Unused, may_be_day};
+use crate::{ImportError, Options, TitleLines, Unused, may_be_day, states_a_scale};
 use foldhash::HashSet;
 use jiff::civil::Date;
 use std::cell::LazyCell;
@@ -128,6 +128,11 @@ pub(super) fn check_outside_text<const N: usize>(
     let remarks = header.remarks.iter().map(|it| (header.row.line, it.clone()));
     let doubt = "could change what the books mean. It stands in a comment, a text box, or the page's header or footer";
     Ignored::by(options).check(remarks, doubt)?;
+    let scales = header.scales.iter().map(|it| (header.row.line, it.clone()));
+    Ignored::by(options)
+        .check(scales, "may give the amounts a scale. It is the sheet's name, or stands on another sheet")?;
+    let names = options.file_names.iter().filter(|it| states_a_scale(it)).map(|it| (header.row.line, it.clone()));
+    Ignored::by(options).check(names, "may give the amounts a scale. It is a file's name")?;
     let formats = header.formats.iter().filter(|format| !format.only_adds_a_unit(|word| tokens.knows(word)));
     let doubt = "may show another amount than its cell holds, as one in thousands or with another sign does";
     Ignored::by(options).check(formats.map(|format| (format.line, format.name())), doubt)

@@ -49,8 +49,16 @@ pub(super) fn is_telling(amount: impl ToString) -> bool {
 
 /// Whether the two sides agree in a telling number of digits.
 pub(super) fn nearly_agrees(row: &Break) -> bool {
-    let digits = |amount: Amount| amount.max(-amount).to_string().len();
     is_telling(row.chain) && digits(row.difference) + TELLING_DIGITS <= digits(row.chain)
+}
+
+/// Whether the books have an amount that could have had a fraction, and is not even about as long as the chain's.
+pub(super) fn is_of_another_size(row: &Break) -> bool {
+    !row.books.is_zero() && row.label.decimals != Some(0) && digits(row.books).abs_diff(digits(row.chain)) > 1
+}
+
+fn digits(amount: Amount) -> usize {
+    amount.max(-amount).to_string().len()
 }
 
 /// A difference that is immaterial, or due to rounding.

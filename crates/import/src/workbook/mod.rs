@@ -8,6 +8,7 @@ pub use formats::NumberFormat;
 
 use crate::cell::{NO_RESULT, argument, quoted};
 use crate::header::{Column, Header, Holds, Nearest, Shape};
+use crate::scales::statements;
 use crate::table::{Row, Rows, check_width};
 use crate::text::MAX_ROW_BYTES;
 use crate::{ImportError, Options};
@@ -16,6 +17,7 @@ use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxCellFormulaMe
 use jiff::civil::Date;
 use reconciliation::transactions::DAY_MS;
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::Cursor;
 use survey::Survey;
@@ -28,6 +30,9 @@ const MAX_UNPACKED_BYTES: u64 = 512 << 20;
 
 /// Each sheet is searched for the header.
 const MAX_SHEETS: usize = 256;
+
+/// So many rows of each other sheet are searched for a scale. A later note speaks of that sheet's own rows.
+const COVER_ROWS: usize = 200;
 
 type File<'a> = Metered<Cursor<&'a [u8]>>;
 
@@ -60,21 +65,27 @@ impl<'a> Workbook<'a> {
         let merged = self.xlsx.merge_cells_by_sheet_name(&name).map_err(damaged)?;
         let remarks = self.place_of(&name).map(|nth| self.survey.remarks(nth)).unwrap_or_default();
         let formats = self.place_of(&name).map(|nth| self.survey.formats(nth)).unwrap_or_default();
+        let scales = self.scales_around(&name)?;
         let mut sheet = self.sheet(&name)?;
         let mut nearest = Nearest::default();
         let header =
             Header::find(&mut sheet, columns, options, &mut nearest)?.ok_or_else(|| nearest.refusal(columns))?;
-        let has_amounts =
-            |place| columns.iter().zip(header.places).any(|it| (it.0.holds, it.1) == (Holds::Amounts, Some(place)));
+        let has_amounts = |place| {
+            N == 0 || columns.iter().zip(header.places).any(|it| (it.0.holds, it.1) == (Holds::Amounts, Some(place)))
+        };
         let of_amounts = formats.iter().filter(|it| has_amounts(it.place) && it.last_line > header.row.line);
-        if of_amounts.clone().map(|it| it.code.len()).sum::<usize>() > MOST_FORMAT_BYTES {
+        // Many styles of a column differ only in their fonts or borders.
+        let mut seen = BTreeSet::new();
+        let of_amounts = Vec::from_iter(of_amounts.filter(|it| N > 0 || seen.insert((it.place, it.code.as_ptr()))));
+        if of_amounts.iter().map(|it| it.code.len()).sum::<usize>() > MOST_FORMAT_BYTES {
             return Err(ImportError::at(
                 header.row.line,
                 "the amounts' number formats pass 1 MiB: give them one format",
             ));
         }
-        let formats = of_amounts.filter_map(|it| NumberFormat::parse(&it.code, it.last_line)).collect();
-        let header = Header { remarks, formats, ..header };
+        let formats =
+            of_amounts.iter().filter_map(|it| NumberFormat::parse(&it.code, it.last_line, it.place)).collect();
+        let header = Header { remarks, formats, scales, ..header };
         // Only the first of the merged cells has the value, so the others would read as empty.
         let hides_a_cell = |cells: &&calamine::Dimensions| {
             let is_merged = |place: &usize| (cells.start.1 as usize..=cells.end.1 as usize).contains(place);
@@ -134,6 +145,29 @@ impl<'a> Workbook<'a> {
             ))),
             None => Ok(name),
         }
+    }
+
+    /// What states a scale in the name of the sheet that is `read`, or on another sheet.
+    fn scales_around(&mut self, read: &str) -> Result<Vec<String>, ImportError> {
+        let names =
+            self.xlsx.sheets_metadata().iter().filter(|it| it.visible == SheetVisible::Visible && it.name != read);
+        let (mut found, mut row) = (Vec::from_iter(statements(read)), Row::default());
+        for name in BTreeSet::from_iter(names.take(MAX_SHEETS).map(|it| it.name.clone())) {
+            let mut remarks = self.place_of(&name).map(|nth| self.survey.remarks(nth)).unwrap_or_default();
+            // The user has passed this sheet over, so a fault in it is no reason to refuse the table.
+            let Ok(mut sheet) = self.sheet(&name) else { continue };
+            for _ in 0..COVER_ROWS {
+                match sheet.next(&mut row) {
+                    // A longer row is part of another table, whose headings and comments speak only of it.
+                    Ok(true) if row.values().nth(2).is_some() => remarks.clear(),
+                    Ok(true) => found.extend(row.values().flat_map(statements)),
+                    Ok(false) | Err(_) => break,
+                }
+            }
+            found.extend(remarks.iter().flat_map(|it| statements(it)));
+        }
+        checkpoint()?;
+        Ok(found)
     }
 
     fn holds_anything(&mut self, name: &str) -> Result<bool, ImportError> {

@@ -199,7 +199,7 @@ fn a_time_is_kept_as_it_is_written_or_refused() {
         ("9 Jun 2025 17:00 GMT+2", "give its offset"),
         ("9 Jun 2025 17:00 -0500 EST", "give its offset"),
         ("9 Jun 2025 17:00 Pacific Daylight Time", "give its offset"),
-        ("9 Jun 2025 17:00 called the client", "text: 9 Jun"),
+        ("9 Jun 2025 17:00 called the client", "head it t::text"),
         ("31-Dec-45", "either century"),
         ("2025-10-26 01:30 Europe/London", "when the clocks change"),
         ("2025-09-07 00:00 America/Santiago", "when the clocks change"),
@@ -219,4 +219,64 @@ fn numbers_among_words_or_codes_are_not_left_to_sort_as_text() {
         assert!(read(&format!("n::text\n{values}")).is_ok());
     }
     assert_eq!(read("n\n007\n009\n010\n120").unwrap(), ["n text: 007 009 010 120"]);
+}
+
+#[test]
+fn times_are_not_left_to_sort_as_text_whatever_follows_them() {
+    let zones = ["17:00 Eastern time", "17:00 heure de Paris", "17:00 (New York)", "5:00 p.m. London close"];
+    for time in zones.into_iter().chain(["at 17:00", "5pm Eastern time", "5 p.m.", "17h00", "- 17:00 in Tokyo"]) {
+        let rows = format!("9 Jun 2025 {time}\n30 Jun 2025 {time}");
+        assert!(read(&format!("t\n{rows}")).is_err_and(|it| it.starts_with("line 2: in t,")), "{time}");
+        assert!(read(&format!("t::text\n{rows}")).is_ok());
+    }
+    for notes in ["9 Jun 2025 17:00 called Ann\nPaid\nOpen", "9 Jun 2025 5 amendments", "2025-06-09-17", "2025060917h1"]
+    {
+        assert!(read(&format!("note\n{notes}")).unwrap()[0].starts_with("note text"), "{notes}");
+    }
+}
+
+#[test]
+fn a_repeated_year_or_the_first_line_of_an_entry_is_no_total() {
+    let of_one_day = |heading: &str, first: &str| {
+        format!("Date,{heading},Amount\n2025-12-31,{first},300.75\n2025-12-31,Fees,100.50\n2025-12-31,Rent,200.25")
+    };
+    for (file, line) in [
+        ("Fund,Year\nOak,2025\nTotal Return,2025", None),
+        ("Fund,Audited\nOak,2025\nTotal Return,2025\nElm,2024", None),
+        ("Fund,Vintage\nOak,2025\nNet Lease,2025", None),
+        ("Fund,Value\nOak,2025\nTotal assets,2025", Some(3)),
+        ("Fund,Year,Value\nOak,2025,7\nTotal assets,2025,7", Some(3)),
+        (&of_one_day("Account", "Bank"), None),
+        (&of_one_day("Memo", "Invoice 7"), None),
+        (&of_one_day("Account", "Consolidated"), Some(2)),
+        (&of_one_day("Memo", "Sum"), Some(2)),
+        (&of_one_day("Memo", ""), Some(2)),
+        (&of_one_day("Fund", "Yhteensä"), Some(2)),
+    ] {
+        assert_eq!(import::any_table(file.as_bytes(), None).err().and_then(|it| it.line), line, "{file}");
+    }
+}
+
+#[test]
+fn a_scale_is_told_from_an_ordinary_name() {
+    let passes = |file: &str, name| import::any_table(file.as_bytes(), None).unwrap().check_file_name(name).is_ok();
+    let scaled = "books in thousands.csv|nav_2025-12-31_millions.xlsx|BooksInThousands.csv|nav ($000).csv|nav USD'000.csv|\
+        nav_000s.csv|nav-kUSD.csv|Bestand TEUR.xlsx|in Tsd. EUR.csv|en milliers d'euros.csv|nav €m.csv|nav k€.csv|残高(千円).csv";
+    for name in scaled.split('|') {
+        assert!(!passes("Fund,Value\nOak,5", name), "{name}");
+        for file in ["Fund,Value::numeric\nOak,5", "Fund,Value (thousands)\nOak,5", "Fund,Desk\nOak,Ann"] {
+            assert!(passes(file, name), "{file}");
+        }
+    }
+    let ordinary = "Thousand Oaks.csv|Office in Thousand Oaks.csv|over USD 5 million.csv|over 5 million USD.csv|part-000.csv|\
+        fund-k-usd.csv|TUSD.csv|mUSD.csv|10-K 2025.xlsx|over $10,000.csv|top 5k.csv|thousands of rows.csv|Miles.csv|plan_b.csv";
+    for name in ordinary.split('|') {
+        assert!(passes("Fund,Value\nOak,5", name), "{name}");
+    }
+}
+
+#[test]
+fn known_issue_a_dated_total_under_an_unknown_label_passes_for_a_journals_first_line() {
+    let file = "Date,Account,Amount\n2025-12-31,Everything,300.75\n2025-12-31,Fees,100.50\n2025-12-31,Rent,200.25";
+    assert!(read(file).unwrap()[2].starts_with("amount numeric: 300.75 "));
 }

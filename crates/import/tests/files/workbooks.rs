@@ -280,7 +280,7 @@ fn no_formula_is_read_from_a_workbook_that_is_yet_to_be_calculated() {
 #[test]
 fn another_sheet_that_holds_anything_is_passed_over_only_if_the_tables_is_named() {
     let named = Options { sheet: Some("S1".into()), ..Options::default() };
-    for other in ["All amounts in thousands", "Yew|GOLD|#5"] {
+    for other in ["Prepared by Ann", "Yew|GOLD|#5"] {
         let file = workbook(&[sheet("fund|token|amount\nYew|CASH|#7"), sheet(other)]);
         assert_refused(books(&file), None, r#"the sheet "S2" is not read"#);
         assert_refused(books(&file), None, r#"(--sheet "S1")"#);
@@ -336,17 +336,19 @@ fn a_long_format_in_many_styles_is_refused_before_it_is_parsed() {
     assert_refused(books(zipped(&parts)), 1, "number formats pass 1 MiB");
 }
 
+/// Each `@` is 5000 in the number format `code`.
+fn formatted(code: &str, rows: &str) -> Vec<u8> {
+    let mut parts = parts(&[sheet(&rows.replace('@', r#"<c s="1"><v>5000</v></c>"#))]);
+    let code = code.replace('"', "&quot;").replace('<', "&lt;");
+    parts.iter_mut().find(|part| part.0 == "xl/styles.xml").unwrap().1 = format!(
+        r#"<styleSheet><numFmts><numFmt numFmtId="164" formatCode="{code}"/></numFmts>
+            <cellStyleXfs><xf numFmtId="0"/></cellStyleXfs><cellXfs><xf numFmtId="0"/><xf numFmtId="164"/></cellXfs></styleSheet>"#
+    );
+    zipped(&parts)
+}
+
 #[test]
 fn a_format_that_scales_an_amount_is_refused_until_it_is_named() {
-    let formatted = |code: &str, rows: &str| {
-        let mut parts = parts(&[sheet(&rows.replace('@', r#"<c s="1"><v>5000</v></c>"#))]);
-        let code = code.replace('"', "&quot;").replace('<', "&lt;");
-        parts.iter_mut().find(|part| part.0 == "xl/styles.xml").unwrap().1 = format!(
-            r#"<styleSheet><numFmts><numFmt numFmtId="164" formatCode="{code}"/></numFmts>
-            <cellStyleXfs><xf numFmtId="0"/></cellStyleXfs><cellXfs><xf numFmtId="0"/><xf numFmtId="164"/></cellXfs></styleSheet>"#
-        );
-        zipped(&parts)
-    };
     let of_amount = |code| formatted(code, "fund|token|amount\nYew|CASH|@");
     for code in ["#,##0,", "0.0,,", "0\"k\"", "0\\K", "#,##0\",000\"", "0 \"Tsd.\"", "0 \"T€\"", "0%", "0;(0,)"] {
         assert_refused(books(of_amount(code)), 2, "may show another amount");
@@ -402,4 +404,49 @@ fn a_row_of_a_workbook_has_the_limits_of_any_other() {
     assert_refused(funds(of(&format!("{long}|{long}|x"))), 1, "a row may have 2 MiB");
     let wide = format!("<sheetData><row>{}<c><v>1</v></c></row></sheetData>", "<c/>".repeat(1 << 16));
     assert_refused(funds(workbook(&[wide])), 1, "a row may have 65536 cells");
+}
+
+#[test]
+fn a_format_that_scales_a_column_of_an_own_table_is_refused_until_its_type_is_stated() {
+    let read = |code, heading: &str| {
+        let table = import::any_table(&formatted(code, &format!("fund|{heading}\nYew|@")), None);
+        table.map(|it| String::from_iter(it.columns[1].values().flatten()))
+    };
+    for code in ["#,##0,", "0.0,,", "0\"k\"", "0\\M", "#,##0\",000\"", "0 \"Tsd.\"", "0 \"T€\"", "0 [$TEUR]", r"0\.00"]
+    {
+        assert_refused(read(code, "value").map(|_| code), 2, "value::numeric");
+        assert_eq!(read(code, "value::numeric").unwrap(), "5000");
+    }
+    for code in
+        ["0.0%", "#,##0.00_);(#,##0.00)", "[$€-407] 0", "0.0\"x\"", "0 \"days\"", "0 \"bps\"", "0 \"TK1\"", "000-00"]
+    {
+        assert_eq!(read(code, "value").as_deref(), Ok("5000"), "{code}");
+    }
+}
+
+#[test]
+fn a_scale_on_another_sheet_or_in_the_sheets_name_is_refused_until_it_is_named() {
+    let table = || sheet("fund|token|amount\nYew|CASH|#7");
+    let read =
+        |file: &[u8], name: &str, text| books_with(file, &Options { sheet: Some(name.into()), ..naming(text) }, None);
+    let covered = |cover| workbook(&[table(), sheet(cover)]);
+    for (file, name, text) in [
+        (covered("Acme Ltd\nUnaudited. All amounts in thousands"), "S1", "All amounts in thousands"),
+        (covered("Units|USD '000"), "S1", "USD '000"),
+        (edited(&[table()], "S1", "In millions"), "In millions", "In millions"),
+    ] {
+        assert_refused(read(&file, name, "Draft"), 1, &format!("{text:?} is not read"));
+        assert_eq!(amounts(read(&file, name, text)), ["7"]);
+        assert_refused(import::any_table(&file, Some(name.into())), None, "amount::numeric");
+    }
+    for cover in ["Thousand Oaks LP\nMateriality is USD 5 million", "No thousands separator", "Fund|Desk|NAV ($m)"] {
+        assert_eq!(amounts(read(&covered(cover), "S1", "Draft")), ["7"]);
+        assert!(import::any_table(&covered(cover), Some("S1".into())).is_ok(), "{cover}");
+    }
+}
+
+#[test]
+fn known_issue_a_scale_in_unusual_words_is_not_seen_on_a_cover() {
+    let file = workbook(&[sheet("fund|token|amount\nYew|CASH|#7"), sheet("The last three digits are left out")]);
+    assert_eq!(amounts(books_with(file, &Options { sheet: Some("S1".into()), ..Options::default() }, None)), ["7"]);
 }

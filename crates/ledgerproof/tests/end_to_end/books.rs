@@ -33,7 +33,15 @@ async fn oak() -> Result<World> {
 
 /// Sends `books` to `reconcile`, `certify` and `sql`, and gives the block of each answer that found no break.
 async fn on_every_path(world: &World, books: &[u8], options: &[&str]) -> Result<[Result<Value>; 3]> {
-    let (file, certificate) = (world.turn.site.dir.join("books"), world.turn.site.dir.join("certificate.json"));
+    named_on_every_path(world, ("books", books), options).await
+}
+
+async fn named_on_every_path(
+    world: &World,
+    (name, books): (&str, &[u8]),
+    options: &[&str],
+) -> Result<[Result<Value>; 3]> {
+    let (file, certificate) = (world.turn.site.dir.join(name), world.turn.site.dir.join("certificate.json"));
     std::fs::write(&file, books)?;
     let run = async |command: &[&str]| cli(&world.cluster.manifest, &[command, &[text(&file)], options].concat()).await;
     let reconciled = run(&["reconcile"]).await.map(|reply| reply["block"].clone());
@@ -338,5 +346,42 @@ async fn sql_counts_no_row_of_a_wallet_that_the_fund_does_not_own() -> Result<()
     let file = world.turn.site.dir.join("books");
     let sql = ["sql", "select sum(amount) from books", "--unit=base", "--books", text(&file)];
     assert_refused(cli(&world.cluster.manifest, &sql).await, &format!("does not own the wallet {stranger}"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_fraction_of_a_long_amount_passes_for_no_block() -> Result<()> {
+    let world = oak().await?;
+    let books = |amount: &str| format!("fund,token,amount,as_of\nOak I,CASH,{amount},150").into_bytes();
+    for answer in on_every_path(&world, &books("1700000000000"), &[]).await? {
+        assert_refused(answer, "line 2: amount 1700000000000,150 may be one number");
+    }
+    for (amount, options) in [
+        ("1700000000000", &["--unit", "base"][..]),
+        ("1700000000000", &["--at", "150"]),
+        ("\"1700000000000\"", &[]),
+        ("2500000007", &[]),
+    ] {
+        let [reconciled, ..] = on_every_path(&world, &books(amount), options).await?;
+        assert_refused(reconciled, "Breaks: 1.");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scale_in_a_files_name_is_refused_until_it_is_named() -> Result<()> {
+    let (world, name) = (oak().await?, "oak in thousands.csv");
+    let books = (name, &b"fund,token,amount\nOak I,CASH,2500000000"[..]);
+    for answer in named_on_every_path(&world, books, &[]).await? {
+        assert_refused(answer, "It is a file's name");
+    }
+    for block in named_on_every_path(&world, books, &["--at", "200", "--ignore-text", name]).await? {
+        assert_eq!(block?, 200);
+    }
+    let prices = world.turn.site.write("prices kUSD.csv", "token,price\nCASH,1")?;
+    let [reconciled, ..] = on_every_path(&world, books.1, &["--prices", text(&prices)]).await?;
+    assert_refused(reconciled, "It is a file's name");
+    let query = ["sql", "select price from prices", "--table", &format!("prices={}", text(&prices))];
+    assert_refused(cli(&world.cluster.manifest, &query).await, "price::numeric");
     Ok(())
 }

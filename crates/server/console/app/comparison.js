@@ -129,8 +129,10 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     // Copies, so that the certificate is of the bytes that were compared even if a file is edited meanwhile.
     const files = { books: await picker.read(), ...(await policy.read()) };
     const body = bodyOf(files);
+    const names = Object.values(files).map((file) => file.name);
+    const sent = { ...params, provisional, file_names: names.join("|") };
     try {
-      const [answer, headers] = await getWithHeaders(call, { params: { ...params, provisional }, body, signal });
+      const [answer, headers] = await getWithHeaders(call, { params: sent, body, signal });
       return draw((own.compared = { answer, headers, params, provisional, files, body }), signal);
     } catch (error) {
       if (error instanceof ApiError && error.code === "invalid") return failure(error, offer(error, skipped));

@@ -35,11 +35,11 @@ export function sqlFiles(editor) {
   );
 
   async function tables() {
-    /** @type {Map<string, { base64: string }>} */
+    /** @type {Map<string, { base64: string, file_name: string }>} */
     const all = new Map();
     for (const file of chosen()) {
       if (all.has(tableName(file))) throw new ApiError("invalid", `two files would be the table ${tableName(file)}`);
-      all.set(tableName(file), { base64: await base64(file) });
+      all.set(tableName(file), { base64: await base64(file), file_name: file.name });
     }
     return all.size ? Object.fromEntries(all) : undefined;
   }

@@ -40,6 +40,8 @@ pub struct FileParams {
     /// For books: no spreadsheet has cut the amounts to 15 digits, so a difference after those is a break.
     #[serde(default)]
     pub exact_digits: bool,
+    /// For books: the names of their file and of the prices', with `|` between. One that states a scale is refused.
+    file_names: Option<String>,
 }
 
 /// A query string that has [`FileParams`] beside the parameters `T`.
@@ -110,6 +112,7 @@ impl FileParams {
             ignore_columns: split(&self.ignore_columns, ','),
             ignore_text: split(&self.ignore_text, import::Options::BETWEEN_TEXTS),
             sheet: self.sheet.clone(),
+            file_names: split(&self.file_names, import::Options::BETWEEN_TEXTS),
             ..import::Options::default()
         }
     }
@@ -140,6 +143,7 @@ impl FileParams {
         if self.exact_digits {
             file.digits = DigitsCheck::default();
         }
+        file.fraction_doubt.take_if(|_| ask.at.is_some());
         self.narrow(caller, ask, fund, &mut file.books.funds, &mut file.left_out).map(|()| file)
     }
 
@@ -331,6 +335,7 @@ pub async fn compare(
     if !result.breaks.is_empty() || !valuation.policy.is_exact() {
         result.assess((&as_of, &file.books), valuation, memory).await?;
         block_in_place(|| {
+            file.judge_fractions(&result.breaks)?;
             let unexplained = result.breaks.iter().filter(|row| row.assessment.class != Some(Class::Rounding));
             file.assumed_unit.map_or(Ok(()), |unit| UnitCheck::new(unit, &file.books).judge(unexplained.clone()))?;
             Ok::<_, ApiError>(file.digits.judge(unexplained)?)

@@ -20,17 +20,26 @@ pub struct OwnTable {
     base64: Option<String>,
     /// The sheet of a workbook. By default, the only one that holds anything.
     sheet: Option<String>,
+    /// The file's name. One that states a scale, such as "in thousands", is refused.
+    file_name: Option<String>,
 }
 
-/// Each table's name, file and sheet. Decoding and reading them blocks.
-pub struct OwnTables(Vec<(String, Vec<u8>, Option<String>)>);
+struct Decoded {
+    name: String,
+    file: Vec<u8>,
+    sheet: Option<String>,
+    file_name: String,
+}
+
+/// Decoding and reading them blocks.
+pub struct OwnTables(Vec<Decoded>);
 
 impl OwnTables {
     pub fn decode(tables: BTreeMap<String, OwnTable>) -> Result<Self> {
         if tables.len() > MOST_TABLES {
             return Err(ApiError::limit(format!("a query may bring {MOST_TABLES} tables")));
         }
-        let decode = |(name, OwnTable { text, base64, sheet }): (String, OwnTable)| {
+        let decode = |(name, OwnTable { text, base64, sheet, file_name }): (String, OwnTable)| {
             let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_';
             if name.len() > MAX_NAME_BYTES || !name.starts_with(char::is_alphabetic) || !name.chars().all(is_plain) {
                 let rule = "starts with a letter, and has only lower-case letters, digits and _";
@@ -41,24 +50,24 @@ impl OwnTables {
                 (None, Some(bytes)) => BASE64_STANDARD.decode(bytes).map_err(ApiError::invalid)?,
                 _ => return Err(ApiError::invalid(format!("give the table {name} either `text` or `base64`"))),
             };
-            Ok((name, file, sheet))
+            Ok(Decoded { name, file, sheet, file_name: file_name.unwrap_or_default() })
         };
         tables.into_iter().map(decode).collect::<Result<_>>().map(Self)
     }
 
     /// How the query log names a request that came with them.
     pub fn noted_on(&self, request: String) -> String {
-        self.0.iter().fold(request, |request, (name, file, sheet)| {
+        self.0.iter().fold(request, |request, Decoded { name, file, sheet, .. }| {
             let sheet = sheet.as_ref().map_or(String::new(), |sheet| format!(", sheet {sheet:?}"));
             with_file(format_args!("{request} (table {name}{sheet})"), file)
         })
     }
 
     pub fn read(self) -> Result<Vec<Extra>> {
-        let read = |(name, file, sheet): (String, Vec<u8>, _)| {
+        let read = |Decoded { name, file, sheet, file_name }| {
             let refusal = |error| format!("the table {name}: {error}");
-            let import::AnyTable { columns, doubt } =
-                import::any_table(&file, sheet).map_err(refusal).map_err(ApiError::invalid)?;
+            let table = import::any_table(&file, sheet).and_then(|it| it.check_file_name(&file_name).map(|()| it));
+            let import::AnyTable { columns, doubt } = table.map_err(refusal).map_err(ApiError::invalid)?;
             let table = Extra::of_texts(&name, columns.iter().map(|it| (&*it.name, it.type_name(), it.values())))?;
             Ok(Extra { unless_named: doubt.map(refusal), ..table })
         };

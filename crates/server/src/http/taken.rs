@@ -32,7 +32,7 @@ pub fn left_out(method: &Method, path: &str) -> Vec<&'static str> {
         "/v1/certificate" if method == Method::POST => {
             &["wallet", "kind", "after", "window", "zone", "date_order", "netting", "until"]
         }
-        "/v1/funds" | "/v1/tokens" => &["unit", "exact_digits"],
+        "/v1/funds" | "/v1/tokens" => &["unit", "exact_digits", "file_names"],
         "/v1/console/balances" | "/v1/console/movements.csv" => &["cursor", "limit"],
         "/v1/console/wallets.csv" => &["wallet", "after", "cursor", "limit"],
         _ => &[],
