@@ -71,8 +71,13 @@ pub fn find(columns: &[TypedColumn]) -> Option<(usize, &str)> {
             let figure = Figure { column, row };
             let is_fund = |it: &&&TypedColumn| FUNDS.iter().any(|name| it.values[row].to_lowercase().contains(name));
             let is_year = || figure.may_be_year() && (has_word(&column.name, YEARS) || texts.iter().any(is_fund));
+            let names_a_fund = || texts.iter().any(|it| has_word(&it.name, "fund") && is_fund(it));
             let may_repeat_one = || {
-                has_label(row) && !is_year() && (row + 1 == count || figure.is_telling()) && numeric.iter().all(repeats)
+                has_label(row)
+                    && !is_year()
+                    && !names_a_fund()
+                    && (row + 1 == count || figure.is_telling())
+                    && numeric.iter().all(repeats)
             };
             figure.adds_up(above.clone(), true).is_some_and(|terms| terms > 1 || may_repeat_one())
                 || figure.adds_up(below.clone(), true) > Some(1)

@@ -243,6 +243,8 @@ fn a_repeated_year_or_the_first_line_of_an_entry_is_no_total() {
     for (file, line) in [
         ("Fund,Year\nOak,2025\nTotal Return,2025", None),
         ("Fund,Audited\nOak,2025\nTotal Return,2025\nElm,2024", None),
+        ("Fund,Fee\nOak,1.5\nTotal Return Fund,1.5", None),
+        ("Item,Value\nIncome,1.5\nTotal return,1.5", Some(3)),
         ("Fund,Vintage\nOak,2025\nNet Lease,2025", None),
         ("Fund,Value\nOak,2025\nTotal assets,2025", Some(3)),
         ("Fund,Year,Value\nOak,2025,7\nTotal assets,2025,7", Some(3)),

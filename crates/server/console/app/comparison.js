@@ -81,6 +81,8 @@ function offer(error, field) {
   return option === "--ignore-text" && button("Ignore this text and reconcile", accept);
 }
 
+const namesOf = (/** @type {File[]} */ files) => files.map((file) => file.name).join("|");
+
 /** @type {(files: Record<string, File>) => File | FormData} */
 function bodyOf(files) {
   const body = new FormData();
@@ -128,9 +130,7 @@ export function comparer({ call, hasPeriod, help, draw }, fund, page) {
     const [params, { provisional }] = [asked(), bound.asked()];
     // Copies, so that the certificate is of the bytes that were compared even if a file is edited meanwhile.
     const files = { books: await picker.read(), ...(await policy.read()) };
-    const body = bodyOf(files);
-    const names = Object.values(files).map((file) => file.name);
-    const sent = { ...params, provisional, file_names: names.join("|") };
+    const [body, sent] = [bodyOf(files), { ...params, provisional, file_names: namesOf(Object.values(files)) }];
     try {
       const [answer, headers] = await getWithHeaders(call, { params: sent, body, signal });
       return draw((own.compared = { answer, headers, params, provisional, files, body }), signal);
