@@ -362,7 +362,8 @@ async fn the_fraction_of_a_long_amount_passes_for_no_block() -> Result<()> {
         ("\"1700000000000\"", &[]),
         ("2500000007", &[]),
     ] {
-        let [reconciled, ..] = on_every_path(&world, &books(amount), options).await?;
+        let file = world.turn.site.write("books.csv", str::from_utf8(&books(amount))?)?;
+        let reconciled = cli(&world.cluster.manifest, &[&["reconcile", text(&file)], options].concat()).await;
         assert_refused(reconciled, "Breaks: 1.");
     }
     Ok(())
